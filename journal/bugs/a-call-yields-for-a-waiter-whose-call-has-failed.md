@@ -1,13 +1,19 @@
 # A call yields for a waiter whose own call has already failed
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **How it showed.** In one recorded run on busy cores, with no fault, a call failed with `ErrYield` and named a waiter whose call a `RollbackTo` had failed 2.4 ms before the yielder even had the key. Rule 24 says that a transaction that holds nobody up never yields. In simulated time, with the waiter's link delayed by 900 ms, a call that begins 450 ms after the waiter's has failed yields within 4 ms.
 
 **Cause.** A rollback fails its transaction's waiting calls at once, in the client. The owner keeps them in its queue until it has read the rollback, and meanwhile tells the holder that it is wanted. The holder's client checks that this word is newer than its own stuck call, but nobody asks the waiter's client. So the news can be as old as the waiter's link is slow, until the owner reaps that client.
 
-**Fix.** Not tried. This is more than the one message that no system can know of: a deadlock's verdict [asks each member's client first](a-victim-of-a-call-that-had-returned.md), and an owner could ask the waiter's client in the same way before it says that a lock is wanted. A yield would then be wrong only if the waiter's call returned after that answer. It needs a new exchange in the protocol, adds a round trip to the wait that a yield is meant to end, and must settle what rule 22 owes to a waiter whose client is slow to answer.
+**Who found it.** A tester of the running system.
 
-**Cost.** While it is open, a needless yield, which counts among the transaction's three. No lock is lost or granted wrongly.
+**Fix.** The owner asks the waiter's client (`DOES_IT_WAIT`) and tells the holder only when that has answered (`IT_WAITS`). The question bears the holder's clock as the owner had last heard it, and so does the word to the holder. So a call yields only if it began before the question was asked, however slow the answer was. If an answer is 100 ms overdue, up to eight clients of other waiters are asked, so a paused waiter does not hide the others.
 
-**Test.** `TestNobodyYieldsForAWaiterWhoseCallHasFailed` in `lab/sim/world/yield_test.go`.
+With a question before every yield, `TestBystandersDoNotFeelALongWait` failed: each bystander waited a round trip more. But an answer also relates the client's clock to the owner's, and the two run at nearly the same rate (rule 21). So for a later call of that link the owner knows a time after which it must have left. If the holder had reported by then that it is stuck, the call is its own proof, and nobody is asked. That bound loses 2% of the time since the last answer, and when it no longer suffices the owner asks again.
+
+A waiter's call can still return between its client's word and the yield. [No system can know that](a-victim-of-a-call-that-had-returned.md).
+
+**Cost.** A yield for a waiter that was there first takes one round trip and two messages more. Nobody yields for a waiter while its client is paused or cut off. Each transaction is charged 64 bytes more in each shard. The protocol has two new messages and three new fields. The calls of a client of 0.1.0 are taken to wait, and an owner of 0.1.0 does not ask.
+
+**Test.** `TestNobodyYieldsForAWaiterWhoseCallHasFailed`, `TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed` and `TestAWaiterThatIsPausedDelaysNoYieldForAnother` in `lab/sim/world/yield_test.go`. The simulator (`judgeYield`) and the checker of real processes (`hadReturned`) check it for every yield.

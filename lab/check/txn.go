@@ -71,6 +71,7 @@ type call struct {
 	txn         *txn
 	ask, answer *history.Event
 	asked       clock.Time // at the earliest
+	busySince   clock.Time // when the oldest call was asked that its transaction had open then
 	dequeued    clock.Time // at the latest, if its owner's answer shows it
 	judged      clock.Time // when its wait is, or was
 	search      int        // the last search for a victim's cycle, or for a stranded call's queue, that came by
@@ -181,7 +182,9 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		k = new(call)
 	}
 	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first, opening: !t.holds}
+	k.busySince = k.asked
 	for _, other := range t.open {
+		k.busySince = min(k.busySince, other.asked)
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
 		}

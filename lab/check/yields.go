@@ -75,7 +75,7 @@ func (c *Checker) judgeYield(k *call) {
 }
 
 // heldUp reports whether the one that k yielded for may have waited for a lock of k's transaction. The word of that may
-// have been under way as k began.
+// have been under way as k began, but the other's call must not have returned.
 func (c *Checker) heldUp(k *call, wait period) bool {
 	wait.from = wait.from.Add(-idleAfter - c.config.Stalls)
 	if c.faultNear(wait, stallLimit) {
@@ -90,11 +90,17 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 	return waiter != nil && slices.ContainsFunc(waiter.waits, func(w *call) bool {
 		for b := range w.blockers {
 			if b.txn == k.txn && (b.call != k || k.overlapped || b.kind == reach) {
-				return w.possiblyWaiting().overlaps(wait)
+				return w.possiblyWaiting().overlaps(wait) && !c.hadReturned(w, k.busySince)
 			}
 		}
 		return false
 	})
+}
+
+// hadReturned reports whether an owner that asked could not have been told after some instant that w still waits.
+// Version 0.1.0 does not ask. And behind the public API, a call that has failed for its caller can go on.
+func (c *Checker) hadReturned(w *call, by clock.Time) bool {
+	return !c.config.OldOwners && w.txn.via == "" && w.answer != nil && w.answer.At.Latest < by
 }
 
 // wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.

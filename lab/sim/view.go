@@ -171,7 +171,7 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	case m.Kind == wire.Kind_QUEUED && m.Obstacle != nil:
 		r.look(n) // the holder may have coarsened in this very step
 		r.checkObstacle(t, m.Obstacle)
-	case m.Kind == wire.Kind_WANTED || len(m.Ranges) > 0:
+	case m.Kind == wire.Kind_WANTED || m.Kind == wire.Kind_DOES_IT_WAIT || len(m.Ranges) > 0:
 		r.look(n) // that wait, or that coarsened range, may be gone by the end of this step
 	case m.Insists:
 		r.counts.Insisted++

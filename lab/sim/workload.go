@@ -79,6 +79,7 @@ type call struct {
 	locked       int64 // its transaction's weight when it began
 	yielded      int   // how often its transaction had by then
 	began, ended time.Duration
+	busySince    time.Duration // when the oldest call began that its transaction had out then; they may yield as one
 	done         bool
 	then         func()
 
@@ -306,6 +307,7 @@ func (r *run) start(c *call) {
 	r.Logf("%s", c)
 	c.Data, c.rollbacks, c.locked, t.calls = c, t.rollbacks, t.Locked(), append(t.calls, c)
 	c.began, c.yielded = r.Now, t.yielded
+	c.busySince = t.calls[0].began
 	switch {
 	case c.locks():
 		t.allow(c)

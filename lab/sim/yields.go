@@ -200,6 +200,11 @@ func (r *run) judgeYield(c *call) {
 	}) {
 		r.fail(RightYield, "%s has not held up whom it says: %v", c, y)
 	}
+	if !slices.ContainsFunc(t.blocked, func(b blocking) bool {
+		return b.ask.txn == r.txns[y.HeldUp.Waiter] && slices.ContainsFunc(b.ask.calls, func(w *call) bool { return !w.done || w.ended >= c.busySince })
+	}) {
+		r.fail(RightYield, "%s yields for a call that had returned before it began: %v", c, y)
+	}
 	// A shard is silent for as long as its client has not heard from it since a fault.
 	o, shard := r.txns[y.Stuck.Holder], &r.views[y.Shard]
 	since := min(c.began-aftermath, t.client.Heard[shard.node.Host])

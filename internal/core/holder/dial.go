@@ -108,7 +108,7 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	h.generation++
 	l.generation = h.generation
 	r := h.newRequest(wire.Op_HELLO)
-	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0}
+	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0, SaysItWaits: true}
 	h.send(l, r)
 	return l
 }

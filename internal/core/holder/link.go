@@ -216,6 +216,8 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.queued(t, r)
 	case wire.Kind_BLOCKED_BY:
 		t.blockedBy(r)
+	case wire.Kind_DOES_IT_WAIT:
+		h.sayItWaits(t, r)
 	case wire.Kind_WANTED:
 		h.wantedBy(t, r)
 	case wire.Kind_PROBED:

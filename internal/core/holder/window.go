@@ -138,6 +138,7 @@ func (h *Holder) slideWindow(l *Link) {
 			if r.ProbeCredit < l.credit.probeLimit {
 				r.ProbeCredit = 0 // a later grant has passed this one, which would take it back
 			}
+			r.KeptBack = true
 			h.write(l, r)
 		} else if s.bound && s.link == l {
 			h.sendAhead(l, h.newRequest(wire.Op_RENEW))

@@ -72,13 +72,23 @@ func (h *Holder) refuse(c *Call, s *shard, err error) {
 // Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
 func (t *Txn) Awaits() bool { return t.awaits != nil }
 
+// sayItWaits answers an owner that is about to tell a holder that t waits for it.
+func (h *Holder) sayItWaits(t *Txn, reply *wire.Reply) {
+	if r := t.request(reply.Id); r != nil && r.call != nil && r.waits() && !r.call.isFailing() {
+		out := h.newRequest(wire.Op_IT_WAITS)
+		out.Id, out.Inquiry = r.id, reply.Inquiry
+		h.sendFor(r.branch, out)
+	}
+}
+
 // wantedBy handles an owner's word that someone waits for a lock of t. All its calls that are stuck fail, as one yield.
 func (h *Holder) wantedBy(t *Txn, reply *wire.Reply) {
 	if t.err != nil || t.isLarge() {
 		return
 	}
 	// Word that may be older than the stuck calls can be of a waiter that left before they began. The owner repeats it while it is true.
-	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.began <= clock.Time(reply.Echo) && h.givesWay(c, reply) }) {
+	waitedAfter := clock.Time(cmp.Or(reply.Inquiry.GetHoldersClock(), reply.Echo))
+	if !slices.ContainsFunc(t.calls, func(c *Call) bool { return c.began <= waitedAfter && h.givesWay(c, reply) }) {
 		return
 	}
 	mayYield, yields := t.mayYield(), t.yields

@@ -186,19 +186,37 @@ func (t *Txn) Queuing(call uint64) Queuing {
 	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.scope.inRange(), c.scope.coarse, len(c.cover) > 0, c.isNext(), c.side == outside}
 }
 
-// Waiter returns a transaction that waits for a lock of t, or nil. It looks up all that t holds, so it is nil for a large one.
-func (t *Txn) Waiter() (waiter *Txn, at Stop) {
+// A Waiter is a call that waits for a lock of some holder.
+type Waiter struct {
+	Txn  *Txn
+	Call uint64
+	At   Stop
+}
+
+// waitersPerKey is how many Waiters shows for one key. Those behind them have to wait for these in any case.
+const waitersPerKey = 8
+
+// Waiters yields calls that wait for a lock of t. It looks up all that t holds, so it yields none for a large one.
+func (t *Txn) Waiters(yield func(Waiter) bool) {
 	if t.entries > maxClaim {
-		return nil, Stop{}
+		return
 	}
+	key, shown := keyspace.Key{}, 0
 	t.meetWaiters(false, func(w *claim, keys keyspace.Range) step {
 		if w.call.passive {
 			return next
 		}
-		waiter, at = w.holding.txn, Stop{w.holding.table.id, w.mode, keys}
-		return stop
+		if !yield(Waiter{w.holding.txn, w.call.id, Stop{w.holding.table.id, w.mode, keys}}) {
+			return stop
+		}
+		if keys.Lo != key {
+			key, shown = keys.Lo, 0
+		}
+		if shown++; shown >= waitersPerKey {
+			return nextKey
+		}
+		return next
 	})
-	return waiter, at
 }
 
 // meetWaiters visits what others want of the locks of t.

@@ -82,7 +82,7 @@ func (m *Memory) ceiling(entries int) int64 {
 
 // What things cost on the heap, in bytes. TestAccountingFollowsTheHeap keeps these honest.
 const (
-	txnBytes       = int64(unsafe.Sizeof(Txn{})) + 32 + 384 // with its place in lists, and the owner's record
+	txnBytes       = int64(unsafe.Sizeof(Txn{})) + 32 + 448 // with its place in lists, and the owner's record
 	callBytes      = int64(unsafe.Sizeof(call{})) + 48 + 64 // likewise
 	stagedBytes    = callBytes + keyspace.MaxKeyLen         // with the last key that has come
 	holdingBytes   = int64(unsafe.Sizeof(holding{})) + 32

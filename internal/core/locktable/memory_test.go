@@ -11,7 +11,7 @@ import (
 )
 
 // ownersShare is what the table charges for each transaction on behalf of its owner, who is absent here.
-const ownersShare = 384
+const ownersShare = 448
 
 func TestAccountingFollowsTheHeap(t *testing.T) {
 	many := func(n int, status Status, keys func(r *rig, i int) []keyspace.Key) func(*rig) {

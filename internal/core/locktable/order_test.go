@@ -252,8 +252,8 @@ func (w *world) queuing(real *Txn, id uint64) {
 	}
 }
 
-func (w *world) wanted(holder, waiter *Txn, at Stop) {
-	t := holder.Data.(*mtxn)
+func (w *world) wanted(holder *Txn, by Waiter) {
+	t, waiter, at := holder.Data.(*mtxn), by.Txn, by.At
 	// The holder's grant may be the very step that the model has yet to hear of.
 	if holder == waiter || holder.State().Active() || !w.locksOf(t).conflict(mlocks{w.mlock(at.Keys, keyspace.Exclusive, 0, 0)}) {
 		w.Fatalf("txn %d is told that it is wanted at %+v", t.name, at)

@@ -162,7 +162,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	}
 	s.contest(o.claim)
 	if !o.claim.holding.txn.state.Active() && !o.claim.soft() && s.config.Wanted != nil {
-		s.config.Wanted(o.claim.holding.txn, c.holding.txn, c.stop())
+		s.config.Wanted(o.claim.holding.txn, Waiter{c.holding.txn, c.id, c.stop()})
 	}
 }
 

@@ -28,7 +28,8 @@ func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		s := &script{rig: newRig(t, 3, 1<<20), table: 1}
 		s.config.Done = func(txn *Txn, call uint64, r Result) { s.printf("%s%d %s", nameOf(txn), call, describe(r)) }
-		s.config.Wanted = func(holder, waiter *Txn, at Stop) {
+		s.config.Wanted = func(holder *Txn, by Waiter) {
+			waiter, at := by.Txn, by.At
 			if holder.State() == Yielding {
 				s.printf("%s is wanted by %s at %v", nameOf(holder), nameOf(waiter), at.Keys)
 			}

@@ -40,7 +40,7 @@ type Config struct {
 	// Queuing, unless nil, is told when what Txn.Queuing says of a holder's call has changed. It may ask that, and no more.
 	Queuing func(t *Txn, call uint64)
 	// Wanted, unless nil, is told that a call has been parked on a holder that is not Active. It must not re-enter the shard.
-	Wanted func(holder, waiter *Txn, at Stop)
+	Wanted func(holder *Txn, by Waiter)
 	// Contested, unless nil, is told that a provisional grant is in the way of a call. It must not re-enter the shard.
 	Contested func(holder *Txn, id uint64, insists bool)
 	// Ask, unless nil, is told that a call now waits only for [Shard.Answer]. It must not re-enter the shard.

@@ -278,7 +278,7 @@ func TestAnUpgradeDoesNotHideThoseWhoWaitForItsTransaction(t *testing.T) {
 	r.want(Granted, r.lock(upgrader, keyspace.NoKeyUpdate, keyspace.Int(0)))
 	r.want(Waiting, r.lock(upgrader, keyspace.Exclusive, keyspace.Int(0)))
 	queue := r.queueUp(1, 3)
-	if waiter, _ := upgrader.Waiter(); waiter != queue[0] {
+	if waiters := slices.Collect(upgrader.Waiters); len(waiters) == 0 || waiters[0].Txn != queue[0] {
 		t.Error("it is not told of the first who waits for it")
 	}
 }

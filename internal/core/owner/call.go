@@ -162,7 +162,9 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 		o.stand(rec, w, r)
 		return
 	}
+	o.arriving = arrival{rec.locks, r.Id, l.leftAfter(r)}
 	result := rec.shard.locks.Lock(rec.locks, req)
+	o.arriving = arrival{}
 	if result.Status != locktable.Waiting {
 		o.send(l, o.outcome(rec, req.ID, req.Table, result))
 		return

@@ -34,6 +34,9 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
+	saysItWaits bool    // as in wire.Hello
+	answered    reading // its latest IT_WAITS left after this
+
 	rolls      uint32 // the number of the latest roll call when it was welcomed
 	told       uint64 // how many changes of shards it has been told of
 	unanswered int    // requests since the last reply
@@ -102,6 +105,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 		return
 	}
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
+	l.saysItWaits = r.Hello.SaysItWaits
 	c.caller = l.Caller
 	l.rolls = o.rolls
 	o.renew(l, r)

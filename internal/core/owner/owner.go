@@ -69,6 +69,7 @@ type Owner struct {
 	returningSince clock.Time    // it has not been empty since then
 	nextReturn     clock.Time
 	yields         []Yield // the most recent
+	arriving       arrival
 
 	tasks      []*task // in the order of their turns
 	announcing announcing
@@ -313,6 +314,10 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 	case wire.Op_YIELD:
 		if rec != nil {
 			o.noteYield(rec, r.Obstacle)
+		}
+	case wire.Op_IT_WAITS:
+		if rec != nil {
+			o.itWaits(l, rec, r)
 		}
 	case wire.Op_WATCH:
 		o.watch(l, s, r)

@@ -35,6 +35,7 @@ func (o *Owner) restartTimer(rec *record) {
 
 // noteGrant starts the timer of a record that has become a holder.
 func (o *Owner) noteGrant(rec *record) {
+	rec.reported.ours = o.now
 	if !rec.holds && rec.locks.HoldsAny() {
 		rec.holds = true
 		o.restartTimer(rec)
@@ -54,7 +55,7 @@ func (o *Owner) noteRollback(rec *record) {
 
 // noteProgress takes a client's word for the state of its transaction. The two are numbered alike.
 func (o *Owner) noteProgress(rec *record, r *wire.Request) {
-	rec.said = min(locktable.State(r.Progress), locktable.Long)
+	rec.said, rec.reported = min(locktable.State(r.Progress), locktable.Long), reading{o.now, clock.Time(r.Sent)}
 	if rec.said.Active() {
 		o.restartTimer(rec)
 	} else {
@@ -84,7 +85,7 @@ func (o *Owner) setState(rec *record, state locktable.State) (effort int) {
 	if state == rec.locks.State() {
 		return 0
 	}
-	rec.wantedBy, rec.root = nil, deadlock.Root{}
+	rec.wantedBy, rec.asking.call, rec.root = nil, 0, deadlock.Root{}
 	return rec.shard.locks.SetState(rec.locks, state)
 }
 
@@ -110,6 +111,10 @@ func (o *Owner) reviewHolders() {
 			}
 		}
 		effort -= o.setState(rec, state)
+		if rec.asking.isOverdue(o.now) {
+			o.remindWanted(rec)
+			effort -= mostAsked
+		}
 		o.schedule(rec.shard)
 	}
 }

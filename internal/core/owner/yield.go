@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,31 +14,128 @@ import (
 // Only a client can make its transaction yield. An owner has two parts in that: it says who waits for a holder that
 // may be stuck (WANTED), and it tells those that have yielded when their obstacle has gone (WATCH and GONE).
 
+// A call can have returned to its caller long before its owner reads the withdrawal. So the owner first asks the waiter's client
+// (DOES_IT_WAIT), and tells the holder when that has answered (IT_WAITS). The question bears the time of the holder's client,
+// so that a slow answer makes no call yield that began later. Nobody yields for a client that does not answer: it could not use the lock.
+//
+// The question would add a round trip to the wait of each bystander who comes to a holder that is stuck already. But an answer also
+// relates the two clocks, which run at nearly the same rate. If they show that a call left after the holder's report came, that is answer enough.
+
+// A reading is the owner's clock and a client's.
+type reading struct{ ours, theirs clock.Time }
+
+// An arrival is the call that a lock table is seeing for the first time.
+type arrival struct {
+	txn      *locktable.Txn
+	call     uint64
+	outAfter clock.Time // it had not returned by then
+}
+
+// leftAfter returns a time, on the owner's clock, at which the call that r asks for had certainly not returned. It is 0 if none is known.
+func (l *Link) leftAfter(r *wire.Request) clock.Time {
+	since := clock.Time(r.Sent).Sub(l.answered.theirs)
+	if l.answered.ours == 0 || r.KeptBack || since < 0 {
+		return 0
+	}
+	return l.answered.ours.Add(clock.Discount(since))
+}
+
+// An asking is what has been asked about the waiters of one holder since the last answer.
+type asking struct {
+	since  clock.Time // the first question, or 0
+	waiter deadlock.TxnID
+	call   uint64 // with waiter: the latest question, or 0 if the holder's state has changed since
+}
+
+func (a *asking) isOverdue(now clock.Time) bool {
+	return a.since != 0 && now.Sub(a.since) >= wire.LongAfter
+}
+
+// When an answer is overdue, so many clients are asked at once. They are sought among a bounded number of waiters.
+const mostAsked, mostSeen = 8, 512
+
 // wanted is how a lock table reports that a call has been parked on a holder that is not active.
 // Only the first waiter is worth a message.
-func (o *Owner) wanted(holder, waiter *locktable.Txn, at locktable.Stop) {
-	if rec := recordOf(holder); rec.mayYield && rec.wantedBy == nil {
-		o.tellWanted(rec, recordOf(waiter), at)
+func (o *Owner) wanted(holder *locktable.Txn, w locktable.Waiter) {
+	rec := recordOf(holder)
+	arrives := o.arriving.txn == w.Txn && o.arriving.call == w.Call
+	switch {
+	case !rec.mayYield || rec.wantedBy != nil:
+	case arrives && rec.said == locktable.Yielding && o.arriving.outAfter > rec.reported.ours:
+		o.tellWanted(rec, describeStop(recordOf(w.Txn), rec.id(), w.At), &wire.Inquiry{HoldersClock: int64(rec.reported.theirs)})
+	case !o.awaitsAnswer(rec):
+		o.askWaiter(rec, w)
 	}
+}
+
+func (o *Owner) awaitsAnswer(rec *record) bool {
+	waiter := o.find(rec.asking.waiter, rec.shard)
+	return waiter != nil && waiter.waitingCall(rec.asking.call) != nil
 }
 
 // remindWanted goes with each round's blocking notice. It covers the waiters that are parked elsewhere, and a holder that has become stuck since.
 func (o *Owner) remindWanted(rec *record) {
-	if rec.mayYield && rec.locks.State() != locktable.Running {
-		if waiter, at := rec.locks.Waiter(); waiter != nil {
-			o.tellWanted(rec, recordOf(waiter), at)
+	if !rec.mayYield || rec.locks.State() == locktable.Running {
+		return
+	}
+	overdue, seen, asked := rec.asking.isOverdue(o.now), 0, make([]*client, 0, mostAsked)
+	for w := range rec.locks.Waiters {
+		if c := recordOf(w.Txn).client; len(asked) == 0 || o.hears(c) && !slices.Contains(asked, c) {
+			o.askWaiter(rec, w)
+			asked = append(asked, c)
+		}
+		if seen++; !overdue || len(asked) == mostAsked || seen == mostSeen {
+			return
 		}
 	}
 }
 
-func (o *Owner) tellWanted(rec, waiter *record, at locktable.Stop) {
-	rec.wantedBy = describeStop(waiter, rec.id(), at).Wire()
+func (o *Owner) askWaiter(rec *record, w locktable.Waiter) {
+	waiter := recordOf(w.Txn)
+	l := waiter.client.link
+	if l != nil && !l.saysItWaits {
+		o.tellWanted(rec, describeStop(waiter, rec.id(), w.At), nil)
+		return
+	}
+	rec.asking = asking{cmp.Or(rec.asking.since, o.now), waiter.id(), w.Call}
+	if rec.locks.State() == locktable.Yielding && rec.timer.next == nil {
+		o.restartTimer(rec) // if no answer comes, it is long to those who wait for it
+	}
+	if l == nil || rec.client.link == nil {
+		return
+	}
+	reply := o.newReply(wire.Kind_DOES_IT_WAIT)
+	reply.Txn, reply.Id, reply.Shard = waiter.txn, w.Call, uint32(rec.shard.number)
+	reply.Inquiry = &wire.Inquiry{Holder: rec.id().Wire(), HoldersClock: rec.client.link.echo, Asked: int64(o.now)}
+	waiter.inquiries++
+	o.send(l, reply)
+}
+
+// itWaits believes one answer for each question, so that a waiter cannot fill a holder's link.
+func (o *Owner) itWaits(l *Link, waiter *record, r *wire.Request) {
+	if waiter.inquiries == 0 {
+		return
+	}
+	waiter.inquiries--
+	l.answered = reading{clock.Time(r.Inquiry.GetAsked()), clock.Time(r.Sent)}
+	rec, w := o.find(deadlock.IDOf(r.Inquiry.GetHolder()), waiter.shard), waiter.waitingCall(r.Id)
+	if rec == nil || w == nil || w.passive || !rec.mayYield || rec.ending != nil {
+		return
+	}
+	if e, blocks := waiter.locks.EdgeTo(rec.locks, r.Id); blocks {
+		inquiry := &wire.Inquiry{HoldersClock: r.Inquiry.GetHoldersClock()}
+		o.tellWanted(rec, describe(waiter, e).Wait, inquiry)
+	}
+}
+
+func (o *Owner) tellWanted(rec *record, wait deadlock.Wait, inquiry *wire.Inquiry) {
+	rec.wantedBy, rec.asking = wait.Wire(), asking{}
 	rec.heldUp = rec.wantedBy
 	if rec.locks.State() == locktable.Yielding {
 		o.restartTimer(rec) // if it does not keep its word, it is long
 	}
 	reply := o.newReply(wire.Kind_WANTED)
-	reply.Txn, reply.Shard, reply.Waiter = rec.txn, uint32(rec.shard.number), rec.wantedBy
+	reply.Txn, reply.Shard, reply.Waiter, reply.Inquiry = rec.txn, uint32(rec.shard.number), rec.wantedBy, inquiry
 	o.send(rec.client.link, reply)
 }
 

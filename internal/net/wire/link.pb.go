@@ -58,6 +58,8 @@ const (
 	Op_PROGRESS Op = 15
 	// Follows WANTED, and says that the transaction yields, and because of which obstacle. Only operators care. Not answered.
 	Op_YIELD Op = 16
+	// Answers DOES_IT_WAIT, if the call with this id has not returned and is not being withdrawn. Not answered.
+	Op_IT_WAITS Op = 220
 	// Names no transaction. So many (limit) that have yielded wait for the obstacle to go. Answered by GONE.
 	Op_WATCH Op = 17
 	// Follows WATCH, when the number of those that wait (total) has changed by much, which only operators care about.
@@ -89,6 +91,7 @@ var (
 		80:  "KEEP",
 		15:  "PROGRESS",
 		16:  "YIELD",
+		220: "IT_WAITS",
 		17:  "WATCH",
 		18:  "WATCHERS",
 		60:  "CHECK_ROOT",
@@ -112,6 +115,7 @@ var (
 		"KEEP":           80,
 		"PROGRESS":       15,
 		"YIELD":          16,
+		"IT_WAITS":       220,
 		"WATCH":          17,
 		"WATCHERS":       18,
 		"CHECK_ROOT":     60,
@@ -230,6 +234,8 @@ const (
 	Kind_QUEUED Kind = 10
 	// Someone waits for a lock of the transaction, which is yielding or has held it for long.
 	Kind_WANTED Kind = 11
+	// A holder may be asked to yield for the call with this id. Answered by IT_WAITS, or not at all.
+	Kind_DOES_IT_WAIT Kind = 220
 	// The obstacle has gone, and so many (entries) of those that yielded may come back now.
 	Kind_GONE Kind = 12
 	// The traced call with this id has begun to wait. The obstacle, which need not be long, says for whom; text is that one's label.
@@ -258,6 +264,7 @@ var (
 		9:   "KILL",
 		10:  "QUEUED",
 		11:  "WANTED",
+		220: "DOES_IT_WAIT",
 		12:  "GONE",
 		110: "BLOCKED_BY",
 		60:  "ROOT_GONE",
@@ -277,6 +284,7 @@ var (
 		"KILL":             9,
 		"QUEUED":           10,
 		"WANTED":           11,
+		"DOES_IT_WAIT":     220,
 		"GONE":             12,
 		"BLOCKED_BY":       110,
 		"ROOT_GONE":        60,
@@ -584,6 +592,69 @@ func (x *Root) GetHolder() *TxnID {
 	return nil
 }
 
+// What an owner asks a waiter's client before it tells a holder that its lock is wanted.
+type Inquiry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder *TxnID                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The clock of the holder's client, as the owner had last heard it when it asked.
+	HoldersClock int64 `protobuf:"fixed64,2,opt,name=holders_clock,json=holdersClock,proto3" json:"holders_clock,omitempty"`
+	// The owner's own clock then.
+	Asked         int64 `protobuf:"fixed64,3,opt,name=asked,proto3" json:"asked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inquiry) Reset() {
+	*x = Inquiry{}
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inquiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inquiry) ProtoMessage() {}
+
+func (x *Inquiry) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
+func (*Inquiry) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Inquiry) GetHolder() *TxnID {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *Inquiry) GetHoldersClock() int64 {
+	if x != nil {
+		return x.HoldersClock
+	}
+	return 0
+}
+
+func (x *Inquiry) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Op    Op                     `protobuf:"varint,1,opt,name=op,proto3,enum=rowlock.wire.Op" json:"op,omitempty"`
@@ -646,8 +717,12 @@ type Request struct {
 	Progress Progress  `protobuf:"varint,33,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
 	Obstacle *Obstacle `protobuf:"bytes,34,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// CHECK_ROOT; and PROGRESS, if the transaction is stuck behind a holder and may not yield.
-	Root  *Root  `protobuf:"bytes,60,opt,name=root,proto3" json:"root,omitempty"`
-	Hello *Hello `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
+	Root *Root `protobuf:"bytes,60,opt,name=root,proto3" json:"root,omitempty"`
+	// It has waited for the link's window, so its call may have returned before it was sent.
+	KeptBack bool `protobuf:"varint,221,opt,name=kept_back,json=keptBack,proto3" json:"kept_back,omitempty"`
+	// IT_WAITS: repeats the inquiry.
+	Inquiry *Inquiry `protobuf:"bytes,220,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
+	Hello   *Hello   `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
 	// LOOKUP: which shards, or none for all.
 	Shards []uint32 `protobuf:"varint,19,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Probe  *Probe   `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -671,7 +746,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +758,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +771,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetOp() Op {
@@ -951,6 +1026,20 @@ func (x *Request) GetRoot() *Root {
 	return nil
 }
 
+func (x *Request) GetKeptBack() bool {
+	if x != nil {
+		return x.KeptBack
+	}
+	return false
+}
+
+func (x *Request) GetInquiry() *Inquiry {
+	if x != nil {
+		return x.Inquiry
+	}
+	return nil
+}
+
 func (x *Request) GetHello() *Hello {
 	if x != nil {
 		return x.Hello
@@ -1026,16 +1115,18 @@ type Hello struct {
 	// The client's id is a hash of this secret, so knowing an id is not enough to speak for it.
 	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Rises with each connection.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	LeaseNs       int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
-	WantRoutes    bool   `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	LeaseNs    int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	WantRoutes bool   `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
+	// The client answers DOES_IT_WAIT. The calls of one that does not, as in version 0.1.0, are taken to wait.
+	SaysItWaits   bool `protobuf:"varint,220,opt,name=says_it_waits,json=saysItWaits,proto3" json:"says_it_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1138,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1151,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hello) GetToken() []byte {
@@ -1087,6 +1178,13 @@ func (x *Hello) GetLeaseNs() int64 {
 func (x *Hello) GetWantRoutes() bool {
 	if x != nil {
 		return x.WantRoutes
+	}
+	return false
+}
+
+func (x *Hello) GetSaysItWaits() bool {
+	if x != nil {
+		return x.SaysItWaits
 	}
 	return false
 }
@@ -1151,7 +1249,9 @@ type Reply struct {
 	Obstacle *Obstacle `protobuf:"bytes,25,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// WANTED: who waits, and for what.
 	Waiter *Wait `protobuf:"bytes,26,opt,name=waiter,proto3" json:"waiter,omitempty"`
-	// WANTED, CONTESTED and WHICH_KEPT: where.
+	// DOES_IT_WAIT; and WANTED, if the owner knows that the waiter's call was still out after holders_clock.
+	Inquiry *Inquiry `protobuf:"bytes,220,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
+	// WANTED, CONTESTED, WHICH_KEPT and DOES_IT_WAIT: where.
 	Shard uint32 `protobuf:"varint,27,opt,name=shard,proto3" json:"shard,omitempty"`
 	// QUEUED: the holder in the way is waiting too.
 	Deep bool `protobuf:"varint,28,opt,name=deep,proto3" json:"deep,omitempty"`
@@ -1181,7 +1281,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1293,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1306,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetKind() Kind {
@@ -1454,6 +1554,13 @@ func (x *Reply) GetWaiter() *Wait {
 	return nil
 }
 
+func (x *Reply) GetInquiry() *Inquiry {
+	if x != nil {
+		return x.Inquiry
+	}
+	return nil
+}
+
 func (x *Reply) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
@@ -1548,7 +1655,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1667,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1680,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retained) GetTable() uint64 {
@@ -1602,7 +1709,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1721,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1734,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cluster) GetId() string {
@@ -1665,7 +1772,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[8]
+	mi := &file_rowlock_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1784,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[8]
+	mi := &file_rowlock_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1797,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Served) GetShard() uint32 {
@@ -1732,7 +1839,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[9]
+	mi := &file_rowlock_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1851,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[9]
+	mi := &file_rowlock_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1864,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1799,7 +1906,12 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"\xff\t\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"q\n" +
+	"\aInquiry\x12+\n" +
+	"\x06holder\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12#\n" +
+	"\rholders_clock\x18\x02 \x01(\x10R\fholdersClock\x12\x14\n" +
+	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xcf\n" +
+	"\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1838,7 +1950,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
 	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
-	"\x04root\x18< \x01(\v2\x12.rowlock.wire.RootR\x04root\x12)\n" +
+	"\x04root\x18< \x01(\v2\x12.rowlock.wire.RootR\x04root\x12\x1c\n" +
+	"\tkept_back\x18\xdd\x01 \x01(\bR\bkeptBack\x120\n" +
+	"\ainquiry\x18\xdc\x01 \x01(\v2\x15.rowlock.wire.InquiryR\ainquiry\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x12\x1d\n" +
@@ -1850,7 +1964,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x1c\n" +
 	"\tunread_ms\x18\x87\x01 \x01(\rR\bunreadMs\x12!\n" +
 	"\fprobe_credit\x18I \x01(\x04R\vprobeCredit\x12\x12\n" +
-	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"y\n" +
+	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\x9e\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1858,7 +1972,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xa9\v\n" +
+	"wantRoutes\x12#\n" +
+	"\rsays_it_waits\x18\xdc\x01 \x01(\bR\vsaysItWaits\"\xdb\v\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -1899,7 +2014,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06routes\x18\x13 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x122\n" +
 	"\bobstacle\x18\x19 \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12*\n" +
-	"\x06waiter\x18\x1a \x01(\v2\x12.rowlock.wire.WaitR\x06waiter\x12\x14\n" +
+	"\x06waiter\x18\x1a \x01(\v2\x12.rowlock.wire.WaitR\x06waiter\x120\n" +
+	"\ainquiry\x18\xdc\x01 \x01(\v2\x15.rowlock.wire.InquiryR\ainquiry\x12\x14\n" +
 	"\x05shard\x18\x1b \x01(\rR\x05shard\x12\x12\n" +
 	"\x04deep\x18\x1c \x01(\bR\x04deep\x12\x1a\n" +
 	"\bconfined\x18P \x01(\bR\bconfined\x12\x18\n" +
@@ -1928,7 +2044,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr*\x9a\x02\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr*\xa9\x02\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\t\n" +
@@ -1949,7 +2065,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05PROBE\x10\r\x12\b\n" +
 	"\x04KEEP\x10P\x12\f\n" +
 	"\bPROGRESS\x10\x0f\x12\t\n" +
-	"\x05YIELD\x10\x10\x12\t\n" +
+	"\x05YIELD\x10\x10\x12\r\n" +
+	"\bIT_WAITS\x10\xdc\x01\x12\t\n" +
 	"\x05WATCH\x10\x11\x12\f\n" +
 	"\bWATCHERS\x10\x12\x12\x0e\n" +
 	"\n" +
@@ -1963,7 +2080,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bYIELDING\x10\x03\x12\t\n" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STUCK_DEEP\x10\x05*\xec\x01\n" +
+	"STUCK_DEEP\x10\x05*\xff\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1982,7 +2099,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06QUEUED\x10\n" +
 	"\x12\n" +
 	"\n" +
-	"\x06WANTED\x10\v\x12\b\n" +
+	"\x06WANTED\x10\v\x12\x11\n" +
+	"\fDOES_IT_WAIT\x10\xdc\x01\x12\b\n" +
 	"\x04GONE\x10\f\x12\x0e\n" +
 	"\n" +
 	"BLOCKED_BY\x10n\x12\r\n" +
@@ -2015,7 +2133,7 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rowlock_wire_link_proto_goTypes = []any{
 	(Op)(0),          // 0: rowlock.wire.Op
 	(Progress)(0),    // 1: rowlock.wire.Progress
@@ -2024,41 +2142,45 @@ var file_rowlock_wire_link_proto_goTypes = []any{
 	(*Obstacle)(nil), // 4: rowlock.wire.Obstacle
 	(*Place)(nil),    // 5: rowlock.wire.Place
 	(*Root)(nil),     // 6: rowlock.wire.Root
-	(*Request)(nil),  // 7: rowlock.wire.Request
-	(*Hello)(nil),    // 8: rowlock.wire.Hello
-	(*Reply)(nil),    // 9: rowlock.wire.Reply
-	(*Retained)(nil), // 10: rowlock.wire.Retained
-	(*Cluster)(nil),  // 11: rowlock.wire.Cluster
-	(*Served)(nil),   // 12: rowlock.wire.Served
-	(*Route)(nil),    // 13: rowlock.wire.Route
-	(*Wait)(nil),     // 14: rowlock.wire.Wait
-	(*TxnID)(nil),    // 15: rowlock.wire.TxnID
-	(*Probe)(nil),    // 16: rowlock.wire.Probe
+	(*Inquiry)(nil),  // 7: rowlock.wire.Inquiry
+	(*Request)(nil),  // 8: rowlock.wire.Request
+	(*Hello)(nil),    // 9: rowlock.wire.Hello
+	(*Reply)(nil),    // 10: rowlock.wire.Reply
+	(*Retained)(nil), // 11: rowlock.wire.Retained
+	(*Cluster)(nil),  // 12: rowlock.wire.Cluster
+	(*Served)(nil),   // 13: rowlock.wire.Served
+	(*Route)(nil),    // 14: rowlock.wire.Route
+	(*Wait)(nil),     // 15: rowlock.wire.Wait
+	(*TxnID)(nil),    // 16: rowlock.wire.TxnID
+	(*Probe)(nil),    // 17: rowlock.wire.Probe
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
-	14, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
+	15, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
 	6,  // 1: rowlock.wire.Obstacle.root:type_name -> rowlock.wire.Root
-	15, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
-	0,  // 3: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
-	1,  // 4: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
-	4,  // 5: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
-	6,  // 6: rowlock.wire.Request.root:type_name -> rowlock.wire.Root
-	8,  // 7: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
-	16, // 8: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
-	2,  // 9: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	3,  // 10: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	10, // 11: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	11, // 12: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	12, // 13: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
-	13, // 14: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	16, // 15: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
-	4,  // 16: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
-	14, // 17: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
+	16, // 3: rowlock.wire.Inquiry.holder:type_name -> rowlock.wire.TxnID
+	0,  // 4: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
+	1,  // 5: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
+	4,  // 6: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
+	6,  // 7: rowlock.wire.Request.root:type_name -> rowlock.wire.Root
+	7,  // 8: rowlock.wire.Request.inquiry:type_name -> rowlock.wire.Inquiry
+	9,  // 9: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	17, // 10: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
+	2,  // 11: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	3,  // 12: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	11, // 13: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	12, // 14: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	13, // 15: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
+	14, // 16: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	17, // 17: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
+	4,  // 18: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
+	15, // 19: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
+	7,  // 20: rowlock.wire.Reply.inquiry:type_name -> rowlock.wire.Inquiry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }
@@ -2073,7 +2195,7 @@ func file_rowlock_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -555,7 +555,6 @@ func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, 
 
 // The waiter's call has failed before x makes its own, so x holds nobody up. But the owner has yet to read the rollback that failed it.
 func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
-	suite.KnownIssue(t)
 	for _, delay := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
 		d := newBed(1, time.Millisecond)
 		tables := d.apart(2)
@@ -579,6 +578,51 @@ func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
 			t.Errorf("with a link delayed by %v, %v after the waiter's call had failed: %v", delay, d.Now-left, err)
 		})
 		d.run(2 * time.Second)
+	}
+}
+
+// Here the holder is stuck first, and the waiter's request is so long on its way that its call has failed before the holder's began.
+// The owner has asked that client before, so it can tell when the request left.
+func TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables := d.apart(2)
+	idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	x.MayYield = true
+	d.take(idle, tables[0], 1, 2)
+	d.yieldAt(t, tables, 2)
+	d.take(x, tables[1], 1)
+
+	d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, 30*time.Millisecond)
+	savepoint, rollback := waiter.Savepoint(), new(holder.Call)
+	waiter.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(5 * time.Millisecond)
+	rollback.SetRollback(savepoint)
+	waiter.start(rollback, nil, ignore)
+	d.run(5 * time.Millisecond)
+	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
+	d.run(2 * time.Second)
+}
+
+// The owner asks the first waiter's client whether it still waits, and gets no answer. The second wants another key.
+func TestAWaiterThatIsPausedDelaysNoYieldForAnother(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables, client := d.apart(2), d.AddClient(time.Minute)
+	d.run(time.Second)
+	idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[0], 1)
+	d.take(x, tables[1], 1, 2)
+	for range 1000 {
+		d.begin(client).lock(tables[1], keyspace.Shared, 1, ignore)
+	}
+	d.run(200 * time.Millisecond)
+	d.Pause(&client.Process, 10*time.Second)
+	d.begin(d.Clients[2]).lock(tables[1], keyspace.Exclusive, 2, ignore)
+	d.run(10 * time.Millisecond)
+	var outcome error
+	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	if d.run(wire.LongAfter + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("the call has not yielded: %v", outcome)
 	}
 }
 
