@@ -30,6 +30,6 @@ At first a call in a tail was charged only for what it used there, and was admit
 
 Parts and `KeyShare` calls did at first join a tail on arrival, because they were judged by a copy of the request that had not been made yet. A foreign-key check then waited for a whole queue of updates that it does not conflict with (`TestAKeyShareCallDoesNotWaitForALongQueueOfUpdates`), and a part was never told that it was stuck (`TestAPartAtTheBackOfALongQueueHearsThatItIsStuck`). And an upgrade could lead a tail, so that its transaction never heard who waited for it and did not yield (`TestAnUpgradeDoesNotHideThoseWhoWaitForItsTransaction`). Now a leader holds nothing.
 
-**Cost.** A call in a tail makes nobody yield until it is at the front: only the calls ahead of it do. That is [an open bug](nobody-yields-for-a-call-in-a-tail.md). One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. It is charged for the claims that it will have at the front, as a call outside a gate is. Rule 4 of the contract has the tail, and the new count of long holders. No format or protocol has changed.
+**Cost.** At first [nobody yielded for a call in a tail](nobody-yields-for-a-call-in-a-tail.md). One that wants two keys with long queues can wait for one queue after the other. With `skewed --callers 10000` the longest call took 9.5 s in place of 6.8 s, and in one run of three 82 transactions failed in place of 8, probably by their lock timeout of 10 s. That workload completed 15,000 to 23,000 a second, and 17,000 to 22,000 before. It is charged for the claims that it will have at the front, as a call outside a gate is. Rule 4 of the contract has the tail, and the new count of long holders. No format or protocol has changed.
 
 **Test.** `TestAJamClearsOnceCommitsAreQuickAgain` in `internal/node/jam_test.go`, on real processes. `TestSlowHoldersCostNoMoreWorkForALongerQueue` counts the work, for one table and for eight. It is in `internal/core/locktable/tail_test.go` with the tests of the other two causes, and `TestTailsAgreeWithTheModel` is in `property_test.go` beside it.

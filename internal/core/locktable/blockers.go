@@ -25,6 +25,7 @@ type pass uint8
 
 const (
 	ofWaiters   pass = iota // look up the holders of all that is wanted
+	ofTails                 // and of what the calls in tails need
 	amongRanges             // or ask of each holder whether anyone wants what it has; a range usually settles the matter
 	amongKeys
 )
@@ -74,13 +75,15 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 	if l.table != tb {
 		l.table, l.patience = tb, tb.held.size()
 		l.begin(ofWaiters)
-		if tb.wanted.size() > tb.held.size() {
+		if tb.wanted.size()+tb.tailEntries() > tb.held.size() {
 			l.begin(amongRanges)
 		}
 	}
 	claims := tb.held[l.mode].claims
 	if l.pass == ofWaiters {
 		claims = tb.wanted[l.mode].claims
+	} else if l.pass == ofTails {
+		claims = tb.inTails[l.mode].claims
 	}
 	switch {
 	case l.patience < 0: // as when many calls wait for the same many readers
@@ -88,7 +91,7 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 		l.begin(amongRanges)
 	case l.claim < len(claims):
 		c := claims[l.claim]
-		if c != nil && c.holding != nil && l.pass == ofWaiters {
+		if c != nil && c.holding != nil && l.pass < amongRanges {
 			return l.findHolders(c, yield)
 		}
 		l.claim, l.search = l.claim+1, (search{})
@@ -98,6 +101,8 @@ func (l *Listing) next(tb *table, yield func(*Txn)) (spent int) {
 	case l.mode+1 < keyspace.NumModes:
 		l.mode, l.claim = l.mode+1, 0
 		return l.mode / (keyspace.NumModes - 1) // one unit for all the modes of a pass
+	case l.pass == ofWaiters && tb.tailEntries() > 0:
+		l.begin(ofTails)
 	case l.pass == amongRanges:
 		l.begin(amongKeys)
 	default:
@@ -129,7 +134,7 @@ func (l *Listing) lookForWaiters(c *claim, yield func(*Txn)) (spent int) {
 	}
 	l.keys = sorted(c.appendKeys(l.keys[:0]))
 	p := piece{keys: l.keys, span: c.span, mode: c.mode, kind: c.kind}
-	if !l.table.wanted.conflicts(&p, others(c.holding), func(*claim, keyspace.Range) step { return stop }) {
+	if !l.table.meetAllWaiters(&p, others(c.holding), func(*claim, keyspace.Range) step { return stop }) {
 		yield(c.holding.txn)
 	}
 	return 8 + 6*len(p.keys)

@@ -5,7 +5,7 @@
 // # The parts
 //
 //	Txn ── holding (one for each table) ── claims ─────────► table.held
-//	 └──── call (waiting) ──┬── its need ──────────────────► table.wanted
+//	 └──── call (waiting) ──┬── its need ──────────────────► table.wanted, or table.inTails
 //	                        ├── its need inside its scope ► table.reserved
 //	                        └── parked on one held claim or one other call, or kept outside the table's gate
 //

@@ -13,9 +13,10 @@ import (
 type table struct {
 	id       keyspace.Table
 	held     layer
-	wanted   layer // all that waiting calls need
-	reserved layer // the part of that which later calls must leave alone
-	users    int   // holdings and claims
+	wanted   layer  // all that waiting calls need
+	reserved layer  // the part of that which later calls must leave alone
+	inTails  *layer // what the calls in tails need; nil until there has been one
+	users    int    // holdings and claims
 	waiters  int
 	sealed   int        // waiters
 	starved  int        // waiters
@@ -131,6 +132,9 @@ func (s *Shard) leaveTable(tb *table) {
 	s.dropHotspot(tb)
 	delete(s.tables, tb.id)
 	s.used -= tableBytes
+	if tb.inTails != nil {
+		tb.inTails, s.used = nil, s.used-layerBytes
+	}
 	tables.Put(tb)
 	if s.mostTables > 1024 && len(s.tables) < s.mostTables/8 { // a map never shrinks by itself
 		smaller := make(map[keyspace.Table]*table, len(s.tables))

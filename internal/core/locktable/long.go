@@ -66,7 +66,7 @@ func (s *Shard) NewRoot(t *Txn) {
 // wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked elsewhere.
 // Whom they are parked on may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
 func (s *Shard) wakeParkedElsewhere(t *Txn) (searched int) {
-	t.meetWaiters(true, func(w *claim, _ keyspace.Range) step {
+	t.meetWaiters(true, (*table).meetWanted, func(w *claim, _ keyspace.Range) step {
 		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.passive {
 			s.wake(c)
 		}
@@ -202,7 +202,7 @@ func (t *Txn) Waiters(yield func(Waiter) bool) {
 		return
 	}
 	key, shown := keyspace.Key{}, 0
-	t.meetWaiters(false, func(w *claim, keys keyspace.Range) step {
+	t.meetWaiters(false, (*table).meetAllWaiters, func(w *claim, keys keyspace.Range) step {
 		if w.call.passive {
 			return next
 		}
@@ -219,8 +219,12 @@ func (t *Txn) Waiters(yield func(Waiter) bool) {
 	})
 }
 
-// meetWaiters visits what others want of the locks of t.
-func (t *Txn) meetWaiters(softToo bool, visit visitor) {
+func (tb *table) meetWanted(p *piece, f filter, visit visitor) bool {
+	return tb.wanted.conflicts(p, f, visit)
+}
+
+// meetWaiters visits what others want of the locks of t, as meet finds it.
+func (t *Txn) meetWaiters(softToo bool, meet func(*table, *piece, filter, visitor) bool, visit visitor) {
 	for _, h := range t.holdings {
 		for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
 			c := h.claims[i].value
@@ -228,7 +232,7 @@ func (t *Txn) meetWaiters(softToo bool, visit visitor) {
 				continue
 			}
 			p := piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind}
-			if !h.table.wanted.conflicts(&p, others(h), visit) {
+			if !meet(h.table, &p, others(h), visit) {
 				return
 			}
 		}

@@ -80,8 +80,8 @@ func TestAccountingFollowsTheHeap(t *testing.T) {
 func (r *rig) keptForTails() (bytes int64) {
 	for _, t := range r.txns {
 		for _, c := range t.value.calls {
-			if c.inTail {
-				bytes += 2 * cost(c.need)
+			if c.inTail != nil {
+				bytes += c.dueAtFront()
 			}
 		}
 	}

@@ -4,6 +4,7 @@ package locktable
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"maps"
@@ -505,7 +506,7 @@ func (w *partsWorld) checkStamps() {
 // checkIndexes: every key and range of every claim is in its index once, in its place, and nothing else is.
 func (w *partsWorld) checkIndexes() {
 	for _, tb := range w.shard.tables {
-		for _, l := range []*layer{&tb.held, &tb.wanted, &tb.reserved} {
+		for _, l := range []*layer{&tb.held, &tb.wanted, &tb.reserved, cmp.Or(tb.inTails, new(layer))} {
 			for i := range l {
 				w.checkIndex(&l[i])
 			}

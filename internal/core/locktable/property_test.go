@@ -570,7 +570,7 @@ func (w *world) move() {
 		if standingOf(c) != stood[c] {
 			w.Fatalf("call %d stood %+v, and after the move %+v", c.id, stood[c], standingOf(c))
 		}
-		if c.real().inTail && hadLittle[c] {
+		if c.real().inTail != nil && hadLittle[c] {
 			w.checkTail(c) // its leader keeps its one key for it, or it had no claim to all of them
 		} else if stops := c.txn.real.call(c.id).stops; stops != nil && !hadStops[c] {
 			w.Fatalf("call %d reserved all that it needs, and after the move only %v", c.id, stops)

@@ -30,6 +30,7 @@ type call struct {
 	stops    []keyspace.Key // if not nil, it reserves only these: see noteStop
 	wanted   []*claim
 	reserved []*claim
+	inTail   *claim // unless nil, it stands in a tail, and this is in table.inTails
 
 	link       link
 	behind     *call // the call that it is parked on, if it is not parked on a held claim
@@ -54,7 +55,6 @@ type call struct {
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
 	replaced      bool   // it has needed a replacement while it waited
 	accompanies   bool
-	inTail        bool
 	wasStuck      bool // see givesWay and rank
 	side          side
 	question      question
@@ -128,7 +128,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 		s.joinTail(c, leader, a, p)
 		return
 	}
-	c.leaveTail()
+	s.leaveTail(c)
 	c.gap = o.claim != nil && o.claim.kind == coarseRange && c.onlyCoarseHolders(p.need)
 	stood := c.standing()
 	s.noteCover(c, p)
@@ -412,7 +412,7 @@ func (s *Shard) dropClaims(c *call) {
 	s.wakeAll(&c.followers)
 	s.leaveCompanions(c)
 	s.passTailOn(c)
-	c.leaveTail()
+	s.leaveTail(c)
 	c.wanted, c.reserved = s.replaceClaims(c, nil, c.wanted, nil, inTurn), s.replaceClaims(c, nil, c.reserved, nil, inTurn)
 	c.setScope(scope{})
 }

@@ -176,7 +176,7 @@ func (w *world) checkQueue() {
 		if real.shrunk != c.tailStamp && w.config.Bounds.Front != 0 {
 			c.stops, c.tailStamp = nil, real.shrunk // it may have been in a tail since the last check
 		}
-		if real.inTail {
+		if real.inTail != nil {
 			w.checkTail(c)
 			continue
 		}
@@ -198,7 +198,7 @@ func (w *world) checkQueue() {
 	}
 }
 
-// checkTail: only a newcomer stands in a tail, with no claims, and its leader reserves the key that it queues for.
+// checkTail: only a newcomer stands in a tail, with no claims but its own kind, and its leader reserves the key that it queues for.
 func (w *world) checkTail(c *mcall) {
 	real := c.real()
 	if c.txn.holder || w.isOverdue(c) || len(real.wanted)+len(real.reserved) > 0 || real.stuck() || real.tail.first() != nil {
@@ -253,12 +253,12 @@ func (w *world) checkEdges() {
 		if c.outside() {
 			need, found = nil, true // it holds nothing, so no cycle runs through it
 		}
-		inTail := c.real().inTail // likewise. It has its edges, but its blockers need not be told
+		inTail := c.real().inTail != nil // likewise, but it has its edges
 		for _, t := range w.txns {
 			s := sighting{c.id, t}
 			e, ok := edges[s]
 			hard := t != c.txn && t.held.conflict(need)
-			if hard != (ok && !e.Soft) || passive && e.Soft || ok && !inTail && blockers[t] != 1 {
+			if hard != (ok && !e.Soft) || passive && e.Soft || ok && (hard || !inTail) && blockers[t] != 1 {
 				w.Fatalf("call %d and txn %d: conflict %v, edge %v %+v, blocker %d times", c.id, t.name, hard, ok, e, blockers[t])
 			}
 			if at := (mlocks{w.mlock(e.Keys, keyspace.Exclusive, 0, 0)}); hard && !(at.conflict(need) && at.conflict(t.held)) {

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"unsafe"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -11,7 +12,8 @@ import (
 // long enough to turn other holders long: the table would never get back to its rate.
 //
 // So only the front of a long queue waits in the usual way. The rest is its tail, a line that one of those calls leads.
-// A call in a tail has no claims, so it holds up nobody and is never stuck, and nothing wakes it until it is the first.
+// A call in a tail has no claims where other calls search, so it holds up nobody and is never stuck, and nothing wakes it until it is the first.
+// Its keys are in a layer of their own, which only says whether someone waits for a holder (rule 22).
 // Its leader keeps later newcomers from the key that it queues for. Its other keys stay free, for if it reserved one that is
 // in demand, that key's queue would have to wait for the whole of this one.
 //
@@ -62,7 +64,28 @@ func (s *Shard) tailFor(c *call, a *ask, need []piece, o obstacle) *call {
 
 // admitToTail reports whether c has room in a tail, where it is charged for a whole reservation. Only one that has claims may have less.
 func (s *Shard) admitToTail(c *call, p *plan) bool {
+	if tb := c.holding.table; tb.inTails == nil {
+		if !s.admit(layerBytes, 0) {
+			return false
+		}
+		tb.inTails, s.used = new(layer), s.used+layerBytes
+	}
 	return len(c.wanted) == 0 || s.admit(cost(p.need), 0)
+}
+
+const layerBytes = int64(unsafe.Sizeof(layer{}))
+
+// tailEntries is how many keys the calls in the tails of tb need.
+func (tb *table) tailEntries() int {
+	if tb.inTails == nil {
+		return 0
+	}
+	return tb.inTails.size()
+}
+
+// meetAllWaiters visits what the calls inside tb want of p, those in tails last. It reports false if it was told to stop.
+func (tb *table) meetAllWaiters(p *piece, f filter, visit visitor) bool {
+	return tb.wanted.conflicts(p, f, visit) && (tb.inTails == nil || tb.inTails.conflicts(p, f, visit))
 }
 
 // joinTail puts c in the tail of leader. It keeps its need, so that it can say whom it waits for.
@@ -70,15 +93,25 @@ func (s *Shard) joinTail(c, leader *call, a *ask, p *plan) {
 	c.wasStuck = false // or every later call would go before it: see rank
 	leader.tail.join(c)
 	s.setAside(c, a, p)
-	c.need, c.key, c.stops, c.inTail = []piece{keysPiece(c.keys, c.mode)}, leader.key, []keyspace.Key{leader.key}, true
-	s.resize(c, c.size(), c.cost()+pieceBytes+keyBytes+2*c.needCost) // with what it will take at the front, where it cannot be refused
+	c.need, c.key, c.stops = []piece{keysPiece(c.keys, c.mode)}, leader.key, []keyspace.Key{leader.key}
+	c.inTail = s.replaceClaims(c, c.holding.table.inTails, nil, c.need, inTurn)[0]
+	s.resize(c, c.size(), c.cost()+pieceBytes+keyBytes+c.dueAtFront())
 	c.setSide(uncounted)
 }
 
+// dueAtFront is how much more a call in a tail will take at the front, where it cannot be refused. It has two claims there.
+func (c *call) dueAtFront() int64 {
+	if c.inTail.run {
+		return 2 * c.needCost // a run takes no room in an index
+	}
+	return c.needCost
+}
+
 // leaveTail makes c start afresh, as a call that joins a crowd.
-func (c *call) leaveTail() {
-	if c.inTail {
-		c.inTail, c.need, c.stops = false, nil, c.stops[:0:0]
+func (s *Shard) leaveTail(c *call) {
+	if c.inTail != nil {
+		s.drop(c.inTail)
+		c.inTail, c.need, c.stops = nil, nil, c.stops[:0:0]
 		c.shrunk++ // nobody has noted whether its edges lapsed
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 func (t *txn) lockRange(table int, mode keyspace.Mode, lo, hi int64, then func(error)) {
@@ -628,7 +627,6 @@ func TestAWaiterThatIsPausedDelaysNoYieldForAnother(t *testing.T) {
 
 // Rule 22. The waiter wants a hot key, and one that X holds while it waits for an idle holder.
 func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
-	suite.KnownIssue(t)
 	const hot, cold = 1, 2
 	for _, ahead := range []int{20, 100} {
 		d := newBed(1, time.Millisecond)
@@ -653,6 +651,37 @@ func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
 		}
 		if took := yielded - asked; took > 500*time.Millisecond {
 			t.Errorf("with %d calls ahead of the waiter, X yielded after %v", ahead, took.Round(time.Millisecond))
+		}
+	}
+}
+
+// Here X takes the key, or a range around it, only when the waiter already stands in the tail.
+func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
+	const hot, cold = 1, 2
+	for _, ranged := range []bool{false, true} {
+		d := newBed(1, time.Millisecond)
+		tables := d.apart(2)
+		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		x.MayYield = true
+		d.take(idle, tables[0], 1)
+		for range 100 {
+			queued := d.begin(d.Clients[2])
+			queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+		}
+		d.run(10 * time.Millisecond)
+		both := new(holder.Call)
+		d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+		d.run(200 * time.Millisecond)
+
+		var outcome error
+		next := func(error) { x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err }) }
+		if ranged {
+			x.lockRange(tables[1], keyspace.Exclusive, cold, cold+5, next)
+		} else {
+			x.lock(tables[1], keyspace.Exclusive, cold, next)
+		}
+		if d.run(20 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+			t.Errorf("with a range: %t, X's call has not yielded: %v", ranged, outcome)
 		}
 	}
 }
