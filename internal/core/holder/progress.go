@@ -113,7 +113,7 @@ func (h *Holder) report(t *Txn, p progress) {
 		case s.open(h.now):
 			br.progress, br.reported, br.unsure = p.state, true, false
 			out := h.newRequest(wire.Op_PROGRESS)
-			out.Progress, out.Root = p.state, p.root.Wire()
+			out.Progress, out.Root, out.WaitsAt = p.state, p.root.Wire(), t.waitsAt()
 			h.sendFor(br, out)
 		default:
 			t.reported = true

@@ -172,6 +172,15 @@ func (h *Holder) setLead(c *Call, p *part, leadOnly bool) {
 	}
 }
 
+// waitsAt says where the lead of the transaction's only call is, so that owners know which parts rule 2 will give back.
+// A wait for such a part is not deep. If it were, both calls would give way at once, and could swap their parts again and again.
+func (t *Txn) waitsAt() *wire.Position {
+	if calls := t.calls; len(calls) == 1 && calls[0].lead != nil {
+		return &wire.Position{Table: uint64(calls[0].lead.ask.table), Shard: uint32(calls[0].lead.shard)}
+	}
+	return nil
+}
+
 // partQueued handles an owner's word that a part waits, and reports whether that is what its call waits for now.
 func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	c, p := r.call, r.part

@@ -100,7 +100,7 @@ func (o *obstacle) cause() cause {
 	return cause{}
 }
 
-// deep reports whether the holder in the way is waiting too.
+// deep reports whether the holder in the way is waiting too, and will keep that lock meanwhile.
 func (o *obstacle) deep() bool {
 	switch {
 	case o.claim == nil:
@@ -108,7 +108,7 @@ func (o *obstacle) deep() bool {
 	case o.claim.call != nil:
 		return o.claim.call.deep
 	}
-	return o.claim.holding.txn.state.waits()
+	return o.claim.holding.txn.state.waits() && !o.claim.givesWay()
 }
 
 // maxLongHolders is how many slow holders may follow one another, each having taken a key that a call

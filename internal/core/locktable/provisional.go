@@ -95,6 +95,22 @@ func (c *claim) soft() bool {
 	return p != nil && !p.pinned && !p.revocable
 }
 
+// A Lead is the part for which a transaction's call waits. A call's parts are ordered by table, and then by shard.
+type Lead struct {
+	Table               keyspace.Table
+	Known, InLaterShard bool
+}
+
+// SetLead goes with SetState. It applies from the next look at each call that waits for t.
+func (t *Txn) SetLead(lead Lead) { t.lead = lead }
+
+// givesWay reports whether a held claim is a part that does not come before its call's lead. Its client gives that back as soon as it is contested.
+func (c *claim) givesWay() bool {
+	lead, table := c.holding.txn.lead, c.holding.table.id
+	before := table < lead.Table || table == lead.Table && lead.InLaterShard
+	return lead.Known && !before && c.soft()
+}
+
 func (h *holding) pin(call uint64) {
 	for i := range h.txn.provisions {
 		if p := &h.txn.provisions[i]; p.holding == h && p.call == call {

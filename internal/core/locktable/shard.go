@@ -97,7 +97,8 @@ type Txn struct {
 	byTable      map[keyspace.Table]*holding // only if there are many
 	calls        []*call                     // by id
 	provisions   []provision                 // likewise
-	entries      int                         // held and asked for, in all tables: its size, when memory is short
+	lead         Lead
+	entries      int // held and asked for, in all tables: its size, when memory is short
 	locked       int64
 	keptBelow    uint64 // its client will give back no grant with a lower id
 	seen         uint64 // the last Walk that reported a hard edge to it

@@ -3,6 +3,7 @@ package owner
 import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -62,6 +63,7 @@ func (o *Owner) noteProgress(rec *record, r *wire.Request) {
 		rec.timer.stop()
 		rec.mayYield = rec.said == locktable.Yielding
 	}
+	rec.locks.SetLead(leadOf(r.WaitsAt, rec.shard))
 	o.setState(rec, rec.said)
 	if rec.said == locktable.Yielding && rec.wantedBy == nil {
 		o.remindWanted(rec) // its waiters may be parked on another holder, and by the next round it may be between two obstacles
@@ -70,6 +72,10 @@ func (o *Owner) noteProgress(rec *record, r *wire.Request) {
 		rec.root = root
 		rec.shard.locks.NewRoot(rec.locks)
 	}
+}
+
+func leadOf(at *wire.Position, s *shard) locktable.Lead {
+	return locktable.Lead{Known: at != nil, Table: keyspace.Table(at.GetTable()), InLaterShard: int(at.GetShard()) > s.number}
 }
 
 // checkRoot answers only if root is no longer long in its own right. holder/root.go says why clients ask.

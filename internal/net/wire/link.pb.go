@@ -592,6 +592,59 @@ func (x *Root) GetHolder() *TxnID {
 	return nil
 }
 
+// The parts of a call are ordered by table, and then by shard.
+type Position struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Position) Reset() {
+	*x = Position{}
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Position) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Position) ProtoMessage() {}
+
+func (x *Position) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Position.ProtoReflect.Descriptor instead.
+func (*Position) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Position) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Position) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 // What an owner asks a waiter's client before it tells a holder that its lock is wanted.
 type Inquiry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -606,7 +659,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +671,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +684,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Inquiry) GetHolder() *TxnID {
@@ -718,6 +771,8 @@ type Request struct {
 	Obstacle *Obstacle `protobuf:"bytes,34,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// CHECK_ROOT; and PROGRESS, if the transaction is stuck behind a holder and may not yield.
 	Root *Root `protobuf:"bytes,60,opt,name=root,proto3" json:"root,omitempty"`
+	// PROGRESS: the part that its only call waits for. Any other that does not come before this is given back when it is wanted.
+	WaitsAt *Position `protobuf:"bytes,222,opt,name=waits_at,json=waitsAt,proto3" json:"waits_at,omitempty"`
 	// It has waited for the link's window, so its call may have returned before it was sent.
 	KeptBack bool `protobuf:"varint,221,opt,name=kept_back,json=keptBack,proto3" json:"kept_back,omitempty"`
 	// IT_WAITS: repeats the inquiry.
@@ -746,7 +801,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +813,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +826,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetOp() Op {
@@ -1026,6 +1081,13 @@ func (x *Request) GetRoot() *Root {
 	return nil
 }
 
+func (x *Request) GetWaitsAt() *Position {
+	if x != nil {
+		return x.WaitsAt
+	}
+	return nil
+}
+
 func (x *Request) GetKeptBack() bool {
 	if x != nil {
 		return x.KeptBack
@@ -1126,7 +1188,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1200,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1213,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetToken() []byte {
@@ -1281,7 +1343,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1355,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[6]
+	mi := &file_rowlock_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1368,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetKind() Kind {
@@ -1655,7 +1717,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1729,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[7]
+	mi := &file_rowlock_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1742,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retained) GetTable() uint64 {
@@ -1709,7 +1771,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[8]
+	mi := &file_rowlock_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1783,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[8]
+	mi := &file_rowlock_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1796,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cluster) GetId() string {
@@ -1772,7 +1834,7 @@ type Served struct {
 
 func (x *Served) Reset() {
 	*x = Served{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[9]
+	mi := &file_rowlock_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1846,7 @@ func (x *Served) String() string {
 func (*Served) ProtoMessage() {}
 
 func (x *Served) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[9]
+	mi := &file_rowlock_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1859,7 @@ func (x *Served) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Served.ProtoReflect.Descriptor instead.
 func (*Served) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Served) GetShard() uint32 {
@@ -1839,7 +1901,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[10]
+	mi := &file_rowlock_wire_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1913,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[10]
+	mi := &file_rowlock_wire_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1926,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1906,12 +1968,14 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06let_go\x18\x04 \x01(\rR\x05letGo\"I\n" +
 	"\x04Root\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
-	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"q\n" +
+	"\x06holder\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\"6\n" +
+	"\bPosition\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"q\n" +
 	"\aInquiry\x12+\n" +
 	"\x06holder\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12#\n" +
 	"\rholders_clock\x18\x02 \x01(\x10R\fholdersClock\x12\x14\n" +
-	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xcf\n" +
-	"\n" +
+	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\x83\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1950,7 +2014,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
 	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
-	"\x04root\x18< \x01(\v2\x12.rowlock.wire.RootR\x04root\x12\x1c\n" +
+	"\x04root\x18< \x01(\v2\x12.rowlock.wire.RootR\x04root\x122\n" +
+	"\bwaits_at\x18\xde\x01 \x01(\v2\x16.rowlock.wire.PositionR\awaitsAt\x12\x1c\n" +
 	"\tkept_back\x18\xdd\x01 \x01(\bR\bkeptBack\x120\n" +
 	"\ainquiry\x18\xdc\x01 \x01(\v2\x15.rowlock.wire.InquiryR\ainquiry\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
@@ -2133,7 +2198,7 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_rowlock_wire_link_proto_goTypes = []any{
 	(Op)(0),          // 0: rowlock.wire.Op
 	(Progress)(0),    // 1: rowlock.wire.Progress
@@ -2142,45 +2207,47 @@ var file_rowlock_wire_link_proto_goTypes = []any{
 	(*Obstacle)(nil), // 4: rowlock.wire.Obstacle
 	(*Place)(nil),    // 5: rowlock.wire.Place
 	(*Root)(nil),     // 6: rowlock.wire.Root
-	(*Inquiry)(nil),  // 7: rowlock.wire.Inquiry
-	(*Request)(nil),  // 8: rowlock.wire.Request
-	(*Hello)(nil),    // 9: rowlock.wire.Hello
-	(*Reply)(nil),    // 10: rowlock.wire.Reply
-	(*Retained)(nil), // 11: rowlock.wire.Retained
-	(*Cluster)(nil),  // 12: rowlock.wire.Cluster
-	(*Served)(nil),   // 13: rowlock.wire.Served
-	(*Route)(nil),    // 14: rowlock.wire.Route
-	(*Wait)(nil),     // 15: rowlock.wire.Wait
-	(*TxnID)(nil),    // 16: rowlock.wire.TxnID
-	(*Probe)(nil),    // 17: rowlock.wire.Probe
+	(*Position)(nil), // 7: rowlock.wire.Position
+	(*Inquiry)(nil),  // 8: rowlock.wire.Inquiry
+	(*Request)(nil),  // 9: rowlock.wire.Request
+	(*Hello)(nil),    // 10: rowlock.wire.Hello
+	(*Reply)(nil),    // 11: rowlock.wire.Reply
+	(*Retained)(nil), // 12: rowlock.wire.Retained
+	(*Cluster)(nil),  // 13: rowlock.wire.Cluster
+	(*Served)(nil),   // 14: rowlock.wire.Served
+	(*Route)(nil),    // 15: rowlock.wire.Route
+	(*Wait)(nil),     // 16: rowlock.wire.Wait
+	(*TxnID)(nil),    // 17: rowlock.wire.TxnID
+	(*Probe)(nil),    // 18: rowlock.wire.Probe
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
-	15, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
+	16, // 0: rowlock.wire.Obstacle.wait:type_name -> rowlock.wire.Wait
 	6,  // 1: rowlock.wire.Obstacle.root:type_name -> rowlock.wire.Root
-	16, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
-	16, // 3: rowlock.wire.Inquiry.holder:type_name -> rowlock.wire.TxnID
+	17, // 2: rowlock.wire.Root.holder:type_name -> rowlock.wire.TxnID
+	17, // 3: rowlock.wire.Inquiry.holder:type_name -> rowlock.wire.TxnID
 	0,  // 4: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
 	1,  // 5: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
 	4,  // 6: rowlock.wire.Request.obstacle:type_name -> rowlock.wire.Obstacle
 	6,  // 7: rowlock.wire.Request.root:type_name -> rowlock.wire.Root
-	7,  // 8: rowlock.wire.Request.inquiry:type_name -> rowlock.wire.Inquiry
-	9,  // 9: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
-	17, // 10: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
-	2,  // 11: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	3,  // 12: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	11, // 13: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	12, // 14: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	13, // 15: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
-	14, // 16: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	17, // 17: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
-	4,  // 18: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
-	15, // 19: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
-	7,  // 20: rowlock.wire.Reply.inquiry:type_name -> rowlock.wire.Inquiry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 8: rowlock.wire.Request.waits_at:type_name -> rowlock.wire.Position
+	8,  // 9: rowlock.wire.Request.inquiry:type_name -> rowlock.wire.Inquiry
+	10, // 10: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	18, // 11: rowlock.wire.Request.probe:type_name -> rowlock.wire.Probe
+	2,  // 12: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	3,  // 13: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	12, // 14: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	13, // 15: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	14, // 16: rowlock.wire.Reply.serving:type_name -> rowlock.wire.Served
+	15, // 17: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	18, // 18: rowlock.wire.Reply.probe:type_name -> rowlock.wire.Probe
+	4,  // 19: rowlock.wire.Reply.obstacle:type_name -> rowlock.wire.Obstacle
+	16, // 20: rowlock.wire.Reply.waiter:type_name -> rowlock.wire.Wait
+	8,  // 21: rowlock.wire.Reply.inquiry:type_name -> rowlock.wire.Inquiry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }
@@ -2195,7 +2262,7 @@ func file_rowlock_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

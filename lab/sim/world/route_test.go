@@ -405,7 +405,6 @@ func TestAClientNoticesADeadConnectionToANodeThatHadNoLease(t *testing.T) {
 // Two calls for the same two keys have waited for long, and the keys come free at about the same time. Each call can then be granted
 // what the other waits for. If both give that back, they have only changed places. One after the other they need about ten round trips.
 func TestTwoCallsDoNotKeepGivingWayToEachOther(t *testing.T) {
-	suite.KnownIssue(t)
 	const roundTrip, mostRoundTrips = 150 * time.Millisecond, 30
 	tables, keys := []int{2, 3}, []keyspace.Key{keyspace.Int(1)}
 	for seed := range uint64(144) {
