@@ -186,6 +186,7 @@ func (w *world) checkStuck(c *mcall) {
 	}) {
 		w.Fatalf("call %d is %+v, and no holder in its way fits that and knows of it", c.id, q)
 	}
+	w.checkPlace(c, q, need)
 	itsTurn := real.behind == nil || real.behind.id > c.id
 	if i := slices.IndexFunc(w.txns, func(t *mtxn) bool { return t.real.ID == q.Holder }); q.Stuck && itsTurn && q.Holder != c.longHolder {
 		c.longHolder = q.Holder
@@ -259,4 +260,17 @@ func (w *world) wanted(holder *Txn, by Waiter) {
 		w.Fatalf("txn %d is told that it is wanted at %+v", t.name, at)
 	}
 	t.wanted = true
+}
+
+// checkPlace: if a call is told that it is stuck at a key which that holder keeps from it, its retry will wait for that very key (rule 23).
+func (w *world) checkPlace(c *mcall, q Queuing, need mlocks) {
+	i := slices.IndexFunc(w.txns, func(t *mtxn) bool { return t.real.ID == q.Holder })
+	if !q.Stuck || i < 0 || w.txns[i] == c.txn || q.At.Keys.Lo != q.At.Keys.Hi {
+		return
+	}
+	at := mlocks{w.mlock(q.At.Keys, q.At.Mode, 0, 0)}
+	needed := need.where(func(l mlock) bool { return l.mode >= q.At.Mode }).have(at[0].lo)
+	if p, found := c.txn.real.PlaceOf(c.id, w.txns[i].real); needed && w.txns[i].held.conflict(at) && !(found && p.Keys.Contains(q.At.Keys.Lo)) {
+		w.Fatalf("call %d is stuck at %+v, and its place is %+v", c.id, q.At, p)
+	}
 }

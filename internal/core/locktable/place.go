@@ -14,17 +14,30 @@ type Place struct {
 const mostAhead = 64
 
 // PlaceOf returns the lock of holder for which a call of t waits, directly or through the calls that it is parked behind.
-func (t *Txn) PlaceOf(call uint64, holder *Txn) (_ Place, found bool) {
+// It prefers the key at which the call is said to be stopped, since that is what its caller is told that it has yielded to.
+func (t *Txn) PlaceOf(call uint64, holder *Txn) (p Place, found bool) {
 	c := t.call(call)
 	h := holder.find(c.holding.table.id)
-	for n := 0; n < mostAhead && h != nil && c != nil; n, c = n+1, c.behind {
-		for i := range c.need {
-			if p, needed := c.need[i].clip(only(c.key)); needed {
-				if held := h.inTheWay(c.key, p.mode, func(*claim) bool { return true }); held != nil && held.kind == exactKeys {
-					return Place{h.table.id, p.mode, only(c.key), false}, true
-				} else if held != nil {
-					return Place{h.table.id, p.mode, held.span, true}, true
-				}
+	if h == nil {
+		return Place{}, false
+	}
+	if at := c.stop().Keys; at.Lo == at.Hi {
+		p, found = c.placeAt(at.Lo, h)
+	}
+	for n := 0; !found && n < mostAhead && c != nil; n, c = n+1, c.behind {
+		p, found = c.placeAt(c.key, h)
+	}
+	return p, found
+}
+
+// placeAt returns the lock of h that keeps k from c.
+func (c *call) placeAt(k keyspace.Key, h *holding) (_ Place, found bool) {
+	for i := range c.need {
+		if p, needed := c.need[i].clip(only(k)); needed {
+			if held := h.inTheWay(k, p.mode, func(*claim) bool { return true }); held != nil && held.kind == exactKeys {
+				return Place{h.table.id, p.mode, only(k), false}, true
+			} else if held != nil {
+				return Place{h.table.id, p.mode, held.span, true}, true
 			}
 		}
 	}
