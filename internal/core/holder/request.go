@@ -119,6 +119,9 @@ func (h *Holder) addCall(t *Txn, c *Call) {
 	}
 	h.lastCall++
 	c.serial, c.began, t.calls = h.lastCall, h.now, append(t.calls, c)
+	if len(t.calls) > 1 {
+		t.calls[0].besideOthers, c.besideOthers = true, true // any in between have it already
+	}
 	if len(t.calls) > len(t.callList) {
 		clear(t.callList[:]) // the list has moved, and its old room would keep a Call that others go on to use
 	}

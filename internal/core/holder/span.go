@@ -39,6 +39,7 @@ type span struct {
 	gaveWay               int
 	swapped               bool       // a lead that needed a replacement has been granted
 	swappedAt             clock.Time // the last time
+	besideOthers          bool       // its transaction has had another call out since then
 	swapsOnCycle          bool       // and an owner has since insisted on a part, or a probe has found a cycle
 	exposed               bool       // see rule 5
 	failure               error      // it will end with this, once its parts have been given back
@@ -112,12 +113,13 @@ func (r *request) leadBeside() uint64 {
 
 // noteSwap follows when a lead that needed a replacement has been granted. An owner that heeds the lead lets that happen too soon
 // only when the transaction's locks there have changed. But another call can change them so often that no probe gets round a cycle.
+// Without another call the replacement was free each time, and the next wait is for a new holder.
 func (h *Holder) noteSwap(c *Call) {
-	if c.heeded && c.swapped && h.now.Sub(c.swappedAt) < wire.CycleBound {
+	if c.heeded && c.swapped && c.besideOthers && h.now.Sub(c.swappedAt) < wire.CycleBound {
 		c.txn.keepsPartsUntil = h.now.Add(wire.CycleBound)
 		h.watch(c.txn)
 	}
-	c.swapped, c.swappedAt = true, h.now
+	c.swapped, c.swappedAt, c.besideOthers = true, h.now, len(c.txn.calls) > 1
 }
 
 // tendKeptParts gives back the parts that t has kept since noteSwap, once any cycle has had its time.

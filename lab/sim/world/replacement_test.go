@@ -238,6 +238,29 @@ func TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain(t *testing.T) {
 	}
 }
 
+// No other call changes the job's locks. But each time that its replacement comes free, another idle holder takes a key in the gap.
+func TestALockAllThatWaitsForOneHolderOfAGapAfterAnotherHoldsNothing(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	job, idle, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+	d.take(idle, 3, 100_000)
+	job.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(1, 6000)},
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(130_000, 6000)},
+	}), func(err error) { t.Fatalf("the scene has gone wrong: %v", err) })
+	d.run(200 * time.Millisecond)
+	for range 2 {
+		next := d.begin(d.Clients[1])
+		next.lock(3, keyspace.Exclusive, 100_000, ignore)
+		d.run(10 * time.Millisecond)
+		idle.release()
+		idle = next
+		d.run(200 * time.Millisecond)
+	}
+	if !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
+		t.Error("it keeps a part")
+	}
+}
+
 func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	d.scanningJob(scans["rollbacks"], time.Minute)
