@@ -20,12 +20,13 @@ type idleness struct {
 type blocker struct {
 	bookmark
 	watched bool // it is listed for its watches, and not for a call
+	ofTail  bool // it holds up only calls in tails
 }
 
 // noteWatched has the next round look at rec, if there is an idle limit.
 func (o *Owner) noteWatched(rec *record) {
 	if o.config.IdleLimit > 0 && len(rec.watches) > 0 && rec.idle.watchedIn <= o.rounds {
-		rec.idle.watchedIn, o.watched = o.rounds+1, append(o.watched, blocker{rec.bookmark(), true})
+		rec.idle.watchedIn, o.watched = o.rounds+1, append(o.watched, blocker{bookmark: rec.bookmark(), watched: true})
 	}
 }
 

@@ -96,6 +96,11 @@ func (o *Owner) resumeNotices() {
 		if rec == nil {
 			continue
 		}
+		if next.ofTail {
+			o.remindWanted(rec)
+			effort -= messageEffort
+			continue
+		}
 		o.noteWatched(rec)
 		if !next.watched || rec.yielded() > 0 {
 			o.noteBlocking(rec)
@@ -113,7 +118,7 @@ func (o *Owner) listSlice() (more bool) {
 			if o.listing.Done() {
 				o.listing = s.locks.ListBlockers()
 			}
-			o.listing.Step(func(t *locktable.Txn) { o.unnotified = append(o.unnotified, blocker{bookmark: recordOf(t).bookmark()}) })
+			o.listing.Step(o.listBlocker)
 			if !o.listing.Done() {
 				return true
 			}
@@ -121,6 +126,14 @@ func (o *Owner) listSlice() (more bool) {
 		o.unlisted, o.listing = o.unlisted[1:], locktable.Listing{}
 	}
 	return len(o.unlisted) > 0
+}
+
+// listBlocker leaves out one that holds up only calls in tails, unless it may have to yield. In a convoy there are thousands,
+// and their blocking notices would keep those of the deadlocked waiting.
+func (o *Owner) listBlocker(t *locktable.Txn) {
+	if rec, ofTail := recordOf(t), o.listing.InTails(); !ofTail || rec.mayYield && !t.State().Active() {
+		o.unnotified = append(o.unnotified, blocker{bookmark: rec.bookmark(), ofTail: ofTail})
+	}
 }
 
 func (o *Owner) notify(rec *record, fresh bool, payer *deadlock.Allowance) {

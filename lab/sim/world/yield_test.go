@@ -655,6 +655,29 @@ func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
 	}
 }
 
+// Here X has long been stuck when the waiter comes.
+func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
+	const hot, cold = 1, 2
+	d := newBed(1, time.Millisecond)
+	tables := d.apart(2)
+	idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[0], 1)
+	d.take(x, tables[1], cold)
+	var outcome error
+	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	for range 100 {
+		queued := d.begin(d.Clients[2])
+		queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+	}
+	d.run(500 * time.Millisecond)
+	both := new(holder.Call)
+	d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+	if d.run(wire.Round + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("X's call has not yielded: %v", outcome)
+	}
+}
+
 // Here X takes the key, or a range around it, only when the waiter already stands in the tail.
 func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
 	const hot, cold = 1, 2
