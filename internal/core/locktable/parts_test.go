@@ -494,7 +494,7 @@ func (w *partsWorld) checkStamps() {
 					seen.lapsed = len(seen.stamps)
 				case slices.Contains(seen.stamps[:seen.lapsed], e.Stamp):
 					w.Fatalf("the edge from call %d to txn %d has lapsed, and shows an earlier stamp", c.id, o.name)
-				case !c.inTail:
+				case c.inTail == nil:
 					seen.stamps = append(seen.stamps, e.Stamp)
 				}
 				w.seen[edgeOf{c.id, o}] = seen
