@@ -12,6 +12,7 @@ type Listing struct {
 	// because a removal moves the last into its place: one that has been seen, or is new.
 	tables, forks int
 	inTails       bool // it is going through the tables for the second time
+	noTails       bool
 
 	table       *table // the one that it is in, if any
 	pass        pass
@@ -39,6 +40,12 @@ func (s *Shard) ListBlockers() Listing {
 	return Listing{shard: s, mark: s.tick(), tables: len(s.contended), forks: len(s.forks)}
 }
 
+// WithoutTails leaves out those that hold up only calls in tails.
+func (l Listing) WithoutTails() Listing {
+	l.noTails = true
+	return l
+}
+
 // Done reports whether Step has nothing left to do. It is true of the zero Listing.
 func (l *Listing) Done() bool { return l.tables == 0 && l.forks == 0 }
 
@@ -56,7 +63,7 @@ func (l *Listing) Step(yield func(*Txn)) {
 	}
 	l.tables, l.forks = min(l.tables, len(s.contended)), min(l.forks, len(s.forks))
 	left := l.walk(listingEffort, once)
-	if l.Done() && !l.inTails {
+	if l.Done() && !l.inTails && !l.noTails {
 		l.inTails, l.tables, l.table = true, len(s.contended), nil
 		l.walk(left, once)
 	}

@@ -110,7 +110,7 @@ func (c *call) dueAtFront() int64 {
 // leaveTail makes c start afresh, as a call that joins a crowd.
 func (s *Shard) leaveTail(c *call) {
 	if c.inTail != nil {
-		s.drop(c.inTail)
+		s.dropAtOnce(c.inTail) // its memory is about to pay for a claim at the front
 		c.inTail, c.need, c.stops = nil, nil, c.stops[:0:0]
 		c.shrunk++ // nobody has noted whether its edges lapsed
 	}

@@ -73,6 +73,15 @@ func (s *Shard) drop(c *claim) {
 	s.dropped = append(s.dropped, c)
 }
 
+// dropAtOnce is drop for a claim of a few keys on which nobody is parked. It leaves nothing to Work.
+func (s *Shard) dropAtOnce(c *claim) {
+	c.holding, c.call = nil, nil
+	if !c.run {
+		s.unindexKeys(c, c.len())
+	}
+	s.freeClaim(c)
+}
+
 // tidy takes dropped claims out of their indexes, and returns the effort that it spent.
 // The latest go first, so that a huge release delays no small one.
 func (s *Shard) tidy(effort int) (spent int) {

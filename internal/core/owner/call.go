@@ -42,6 +42,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	}
 	again := r.Id <= rec.lastID
 	rec.lastCall, rec.lastID, rec.mayYield = o.now, max(rec.lastID, r.Id), r.MayYield
+	s.hasYielders = s.hasYielders || r.MayYield
 	if rec.chosen == r.Id && rec.chosenOn != l.client.generation { // the verdict was lost with its connection
 		o.spare(rec, r.Id)
 	}

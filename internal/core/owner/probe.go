@@ -116,7 +116,7 @@ func (o *Owner) listSlice() (more bool) {
 	for shards := shardsPerSlice; shards > 0 && len(o.unlisted) > 0; shards-- {
 		if s := o.unlisted[0]; o.serves(s) {
 			if o.listing.Done() {
-				o.listing = s.locks.ListBlockers()
+				o.listing = s.listBlockers()
 			}
 			o.listing.Step(o.listBlocker)
 			if !o.listing.Done() {
@@ -126,6 +126,14 @@ func (o *Owner) listSlice() (more bool) {
 		o.unlisted, o.listing = o.unlisted[1:], locktable.Listing{}
 	}
 	return len(o.unlisted) > 0
+}
+
+// listBlockers spares itself the tails where nobody could yield for them.
+func (s *shard) listBlockers() locktable.Listing {
+	if s.hasYielders {
+		return s.locks.ListBlockers()
+	}
+	return s.locks.ListBlockers().WithoutTails()
 }
 
 // listBlocker leaves out one that holds up only calls in tails, unless it may have to yield. In a convoy there are thousands,

@@ -62,6 +62,7 @@ func (o *Owner) noteProgress(rec *record, r *wire.Request) {
 	} else {
 		rec.timer.stop()
 		rec.mayYield = rec.said == locktable.Yielding
+		rec.shard.hasYielders = rec.shard.hasYielders || rec.mayYield
 	}
 	rec.locks.SetLead(leadOf(r.WaitsAt, rec.shard))
 	o.setState(rec, rec.said)

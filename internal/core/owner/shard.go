@@ -30,6 +30,8 @@ type shard struct {
 	watches int // of its records
 	pace    pace
 	calls   uint64
+
+	hasYielders bool // a transaction that may yield has been here
 }
 
 // staged reports whether s has come from elsewhere and is not yet open. Some transactions in its lock table may have no record yet.
