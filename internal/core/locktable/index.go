@@ -133,7 +133,7 @@ func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
 	x.table, x.hash.seed = h.table, s.config.Seed
 	x.table.users++
 	bytes := claimBytes + 8*int64(cap(c.words))
-	if priority := s.priority(); c.kind != exactKeys {
+	if priority := s.priorityIn(l, h, age); c.kind != exactKeys {
 		x.ranges = x.ranges.insert(c, priority)
 		x.size += 2
 		bytes += spanBytes + tailBytes(c.span.Lo, c.span.Hi)
@@ -147,6 +147,15 @@ func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
 
 // priority draws the place of a claim in a tree of spans.
 func (s *Shard) priority() uint64 { return keyspace.Mix(s.tick() ^ s.config.Seed) }
+
+// priorityIn draws nothing for a call in a tail, which has one claim and so can use its age.
+// That layer then has no effect at all on the shape of the others, or on which obstacle a search meets first.
+func (s *Shard) priorityIn(l *layer, h *holding, age uint64) uint64 {
+	if l == h.table.inTails {
+		return keyspace.Mix(age ^ s.config.Seed)
+	}
+	return s.priority()
+}
 
 const idBytes = 12 // a place in index.claims and one in index.free
 
