@@ -37,6 +37,7 @@ export class Connection {
       // By default gRPC stays away for a second after a break, and then longer. A lease does not last that long.
       'grpc.initial_reconnect_backoff_ms': 50,
       'grpc.max_reconnect_backoff_ms': 200,
+      'grpc.max_receive_message_length': -1, // an answer that gRPC refused would hide a grant
       'grpc.use_local_subchannel_pool': 1, // or all Connections to one address would be the same
     });
   }

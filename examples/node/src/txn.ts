@@ -32,6 +32,10 @@ export class Txn {
   readonly #hungUp = new AbortController(); // ends its calls, which a node that is silent never would
   #knows: 'no' | 'unacknowledged' | 'acknowledged' = 'no'; // that the node has ended it; a victim's time to undo begins once the node sees that
   #calls = 0; // under way
+  readonly #locking = new Map<Promise<unknown>, string[]>(); // the calls for locks that have not returned, with their tables
+  #cancelled?: Set<string>; // tables in which a call has returned before the node had done with it
+  #savepoints: Promise<unknown> = Promise.resolve(); // settles with the latest
+  #refusals = 0; // of rollbacks. Each makes the next request a new attempt.
   #trustedUntil = 0;
   #heardAt = performance.now();
   #rollbacks = Promise.resolve(0); // the number of the latest, once the node has done it
@@ -69,15 +73,15 @@ export class Txn {
 
   /** Waits until it can have all the keys. One call takes about 100,000 integer keys at most. */
   async lock(table: Table, mode: Mode, keys: Key[], { noWait, signal }: LockOptions = {}): Promise<Grant> {
-    const reply = await this.#callForLocks('Lock', { ...tableTo(table), mode, keys: keys.map(keyTo), noWait }, signal);
-    return grantFrom(reply.grant, keys.length);
+    const request = { ...tableTo(table), mode, keys: keys.map(keyTo), noWait };
+    return grantFrom((await this.#callForLocks('Lock', request, signal)).grant, request.keys.length);
   }
 
   /** Is `lock` for keys of several tables, or in several modes, with a grant for each request. It is granted whole or not at all. */
   async lockAll(requests: { table: Table; mode: Mode; keys: Key[] }[], { signal }: CallOptions = {}): Promise<Grant[]> {
     const asked = requests.map(({ table, mode, keys }) => ({ ...tableTo(table), mode, keys: keys.map(keyTo) }));
     const { grants } = await this.#callForLocks('LockAll', { requests: asked }, signal);
-    return requests.map(({ keys }, i) => grantFrom(grants[i], keys.length));
+    return asked.map(({ keys }, i) => grantFrom(grants[i], keys.length));
   }
 
   /** Locks every key that a table has or could have. On a sharded table it brings no fence: also lock the keys that you write. */
@@ -98,8 +102,14 @@ export class Txn {
     return { ...grantFrom(reply.grant, reply.keys.length), keys: reply.keys.map(keyFrom) };
   }
 
+  /**
+   * Marks the present: calls that were made before it are never rolled back to it, and later ones are. The node knows only the
+   * order in which requests reach it, so this waits for earlier calls for locks to return, and later ones wait for this.
+   */
   async savepoint(): Promise<Savepoint> {
-    return { txn: this, number: (await this.#call('Savepoint')).savepoint };
+    const marked = Promise.allSettled([this.#savepoints, this.#rollbacks, ...this.#locking.keys()]).then(() => this.#call('Savepoint'));
+    this.#savepoints = marked.catch(() => {});
+    return { txn: this, number: (await marked).savepoint };
   }
 
   /** Frees the locks and upgrades that came after the savepoint. A coarsened range stays. */
@@ -109,7 +119,12 @@ export class Txn {
 
   /** Is `rollbackTo` for just these keys, as READ COMMITTED needs for rows that did not match. No call for locks in the table may be out. */
   async unlock(since: Savepoint, table: Table, keys: Key[]): Promise<void> {
-    await this.#free('Unlock', since, { ...tableTo(table), keys: keys.map(keyTo) });
+    const request = { ...tableTo(table), keys: keys.map(keyTo) }, name = nameOf(request);
+    this.signal.throwIfAborted();
+    if ([...this.#locking.values()].some((tables) => tables.includes(name))) {
+      throw new RowlockError('invalid', `unlock must wait until the transaction's calls on table ${name} have returned`);
+    }
+    await this.#free('Unlock', since, request);
   }
 
   /** The gate before a commit: it resolves only if every lock has been held without a break. */
@@ -155,9 +170,18 @@ export class Txn {
   }
 
   async #callForLocks(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
-    const reply = await this.#call(method, { ...request, rollbacks: await this.#rollbacks }, signal);
-    this.waitedMs += (reply.grants ?? [reply.grant]).reduce((longest: number, grant: Message) => Math.max(longest, grant.waitedMs), 0);
-    return reply;
+    const tables: string[] = (request.requests ?? [request]).map(nameOf);
+    const turn = unless([signal, this.whole], Promise.all([this.#rollbacks, this.#savepoints]));
+    const call = turn.then(([rollbacks]) => this.#call(method, { ...request, rollbacks }, signal));
+    this.#locking.set(call, tables);
+    try {
+      const reply = await call;
+      this.waitedMs += (reply.grants ?? [reply.grant]).reduce((longest: number, grant: Message) => Math.max(longest, grant.waitedMs), 0);
+      return reply;
+    } finally {
+      this.#locking.delete(call);
+      if (signal?.aborted) tables.forEach((table) => (this.#cancelled ??= new Set()).add(table));
+    }
   }
 
   // Requests that free locks are numbered, and later calls wait for them. So one that is repeated frees no later lock.
@@ -165,15 +189,31 @@ export class Txn {
     if (savepoint.txn !== this) throw new RowlockError('invalid', 'the savepoint is not of this transaction');
     const before = this.#rollbacks;
     const done = before.then(async (last) => {
-      await this.#insist(() => this.#call(method, { ...request, savepoint: savepoint.number, rollbacks: last + 1 }));
+      await this.#freeInTurn(method, { ...request, savepoint: savepoint.number, rollbacks: last + 1 });
       return last + 1;
     });
-    this.#rollbacks = done.catch((err) => {
-      // A refusal changed nothing. After any other failure nobody knows what the transaction holds.
-      if (err?.kind !== 'invalid') this.#ended.abort(new RowlockError('aborted', `its ${method} failed: ${err}`));
-      return before;
-    });
+    this.#rollbacks = done.catch(() => before);
     await done;
+  }
+
+  async #freeInTurn(method: string, request: Message): Promise<void> {
+    for (const began = performance.now(); ; await sleep(5)) {
+      let copies = 0;
+      try {
+        return await this.#insist(() => (copies++, this.#call(method, { ...request, attempt: this.#refusals })));
+      } catch (err) {
+        const refused = err instanceof RowlockError && (err.kind === 'invalid' || err.kind === 'limit');
+        // The refusal of the only copy changed nothing. After any other failure nobody knows what the transaction holds:
+        // a node of 0.1.0 would still do an earlier copy that came late.
+        if (!refused || copies > 1) this.#ended.abort(new RowlockError('aborted', `its ${method} failed: ${err}`));
+        if (!refused) throw err;
+        this.signal.throwIfAborted();
+        this.#refusals++;
+        const overtookCancellation = method === 'Unlock' && this.#cancelled?.has(nameOf(request)) && err.message.includes('must wait');
+        if (!overtookCancellation) throw err;
+        if (performance.now() - began > 3 * patienceMs) throw new RowlockError('unavailable', 'the node has not withdrawn a cancelled call');
+      }
+    }
   }
 
   // Repeats a request whose outcome is unknown, for as long as the node may still have the transaction.
@@ -234,4 +274,16 @@ export class Txn {
     this.#ended.abort(why);
     this.#hungUp.abort(why);
   }
+}
+
+const nameOf = ({ table, sharded }: Message): string => (sharded ? `${table} (sharded)` : table);
+
+// Is the promise, unless a signal aborts first.
+function unless<T>(signals: (AbortSignal | undefined)[], promise: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    signals.forEach((signal) => signal?.throwIfAborted());
+    const abort = () => reject(signals.find((signal) => signal?.aborted)!.reason);
+    signals.forEach((signal) => signal?.addEventListener('abort', abort));
+    promise.finally(() => signals.forEach((signal) => signal?.removeEventListener('abort', abort))).then(resolve, reject);
+  });
 }

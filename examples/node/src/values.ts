@@ -57,7 +57,8 @@ export function int32(name: string, n: number, least = 0): number {
   return n;
 }
 
-export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: key } : { int: int64(key) });
+// The bytes are copied, since a request is encoded later, and its caller may have reused them by then.
+export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: Buffer.from(key) } : { int: int64(key) });
 
 export const tableTo = (table: Table): Message =>
   typeof table === 'object' ? { table: int64(table.sharded), sharded: true } : { table: int64(table) };

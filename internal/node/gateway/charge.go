@@ -21,6 +21,7 @@ const (
 	shardCost     = 512 // for each shard that a transaction may have asked
 	partCost      = 512 // for each part of a call, while that is under way
 	savepointCost = 32
+	refusalCost   = 256 // for a rollback that must stay refused
 	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
 	keepAliveByteCost = 16
 )
@@ -47,6 +48,7 @@ func chargeBody(next http.Handler) http.Handler {
 		if r.URL.Path == pb.LocksKeepAliveProcedure {
 			body.byteCost = keepAliveByteCost
 		}
+		body.frees = r.URL.Path == pb.LocksUnlockProcedure || r.URL.Path == pb.LocksRollbackToProcedure
 		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), certs.Peer(r.TLS)}))
 		r.Body = body
 		next.ServeHTTP(w, r)
@@ -58,6 +60,7 @@ type chargedBody struct {
 	charge   *callers.Charge
 	byteCost int64
 	streams  bool // a few bytes may be a whole question, as in reflection, and any number of them may follow
+	frees    bool // it is of a rollback or an unlock
 	read     int
 }
 
@@ -73,7 +76,9 @@ func (b *chargedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.read += n
 	if n > 0 && b.read > freeBytes {
-		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil {
+		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil && b.frees {
+			return 0, status(unsettled(refused))
+		} else if refused != nil {
 			return 0, exhausted(refused)
 		}
 	}

@@ -37,11 +37,13 @@ type Config struct {
 	Seeds   []string
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
+	CutOff  func() bool      // whether the node is without a lease; nil if it never is
 }
 
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
 type Gateway struct {
 	ready    func() error
+	cutOff   func() bool
 	sessions *registry
 	clients  clients
 }
@@ -49,7 +51,10 @@ type Gateway struct {
 // New returns a Gateway, to be mounted and in the end closed.
 func New(config Config) *Gateway {
 	sessions := newRegistry()
-	return &Gateway{ready: config.Ready, sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf}}
+	if config.CutOff == nil {
+		config.CutOff = func() bool { return false }
+	}
+	return &Gateway{ready: config.Ready, cutOff: config.CutOff, sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf}}
 }
 
 // Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.

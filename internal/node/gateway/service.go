@@ -47,7 +47,7 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 		return nil, status(err)
 	}
 	s.yielded.Store(yielded)
-	return &pb.BeginResponse{Txn: s.handle, Id: s.txn.ID().String()}, nil
+	return &pb.BeginResponse{Txn: s.handle, Id: s.txn.ID().String(), CutOff: g.cutOff()}, nil
 }
 
 func millis(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -69,9 +69,10 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 		return nil, 0, status(err)
 	}
 	parts := mostParts(asked, s.client.Shards())
-	if err := s.admitCall(r.GetRollbacks(), parts); err != nil {
+	if err := s.admitCall(r.GetRollbacks(), requests, parts); err != nil {
 		return nil, 0, status(err)
 	}
+	defer s.closeCall(s.openCall(ctx, requests))
 	s.client.countAsking(requests, 1)
 	defer s.client.countAsking(requests, -1)
 	if err := g.clients.reach(ctx, s.client, requests); err != nil {
@@ -193,7 +194,7 @@ func (g service) Savepoint(ctx context.Context, r *pb.SavepointRequest) (*pb.Sav
 func (g service) RollbackTo(ctx context.Context, r *pb.RollbackToRequest) (*pb.RollbackToResponse, error) {
 	s, err := g.resume(ctx, r.Txn)
 	if err == nil {
-		err = s.explain(s.rollBack(r.Savepoint, r.Rollbacks, func(sp rowlock.Savepoint) error { return s.txn.RollbackTo(ctx, sp) }))
+		err = s.explain(s.rollBack(ctx, rollback{number: r.Rollbacks, attempt: r.Attempt, savepoint: r.Savepoint}))
 	}
 	if err == nil {
 		err = s.vouch(ctx)
@@ -206,7 +207,7 @@ func (g service) Unlock(ctx context.Context, r *pb.UnlockRequest) (*pb.UnlockRes
 	table, badTable := tableFrom(r.Table, r.Sharded)
 	keys, badKey := keysFrom(r.Keys)
 	if err = cmp.Or(err, badTable, badKey); err == nil {
-		err = s.explain(s.rollBack(r.Savepoint, r.Rollbacks, func(sp rowlock.Savepoint) error { return s.txn.Unlock(ctx, sp, table, keys...) }))
+		err = s.explain(s.rollBack(ctx, rollback{number: r.Rollbacks, attempt: r.Attempt, savepoint: r.Savepoint, unlocks: true, table: table, keys: keys}))
 	}
 	if err == nil {
 		err = s.vouch(ctx)
@@ -218,7 +219,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 	if max(len(r.Txns), len(r.Acknowledged)) > maxKeepAlive {
 		return nil, status(fmt.Errorf("%w: one KeepAlive takes at most %d transactions", rowlock.ErrInvalid, maxKeepAlive))
 	}
-	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns))}, arrivalOf(ctx).at
+	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns)), CutOff: g.cutOff()}, arrivalOf(ctx).at
 	// A handle can cost a look at thousands of shards, which its transaction has paid for once. So it is renewed only once.
 	type outcome struct {
 		trustMs uint32
@@ -236,7 +237,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 		if inDoubt(err) {
 			renewal.InDoubt = true
 		} else if err != nil {
-			renewal.Ended = "ended"
+			renewal.Ended, renewal.Unknown = "ended", err == errUnknown
 			reasons++
 			if reasons <= maxReasons {
 				renewal.Ended = brief(err)

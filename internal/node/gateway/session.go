@@ -51,7 +51,8 @@ type session struct {
 	shards     int // how many the charge has paid for
 	named      map[rowlock.Table]namedKeys
 	savepoints []rowlock.Savepoint
-	rollbacks  uint32 // how many are complete
+	rollbacks  rollbacks
+	calls      map[*openCall]struct{}
 }
 
 func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges bool, opts []rowlock.TxnOption) (*session, error) {
@@ -153,6 +154,7 @@ func (s *session) forget(failed bool) {
 	s.reaper.Stop()
 	s.charge.Free()
 	s.savepoints, s.named = nil, nil
+	s.rollbacks.refused, s.rollbacks.unlocked = nil, nil
 }
 
 func (s *session) release(ctx context.Context) error {
@@ -252,13 +254,13 @@ func (s *session) lastPromise() time.Time {
 }
 
 // admitCall checks a call's place among the rollbacks, and pays for the shards that its parts may add.
-func (s *session) admitCall(rollbacks uint32, parts int) error {
+func (s *session) admitCall(rollbacks uint32, requests []rowlock.Request, parts int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended != nil {
 		return s.ended
-	} else if rollbacks != s.rollbacks {
-		return s.outOfTurn(rollbacks)
+	} else if !s.rollbacks.admits(rollbacks, requests) {
+		return s.rollbacks.outOfTurn(rollbacks)
 	}
 	shards := min(parts, s.client.Shards()-s.shards)
 	err := s.grow(int64(shards) * shardCost)
@@ -275,10 +277,6 @@ func (s *session) grow(bytes int64) error {
 	return exhausted(s.charge.Grow(bytes))
 }
 
-func (s *session) outOfTurn(rollbacks uint32) error {
-	return fmt.Errorf("%w: the request says rollbacks = %d, and %d are complete", rowlock.ErrInvalid, rollbacks, s.rollbacks)
-}
-
 // savepoint returns a number from 1, so that a forgotten field is refused.
 func (s *session) savepoint() (uint32, error) {
 	s.mu.Lock()
@@ -290,28 +288,4 @@ func (s *session) savepoint() (uint32, error) {
 	}
 	s.savepoints = append(s.savepoints, s.txn.Savepoint())
 	return uint32(len(s.savepoints)), nil
-}
-
-// rollBack does a rollback or an unlock once, and in its turn.
-func (s *session) rollBack(savepoint, number uint32, free func(rowlock.Savepoint) error) error {
-	s.rolling.Lock()
-	defer s.rolling.Unlock()
-	s.mu.Lock()
-	done, savepoints := s.rollbacks, s.savepoints
-	s.mu.Unlock()
-	switch {
-	case savepoint < 1 || int64(savepoint) > int64(len(savepoints)):
-		return fmt.Errorf("%w: the transaction has no savepoint %d", rowlock.ErrInvalid, savepoint)
-	case number < 1 || number > done+1:
-		return s.outOfTurn(number)
-	case number <= done:
-		return nil
-	}
-	if err := free(savepoints[savepoint-1]); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.rollbacks = number
-	return nil
 }

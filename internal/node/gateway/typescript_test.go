@@ -150,6 +150,20 @@ func TestTypeScriptKeepsItsLocksThroughACutThatTCPIsSlowToGetOver(t *testing.T) 
 	}
 }
 
+// gRPC takes answers of 4 MiB by default, and calls a longer one RESOURCE_EXHAUSTED, which says that nothing was locked.
+func TestTypeScriptTakesAGrantOfAnyLength(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a cluster
+	nextLine := script(t, localtest.Start(t, local.Config{Nodes: 1}).Nodes()[0].HTTP, 1, `
+		const txn = await new Client([address]).begin({ leaseMs: 60_000 });
+		for (let i = 0; i < 32; i += 2) await txn.lockRange(table, 'EXCLUSIVE', Buffer.alloc(1024, i), Buffer.alloc(1024, i + 1));
+		const requests = Array.from({ length: 140 }, (_, key) => ({ table, mode: 'EXCLUSIVE', keys: [key] }));
+		console.log(await txn.lockAll(requests).then(() => 'granted', (err) => err.message));`)
+	if got := nextLine(); got != "granted" {
+		t.Fatal(got)
+	}
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 

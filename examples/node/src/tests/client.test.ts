@@ -102,6 +102,46 @@ test('unlock frees only its keys, and one that is refused leaves later calls alo
   await Promise.all([holder.release(), txn.release()]);
 });
 
+test('a key is what its bytes were when the call was made', async () => {
+  const table = newTable(), txn = await client.begin(), key = Buffer.alloc(1);
+  await Promise.all([1, 2].map((byte) => txn.lock(table, 'EXCLUSIVE', [key.fill(byte)])));
+  assert.deepEqual([await free(table, Buffer.of(1)), await free(table, Buffer.of(2))], [false, false]);
+  await txn.release();
+});
+
+test('a savepoint comes after the calls made before it, and before those made after it', async () => {
+  const table = newTable(), holder = await client.begin(), txn = await client.begin();
+  await holder.lock(table, 'EXCLUSIVE', [1]);
+  const calls = Promise.all([txn.lock(table, 'EXCLUSIVE', [1]), txn.savepoint(), txn.lock(table, 'EXCLUSIVE', [2])]);
+  await assert.rejects(txn.lock(table, 'EXCLUSIVE', [3], { signal: AbortSignal.timeout(20) }), { name: 'TimeoutError' });
+  await holder.release();
+  await txn.rollbackTo((await calls)[1]);
+  assert.deepEqual([await free(table, 1), await free(table, 2)], [false, true]);
+  await txn.release();
+});
+
+test('unlock fails no call in another table, and no cancelled call fails unlock', async () => {
+  const table = newTable(), holder = await client.begin(), txn = await client.begin(), since = await txn.savepoint();
+  await holder.lock(table, 'EXCLUSIVE', [9]);
+  const many = Array<Key>(5000).fill(1);
+  for (let i = 0; i < 20; i++) {
+    await Promise.all([txn.lock(newTable(), 'EXCLUSIVE', many), txn.unlock(since, table, [1])]);
+    await txn.lock(table, 'EXCLUSIVE', [1]);
+    await assert.rejects(txn.lock(table, 'EXCLUSIVE', [9], { signal: AbortSignal.timeout(5) }), { name: 'TimeoutError' });
+    await txn.unlock(since, table, [1]);
+  }
+  assert.ok(await free(table, 1));
+  await Promise.all([holder.release(), txn.release()]);
+});
+
+test('an unlock that is too long costs no lock', async () => {
+  const table = newTable(), txn = await client.begin(), since = await txn.savepoint(), long = (byte: number) => Buffer.alloc(1024, byte);
+  await txn.lockRange(table, 'EXCLUSIVE', long(1), long(2));
+  await assert.rejects(txn.unlock(since, table, Array(1100).fill(long(1))), { kind: 'limit' });
+  await txn.validate();
+  await txn.release();
+});
+
 test('lockAll takes all or nothing, and lockTable takes every key', async () => {
   const whole = newTable(), sharded = { sharded: newTable() }, holder = await client.begin(), txn = await client.begin({ lockTimeoutMs: 500 });
   const requests = [{ table: whole, mode: 'EXCLUSIVE' as const, keys: [1] }, { table: sharded, mode: 'NO_KEY_UPDATE' as const, keys: [1, 2] }];

@@ -82,6 +82,7 @@ type LocksClient interface {
 	RollbackTo(context.Context, *RollbackToRequest) (*RollbackToResponse, error)
 	// Unlock is RollbackTo for just some keys, as READ COMMITTED needs for rows that did not match. A key inside a range
 	// that the transaction holds stays held. It fails with INVALID_ARGUMENT while a call for locks in that table is out.
+	// It waits for one that the node knows to be cancelled. Calls in other tables are not affected.
 	Unlock(context.Context, *UnlockRequest) (*UnlockResponse, error)
 	// KeepAlive renews the lease and the trust of many transactions. It never waits.
 	KeepAlive(context.Context, *KeepAliveRequest) (*KeepAliveResponse, error)
@@ -323,6 +324,7 @@ type LocksHandler interface {
 	RollbackTo(context.Context, *RollbackToRequest) (*RollbackToResponse, error)
 	// Unlock is RollbackTo for just some keys, as READ COMMITTED needs for rows that did not match. A key inside a range
 	// that the transaction holds stays held. It fails with INVALID_ARGUMENT while a call for locks in that table is out.
+	// It waits for one that the node knows to be cancelled. Calls in other tables are not affected.
 	Unlock(context.Context, *UnlockRequest) (*UnlockResponse, error)
 	// KeepAlive renews the lease and the trust of many transactions. It never waits.
 	KeepAlive(context.Context, *KeepAliveRequest) (*KeepAliveResponse, error)

@@ -306,7 +306,10 @@ type BeginResponse struct {
 	// The handle for all later requests. It is a secret: whoever knows it can release the locks.
 	Txn string `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	// The name that the transaction goes by in deadlocks and operators' tools.
-	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The node has lost its lease from the coordinators. If it cannot reach the owners either, a call for locks waits until it can.
+	// So prefer another node, if there is one.
+	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,13 @@ func (x *BeginResponse) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *BeginResponse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 type LockRequest struct {
@@ -1300,8 +1310,12 @@ type RollbackToRequest struct {
 	Savepoint uint32                 `protobuf:"varint,2,opt,name=savepoint,proto3" json:"savepoint,omitempty"`
 	// The caller numbers a transaction's rollbacks from 1, and puts the number of the latest one in each later call
 	// for locks. The node does each rollback once, and refuses those calls until it has: so a rollback that is
-	// late or repeated never frees a lock that was taken after it. Repeat a failed rollback under the same number.
-	Rollbacks     uint32 `protobuf:"varint,3,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// late or repeated never frees a lock that was taken after it. Repeat a failed rollback under the same number,
+	// until it succeeds or is refused with INVALID_ARGUMENT. One that is refused has not used its number up.
+	Rollbacks uint32 `protobuf:"varint,3,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// A request that has been refused with INVALID_ARGUMENT is refused for good, or a late copy of it could free what the caller
+	// believes it holds. To ask for the same again after a refusal, raise this. Do not change it when the outcome is unknown.
+	Attempt       uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,6 +1371,13 @@ func (x *RollbackToRequest) GetRollbacks() uint32 {
 	return 0
 }
 
+func (x *RollbackToRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 type RollbackToResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1399,10 +1420,12 @@ type UnlockRequest struct {
 	// What was held at this savepoint stays, in the mode that it had then.
 	Savepoint uint32 `protobuf:"varint,2,opt,name=savepoint,proto3" json:"savepoint,omitempty"`
 	// An unlock is numbered among the rollbacks: see RollbackToRequest.rollbacks.
-	Rollbacks     uint32 `protobuf:"varint,3,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
-	Table         uint64 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
-	Sharded       bool   `protobuf:"varint,5,opt,name=sharded,proto3" json:"sharded,omitempty"`
-	Keys          []*Key `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Rollbacks uint32 `protobuf:"varint,3,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	Table     uint64 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
+	Sharded   bool   `protobuf:"varint,5,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	Keys      []*Key `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	// See RollbackToRequest.attempt.
+	Attempt       uint32 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1500,13 @@ func (x *UnlockRequest) GetKeys() []*Key {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *UnlockRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type UnlockResponse struct {
@@ -1573,7 +1603,9 @@ func (x *KeepAliveRequest) GetAcknowledged() []string {
 type KeepAliveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each transaction, in the same order.
-	Renewals      []*Renewal `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	Renewals []*Renewal `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	// See BeginResponse.cut_off.
+	CutOff        bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1647,13 @@ func (x *KeepAliveResponse) GetRenewals() []*Renewal {
 	return nil
 }
 
+func (x *KeepAliveResponse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 type Renewal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TrustMs uint32                 `protobuf:"varint,1,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
@@ -1623,7 +1662,10 @@ type Renewal struct {
 	Ended string `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	// An owner has been silent, and the node does not know whether the locks are still held. Another transaction may have them.
 	// The lease is renewed, and there is no trust. Keep sending KeepAlive, or wait for the outcome with Validate.
-	InDoubt       bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// It is ended because this node does not know it. On a further connection to a balancer's address, that may only mean
+	// that the connection has reached another node.
+	Unknown       bool `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1717,13 @@ func (x *Renewal) GetEnded() string {
 func (x *Renewal) GetInDoubt() bool {
 	if x != nil {
 		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Renewal) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
 	}
 	return false
 }
@@ -2084,10 +2133,11 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0flock_timeout_ms\x18\x04 \x01(\rR\rlockTimeoutMs\x12\x19\n" +
 	"\bretry_of\x18\x05 \x01(\tR\aretryOf\x12\x1b\n" +
 	"\tmay_yield\x18\x06 \x01(\bR\bmayYield\x12\"\n" +
-	"\facknowledges\x18\a \x01(\bR\facknowledges\"1\n" +
+	"\facknowledges\x18\a \x01(\bR\facknowledges\"J\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xd1\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xd1\x01\n" +
 	"\vLockRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x18\n" +
@@ -2153,29 +2203,33 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x10SavepointRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"1\n" +
 	"\x11SavepointResponse\x12\x1c\n" +
-	"\tsavepoint\x18\x01 \x01(\rR\tsavepoint\"a\n" +
+	"\tsavepoint\x18\x01 \x01(\rR\tsavepoint\"{\n" +
 	"\x11RollbackToRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1c\n" +
 	"\tsavepoint\x18\x02 \x01(\rR\tsavepoint\x12\x1c\n" +
-	"\trollbacks\x18\x03 \x01(\rR\trollbacks\"\x14\n" +
-	"\x12RollbackToResponse\"\xb2\x01\n" +
+	"\trollbacks\x18\x03 \x01(\rR\trollbacks\x12\x18\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\"\x14\n" +
+	"\x12RollbackToResponse\"\xcc\x01\n" +
 	"\rUnlockRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x1c\n" +
 	"\tsavepoint\x18\x02 \x01(\rR\tsavepoint\x12\x1c\n" +
 	"\trollbacks\x18\x03 \x01(\rR\trollbacks\x12\x14\n" +
 	"\x05table\x18\x04 \x01(\x04R\x05table\x12\x18\n" +
 	"\asharded\x18\x05 \x01(\bR\asharded\x12#\n" +
-	"\x04keys\x18\x06 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\"\x10\n" +
+	"\x04keys\x18\x06 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\x12\x18\n" +
+	"\aattempt\x18\a \x01(\rR\aattempt\"\x10\n" +
 	"\x0eUnlockResponse\"J\n" +
 	"\x10KeepAliveRequest\x12\x12\n" +
 	"\x04txns\x18\x01 \x03(\tR\x04txns\x12\"\n" +
-	"\facknowledged\x18\x02 \x03(\tR\facknowledged\"D\n" +
+	"\facknowledged\x18\x02 \x03(\tR\facknowledged\"]\n" +
 	"\x11KeepAliveResponse\x12/\n" +
-	"\brenewals\x18\x01 \x03(\v2\x13.rowlock.v1.RenewalR\brenewals\"U\n" +
+	"\brenewals\x18\x01 \x03(\v2\x13.rowlock.v1.RenewalR\brenewals\x12\x17\n" +
+	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"o\n" +
 	"\aRenewal\x12\x19\n" +
 	"\btrust_ms\x18\x01 \x01(\rR\atrustMs\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\tR\x05ended\x12\x19\n" +
-	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"#\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\x12\x18\n" +
+	"\aunknown\x18\x04 \x01(\bR\aunknown\"#\n" +
 	"\x0fValidateRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"-\n" +
 	"\x10ValidateResponse\x12\x19\n" +

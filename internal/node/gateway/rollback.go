@@ -1,0 +1,191 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rowlock"
+)
+
+// Any request can arrive late or twice, and a rollback or an unlock frees locks. Three rules make that safe:
+//
+//  1. It is done once, in the order of its number. A call for locks says which number it comes after.
+//  2. Once it has been refused, so is every copy of it. The caller goes on as if nothing had been asked,
+//     and the reason, such as a call that is out, may pass before the copy arrives.
+//  3. Once it may have freed something, no copy of it is refused, and no call that it could undo is admitted until it is complete.
+
+// A rollback is a request of RollbackTo or Unlock.
+type rollback struct {
+	number, attempt, savepoint uint32
+
+	unlocks bool // only these keys
+	table   rowlock.Table
+	keys    []rowlock.Key
+}
+
+// A digest is the same for all copies of a rollback, in whatever order they list its keys.
+type digest [sha256.Size]byte
+
+func (r rollback) digest() digest {
+	b := fmt.Appendln(nil, r.number, r.attempt, r.savepoint, r.unlocks, uint64(r.table))
+	for _, k := range slices.Compact(slices.SortedFunc(slices.Values(r.keys), rowlock.Key.Compare)) {
+		b = k.Append(binary.AppendUvarint(b, uint64(k.Len())))
+	}
+	return sha256.Sum256(b)
+}
+
+type refusals map[digest]error
+
+// rollbacks is what a session remembers of them.
+type rollbacks struct {
+	done  uint32 // how many are complete
+	begun uint32 // the latest that may have freed something
+	// A call for locks must come after the latest rollback, and after the latest unlock in each of its tables.
+	rolledBack uint32
+	unlocked   map[rowlock.Table]uint32
+	refused    refusals
+}
+
+func (all *rollbacks) admits(after uint32, requests []rowlock.Request) bool {
+	overtaken := func(r rowlock.Request) bool { return after < all.unlocked[r.Table] }
+	return all.rolledBack <= after && after <= all.done && !slices.ContainsFunc(requests, overtaken)
+}
+
+func (all *rollbacks) outOfTurn(number uint32) error {
+	if all.begun > all.done {
+		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d has failed and must be repeated", rowlock.ErrInvalid, number, all.begun)
+	}
+	return fmt.Errorf("%w: the request says rollbacks = %d, and %d are complete", rowlock.ErrInvalid, number, all.done)
+}
+
+// unsettled takes the place of a refusal that might not hold for every copy of a rollback, and so must not say that nothing has changed.
+func unsettled(refusal error) error {
+	return fmt.Errorf("%w: repeat the request, or release the transaction: %v", rowlock.ErrUnavailable, refusal)
+}
+
+// rollBack does a rollback or an unlock once, and in its turn.
+func (s *session) rollBack(ctx context.Context, r rollback) error {
+	s.rolling.Lock()
+	defer s.rolling.Unlock()
+	s.mu.Lock()
+	all, savepoints := s.rollbacks, s.savepoints
+	s.mu.Unlock()
+	if all.refused != nil { // only the holder of s.rolling writes to the map
+		if err := all.refused[r.digest()]; err != nil {
+			return fmt.Errorf("%w (that was at an earlier copy of this request: to ask again, raise its attempt)", err)
+		}
+	}
+	var err error
+	switch {
+	case r.savepoint < 1 || int64(r.savepoint) > int64(len(savepoints)):
+		err = fmt.Errorf("%w: the transaction has no savepoint %d", rowlock.ErrInvalid, r.savepoint)
+	case r.number < 1 || r.number > all.done+1:
+		err = all.outOfTurn(r.number)
+	case r.number <= all.done:
+		return nil
+	case r.unlocks:
+		s.awaitCancelled(r.table)
+		err = s.txn.Unlock(ctx, savepoints[r.savepoint-1], r.table, r.keys...)
+	default:
+		err = s.txn.RollbackTo(ctx, savepoints[r.savepoint-1])
+	}
+	if errors.Is(err, rowlock.ErrInvalid) {
+		return s.refuse(r, err)
+	}
+	s.noteBegun(r, err == nil) // one that has failed goes on in the background
+	return err
+}
+
+// refuse makes a refusal hold for good, and returns what to tell the caller.
+func (s *session) refuse(r rollback, refusal error) error {
+	digest := r.digest()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := &s.rollbacks
+	if s.ended != nil {
+		return s.ended
+	} else if r.number > all.done && r.number == all.begun {
+		return unsettled(refusal)
+	} else if err := s.grow(refusalCost); err != nil {
+		return unsettled(err)
+	}
+	if all.refused == nil {
+		all.refused = make(refusals)
+	}
+	all.refused[digest] = refusal
+	return refusal
+}
+
+func (s *session) noteBegun(r rollback, complete bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := &s.rollbacks
+	all.begun = r.number
+	if complete {
+		all.done = r.number
+	}
+	_, known := all.unlocked[r.table]
+	if !r.unlocks || s.ended != nil {
+		all.rolledBack = r.number
+		return
+	} else if !known {
+		if err := s.grow(tableCost); err != nil {
+			all.rolledBack = r.number // without room to remember its table, it counts for all
+			return
+		}
+	}
+	if all.unlocked == nil {
+		all.unlocked = map[rowlock.Table]uint32{}
+	}
+	all.unlocked[r.table] = r.number
+}
+
+// An openCall is a call for locks that has been admitted and has not returned.
+type openCall struct {
+	cancelled func() error
+	tables    []rowlock.Table
+	returned  chan struct{}
+}
+
+func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *openCall {
+	c := &openCall{cancelled: ctx.Err, returned: make(chan struct{})}
+	for _, r := range requests {
+		c.tables = append(c.tables, r.Table)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.calls == nil {
+		s.calls = map[*openCall]struct{}{}
+	}
+	s.calls[c] = struct{}{}
+	return c
+}
+
+func (s *session) closeCall(c *openCall) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.calls, c); len(s.calls) == 0 {
+		s.calls = nil // an idle transaction has not paid for it
+	}
+	close(c.returned)
+}
+
+// awaitCancelled waits until the cancelled calls in a table have been withdrawn, which takes a bounded time.
+// For their caller they have returned already, so they must not make its Unlock fail.
+func (s *session) awaitCancelled(table rowlock.Table) {
+	var cancelled []*openCall
+	s.mu.Lock()
+	for c := range s.calls {
+		if c.cancelled() != nil && slices.Contains(c.tables, table) {
+			cancelled = append(cancelled, c)
+		}
+	}
+	s.mu.Unlock()
+	for _, c := range cancelled {
+		<-c.returned
+	}
+}

@@ -1,0 +1,109 @@
+package gateway_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock"
+	"rowlock/internal/node/gateway"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+func savepoint(t *testing.T, locks pb.LocksClient, txn string) uint32 {
+	return must(locks.Savepoint(soon(t), &pb.SavepointRequest{Txn: txn}))(t).Savepoint
+}
+
+func TestALateCopyOfARefusedUnlockFreesNothing(t *testing.T) {
+	t.Parallel()
+	locks, c, table, ctx := sharedLocks(t), native(t, shared), newTable(), soon(t)
+	txn, other := begin(t, locks, minute), begin(t, locks, minute)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: table, Keys: keys(1, 2)}
+	must(locks.Lock(ctx, exclusive(other, table, 9)))(t)
+	must(locks.Lock(ctx, exclusive(txn, table, 1)))(t)
+	waited := make(chan error)
+	go func() { waited <- second(locks.Lock(ctx, exclusive(txn, table, 9))) }()
+	awaitWaiter(t, table)
+	wantCode(t, second(locks.Unlock(ctx, unlock)), connect.CodeInvalidArgument)
+	must(locks.Release(ctx, &pb.ReleaseRequest{Txn: other}))(t)
+	must(0, <-waited)(t)
+
+	slices.Reverse(unlock.Keys) // a caller may have them in a set
+	late := second(locks.Unlock(ctx, unlock))
+	if !held(t, c, table, 1) {
+		t.Fatal("the late copy has freed a key that the caller was told it still has")
+	}
+	wantCode(t, late, connect.CodeInvalidArgument)
+	unlock.Attempt++
+	must(locks.Unlock(ctx, unlock))(t)
+	if held(t, c, table, 1) {
+		t.Fatal("a new attempt has not freed the key")
+	}
+}
+
+func TestNorDoesOneOfARollbackThatCameOutOfTurn(t *testing.T) {
+	t.Parallel()
+	locks, table, ctx := sharedLocks(t), newTable(), soon(t)
+	txn := begin(t, locks, minute)
+	since := savepoint(t, locks, txn)
+	early := &pb.RollbackToRequest{Txn: txn, Savepoint: since, Rollbacks: 2}
+	wantCode(t, second(locks.RollbackTo(ctx, early)), connect.CodeInvalidArgument)
+	must(locks.RollbackTo(ctx, &pb.RollbackToRequest{Txn: txn, Savepoint: since, Rollbacks: 1}))(t)
+	lock := exclusive(txn, table, 1)
+	lock.Rollbacks = 1
+	must(locks.Lock(ctx, lock))(t)
+	wantCode(t, second(locks.RollbackTo(ctx, early)), connect.CodeInvalidArgument)
+	if !held(t, native(t, shared), table, 1) {
+		t.Fatal("the late copy has freed the key")
+	}
+}
+
+func TestACallMayBeOvertakenByAnUnlockInAnotherTable(t *testing.T) {
+	t.Parallel()
+	locks, table, ctx := sharedLocks(t), newTable(), soon(t)
+	txn := begin(t, locks, minute)
+	must(locks.Unlock(ctx, &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: table, Keys: keys(1)}))(t)
+	must(locks.Lock(ctx, exclusive(txn, newTable(), 1)))(t)
+	wantCode(t, second(locks.Lock(ctx, exclusive(txn, table, 1))), connect.CodeInvalidArgument) // it would take the key back
+}
+
+// A lagging link delivers what its owner says late.
+type lagging struct{ net.Conn }
+
+func (c lagging) Read(b []byte) (int, error) {
+	defer time.Sleep(20 * time.Millisecond)
+	return c.Conn.Read(b)
+}
+
+// To its caller a cancelled call has returned, while the node still waits for the owner to withdraw it.
+func TestAnUnlockWaitsForACancelledCall(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithLease(time.Minute),
+		rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return lagging{conn}, err
+		}),
+	}})
+	table, txn := newTable(), begin(t, locks, minute)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: table, Keys: keys(1)}
+	must(locks.Lock(soon(t), exclusive(begin(t, locks, minute), table, 9)))(t)
+	// An Unlock can still overtake the cancellation, so one success in a few tries must do.
+	var err error
+	for ; unlock.Attempt < 8; unlock.Attempt++ {
+		ctx, cancel := context.WithCancel(soon(t))
+		returned := make(chan error)
+		go func() { returned <- second(locks.Lock(ctx, exclusive(txn, table, 9))) }()
+		awaitWaiter(t, table)
+		cancel()
+		<-returned
+		savepoint(t, locks, txn) // a round trip, for the cancellation to arrive
+		if _, err = locks.Unlock(soon(t), unlock); err == nil {
+			return
+		}
+	}
+	t.Fatal(err)
+}
