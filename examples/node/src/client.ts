@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { ChannelCredentials } from '@grpc/grpc-js';
-import { Connection } from './connection.js';
+import { Connection, Moved, patienceMs } from './connection.js';
 import { RowlockError } from './errors.js';
 import { Txn } from './txn.js';
 import { int32 } from './values.js';
@@ -51,17 +51,23 @@ export class ReleaseError<T = unknown> extends Error {
 const defaultLeaseMs = 1500;
 const keepAliveEveryMs = 100;
 const maxKeepAlive = 10_000; // transactions in one request
+// To renew more transactions than this takes real time, at both ends. If a round of KeepAlives did not wait for the last, they
+// could pile up until none was answered in time. It does not wait longer than a cut of a second leaves of the default lease.
+const crowd = 1000;
+const crowdPatienceMs = 350;
 const releasePatienceMs = 250; // a failed attempt waits this long for its release, which then goes on in the background
 
 /** A client of one cluster. One is enough for a process. */
 export class Client {
   readonly #connections: Connection[];
   readonly #open = new Set<Txn>();
+  readonly #cutOffSince = new Map<Connection, number>(); // of nodes that say so
+  readonly #rounds = new Map<Connection, { sent: number; out: number }>(); // the latest KeepAlives
   readonly #timer = setInterval(() => this.#keepAlive(), keepAliveEveryMs).unref();
   #current: Connection;
   #closed = false;
 
-  /** Each address is the host:port of a node's HTTP port. New transactions begin at the first, and at the next once that is away. */
+  /** Each address is the host:port of a node's HTTP port. New transactions begin at the first, and at the next once that is away, or cut off from the cluster. */
   constructor(addresses: string[], { credentials }: ClientOptions = {}) {
     if (addresses.length === 0) throw new RowlockError('invalid', 'a client needs the address of a node');
     this.#connections = addresses.map((address) => new Connection(address, credentials));
@@ -107,22 +113,42 @@ export class Client {
       lockTimeoutMs: lockTimeoutMs === Infinity ? 0 : int32('lockTimeoutMs', Math.ceil(lockTimeoutMs)),
       priority: int32('priority', priority, -(2 ** 31)),
     };
-    for (let left = this.#connections.length; ; ) {
+    let lastResort: Connection | undefined; // one that answers, though it is cut off from the cluster
+    for (let left = this.#connections.length, moved = false; ; ) {
       if (this.#closed) throw closed();
-      const connection = this.#current;
+      const connection = left > 0 ? this.#current : lastResort!, sent = performance.now();
       try {
         const earlier = retryOf?.connection === connection ? retryOf.handle : undefined; // another node has never heard of it
-        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier, acknowledges: true }, { signals: [signal], impatient: true });
+        const limits = { signals: [signal], impatient: true, movable: true };
+        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier, acknowledges: true }, limits);
         if (this.#closed) throw closed();
         const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
         this.#open.add(txn);
-        return txn;
+        if (!begun.cutOff) this.#cutOffSince.delete(connection);
+        txn.hasAlternative = left > 0 && this.#connections.length > 1;
+        if (!(begun.cutOff && txn.hasAlternative)) return txn;
+        txn.release().catch(() => {});
+        lastResort ??= connection;
       } catch (err) {
         if (!(err instanceof RowlockError) || err.kind !== 'unavailable') throw err;
-        this.#leave(connection);
-        if (--left === 0) throw err;
+        if (err instanceof Moved && !moved) {
+          moved = true;
+          continue;
+        }
+        if (!this.#hasOpenAt(connection)) connection.startAfresh(sent); // otherwise KeepAlives see to that
+        if (left <= (lastResort ? 0 : 1)) {
+          this.#leave(connection);
+          throw err;
+        }
       }
+      this.#leave(connection);
+      left--;
     }
+  }
+
+  #hasOpenAt(connection: Connection): boolean {
+    for (const txn of this.#open) if (txn.connection === connection && !txn.settled) return true;
+    return false;
   }
 
   /** Ends the transactions that are still open, and closes the connections. */
@@ -144,7 +170,14 @@ export class Client {
     for (const txn of this.#open) if (txn.settled) this.#open.delete(txn);
     for (const connection of this.#connections) {
       const txns = [...this.#open].filter((txn) => txn.connection === connection);
-      for (let i = 0; i < txns.length; i += maxKeepAlive) void this.#renew(connection, txns.slice(i, i + maxKeepAlive));
+      const last = this.#rounds.get(connection);
+      if (txns.length > crowd && last?.out && performance.now() - last.sent < crowdPatienceMs) continue;
+      const round = { sent: performance.now(), out: 0 };
+      this.#rounds.set(connection, round);
+      for (let i = 0; i < txns.length; i += maxKeepAlive) {
+        round.out++;
+        void this.#renew(connection, txns.slice(i, i + maxKeepAlive)).finally(() => round.out--);
+      }
     }
   }
 
@@ -152,11 +185,14 @@ export class Client {
     const sent = performance.now();
     try {
       const ended = txns.filter((txn) => txn.unacknowledged);
-      const { renewals } = await connection.keepAlive({ txns: txns.map((txn) => txn.handle), acknowledged: ended.map((txn) => txn.handle) });
+      const { renewals, cutOff } = await connection.keepAlive({ txns: txns.map((txn) => txn.handle), acknowledged: ended.map((txn) => txn.handle) });
       ended.forEach((txn) => txn.acknowledged());
       txns.forEach((txn, i) => txn.renewed(sent, renewals[i]));
-    } catch {
-      this.#leave(connection);
+      if (!cutOff) this.#cutOffSince.delete(connection);
+      else if (!this.#cutOffSince.has(connection)) this.#cutOffSince.set(connection, sent);
+      else if (sent - this.#cutOffSince.get(connection)! > patienceMs) txns.forEach((txn) => txn.stranded());
+    } catch (err) {
+      if (!(err instanceof Moved)) this.#leave(connection);
       txns.forEach((txn) => txn.unanswered());
     }
   }

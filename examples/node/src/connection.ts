@@ -1,5 +1,6 @@
 // All that knows of gRPC.
 import { connect, type Socket } from 'node:net';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import grpc from '@grpc/grpc-js';
 import loader from '@grpc/proto-loader';
@@ -15,30 +16,138 @@ export const patienceMs = 1500;
 export interface Limits {
   signals?: (AbortSignal | undefined)[];
   impatient?: boolean;
+  /** It fails with Moved as soon as its channel has been replaced. That is for requests that can be repeated at no cost. */
+  movable?: boolean;
 }
 
-// After so long without an answer to any KeepAlive, each also tries a new connection. Once the default lease is over, few do.
+/** The outcome of a request is unknown, because its channel has been replaced. That says nothing against the node. */
+export class Moved extends RowlockError {
+  constructor() {
+    super('unavailable', 'the connection was silent, and has been replaced');
+  }
+}
+
+// After so long without an answer to any KeepAlive, each also tries a new channel. Once the default lease is over, few do.
 const silentAfterMs = 300;
 const eagerForMs = 1500;
 const redialEveryMs = 1000;
 
-/** A connection to one node, which gRPC opens again whenever it breaks. */
+/**
+ * The way to one node. After a cut, TCP can take longer than a lease to retransmit, and a firewall that has lost a connection
+ * drops it for ever. But a new one gets through at once. So when the channel is silent:
+ *
+ * 1. Each KeepAlive also tries a new channel. The first that reaches the same node takes all later requests.
+ * 2. Movable requests that were out are repeated there by their callers.
+ * 3. Calls for locks stay, since a repeat could take more than it reports. They fail if their channel stays silent.
+ */
 export class Connection {
-  private readonly stub: InstanceType<typeof Locks>;
-  readonly #sockets = new Set<Socket>(); // gRPC would leave one open for ever, if its node is paused during the handshake
+  #channel: Channel;
+  readonly #channels = new Set<Channel>(); // also those that are being tried, and those that have been left
   #closed = false;
-  #renewer: Connection = this; // where KeepAlives go
   #renewals = 0; // that are out
   #silentSince = 0;
   #redialled = 0;
+  #strangersSince?: number; // since when only nodes that do not know the transactions have answered
 
   constructor(readonly address: string, private readonly credentials = grpc.credentials.createInsecure()) {
-    this.stub = new Locks(address, watched(credentials, (socket) => this.#own(socket)), {
+    this.#channel = this.#open();
+  }
+
+  /** Rejects with a RowlockError, or with the reason of a signal, which also withdraws the call. */
+  call(method: string, request: Message, limits?: Limits): Promise<Message> {
+    return this.#channel.call(method, request, limits);
+  }
+
+  async keepAlive(request: Message): Promise<Message> {
+    const now = performance.now(), channel = this.#channel;
+    if (this.#renewals++ === 0) this.#silentSince = now;
+    const attempts = [channel.call('KeepAlive', request, { impatient: true })];
+    const silentMs = now - this.#silentSince, eager = silentMs < eagerForMs || this.#strangersSince !== undefined;
+    if (silentMs > silentAfterMs && (eager || now - this.#redialled > redialEveryMs)) {
+      this.#redialled = now;
+      attempts.push(this.#keepAliveAnew(request, channel));
+    }
+    try {
+      const reply = await Promise.any(attempts);
+      this.#silentSince = performance.now();
+      this.#strangersSince = undefined;
+      return reply;
+    } catch (all) {
+      throw channel === this.#channel ? (all as AggregateError).errors[0] : new Moved();
+    } finally {
+      this.#renewals--;
+    }
+  }
+
+  async #keepAliveAnew(request: Message, silent: Channel): Promise<Message> {
+    const began = performance.now();
+    await reach(this.address);
+    const fresh = this.#open();
+    try {
+      const reply = await fresh.call('KeepAlive', request, { impatient: true });
+      const stillSilent = this.#channel === silent && this.#silentSince < began;
+      // A balancer may have led to another node. Only if no try finds the right one for long has that been restarted.
+      if (knowsNone(reply) && !(stillSilent && performance.now() - (this.#strangersSince ??= performance.now()) > patienceMs)) {
+        throw new RowlockError('unavailable', 'another node has answered');
+      }
+      if (stillSilent) this.#moveTo(fresh);
+      return reply;
+    } finally {
+      if (this.#channel !== fresh) this.#drop(fresh);
+    }
+  }
+
+  /** Replaces a channel that has long left a request of that time unanswered. The new one may lead to another node, so no transaction may be open. */
+  startAfresh(sent: number): void {
+    if (this.#channel.heardAt < sent && performance.now() - sent > silentAfterMs) this.#moveTo(this.#open());
+  }
+
+  #moveTo(fresh: Channel): void {
+    const left = this.#channel;
+    this.#channel = fresh;
+    void left.drain().then(() => this.#drop(left));
+  }
+
+  #open(): Channel {
+    const channel = new Channel(this.address, this.credentials);
+    this.#channels.add(channel);
+    if (this.#closed) this.#drop(channel);
+    return channel;
+  }
+
+  #drop(channel: Channel): void {
+    this.#channels.delete(channel);
+    channel.close();
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#channels.forEach((channel) => this.#drop(channel));
+  }
+}
+
+// A node of 0.1.0 says so only in words, and only for the first hundred.
+function knowsNone({ renewals }: Message): boolean {
+  const all = (field: string) => renewals.every((renewal: Message) => renewal[field]);
+  return all('unknown') || (all('ended') && renewals[0].ended.includes('does not know the transaction'));
+}
+
+/** One connection of TCP at a time, which gRPC opens again whenever it breaks. */
+class Channel {
+  /** When it last brought a success, or was made. */
+  heardAt = performance.now();
+  readonly #stub: InstanceType<typeof Locks>;
+  readonly #sockets = new Set<Socket>(); // gRPC would leave one open for ever, if its node is paused during the handshake
+  readonly #calls = new Set<{ movable: boolean; fail(why: RowlockError): void }>(); // that are out
+  #closed = false;
+
+  constructor(address: string, credentials: grpc.ChannelCredentials) {
+    this.#stub = new Locks(address, watched(credentials, (socket) => this.#own(socket)), {
       // By default gRPC stays away for a second after a break, and then longer. A lease does not last that long.
       'grpc.initial_reconnect_backoff_ms': 50,
       'grpc.max_reconnect_backoff_ms': 200,
       'grpc.max_receive_message_length': -1, // an answer that gRPC refused would hide a grant
-      'grpc.use_local_subchannel_pool': 1, // or all Connections to one address would be the same
+      'grpc.use_local_subchannel_pool': 1, // or all channels to one address would be the same
     });
   }
 
@@ -47,63 +156,40 @@ export class Connection {
     if (this.#closed) socket.destroy();
   }
 
-  /** After a cut, TCP can take longer than a lease to retransmit, or to repeat a SYN. But a new connection gets through at once. */
-  async keepAlive(request: Message): Promise<Message> {
-    const now = performance.now(), renewer = this.#renewer;
-    if (this.#renewals++ === 0) this.#silentSince = now;
-    const attempts = [renewer.call('KeepAlive', request, { impatient: true })];
-    const silentMs = now - this.#silentSince;
-    if (silentMs > silentAfterMs && (silentMs < eagerForMs || now - this.#redialled > redialEveryMs)) {
-      this.#redialled = now;
-      attempts.push(this.#keepAliveAnew(request, renewer));
-    }
-    try {
-      const reply = await Promise.any(attempts);
-      this.#silentSince = performance.now();
-      return reply;
-    } catch (all) {
-      throw (all as AggregateError).errors[0];
-    } finally {
-      this.#renewals--;
-    }
-  }
-
-  async #keepAliveAnew(request: Message, silent: Connection): Promise<Message> {
-    await reach(this.address);
-    const fresh = new Connection(this.address, this.credentials);
-    try {
-      const reply = await fresh.call('KeepAlive', request, { impatient: true });
-      if (this.#renewer === silent && !this.#closed) {
-        this.#renewer = fresh;
-        if (silent !== this) silent.close();
-      }
-      return reply;
-    } finally {
-      if (this.#renewer !== fresh) fresh.close();
-    }
-  }
-
-  /** Rejects with a RowlockError, or with the reason of a signal, which also withdraws the call. */
-  call(method: string, request: Message, { signals = [], impatient = false }: Limits = {}): Promise<Message> {
+  call(method: string, request: Message, { signals = [], impatient = false, movable = false }: Limits = {}): Promise<Message> {
     return new Promise((resolve, reject) => {
       signals.forEach((signal) => signal?.throwIfAborted());
       const options = impatient ? { deadline: Date.now() + patienceMs } : {};
-      const call = this.stub[method](request, options, (err: grpc.ServiceError | null, reply: Message) => {
+      const call = this.#stub[method](request, options, (err: grpc.ServiceError | null, reply: Message) => {
         signals.forEach((signal) => signal?.removeEventListener('abort', cancel));
+        this.#calls.delete(out);
+        if (!err) this.heardAt = performance.now();
         if (!err) return resolve(reply);
         const ended = signals.find((signal) => signal?.aborted);
         reject(ended ? ended.reason : errorFrom(err, impatient));
       });
       const cancel = () => call.cancel();
+      const out = { movable, fail: (why: RowlockError) => (reject(why), cancel()) };
+      this.#calls.add(out);
       signals.forEach((signal) => signal?.addEventListener('abort', cancel));
     });
   }
 
+  /** Resolves once no call is out. It fails them if two questions in a row go unanswered, by when TCP is over a cut of a second. */
+  async drain(): Promise<void> {
+    for (const call of [...this.#calls]) if (call.movable) call.fail(new Moved());
+    for (let unanswered = 0; this.#calls.size > 0 && unanswered < 2; await sleep(silentAfterMs, undefined, { ref: false })) {
+      const sent = performance.now();
+      await this.call('KeepAlive', {}, { impatient: true }).catch(() => {});
+      unanswered = this.heardAt < sent ? unanswered + 1 : 0;
+    }
+    for (const call of [...this.#calls]) call.fail(new Moved());
+  }
+
   close(): void {
     this.#closed = true;
-    this.stub.close();
+    this.#stub.close();
     this.#sockets.forEach((socket) => socket.destroy());
-    if (this.#renewer !== this) this.#renewer.close();
   }
 }
 

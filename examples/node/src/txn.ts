@@ -1,6 +1,6 @@
 import { setMaxListeners } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { patienceMs, type Connection } from './connection.js';
+import { Moved, patienceMs, type Connection } from './connection.js';
 import { RowlockError } from './errors.js';
 import { grantFrom, int32, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
 
@@ -26,6 +26,8 @@ export class Txn {
   readonly id: string;
   /** @internal How long its granted calls stood in queues. */
   waitedMs = 0;
+  /** @internal Whether another node might serve it, should its own be cut off. */
+  hasAlternative = false;
 
   readonly #handle: string; // a secret, so no log of this object shows it
   readonly #ended = new AbortController();
@@ -40,6 +42,7 @@ export class Txn {
   #heardAt = performance.now();
   #rollbacks = Promise.resolve(0); // the number of the latest, once the node has done it
   #released?: Promise<void>;
+  #releasing = false; // its caller waits for the answer, so its lease must last
 
   /** @internal */
   constructor(
@@ -107,7 +110,7 @@ export class Txn {
    * order in which requests reach it, so this waits for earlier calls for locks to return, and later ones wait for this.
    */
   async savepoint(): Promise<Savepoint> {
-    const marked = Promise.allSettled([this.#savepoints, this.#rollbacks, ...this.#locking.keys()]).then(() => this.#call('Savepoint'));
+    const marked = Promise.allSettled([this.#savepoints, this.#rollbacks, ...this.#locking.keys()]).then(() => this.#ask('Savepoint'));
     this.#savepoints = marked.catch(() => {});
     return { txn: this, number: (await marked).savepoint };
   }
@@ -129,7 +132,7 @@ export class Txn {
 
   /** The gate before a commit: it resolves only if every lock has been held without a break. */
   async validate({ signal }: CallOptions = {}): Promise<void> {
-    await this.#call('Validate', {}, signal);
+    await this.#ask('Validate', signal);
   }
 
   /**
@@ -139,26 +142,39 @@ export class Txn {
   release(): Promise<void> {
     this.#ended.abort(new RowlockError('invalid', 'the transaction has been released'));
     this.#knows = 'acknowledged';
-    return (this.#released ??= this.#release());
+    return (this.#released ??= this.#release().finally(() => (this.#releasing = false)));
   }
 
   // A node that is only cut off keeps the locks for the whole lease, so it is worth asking for that long. But nobody waits for
   // that: if the node is dead, no answer will come. Closing the connection ends the attempts, and they keep no process alive.
   #release(): Promise<void> {
+    this.#releasing = true;
     return new Promise((resolve, reject) => {
       const giveUp = () => reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
       const timer = setTimeout(giveUp, 2 * patienceMs);
-      const request = () => this.connection.call('Release', { txn: this.#handle }, { impatient: true });
+      const request = () => this.connection.call('Release', { txn: this.#handle }, { impatient: true, movable: true });
       this.#insist(request, { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
     });
   }
 
-  async #call(method: string, request: Message = {}, signal?: AbortSignal): Promise<Message> {
+  // Is for a request that neither takes nor frees a lock, and so can simply be repeated.
+  async #ask(method: string, signal?: AbortSignal): Promise<Message> {
+    for (;;) {
+      try {
+        return await this.#call(method, {}, signal);
+      } catch (err) {
+        if (!(err instanceof Moved)) throw err;
+      }
+    }
+  }
+
+  async #call(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
     this.signal.throwIfAborted();
     const sent = performance.now();
     this.#calls++;
     try {
-      const reply = await this.connection.call(method, { ...request, txn: this.#handle }, { signals: [signal, this.whole, this.#hungUp.signal] });
+      const limits = { signals: [signal, this.whole, this.#hungUp.signal], movable: !method.startsWith('Lock') };
+      const reply = await this.connection.call(method, { ...request, txn: this.#handle }, limits);
       this.renewed(sent, reply);
       return reply;
     } catch (err) {
@@ -238,7 +254,7 @@ export class Txn {
 
   /** @internal Whether nothing waits for its node any more. Until then only a KeepAlive can find that the node is silent. */
   get settled(): boolean {
-    return this.signal.aborted && this.#calls === 0 && !this.unacknowledged;
+    return this.signal.aborted && this.#calls === 0 && !this.#releasing && !this.unacknowledged;
   }
 
   /** @internal */
@@ -261,6 +277,12 @@ export class Txn {
     this.#heardAt = Math.max(this.#heardAt, sent);
     if (trustMs > 0) this.#trustedUntil = Math.max(this.#trustedUntil, sent + trustMs); // else another may have had the locks by `sent`
     if (ended) this.#learn(new RowlockError('aborted', ended));
+  }
+
+  /** @internal Its node is cut off from the cluster. That ends any transaction with locks, but a first call would wait for ever. */
+  stranded(): void {
+    const waitsForFirst = this.#locking.size > 0 && this.#trustedUntil === 0;
+    if (waitsForFirst && this.hasAlternative) this.hangUp(new RowlockError('unavailable', `node ${this.connection.address} is cut off from its cluster`));
   }
 
   /** @internal A KeepAlive has failed. */

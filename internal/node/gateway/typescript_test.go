@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +18,8 @@ import (
 	"time"
 
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/callers"
+	"rowlock/internal/node/gateway"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
@@ -147,6 +152,138 @@ func TestTypeScriptKeepsItsLocksThroughACutThatTCPIsSlowToGetOver(t *testing.T) 
 	cutAt.Store(new(time.Now()))
 	if got := nextLine(); got != "kept" {
 		t.Fatal(got)
+	}
+}
+
+// balanced runs a script with a client that reaches the nodes through a balancer of connections, which takes them in turn.
+// The script can freeze the connections that exist, and thaw them. It must print "ok".
+func balanced(t *testing.T, nodes []int, source string) {
+	var addrs []string
+	for _, i := range nodes {
+		addrs = append(addrs, shared.Nodes()[i].HTTP)
+	}
+	nextLine := script(t, strings.Join(addrs, ","), newTable(), `
+		import net from 'node:net';
+		const nodes = address.split(','), sockets = [], leaseMs = 60_000;
+		const balancer = net.createServer({ noDelay: true }, (outer) => {
+		  const [host, port] = nodes[(sockets.length / 2) % nodes.length].split(':'), inner = net.connect({ host, port, noDelay: true });
+		  for (const [from, to] of [[outer, inner], [inner, outer]]) {
+		    sockets.push(from.on('data', (data) => to.write(data)).on('error', () => {}).on('close', () => to.end()));
+		  }
+		}).listen(0, '127.0.0.1');
+		await new Promise((resolve) => balancer.once('listening', resolve));
+		const freeze = () => sockets.forEach((socket) => socket.pause()), thaw = () => sockets.forEach((socket) => socket.resume());
+		const client = new Client(['127.0.0.1:' + balancer.address().port]);
+		const lock = (txn, key) => txn.lock(table, 'EXCLUSIVE', [key]);`+source)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
+func TestTypeScriptStaysWithItsNodeBehindABalancer(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0, 1, 1}, `
+		const txn = await client.begin({ leaseMs });
+		await lock(txn, 1);
+		freeze();
+		await sleep(900);
+		thaw();
+		await sleep(200);
+		await txn.validate();
+		console.log('ok');`)
+}
+
+// To the library, a node that has restarted looks like a balancer that never again leads to the right one.
+func TestTypeScriptBelievesInTheEndThatItsNodeHasGone(t *testing.T) {
+	t.Parallel()
+	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 1000)...), `
+		const txn = await client.begin({ leaseMs });
+		freeze();
+		while (!txn.signal.aborted) await sleep(10);
+		await client.run((txn) => lock(txn, 1), { leaseMs });
+		console.log('ok');`)
+}
+
+func TestATypeScriptCallEndsWhenItsConnectionDiesWithoutAWord(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs });
+		freeze();
+		const failure = lock(txn, 1).catch((err) => err.kind);
+		await txn.validate();
+		console.log(await failure === 'unavailable' ? 'ok' : await failure);`)
+}
+
+func TestATypeScriptCallCarriesOnIfItsConnectionWasOnlySlow(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs });
+		freeze();
+		const granted = lock(txn, 1);
+		await txn.validate(); // on a new connection
+		thaw();
+		await granted;
+		console.log('ok');`)
+}
+
+func TestTypeScriptReplacesADeadConnectionThatHasNoTransactions(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		await client.run(async () => {}, { leaseMs });
+		freeze();
+		await client.run((txn) => lock(txn, 1), { leaseMs });
+		console.log('ok');`)
+}
+
+func TestATypeScriptReleaseDoesNotWaitForASilentConnection(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		await client.run((txn) => lock(txn, 1).then(freeze), { leaseMs });
+		console.log('ok');`)
+}
+
+func TestTypeScriptLeavesANodeThatIsCutOffFromItsCluster(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	var cutOff atomic.Bool
+	g, mux := gateway.New(gateway.Config{Seeds: shared.Seeds(), CutOff: cutOff.Load}), http.NewServeMux()
+	g.Mount(mux)
+	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go front.Serve(l)
+	t.Cleanup(func() {
+		g.Close()
+		l.Close()
+		front.Close(0)
+	})
+	nextLine := script(t, l.Addr().String()+","+shared.Nodes()[0].HTTP, newTable(), `
+		const [first, second] = address.split(','), client = new Client([first, second]), leaseMs = 60_000;
+		await (await new Client([second]).begin({ leaseMs })).lock(table, 'EXCLUSIVE', [1]);
+		await client.run(async (txn) => {
+		  console.log(txn.connection.address === first ? 'first' : 'second');
+		  if (txn.connection.address === first) await txn.lock(table, 'EXCLUSIVE', [1]); // waits, as if for its shard
+		}, { leaseMs });
+		await new Client([first, '127.0.0.1:1']).begin();
+		console.log('first, for want of another');`)
+	for _, want := range []string{"first", "second", "first, for want of another"} {
+		if got := nextLine(); got != want {
+			t.Fatalf("it began at the %s, and not at the %s", got, want)
+		}
+		cutOff.Store(true)
+	}
+}
+
+func TestTypeScriptsKeepAlivesForACrowdDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		const client = new Client([address]), sent = [];
+		const { connection } = await client.begin({ leaseMs: 60_000 });
+		connection.call = async () => ({ txn: 'made up' });
+		for (let i = 0; i < 2000; i++) await client.begin();
+		connection.keepAlive = () => new Promise(() => sent.push(performance.now())); // and no answer comes
+		while (sent.length < 4) await sleep(10);
+		console.log(sent[3] - sent[0] > 600);`)
+	if nextLine() != "true" {
+		t.Fatal("KeepAlives for thousands of transactions did not wait for those before them")
 	}
 }
 

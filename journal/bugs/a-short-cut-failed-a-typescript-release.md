@@ -1,0 +1,13 @@
+# A cut of 0.9 s failed a TypeScript release
+
+Ids: clients-5. State: fixed.
+
+**How it showed.** `run` threw `ReleaseError` for work that had committed under its locks. A tester of the running system found it.
+
+**Cause.** A transaction got no KeepAlives once `release` had been called, and the `Release` waited on the old connection until the lease was over.
+
+**Fix.** It is kept alive until `release` returns, and the `Release` is repeated as soon as [a new connection has taken over](a-typescript-call-hung-on-a-dead-connection.md).
+
+**Cost.** None.
+
+**Test.** `TestATypeScriptReleaseDoesNotWaitForASilentConnection` in `internal/node/gateway/typescript_test.go`.

@@ -1,0 +1,13 @@
+# Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good
+
+Ids: clients-2. State: fixed.
+
+**How it showed.** After one stall of 0.6 s behind a balancer of connections, every transaction of the client that lived to see a `KeepAlive` was aborted. A tester of the running system found it.
+
+**Cause.** The library tried a new connection, which reached another node. It believed that node's `ended`, and kept the connection for all later KeepAlives, while transactions began on the old one.
+
+**Fix.** A new connection counts only if its node knows one of the transactions, which the new field `unknown` tells. It then takes all requests, and not only KeepAlives. If for 1.5 s every try finds a node that knows none, the right one is taken to have restarted.
+
+**Cost.** If a node restarts and the old connection stays silent, its transactions hear of it 1.5 s later. Their trust ends as before. When a connection breaks outright, gRPC opens the next by itself, and if that reaches another node the open transactions are aborted, once.
+
+**Test.** `TestTypeScriptStaysWithItsNodeBehindABalancer` and `TestTypeScriptBelievesInTheEndThatItsNodeHasGone` in `internal/node/gateway/typescript_test.go`.
