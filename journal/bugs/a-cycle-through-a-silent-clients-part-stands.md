@@ -6,10 +6,10 @@ Ids: none (found later). State: fixed.
 
 **Cause.** An edge to a part is soft: a live client gives the part back, and the cycle needs no victim. A silent one cannot. Nor may the owner take the part, since the call may have returned for all that it knows. The simulator allowed this wait (`awaitsSilentPart`). The same happened if the call had returned, and the word that its part was kept had been lost.
 
-**Fix.** A sweep takes an edge to a silent client's part for hard, and aborts a member as rule 12 says. Such an edge is stamped with the id of the part (`EdgeToPart`), and counts only if the client is still silent when it is checked. Until then the cycle is left for the client to end. A transaction that makes just one call is still never the victim: an edge to a live client's part stays soft, a silent member is passed over, and where an owner hears the member that has the part, the edge leads to it only if it holds a key for good. The simulator's excuse is gone. It and the checker of real processes now accept a victim of such a cycle, and only while that client can have been silent.
+**Fix.** A sweep takes an edge to a silent client's part for hard, and aborts a member as rule 12 says. Such an edge is stamped with the id of the part (`EdgeToPart`), and counts only if the client is still silent when it is checked. Until then the cycle is left for the client to end. A transaction that makes just one call is still never the victim: an edge to a live client's part stays soft, a silent member is passed over, and so is a member that is heard where it waits, unless it holds a key for good (`strandedRoles`). A first version left that last cycle to the client, and the simulator found a client that kept its place. The simulator's excuse is gone. It and the checker of real processes now accept a victim of such a cycle, and only while that client can have been silent.
 
 To take the part back instead would need no victim. But it would rest mutual exclusion on one owner's word to another that the call has not returned, and would not help when it has.
 
 **Cost.** Such a cycle costs a transaction a retry. The sweep's messages have three more fields, and a request has one, which only a retry sets. A sweep that 0.1.0 leads leaves the cycle standing as before.
 
-**Test.** `TestACycleThroughASilentClientsPartEndsInTime` and `TestACycleThroughAPartThatIsKeptUnheardEndsInTime` in `lab/sim/world/longlease_test.go`. The first had to be mended: its client had no link to the second owner yet, so the part that was to wait never left, and there was no cycle. It now checks that the part waits. The two tests after those show that rule 2 still holds.
+**Test.** `TestACycleThroughASilentClientsPartEndsInTime` and `TestACycleThroughAPartThatIsKeptUnheardEndsInTime` in `lab/sim/world/longlease_test.go`. The first had to be mended: its client had no link to the second owner yet, so the part that was to wait never left, and there was no cycle. It now checks that the part waits. The three tests after those show that rule 2 still holds, and that the cycle ends all the same.

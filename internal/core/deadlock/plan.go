@@ -20,7 +20,11 @@ type vertex struct {
 	calls        []waiter // whose edges lead from here
 	soft         bool
 	holds        bool // it has been granted a key for good
+	stranded     bool // see strandedRoles
 }
+
+// isSpared reports whether another member must be the victim of its cycles.
+func (v vertex) isSpared() bool { return !v.soft && (v.stranded || isSilent(v.Member)) }
 
 type waiter struct {
 	*wire.Waiter
@@ -44,7 +48,7 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 	p := &plan{vertices: rank(gathered), checks: make([]*wire.SweepRequest, len(gathered))}
 	asked := map[[2]int32]check{} // the latest check of each edge
 	silent := 0
-	for silent < len(p.vertices) && !p.vertices[silent].soft && isSilent(p.vertices[silent].Member) {
+	for silent < len(p.vertices) && p.vertices[silent].isSpared() {
 		silent++
 	}
 	for _, members := range p.graph().cyclesSparing(silent) {
@@ -53,7 +57,7 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 			p.passes = append(p.passes, victim.calls[0])
 			continue
 		}
-		if isSilent(victim.Member) {
+		if victim.isSpared() {
 			continue // and so are all the others
 		}
 		var checks []check
@@ -78,12 +82,29 @@ func newPlan(gathered []*wire.SweepReply) *plan {
 
 // A role is a transaction as the owners see it that hear its client, or as those do that do not.
 // Only for a cycle through a call at the former can it be the victim, so each role has a vertex. An edge to it leads to both.
+// For the third role, see strandedRoles.
 type role struct {
-	id     TxnID
-	silent bool
+	id               TxnID
+	silent, stranded bool
 }
 
-func roleOf(m *wire.Member) role { return role{IDOf(m.Id), isSilent(m)} }
+func roleOf(m *wire.Member) role { return role{id: IDOf(m.Id), silent: isSilent(m)} }
+
+// strandedRoles returns a third vertex for each transaction that is heard where it waits, and holds nothing but parts, of which one
+// is at an owner that does not hear it. It may have made just one call, and then must not be a victim (rule 2). Only edges to such parts lead there.
+func strandedRoles(txns []vertex, places map[role]int) (stranded []vertex) {
+	listed := map[int]bool{}
+	for _, v := range txns {
+		for _, w := range v.calls {
+			for i := 0; w.ToSilentParts && i < len(w.Stamps); i++ {
+				if h, waits := places[role{id: w.holder(i)}]; waits && !txns[h].holds && !listed[h] {
+					listed[h], stranded = true, append(stranded, vertex{Member: txns[h].Member, calls: txns[h].calls, stranded: true})
+				}
+			}
+		}
+	}
+	return stranded
+}
 
 // rank lists each role once, strongest first. Calls that only stand in a queue come last,
 // so that a cycle through one of them is blamed on it, and has no victim.
@@ -112,9 +133,10 @@ func rank(gathered []*wire.SweepReply) []vertex {
 		}
 	}
 	strongerFirst := func(a, b vertex) int { return compareWeights(b.Member, a.Member) }
+	stranded := strandedRoles(txns, places)
 	slices.SortFunc(txns, strongerFirst)
 	slices.SortFunc(queued, strongerFirst)
-	return append(txns, queued...)
+	return slices.Concat(stranded, txns, queued)
 }
 
 func wellFormed(w *wire.Waiter) bool {
@@ -133,21 +155,24 @@ func (p *plan) graph() graph {
 		if id := roleOf(n.Member); n.soft {
 			g[places[id]] = append(g[places[id]], int32(v))
 		} else {
+			id.stranded = n.stranded
 			places[id] = int32(v)
 		}
 	}
-	someSilent := len(p.vertices) > 0 && isSilent(p.vertices[0].Member)
+	someSilent := len(p.vertices) > 0 && p.vertices[0].isSpared()
 	for v, n := range p.vertices {
 		for _, w := range n.calls {
 			for i := range w.Stamps {
-				// One that has nothing but parts must not be a victim (rule 2). If some owner hears it, it gives up its place there by itself.
-				if h, waits := places[role{w.holder(i), false}]; waits && (!w.ToSilentParts || p.vertices[h].holds) {
+				if h, waits := places[role{id: w.holder(i)}]; waits {
+					if w.ToSilentParts && !w.Soft && !p.vertices[h].holds {
+						h = places[role{id: w.holder(i), stranded: true}]
+					}
 					g[v] = append(g[v], h)
 				}
 				if !someSilent {
 					continue
 				}
-				if h, waits := places[role{w.holder(i), true}]; waits {
+				if h, waits := places[role{id: w.holder(i), silent: true}]; waits {
 					g[v] = append(g[v], h)
 				}
 			}

@@ -511,6 +511,20 @@ func TestATransactionThatHasOnlyAStrandedPartIsNoVictim(t *testing.T) {
 	}
 }
 
+// Its client has the grant, and so keeps its place at the other owner after it has lost its way to the first.
+func TestACycleThroughAStrandedPartEndsInTimeThoughItsClientIsHeardWhereItWaits(t *testing.T) {
+	s := newStrandedPart(t)
+	s.run(time.Millisecond)
+	s.Deafen(s.etcd.shards[s.tables[0]].owner.node.Host, s.silent.client.Host, 5*time.Second)
+	ended := false
+	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	s.run(wire.CycleBound)
+	n := s.etcd.shards[s.tables[1]].owner.node
+	if stands := !ended && n.Owner.Stats(n.Clock()).Waiters > 0; stands || s.silent.Cause() != nil {
+		t.Errorf("after 2 s the cycle stands: %t; the one with the part has ended with: %v", stands, s.silent.Cause())
+	}
+}
+
 // Each reply renews the client's lease, and comes too late to end its doubt.
 func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
 	const table, lease = 3, 10 * time.Second
