@@ -10,4 +10,4 @@ Ids: clients-1. State: fixed.
 
 **Cost.** Two added fields, and 256 bytes for each refusal. A caller that does not know `attempt`, and sends the very same request after a refusal, is refused again. The node cannot tell that from a late copy. Any other request under that number still works.
 
-**Test.** `TestALateCopyOfARefusedUnlockFreesNothing` and `TestNorDoesOneOfARollbackThatCameOutOfTurn` in `internal/node/gateway/rollback_test.go`.
+**Test.** `TestALateCopyOfARefusedUnlockFreesNothing`, `TestNorDoesOneOfARollbackThatCameOutOfTurn` and `TestNoCallComesBetweenARollbackThatFailedAndItsRepeat` in `internal/node/gateway/rollback_test.go`.

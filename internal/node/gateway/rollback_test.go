@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"rowlock"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local/localtest"
 )
 
 func savepoint(t *testing.T, locks pb.LocksClient, txn string) uint32 {
@@ -71,23 +73,58 @@ func TestACallMayBeOvertakenByAnUnlockInAnotherTable(t *testing.T) {
 	wantCode(t, second(locks.Lock(ctx, exclusive(txn, table, 1))), connect.CodeInvalidArgument) // it would take the key back
 }
 
-// A lagging link delivers what its owner says late.
-type lagging struct{ net.Conn }
+// A lagging link delivers what its owner says only after a wait.
+type lagging struct {
+	net.Conn
+	wait func()
+}
 
 func (c lagging) Read(b []byte) (int, error) {
-	defer time.Sleep(20 * time.Millisecond)
+	defer c.wait()
 	return c.Conn.Read(b)
+}
+
+func serveLagging(t *testing.T, wait func()) pb.LocksClient {
+	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithLease(time.Minute),
+		rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return lagging{conn, wait}, err
+		}),
+	}})
+	return locks
+}
+
+// Its repeat would free the lock.
+func TestNoCallComesBetweenARollbackThatFailedAndItsRepeat(t *testing.T) {
+	t.Parallel()
+	var silent atomic.Bool
+	defer silent.Store(false)
+	locks, c, table := serveLagging(t, func() {
+		for silent.Load() {
+			time.Sleep(time.Millisecond)
+		}
+	}), native(t, shared), newTable()
+	txn := begin(t, locks, minute)
+	rollback := &pb.RollbackToRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1}
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	silent.Store(true)
+	ctx, cancel := context.WithCancel(soon(t))
+	go locks.RollbackTo(ctx, rollback)
+	localtest.Eventually(t, "the rollback reaches the owner", func() bool { return !held(t, c, table, 1) })
+	cancel()
+	localtest.Eventually(t, "a call is refused", func() bool {
+		ctx, cancel := context.WithTimeout(soon(t), 200*time.Millisecond)
+		defer cancel()
+		return connect.CodeOf(second(locks.Lock(ctx, exclusive(txn, table, 1)))) == connect.CodeInvalidArgument
+	})
+	silent.Store(false)
+	must(locks.RollbackTo(soon(t), rollback))(t)
 }
 
 // To its caller a cancelled call has returned, while the node still waits for the owner to withdraw it.
 func TestAnUnlockWaitsForACancelledCall(t *testing.T) {
 	t.Parallel()
-	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithLease(time.Minute),
-		rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			return lagging{conn}, err
-		}),
-	}})
+	locks := serveLagging(t, func() { time.Sleep(20 * time.Millisecond) })
 	table, txn := newTable(), begin(t, locks, minute)
 	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: table, Keys: keys(1)}
 	must(locks.Lock(soon(t), exclusive(begin(t, locks, minute), table, 9)))(t)

@@ -193,6 +193,17 @@ func TestTypeScriptStaysWithItsNodeBehindABalancer(t *testing.T) {
 		console.log('ok');`)
 }
 
+func TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	balanced(t, []int{0, 1, 1}, `
+		const txn = await client.begin({ leaseMs });
+		await lock(txn, 1);
+		sockets.forEach((socket) => socket.destroy());
+		await sleep(1000);
+		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
+}
+
 // To the library, a node that has restarted looks like a balancer that never again leads to the right one.
 func TestTypeScriptBelievesInTheEndThatItsNodeHasGone(t *testing.T) {
 	t.Parallel()
