@@ -49,6 +49,9 @@ func printLeftOut(w io.Writer, c api.Coverage) {
 	if len(c.Unfinished) > 0 {
 		fmt.Fprintf(w, "INCOMPLETE: too busy to look at everything: %s\n", strings.Join(c.Unfinished, ", "))
 	}
+	if len(c.Moved) > 0 {
+		fmt.Fprintf(w, "INCOMPLETE: shards were moving from %s\n", strings.Join(c.Moved, ", "))
+	}
 }
 
 // label quotes what a client wrote unless it is plain, so that it cannot drive the terminal or forge a row.

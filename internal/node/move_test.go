@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -304,6 +306,55 @@ func TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster(t *testing.T) {
 	c, etcd := startOnExternalEtcd(t)
 	deleteEverything(t, etcd)
 	c.term(0)
+}
+
+func TestAStoppingNodeHandsOverToADrainedOneIfThereIsNoOther(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1, Args: func(i int) []string { return []string{"--capacity", itoa(min(i, 1))} }})
+	c.must(c.admin.Drain(t.Context(), c.addr(2), api.Drain{}))
+	wantKept := c.holdEverywhere(1)
+	c.term(1)
+	wantKept()
+}
+
+// Two disks of three take no writes, so no epoch beyond the margin may be opened.
+func TestAShardIsNotMovedToAnEpochThatCannotBeOpened(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 1})
+	wantKept := c.holdEverywhere(1)
+	for _, n := range c.Nodes()[1:] {
+		c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(n.Dir, "node.json.new"), 0o700) == nil })
+	}
+	for moved := true; moved && c.owner(0, 0).Epoch <= record.EpochMargin; {
+		owner := c.addr(index(c.owner(0, 0).Node))
+		moved = c.admin.Drain(t.Context(), owner, api.Drain{}) == nil
+		c.must(c.admin.Drain(t.Context(), owner, api.Drain{Undo: true}))
+	}
+	wantKept()
+}
+
+// To open a named pipe for writing waits for a reader, as a write waits for a stalled disk.
+func TestACoordinatorWhoseDiskStallsStillStops(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.awaitEven()
+	c.eventually("a pipe is in the file's way", func() bool { return syscall.Mkfifo(filepath.Join(c.Nodes()[1].Dir, "node.json.new"), 0o600) == nil })
+	defer c.kill(1)
+	c.term(1)
+}
+
+func TestAnOwnerThatCannotWriteFollowsARecovery(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(c.Nodes()[3].Dir, "node.json.new"), 0o700) == nil })
+	c.kill(1, 2)
+	c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(0)); return err == nil && !s.Quorum })
+	c.command("recover", c.addr(0), "--stopped", "n1,n2")
+	c.eventually("n3 has joined the new cluster", func() bool { s, err := c.admin.Status(t.Context(), c.addr(3)); return err == nil && s.Quorum })
 }
 
 func TestARecoveryUndoesNoDrain(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A killScene has one transaction with a lock, which was killed at time 0. Its client never releases it.
@@ -116,6 +117,26 @@ func TestAKillWaitsOutTheLeaseThatAShardsLastOwnerGave(t *testing.T) {
 	s.runUntil(7*time.Second, 0)
 	if s.holds() || at(s.elapsed) <= trusted {
 		t.Fatalf("after %v: holds %v, trusted for another %v", s.elapsed, s.holds(), trusted.Sub(at(s.elapsed)))
+	}
+}
+
+// The client is paused. The command tells the shard's new owner at its next round.
+func TestAKillTakesNoLongerThoughItsShardMoves(t *testing.T) {
+	suite.KnownIssue(t)
+	old, next := serving(t, time.Hour), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
+	s := newKillScene(t, old)
+	s.runUntil(2500*time.Millisecond, 0)
+	now := at(s.elapsed)
+	next.SetLease(at(time.Hour), now)
+	snapshot, _ := old.Freeze(0, now)
+	if err := next.Stage(snapshot, now); err != nil || next.Open(0, 2, true, now) != nil || !next.Kill(s.id, "stuck", now) {
+		t.Fatal("the move failed", err)
+	}
+	s.Owner = next
+	s.link, s.in = connect(next, 1, now)
+	s.runUntil(5*time.Second, 0)
+	if s.holds() {
+		t.Fatalf("it still has its lock after %v", s.elapsed)
 	}
 }
 

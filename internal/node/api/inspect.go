@@ -78,8 +78,9 @@ type Wait struct {
 
 // Coverage says what an answer about the whole cluster leaves out.
 type Coverage struct {
-	Unanswered []string `json:"unanswered"` // names of nodes
-	Unfinished []string `json:"unfinished"` // those that were too busy to look at everything, and told what they saw
+	Unanswered []string `json:"unanswered"`      // names of nodes
+	Unfinished []string `json:"unfinished"`      // those that were too busy to look at everything, and told what they saw
+	Moved      []string `json:"moved,omitempty"` // those that gave up a shard while the question was out
 }
 
 // LeftOut returns c, from any answer that has one.

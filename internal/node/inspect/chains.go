@@ -14,11 +14,11 @@ func (in *Inspector) Waits(ctx context.Context, q api.Query) (api.Waits, error) 
 	if _, err := filterOf(q); err != nil {
 		return api.Waits{}, err
 	}
-	nodes, err := in.owners(ctx, api.Query{}) // a chain can leave the table that it starts in
+	everywhere := api.Query{} // a chain can leave the table that it starts in
+	reports, from, coverage, err := in.askOwners(ctx, everywhere, api.BlockersPart+api.YieldsPart, q)
 	if err != nil {
 		return api.Waits{}, err
 	}
-	reports, from, coverage := in.reports(ctx, nodes, api.BlockersPart+api.YieldsPart, q)
 	filtered := q.Table != "" || q.Key != "" || len(q.Txns) > 0 || q.Label != "" || q.Older != 0
 	return in.chains(ctx, reports, from, coverage, filtered, q.Limit), nil
 }
@@ -51,7 +51,7 @@ func (in *Inspector) chains(ctx context.Context, reports []api.Report, nodes []a
 		g.add(reports, nodes)
 	}
 	w.Links, w.MoreChains = g.list(limit, func(root *vertex) bool {
-		return cut && !root.checked || len(w.Unanswered)+len(w.Unfinished) > 0
+		return cut && !root.checked || len(w.Unanswered)+len(w.Unfinished)+len(w.Moved) > 0
 	})
 	return w
 }

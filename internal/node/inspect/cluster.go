@@ -12,13 +12,15 @@ import (
 
 // Locks lists holdings and waiting calls.
 func (in *Inspector) Locks(ctx context.Context, q api.Query) (l api.Locks, err error) {
-	nodes, err := in.owners(ctx, q)
+	reports, from, coverage, err := in.askOwners(ctx, q, api.LocksPart, q)
 	if err != nil {
 		return l, err
 	}
-	reports, _, coverage := in.reports(ctx, nodes, api.LocksPart, q)
-	for _, r := range reports {
-		l.Held, l.TotalHeld = append(l.Held, r.Locks.Held...), l.TotalHeld+r.Locks.TotalHeld
+	for i, r := range reports {
+		// Both sides of a move have the shard for a while.
+		listed := len(r.Locks.Held)
+		own := slices.DeleteFunc(r.Locks.Held, func(h api.Holding) bool { return !slices.Contains(from[i].Shards, h.Shard) })
+		l.Held, l.TotalHeld = append(l.Held, own...), l.TotalHeld+r.Locks.TotalHeld-(listed-len(own))
 		l.Waiting, l.TotalWaiting = append(l.Waiting, r.Locks.Waiting...), l.TotalWaiting+r.TotalWaiting
 	}
 	l.Coverage, l.Waiting = coverage, first(l.Waiting, q.Limit, longestWaitFirst)

@@ -4,7 +4,7 @@
 //
 // # Rules
 //
-//  1. The node that is asked asks the others at once, and names those that gave no answer, or not a full one.
+//  1. The node that is asked asks the others at once, and names those that gave no answer, or not a full one, or whose shards have moved.
 //  2. Each looks at its own locks in short slices, with requests served in between. So an answer is of no single instant.
 //  3. A node's report is of bounded size, however much the node holds.
 //  4. Nothing here needs a quorum.
@@ -103,19 +103,44 @@ func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts 
 	return reports, from, c
 }
 
-// owners checks q, and lists the nodes that can hold something that it selects.
-func (in *Inspector) owners(ctx context.Context, q api.Query) ([]api.NodeStatus, error) {
-	f, err := filterOf(q)
+// maxSurveys bounds how often the owners are asked for one answer, while shards keep moving.
+const maxSurveys = 3
+
+// askOwners returns the reports on q of the nodes that can hold something that scope selects. A shard that moves meanwhile
+// may be in none of them, so then it asks again, or else names the node that had it.
+func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.Parts, q api.Query) ([]api.Report, []api.NodeStatus, api.Coverage, error) {
+	f, err := filterOf(scope)
 	if err != nil {
-		return nil, err
+		return nil, nil, api.Coverage{}, err
 	}
-	nodes, shards, err := in.members(ctx)
-	return slices.DeleteFunc(nodes, func(n api.NodeStatus) bool {
-		if f.Table != nil && !f.Table.IsSharded() {
-			return !slices.Contains(n.Shards, f.Table.Shard(shards))
+	for survey, began := 1, time.Now(); ; survey++ {
+		m, memberList, err := in.readCluster(ctx, membersQuorumWithin)
+		if m == nil {
+			return nil, nil, api.Coverage{}, err
 		}
-		return len(n.Shards) == 0
-	}), err
+		matters := func(shard int) bool {
+			return f.Table == nil || f.Table.IsSharded() || f.Table.Shard(len(m.Shards)) == shard
+		}
+		nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool { return !slices.ContainsFunc(n.Shards, matters) })
+		reports, from, coverage := in.reports(ctx, nodes, parts, q)
+		if err == nil { // without a quorum this node hears of no move
+			coverage.Moved = in.ownersOfMoved(ctx, m, matters)
+		}
+		if len(coverage.Moved) == 0 || survey == maxSurveys || time.Since(began) > surveyTime {
+			return reports, from, coverage, nil
+		}
+	}
+}
+
+// ownersOfMoved names the owners in old of the shards that matter, and have a later epoch now.
+func (in *Inspector) ownersOfMoved(ctx context.Context, old *placement.Map, matters func(shard int) bool) (names []string) {
+	m, _, _ := in.readCluster(ctx, membersQuorumWithin) // if etcd is slow, the node's own view will do
+	for shard, s := range old.Shards {
+		if m != nil && matters(shard) && s.Epoch > 0 && m.Shards[shard].Epoch != s.Epoch {
+			names = union(names, []string{s.Owner.Name})
+		}
+	}
+	return names
 }
 
 func filterOf(q api.Query) (owner.Filter, error) {

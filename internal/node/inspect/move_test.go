@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -51,6 +52,58 @@ func TestAKillFollowsAShardThatMovesWhileItAsks(t *testing.T) {
 	k, err := in.Kill(t.Context(), api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()})
 	if err != nil || !slices.Equal(k.Found, []string{"standby"}) || len(k.Remaining) > 0 {
 		t.Errorf("the kill ended with %+v, %v", k, err)
+	}
+}
+
+// The shard goes to the other node whenever its owner is asked, until no move is left. Both then show it.
+func TestAListOfLocksIsWholeThoughAShardMovesOrElseSaysSo(t *testing.T) {
+	s, cluster := etcdtest.Store(t, etcdtest.Start(t)), record.Cluster{ID: "c", Group: "g", Shards: 3}
+	if err := placement.Found(t.Context(), s, record.Checkpoint{Cluster: cluster}); err != nil {
+		t.Fatal(err)
+	}
+	var movesLeft atomic.Int64
+	var nodes [2]*placement.Incarnation
+	var asked sync.Mutex
+	moved := false
+	for i, name := range []string{"a", "b"} {
+		srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			asked.Lock()
+			defer asked.Unlock()
+			var r api.Report
+			if movesLeft.Load() == 0 && !moved {
+				r.Locks = api.Locks{Held: []api.Holding{{Shard: 2}}, TotalHeld: 1}
+			} else if moved = !moved; moved { // the first of the two that is asked in a round
+				m, _ := nodes[0].View.Refresh(t.Context())
+				from := slices.IndexFunc(nodes[:], func(n *placement.Incarnation) bool { return n.ID == m.Shards[2].Owner.ID })
+				if err := nodes[from].Apply(t.Context(), placement.HandOver(2, m.Shards[2], nodes[1-from].Self().Owner())); err != nil {
+					t.Error(err)
+				}
+				movesLeft.Add(-1)
+			}
+			json.NewEncoder(w).Encode(r)
+		}))
+		t.Cleanup(srv.Close)
+		var err error
+		nodes[i], err = placement.Join(t.Context(), placement.Config{Store: s, Cluster: cluster, Self: func() record.Member {
+			return record.Member{Node: record.Node{Name: name, Addr: srv.Listener.Addr().String()}}
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for shard := range 3 {
+		if err := nodes[0].Apply(t.Context(), placement.Assign(shard, record.Shard{}, record.Member{}, nodes[shard%2].Self().Owner(), 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	in := New(Config{Self: nodes[0].Self().Node, Incarnation: func() *placement.Incarnation { return nodes[0] }, Log: slog.New(slog.DiscardHandler)})
+	for _, moves := range []int64{0, 1, 100} {
+		movesLeft.Store(moves)
+		l, err := in.Locks(t.Context(), api.Query{Limit: 10})
+		whole, saysSo := len(l.Held) == 1 && l.TotalHeld == 1, len(l.Moved) > 0
+		if err != nil || whole == saysSo {
+			t.Errorf("with %d moves the list is %+v, %v", moves, l, err)
+		}
 	}
 }
 

@@ -16,11 +16,10 @@ import (
 // Top ranks keys by the calls that wait for them, and transactions by the keys that they have locked.
 // A transaction's size is added up over the nodes where it is among the largest.
 func (in *Inspector) Top(ctx context.Context, q api.Query) (api.Top, error) {
-	nodes, err := in.owners(ctx, q)
+	reports, _, coverage, err := in.askOwners(ctx, q, api.TopPart, q)
 	if err != nil {
 		return api.Top{}, err
 	}
-	reports, _, coverage := in.reports(ctx, nodes, api.TopPart, q)
 	return mergeTop(reports, coverage, q.Limit), nil
 }
 
