@@ -50,7 +50,7 @@ func printLeftOut(w io.Writer, c api.Coverage) {
 		fmt.Fprintf(w, "INCOMPLETE: too busy to look at everything: %s\n", strings.Join(c.Unfinished, ", "))
 	}
 	if len(c.Moved) > 0 {
-		fmt.Fprintf(w, "INCOMPLETE: shards were moving from %s\n", strings.Join(c.Moved, ", "))
+		fmt.Fprintf(w, "INCOMPLETE: shards were moving at %s\n", strings.Join(c.Moved, ", "))
 	}
 }
 

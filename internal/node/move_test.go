@@ -357,6 +357,31 @@ func TestAnOwnerThatCannotWriteFollowsARecovery(t *testing.T) {
 	c.eventually("n3 has joined the new cluster", func() bool { s, err := c.admin.Status(t.Context(), c.addr(3)); return err == nil && s.Quorum })
 }
 
+func TestLocksListsEveryHolderWhileShardsMove(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	const shards = 16
+	c := start(t, local.Config{Nodes: 3, Shards: shards})
+	wantKept := c.holdEverywhere(shards)
+	drained := make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < 12 && err == nil; i++ {
+			err = errors.Join(c.admin.Drain(t.Context(), c.addr(i%3), api.Drain{}), c.admin.Drain(t.Context(), c.addr(i%3), api.Drain{Undo: true}))
+		}
+		drained <- err
+	}()
+	for len(drained) == 0 {
+		l, err := c.admin.Locks(t.Context(), c.addr(0), api.Query{Limit: 100})
+		claimsAll := err == nil && len(l.Unanswered)+len(l.Unfinished)+len(l.Moved) == 0
+		if claimsAll && len(l.Held) != shards {
+			t.Fatalf("it lists %d holdings of %d", len(l.Held), shards)
+		}
+	}
+	c.must(<-drained)
+	wantKept()
+}
+
 func TestARecoveryUndoesNoDrain(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()

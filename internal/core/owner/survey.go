@@ -32,6 +32,8 @@ type Survey struct {
 	Waiting   []Waiting
 	Obstacles []Obstacle // with Waits
 
+	Staged []int // the shards that it has passed over since they had not opened yet; Forget keeps them
+
 	shard  int
 	left   int // the records of the shard that are still to come; 0 before it is entered
 	at     deadlock.TxnID
@@ -98,6 +100,9 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 			return false
 		}
 		s := o.shards[v.shard]
+		if s != nil && s.staged() {
+			v.Staged = append(v.Staged, v.shard)
+		}
 		if s == nil || s.staged() || !v.concerns(s, len(o.shards)) || len(s.records) == 0 {
 			v.shard, v.left = v.shard+1, 0
 			continue

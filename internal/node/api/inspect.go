@@ -80,7 +80,7 @@ type Wait struct {
 type Coverage struct {
 	Unanswered []string `json:"unanswered"`      // names of nodes
 	Unfinished []string `json:"unfinished"`      // those that were too busy to look at everything, and told what they saw
-	Moved      []string `json:"moved,omitempty"` // those that gave up a shard while the question was out
+	Moved      []string `json:"moved,omitempty"` // those that gave up a shard, or had yet to open one, while the question was out
 }
 
 // LeftOut returns c, from any answer that has one.

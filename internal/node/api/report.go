@@ -18,8 +18,9 @@ const (
 type Report struct {
 	Locks        Locks     `json:"locks"`
 	Blockers     []Blocker `json:"blockers"`
-	Cut          bool      `json:"cut"`        // Blockers leaves out some waits
-	Unfinished   bool      `json:"unfinished"` // the node ran out of time
+	Cut          bool      `json:"cut"`              // Blockers leaves out some waits
+	Unfinished   bool      `json:"unfinished"`       // the node ran out of time
+	Staged       []int     `json:"staged,omitempty"` // shards that it has left out, since they were still moving in
 	TotalWaiting int       `json:"total_waiting"`
 
 	// These come with Blockers. Outside has the longest of TotalOutside waits.

@@ -106,8 +106,11 @@ func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts 
 // maxSurveys bounds how often the owners are asked for one answer, while shards keep moving.
 const maxSurveys = 3
 
+// surveyAgainAfter is about as long as a light shard takes to move.
+const surveyAgainAfter = 20 * time.Millisecond
+
 // askOwners returns the reports on q of the nodes that can hold something that scope selects. A shard that moves meanwhile
-// may be in none of them, so then it asks again, or else names the node that had it.
+// may be in none of them, so then it asks again, or else names a node on its way.
 func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.Parts, q api.Query) ([]api.Report, []api.NodeStatus, api.Coverage, error) {
 	f, err := filterOf(scope)
 	if err != nil {
@@ -126,9 +129,15 @@ func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.P
 		if err == nil { // without a quorum this node hears of no move
 			coverage.Moved = in.ownersOfMoved(ctx, m, matters)
 		}
+		for i, r := range reports {
+			if slices.ContainsFunc(r.Staged, func(shard int) bool { return matters(shard) && slices.Contains(from[i].Shards, shard) }) {
+				coverage.Moved = union(coverage.Moved, []string{from[i].Name})
+			}
+		}
 		if len(coverage.Moved) == 0 || survey == maxSurveys || time.Since(began) > surveyTime {
 			return reports, from, coverage, nil
 		}
+		time.Sleep(surveyAgainAfter)
 	}
 }
 
