@@ -242,6 +242,10 @@ func (a *ask) isWeakestAt(weight int64) bool {
 		if t != v && t.wasSilent(a.failedAt) && v.firstWait <= t.silentAt { // otherwise the cycle has closed since it was back
 			return true
 		}
+		// Rule 2 spares a silent client's transaction that has nothing but parts, also where it is heard.
+		if t != v && t.isOutOfReach(a.failedAt) && slices.ContainsFunc(a.cycles, func(k *knot) bool { return k.entersOnlyByParts(t) }) {
+			return true
+		}
 		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
 	}
 	for _, k := range a.cycles {
@@ -252,6 +256,12 @@ func (a *ask) isWeakestAt(weight int64) bool {
 		}
 	}
 	return false
+}
+
+// entersOnlyByParts reports whether t is in k, and all the edges to it there are soft.
+func (k *knot) entersOnlyByParts(t *txn) bool {
+	edges := where(k.edges, func(e edge) bool { return e.holder == t })
+	return len(edges) > 0 && !slices.ContainsFunc(edges, func(e edge) bool { return !e.soft })
 }
 
 // judgeVictim follows a client's learning that t is one.
