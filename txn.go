@@ -148,7 +148,8 @@ type Savepoint struct {
 
 var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)
 
-// Savepoint marks the present, without any I/O.
+// Savepoint marks the present, without any I/O. A transaction may have 4,294,967,295 of them.
+// RollbackTo and Unlock refuse any later one with ErrLimit, and free nothing.
 func (t *Txn) Savepoint() Savepoint {
 	sp := Savepoint{txn: t}
 	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })

@@ -47,7 +47,7 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.startRelease(c)
 		return
 	}
-	if err := cmp.Or(h.ended(t), t.checkUnlock(c)); err != nil {
+	if err := cmp.Or(h.ended(t), c.checkSavepoint(), t.checkUnlock(c)); err != nil {
 		h.finish(c, err)
 		return
 	}

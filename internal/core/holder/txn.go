@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -82,10 +83,25 @@ type Txn struct {
 // Locked returns how many keys t has locked, with those of its earlier attempts.
 func (t *Txn) Locked() int64 { return t.Carried + t.locked }
 
-// Savepoint returns the level that a rollback keeps. Calls from here on are above it.
+// lastLevel has no level above it. If the count began again, a rollback would free locks from before its savepoint.
+const lastLevel = math.MaxUint32
+
+// Savepoint returns the level that a rollback keeps. Calls from here on are above it, unless the levels are used up: see checkSavepoint.
 func (t *Txn) Savepoint() uint32 {
+	if t.level == lastLevel {
+		return lastLevel
+	}
 	t.level++
 	return t.level - 1
+}
+
+// checkSavepoint refuses to go back to a savepoint that marks nothing, since the calls before and after it have one level.
+func (c *Call) checkSavepoint() error {
+	if goesBack := c.op == wire.Op_ROLLBACK || c.op == wire.Op_UNLOCK; goesBack && c.level == lastLevel {
+		return fmt.Errorf("%w: a transaction may have %d savepoints, and this is a later one; go back to an earlier one, or release the transaction",
+			ErrLimit, uint32(lastLevel))
+	}
+	return nil
 }
 
 // A branch is a transaction's business with one shard.

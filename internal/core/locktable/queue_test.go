@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -291,6 +292,25 @@ func TestAnEdgeToAKeyThatWasGivenBackAndTakenAgainHasAnotherStamp(t *testing.T) 
 				t.Errorf("waiter %d, %+v: the stamps are %v", way, variant, stamps)
 			}
 		}
+	}
+}
+
+func TestAStampChangesThoughTheCountOfLapsesIsUsedUp(t *testing.T) {
+	r, key := newRig(t, 3, 1<<30), []keyspace.Key{keyspace.Int(5)}
+	holder, waiter, seen := r.Begin(), r.Begin(), map[uint32]bool{}
+	holder.lapses, holder.leastStamp = math.MaxUint32-2, math.MaxUint32-2 // as a move leaves them
+	for turn := range 6 {
+		r.calls++
+		r.want(Granted, r.Lock(holder, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: key, Level: 1, Holder: true}))
+		if turn == 0 {
+			r.want(Waiting, r.lock(waiter, keyspace.Exclusive, key...))
+		}
+		edge, _ := waiter.EdgeTo(holder, 0)
+		if seen[edge.Stamp] {
+			t.Fatalf("after %d lapses the edge has a stamp that it had before", turn)
+		}
+		seen[edge.Stamp] = true
+		r.Rollback(holder, 0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -34,15 +35,30 @@ const maxFormerCovers = 8
 // noteLapse must come before h lets go of p.
 func (h *holding) noteLapse(p *piece) {
 	if h.table.waiters > 0 && !h.table.wanted.conflicts(p, others(h), func(*claim, keyspace.Range) step { return stop }) {
-		h.txn.lapses++
+		h.txn.countLapse()
 		h.lapses = h.txn.lapses
 	}
 }
 
 // changeAllStamps is a lapse that counts for the edges to all of t's claims.
 func (t *Txn) changeAllStamps() {
-	t.lapses++
+	t.countLapse()
 	t.leastStamp = t.lapses
+}
+
+// countLapse begins the count again when it is used up, for all claims, or later ones would seem to be the older.
+// That changes all stamps. It goes through all that t holds in one step, but only once in four billion lapses.
+func (t *Txn) countLapse() {
+	if t.lapses == math.MaxUint32 {
+		t.lapses, t.leastStamp = 0, 1
+		for _, h := range t.holdings {
+			h.lapses = 0
+			for _, c := range h.claims {
+				c.value.lapses = 0
+			}
+		}
+	}
+	t.lapses++
 }
 
 // joinPart lists a new claim with its grant, if edges to that are soft.

@@ -83,7 +83,7 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	switch {
 	case r.savepoint < 1 || int64(r.savepoint) > int64(len(savepoints)):
 		err = fmt.Errorf("%w: the transaction has no savepoint %d", rowlock.ErrInvalid, r.savepoint)
-	case r.number < 1 || r.number > all.done+1:
+	case r.number < 1 || r.number-1 > all.done:
 		err = all.outOfTurn(r.number)
 	case r.number <= all.done:
 		return nil

@@ -1,0 +1,17 @@
+package gateway
+
+import (
+	"math"
+	"testing"
+
+	"rowlock"
+)
+
+// A refusal would tell the caller that nothing has been freed.
+func TestACopyOfTheLastPossibleRollbackIsNotRefused(t *testing.T) {
+	const last = math.MaxUint32
+	s := &session{savepoints: make([]rowlock.Savepoint, 1), rollbacks: rollbacks{done: last, begun: last}}
+	if err := s.rollBack(t.Context(), rollback{number: last, savepoint: 1}); err != nil {
+		t.Error(err)
+	}
+}
