@@ -16,6 +16,7 @@ type lasting struct {
 	roundTrip time.Duration // of a route that turns slow, and stays so until the work is done
 	deaths    int           // of connections, without a word
 	scans     bool          // short ranges follow one another at several places of a table, until the work is done
+	crowd     int           // so many transactions of two statements are at work, until the work is done
 }
 
 func (p *profile) addLasting(random *rand.Rand) {
@@ -47,6 +48,52 @@ func (p *profile) addLasting(random *rand.Rand) {
 	p.scans = p.scans && !p.tables[0].id.IsSharded()
 }
 
+func (p *profile) addCrowd(random *rand.Rand) {
+	p.cluster.StepsAsideAtOnce = true
+	p.cluster.Shards, p.perClient = max(p.cluster.Shards, 3), max(p.perClient, 3)
+	p.operations = append(p.operations, lockAll, lockAll, lockTable)
+	if random.IntN(2) == 0 {
+		last := &p.tables[len(p.tables)-1]
+		last.id, last.limits.ExactLimit = keyspace.Sharded(uint64(len(p.tables)-1)), last.limits.ExactLimit+30
+		p.scans = p.scans && !p.tables[0].id.IsSharded()
+	}
+	if random.IntN(3) == 0 && p.roundTrip == 0 {
+		p.crowd = 4 + random.IntN(12)
+	}
+}
+
+// twoStatements locks one key and then another, each for a moment, and begins again.
+func (r *run) twoStatements(c *world.Client) {
+	if !r.atWork() || r.closing[c] {
+		return
+	}
+	if c.Holder.Shards() == 0 {
+		c.After(holder.TickEvery, func() { r.twoStatements(c) })
+		return
+	}
+	t := r.newTxn(c)
+	t.scans = true
+	statement := func(then func()) {
+		one := &call{op: lock, txn: t}
+		q := &request{call: one, table: r.Rand.IntN(len(r.tables)), mode: keyspace.Exclusive}
+		tb := r.tables[q.table]
+		keys := []keyspace.Key{oneOf(r.Rand, tb.keys...)}
+		q.keys, one.requests = setOf(keys), []*request{q}
+		if err := one.SetLock(r.Shards, tb.id, q.mode, false, keys); err != nil {
+			panic(err)
+		}
+		r.dependOn(t, tb.id.ShardOf(keys[0], r.Shards))
+		one.then = func() { c.After(r.Between(scanFor/6, scanFor/3), then) }
+		r.start(one)
+	}
+	end := func() {
+		end := &call{op: release, txn: t, then: func() { c.After(0, func() { r.twoStatements(c) }) }}
+		end.SetRelease()
+		r.start(end)
+	}
+	statement(func() { statement(end) })
+}
+
 func (r *run) planLasting() {
 	sometime := func(f func()) { r.After(r.Between(warmUp+100*time.Millisecond, r.length), f) }
 	for range r.deaths {
@@ -54,6 +101,9 @@ func (r *run) planLasting() {
 	}
 	if r.roundTrip > 0 {
 		sometime(r.reroute)
+	}
+	for range r.crowd {
+		r.After(warmUp+100*time.Millisecond, func() { r.twoStatements(r.Clients[0]) })
 	}
 	if r.scans {
 		r.After(warmUp+100*time.Millisecond, func() { r.scan(r.Clients[0], 0, func() {}) })

@@ -127,6 +127,10 @@ const firstUpheavalSeed = 6_000_000_000
 // never cease. There are up to 64 shards. Each of these seeds is also of one of the kinds above, and one in three is an upheaval.
 const firstLastingSeed = 7_000_000_000
 
+// From firstCrowdedSeed on, calls that span shards meet a crowd of transactions of two statements, which in one seed of three
+// goes on for as long as the work does. Calls step aside at their first cycle. Each of these seeds is also of one of the kinds above.
+const firstCrowdedSeed = 8_000_000_000
+
 // vary makes a cluster of the seed's kind.
 func vary(c *world.Config, seed uint64) {
 	c.Bounds.Burst = int(seed / 3 % 2) // no seed would reach the real bound
@@ -157,8 +161,11 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	if seed >= firstUpheavalSeed && (seed < firstLastingSeed || random.IntN(3) == 0) {
 		r.addUpheaval(random)
 	}
-	if seed >= firstLastingSeed {
+	if seed >= firstLastingSeed && (seed < firstCrowdedSeed || random.IntN(4) == 0) {
 		r.addLasting(random)
+	}
+	if seed >= firstCrowdedSeed {
+		r.addCrowd(random)
 	}
 	r.views = make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
@@ -231,7 +238,7 @@ func (r *run) leftOver() (_ Promise, what string) {
 		case c.Dead:
 		case r.workers[i] > 0:
 			return Live, fmt.Sprintf("%s is still at work; open: %v", c.Name, r.open)
-		case r.scans && r.atWork(): // they go on for so long
+		case (r.scans || r.crowd > 0) && r.atWork(): // they go on for so long
 		case c.Holder.Open() > 0 || !c.Holder.Idle():
 			return Clean, fmt.Sprintf("%s is not idle, and has %d transactions", c.Name, c.Holder.Open())
 		}

@@ -81,6 +81,12 @@ func TestEveryPromiseHoldsWhenTroubleLasts(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhenCallsStepAside(t *testing.T) {
+	if sweep(t, firstCrowdedSeed, *seeds/6).SteppedAside < 20 {
+		t.Fatal("too little happened")
+	}
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
 	for i := range uint64(28) {
 		seed := i

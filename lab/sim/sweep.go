@@ -19,6 +19,7 @@ type Counts struct {
 	Unlocks, Surveyed, Scans             int
 	Swept                                int // victims that a sweep chose
 	Passive                              int // victims that were chosen at a passive part
+	SteppedAside                         int // parts that were asked for in place of their grants
 	Spanned, Insisted                    int // calls of several parts that were granted, and parts that a cycle called back
 	Outgrown                             int // verdicts that were refused
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
@@ -32,6 +33,7 @@ func (c *Counts) add(o Counts) {
 	c.Txns, c.Grants, c.Coarsened, c.Staged = c.Txns+o.Txns, c.Grants+o.Grants, c.Coarsened+o.Coarsened, c.Staged+o.Staged
 	c.Victims, c.Passes, c.Aborts, c.Unavailable = c.Victims+o.Victims, c.Passes+o.Passes, c.Aborts+o.Aborts, c.Unavailable+o.Unavailable
 	c.Swept, c.Passive, c.Outgrown = c.Swept+o.Swept, c.Passive+o.Passive, c.Outgrown+o.Outgrown
+	c.SteppedAside += o.SteppedAside
 	c.Spanned, c.Insisted = c.Spanned+o.Spanned, c.Insisted+o.Insisted
 	c.Doubted, c.Yields, c.Returned, c.KeptOut = c.Doubted+o.Doubted, c.Yields+o.Yields, c.Returned+o.Returned, c.KeptOut+o.KeptOut
 	c.Unlocks, c.Surveyed, c.Scans = c.Unlocks+o.Unlocks, c.Surveyed+o.Surveyed, c.Scans+o.Scans

@@ -125,6 +125,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 			}
 		}
 		t.asks[m.Id].add(claimOf(set, mode))
+		if m.InPlaceOf != 0 {
+			r.counts.SteppedAside++
+		}
 	case wire.Op_PROBE, wire.Op_FORK:
 		t.noteSearch(m.Probe)
 		// A client cannot tell a call that waits from one that is held up on its way.

@@ -160,6 +160,9 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 			h.resend(r) // which tells the owner what it may absorb
 			return
 		}
+		if reply.InsisterHasGone {
+			p.inPlaceOf = 0
+		}
 		if whole := h.granted(r, reply); whole {
 			h.proceed(c)
 		}

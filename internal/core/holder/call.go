@@ -104,6 +104,8 @@ type part struct {
 	keys           int
 	request        *request // nil until it is asked for, and once it has been given back
 	contended      bool     // it has had to wait, or someone waits for it
+	inPlaceOf      uint64   // unless 0, its request is for the grant with that id, with which it has stepped aside
+	queuing        queuing  // of its request
 	answer         answer
 }
 

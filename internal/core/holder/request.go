@@ -284,6 +284,7 @@ func (r *request) describeKeys(out *wire.Request) {
 	out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
 	out.Part, out.More = uint32(p.next-p.from), p.next+1 < p.to
 	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
+	out.InPlaceOf = p.inPlaceOf
 	out.Revocable = !c.spans || c.op == wire.Op_LOCK_AVAILABLE
 	if c.spans || c.op == wire.Op_LOCK_AVAILABLE {
 		out.Call = c.serial

@@ -20,6 +20,8 @@ import (
 //     Ranges that were asked for could stop its parts in turn for ever. After 16 it is starved, and takes them for any other holder.
 //     Thousands may have piled up with it, and would form a knot. So afterwards it is lead-only in deep waits too.
 //  4. An edge to a provisional grant is soft. If it is on a cycle, its owner insists, and the call turns lead-only.
+//     Transactions of two statements could do that to it for ever: all who waited for its parts get a first row, and come for a second.
+//     So after four times it steps aside instead. It keeps its other parts, and lets only calls that are on a cycle have that one.
 //  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
 //     So such a part is passive at its owner, where it has its edges but reserves nothing and is never granted.
 //  6. A transaction's first call comes to the gate of its first part's table. While it is kept outside there, it is lead-only.
@@ -51,6 +53,9 @@ const maxLongWaits, maxDeepWaits = 3, 16
 // maxRangeWaits is the bound of rule 10 of the contract.
 const maxRangeWaits = 16
 
+// maxGiveWays is how often a call gives back all its parts to end a cycle before it steps aside. To give them back holds up fewer others.
+const maxGiveWays = 4
+
 // arrange asks for the parts of c and gives them back, as the rules say. It reports false if c has ended.
 func (h *Holder) arrange(c *Call) bool {
 	if c.isFailing() || c.failure != nil || c.recount != nil || c.pending == 0 {
@@ -61,7 +66,7 @@ func (h *Holder) arrange(c *Call) bool {
 	for i := range c.parts {
 		p := &c.parts[i]
 		wanted := c.wants(p, pastLead)
-		pastLead = pastLead || p == c.lead
+		pastLead = pastLead || p == c.lead && !p.stepsAside()
 		if p.request != nil && p.request.passive == wanted {
 			h.giveBack(c, p)
 		}
@@ -158,7 +163,7 @@ func (h *Holder) chooseLead(c *Call) {
 		case h.shards[p.shard].away:
 			h.setLead(c, p, true)
 			return
-		case p.contended && lead == nil:
+		case p.contended && (lead == nil || lead.stepsAside() && !p.stepsAside()):
 			lead = p
 		}
 	}
@@ -170,7 +175,11 @@ func (h *Holder) setLead(c *Call, p *part, leadOnly bool) {
 	c.lead, c.leadOnly = p, leadOnly
 	if changed {
 		c.next, c.replaces, c.keepsShards = false, false, false
-		h.setQueuing(c.txn, c, queuing{})
+		var told queuing
+		if p != nil && c.gaveWay > maxGiveWays {
+			told = p.queuing // beside a part that steps aside, another can have been waiting, and its owner will not say so again
+		}
+		h.setQueuing(c.txn, c, told)
 	}
 }
 
@@ -186,7 +195,7 @@ func (t *Txn) waitsAt() *wire.Position {
 // partQueued handles an owner's word that a part waits, and reports whether that is what its call waits for now.
 func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 	c, p := r.call, r.part
-	p.contended = true
+	p.contended, p.queuing = true, queuing{true, reply.Deep, reply.Obstacle}
 	stuck := reply.Obstacle != nil && c.longWaits < maxLongWaits
 	starved := reply.AskedFor && c.rangeWaits >= maxRangeWaits
 	switch {
@@ -298,10 +307,38 @@ func (h *Holder) contested(t *Txn, reply *wire.Reply) {
 	}
 }
 
-// giveWay follows when r, which has been granted, is on a cycle. Two calls that cross within one table can both give way,
-// and cross again, for ever. So a call that has done it before tosses a coin: it may leave its lead instead, and queue for r.
+// giveWay follows when r, which has been granted, is on a cycle.
 func (h *Holder) giveWay(c *Call, r *request) {
 	c.gaveWay++
+	if h.config.StepsAsideAtOnce {
+		c.gaveWay = max(c.gaveWay, maxGiveWays+1)
+	}
+	if p := r.part; c.gaveWay > maxGiveWays && c.canStepAside(p) {
+		h.stepAside(c, p)
+	} else {
+		h.giveWayWholly(c, r)
+	}
+}
+
+// canStepAside leaves out a part of several chunks, which cannot be asked for in one step.
+func (c *Call) canStepAside(p *part) bool {
+	return !c.leadOnly && !c.swapped && p.from+1 == p.to && p.request.branch.shard.bound
+}
+
+// stepAside asks for p again, and then gives back its grant. The owner takes the two as one: see locktable.StepAside.
+func (h *Holder) stepAside(c *Call, p *part) {
+	old := p.request
+	p.inPlaceOf, p.contended = old.id, false
+	h.askPart(c, p, false) // a shard that is bound refuses nothing
+	h.letIn(old.branch)
+	h.withdrawPart(c, old)
+}
+
+func (p *part) stepsAside() bool { return p.inPlaceOf != 0 }
+
+// giveWayWholly makes c lead-only. Two calls that cross within one table can both do that,
+// and cross again, for ever. So a call that has done it before tosses a coin: it may leave its lead instead, and queue for r.
+func (h *Holder) giveWayWholly(c *Call, r *request) {
 	if p := r.part; c.gaveWay > 2 && h.toss(r) {
 		h.giveBack(c, p)
 		h.setLead(c, p, true)
@@ -360,7 +397,8 @@ func (r *request) setGranted(granted bool) {
 func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
 	r.setGranted(true)
-	p.contended = false
+	letNobodyBy := p.stepsAside() && !p.queuing.queued
+	p.contended, p.inPlaceOf, p.queuing = false, 0, queuing{}
 	last := c.pending == 0
 	var far *shard
 	if last {
@@ -381,7 +419,11 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 		h.refuse(c, far, tooFar(far.link, h.now))
 		return false
 	}
-	if p == c.lead {
+	if letNobodyBy && c.queued && p != c.lead {
+		// Its owner is of version 0.1.0, or the other call could not be granted yet. So the cycle stands.
+		p.contended, rearrange = true, true
+		h.giveWayWholly(c, r)
+	} else if p == c.lead {
 		if c.replaces {
 			h.noteSwap(c)
 		}
@@ -426,11 +468,16 @@ func (h *Holder) askAgainIfUntrusted(c *Call) (far *shard) {
 // giveBack takes back a part, whether it waits or has been granted.
 func (h *Holder) giveBack(c *Call, p *part) {
 	r := p.request
-	p.request, r.part = nil, nil
+	p.request, p.inPlaceOf, p.queuing = nil, 0, queuing{}
+	h.withdrawPart(c, r)
+}
+
+func (h *Holder) withdrawPart(c *Call, r *request) {
 	if r.granted {
 		c.pending++
-		c.txn.outdateRecounts(p.ask.table)
+		c.txn.outdateRecounts(r.part.ask.table)
 	}
+	r.part = nil
 	if !r.sent {
 		r.remove()
 		return

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -27,6 +28,7 @@ type Request struct {
 	Provisional, Passive bool   // see provisional.go
 	Revocable            bool   // see revocable.go
 	Call                 uint64 // the same in all parts of one call, and all rounds of one LockAvailable
+	Turn                 Turn   // from StepAside
 }
 
 // UnknownCall is the Call of a part from version 0.1.0, which does not say whose it is, and may never say that it is kept.
@@ -220,7 +222,8 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 		}
 	}
 	arrival := s.arrival(h)
-	arrival.passes = a.isPart() && h.txn.partsPass && !r.NoWait
+	arrival.passes = a.isPart() && h.txn.partsPass && !r.NoWait && r.Turn.age == 0
+	arrival.age, arrival.turn = cmp.Or(r.Turn.age, latest), r.Turn
 	o := arrival.obstacle(p.need)
 	switch {
 	case o.claim == nil && s.admitGrant(h, p):
@@ -232,6 +235,9 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 		return h.result(OverMemory)
 	}
 	c := &call{id: r.ID, holding: h, passes: arrival.passes}
+	if r.Turn.age != 0 {
+		c.age, c.passed, c.turn = r.Turn.age, s.config.Bounds.passes(), r.Turn
+	}
 	s.enqueue(c)
 	c.noteUpgrade(p.need, o)
 	s.park(c, a, p, o)
@@ -251,7 +257,7 @@ func (s *Shard) tryOutside(h *holding, a *ask, p *plan, id uint64) Result {
 // arrival stands for a call of h that has not had to wait yet, and is younger than all that have.
 func (s *Shard) arrival(h *holding) *call {
 	c := &s.scratch.call
-	c.holding, c.age, c.passes = h, latest, false
+	c.holding, c.age, c.passes, c.turn = h, latest, false, Turn{}
 	return c
 }
 

@@ -80,6 +80,9 @@ func (c *call) obstacle(need []piece) obstacle {
 	if o := c.anotherObstacle(need); o.claim != nil {
 		return o
 	}
+	if o := c.passerAhead(); o.claim != nil && len(need) > 0 {
+		return o
+	}
 	return c.starvedAhead(need)
 }
 

@@ -3,6 +3,7 @@ package locktable
 import (
 	"cmp"
 	"slices"
+	"weak"
 
 	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
@@ -15,6 +16,7 @@ import (
 //     Once it is kept, Work removes such doubles. Until then mostRecords bounds them.
 //   - It makes no range redundant, nor any key. A replacement that it causes stays.
 //   - An edge to it is soft. The first call to be parked on it contests it, and a call that is told to pass insists.
+//   - If it is given back by [Shard.StepAside], only calls that pass get its keys. It is asked for again in the same step, and keeps its age.
 //   - Once a part has been told to pass, so do those that follow it, until one is kept. Otherwise each would be given
 //     back while the next found the same cycle.
 //   - It is pinned once another part of its call waits for a replacement in its table, and edges to it are hard from then on.
@@ -32,6 +34,9 @@ type provision struct {
 	shed              uint32 // its transaction's, at the time
 	contested, pinned bool
 	claims            *claim // of a part: the first in their list
+
+	age      uint64             // of its call; 0 after a move
+	insister weak.Pointer[call] // the last call that has insisted on it, whose memory is not counted once it has ended
 
 	revocable bool
 	claim     *claim   // of a revocable grant: its range, or its keys if they are few. It is nil once that is dropped.
@@ -134,7 +139,7 @@ func (s *Shard) provide(h *holding, a *ask, p *plan, shares bool) {
 			}
 		}
 	case len(p.keys) > 0 || p.addRange || shares:
-		t.provisions = slices.Insert(t.provisions, i, provision{id: id, call: a.call, holding: h, locked: p.locked, shed: t.shed, revocable: a.revocable})
+		t.provisions = slices.Insert(t.provisions, i, provision{id: id, call: a.call, holding: h, locked: p.locked, shed: t.shed, revocable: a.revocable, age: s.tick()})
 		s.used += provisionBytes
 	}
 }
@@ -282,6 +287,61 @@ func (s *Shard) insist(c *call) {
 	}
 }
 
+// StepAside frees a provisional grant for the call that has insisted on it. It returns the Turn for the request that is to
+// follow, which must come before Work does. Otherwise all who wait for those keys would be granted too.
+//
+// It does nothing for a call that has stepped aside itself: the two could swap their parts for ever.
+func (s *Shard) StepAside(t *Txn, id uint64) Turn {
+	i, found := t.findProvision(id)
+	if !found {
+		return Turn{}
+	}
+	age, c := t.provisions[i].age, t.provisions[i].insister.Value()
+	waits := c != nil && c.holding != nil
+	if age == 0 || waits && c.turn.age != 0 {
+		return Turn{}
+	}
+	defer s.reconcile()
+	defer s.Ration(s.rationed)
+	s.Ration(false) // the call is another's
+	s.takeBack(t, id)
+	if !waits {
+		return Turn{age: age, Needless: true}
+	}
+	s.look(c)
+	return Turn{age: age, behind: weak.Make(c)}
+}
+
+// A Turn is what a part keeps when it steps aside. The zero value is that of any other request.
+type Turn struct {
+	age    uint64
+	behind weak.Pointer[call]
+
+	Needless bool // the call that insisted had ended
+}
+
+// passerAhead returns the call for which c has stepped aside, while that waits for another holder. Readers share their keys,
+// so without this two of them would step aside in turn, and each be back before the other had gone.
+func (c *call) passerAhead() obstacle {
+	w := c.turn.behind.Value()
+	if w == nil || w.holding == nil || c.passes {
+		return obstacle{}
+	}
+	isNext := !w.passive && w.behind == nil && len(w.wanted) > 0 && !w.stuck()
+	leavesKeysOutside := w.scope.inRange() && !w.holding.table.id.IsSharded() // which c must not hold up: rule 10
+	if !isNext || leavesKeysOutside || c.holdsUp(w) {
+		return obstacle{}
+	}
+	return obstacle{claim: w.wanted[0], key: w.key}
+}
+
+// keepAge follows when a call that has waited is granted.
+func (t *Txn) keepAge(c *call) {
+	if i, found := t.findProvision(c.id); found {
+		t.provisions[i].age = c.age
+	}
+}
+
 // An insistence is a search for the provisional grants in the way of a call.
 type insistence struct {
 	call   *call
@@ -302,6 +362,7 @@ func (s *Shard) goOnInsisting(in *insistence, e effort) (over bool) {
 	c, last := in.call, (*claim)(nil)
 	over = c.holding == nil || in.search.run(&c.holding.table.held, c.need, &e, func(held *claim, _ keyspace.Range) {
 		if held != last && held.holding != c.holding && held.soft() {
+			held.provision().insister = weak.Make(c)
 			s.config.Contested(held.holding.txn, held.part, true)
 		}
 		last = held

@@ -24,6 +24,7 @@ type call struct {
 	former   []formerCover // see stamp.go
 	joint    *jointNeed    // see together.go
 	key      keyspace.Key  // likewise: where it was stopped
+	turn     Turn
 	cause    cause
 	scope    scope
 	band     band
@@ -95,6 +96,7 @@ func (s *Shard) look(c *call) {
 		s.countPasses(c, p.need)
 		s.withdraw(c) // which frees about as much memory as the grant takes: see want
 		r = s.grant(h, &a, p)
+		h.txn.keepAge(c)
 		r.Answered = c.question == answered
 	}
 	s.config.Done(h.txn, c.id, r)
@@ -417,11 +419,13 @@ func (s *Shard) dropClaims(c *call) {
 	c.setScope(scope{})
 }
 
-// enqueue gives c the next age. It is to be parked in the same step.
+// enqueue gives c the next age, unless it has one. It is to be parked in the same step.
 func (s *Shard) enqueue(c *call) {
 	h := c.holding
-	c.age = s.tick()
-	s.youngest = c.age
+	if c.age == 0 {
+		c.age = s.tick()
+		s.youngest = c.age
+	}
 	h.txn.addCall(c)
 	h.txn.waiting++
 	if h.txn.waiting > 1 {

@@ -57,6 +57,11 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 		s.locks.MakeWay(rec.locks, req)
 		req, _ = o.parse(s, r) // a grant uses the same scratch space
 	}
+	if r.InPlaceOf != 0 {
+		turn := s.locks.StepAside(rec.locks, r.InPlaceOf)
+		req, _ = o.parse(s, r) // likewise
+		req.Turn = turn
+	}
 	switch r.Op {
 	case wire.Op_COUNT:
 		reply := o.newAnswer(r.Txn, r.Id, wire.Status_OK)
@@ -167,7 +172,9 @@ func (o *Owner) lock(l *Link, rec *record, req *locktable.Request, r *wire.Reque
 	result := rec.shard.locks.Lock(rec.locks, req)
 	o.arriving = arrival{}
 	if result.Status != locktable.Waiting {
-		o.send(l, o.outcome(rec, req.ID, req.Table, result))
+		reply := o.outcome(rec, req.ID, req.Table, result)
+		reply.InsisterHasGone = req.Turn.Needless
+		o.send(l, reply)
 		return
 	}
 	if len(rec.waiting) >= wire.MaxWaiting {

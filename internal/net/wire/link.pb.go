@@ -763,6 +763,9 @@ type Request struct {
 	Question int64 `protobuf:"fixed64,289,opt,name=question,proto3" json:"question,omitempty"`
 	// WITHDRAW: the id of another part of the same call, in the same table. If that waits for a replacement, it is to go on doing so.
 	Lead uint64 `protobuf:"varint,190,opt,name=lead,proto3" json:"lead,omitempty"`
+	// With provisional: the id of an earlier grant of this part, whose WITHDRAW follows. The owner may free that at once, grant the call
+	// for which it has insisted, and let this request keep the place of that grant before all other calls.
+	InPlaceOf uint64 `protobuf:"varint,260,opt,name=in_place_of,json=inPlaceOf,proto3" json:"in_place_of,omitempty"`
 	// With a call for locks that is not alone: the transaction holds nothing and has no other call out, so it does not go first.
 	EmptyHanded bool `protobuf:"varint,191,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a call for locks: the transaction would yield, so WANTED is of use to it.
@@ -1042,6 +1045,13 @@ func (x *Request) GetQuestion() int64 {
 func (x *Request) GetLead() uint64 {
 	if x != nil {
 		return x.Lead
+	}
+	return 0
+}
+
+func (x *Request) GetInPlaceOf() uint64 {
+	if x != nil {
+		return x.InPlaceOf
 	}
 	return 0
 }
@@ -1331,6 +1341,8 @@ type Reply struct {
 	Next bool `protobuf:"varint,83,opt,name=next,proto3" json:"next,omitempty"`
 	// CONTESTED: that wait is on a cycle. The client must give the part back, or else say that it is kept.
 	Insists bool `protobuf:"varint,81,opt,name=insists,proto3" json:"insists,omitempty"`
+	// OK, for a request with in_place_of: the call that had insisted waits no more.
+	InsisterHasGone bool `protobuf:"varint,260,opt,name=insister_has_gone,json=insisterHasGone,proto3" json:"insister_has_gone,omitempty"`
 	// WITHDRAWN: a revocable grant came first, and stands unless the client withdraws that too.
 	Stands bool `protobuf:"varint,84,opt,name=stands,proto3" json:"stands,omitempty"`
 	// WITHDRAWN: the transaction has no locks left in this shard.
@@ -1686,6 +1698,13 @@ func (x *Reply) GetInsists() bool {
 	return false
 }
 
+func (x *Reply) GetInsisterHasGone() bool {
+	if x != nil {
+		return x.InsisterHasGone
+	}
+	return false
+}
+
 func (x *Reply) GetStands() bool {
 	if x != nil {
 		return x.Stands
@@ -1975,7 +1994,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aInquiry\x12+\n" +
 	"\x06holder\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12#\n" +
 	"\rholders_clock\x18\x02 \x01(\x10R\fholdersClock\x12\x14\n" +
-	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\x83\v\n" +
+	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xa4\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -2009,7 +2028,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"kept_below\x18U \x01(\x04R\tkeptBelow\x12\x12\n" +
 	"\x04call\x18X \x01(\x04R\x04call\x12\x1b\n" +
 	"\bquestion\x18\xa1\x02 \x01(\x10R\bquestion\x12\x13\n" +
-	"\x04lead\x18\xbe\x01 \x01(\x04R\x04lead\x12\"\n" +
+	"\x04lead\x18\xbe\x01 \x01(\x04R\x04lead\x12\x1f\n" +
+	"\vin_place_of\x18\x84\x02 \x01(\x04R\tinPlaceOf\x12\"\n" +
 	"\fempty_handed\x18\xbf\x01 \x01(\bR\vemptyHanded\x12\x1b\n" +
 	"\tmay_yield\x18  \x01(\bR\bmayYield\x122\n" +
 	"\bprogress\x18! \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x122\n" +
@@ -2038,7 +2058,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
 	"wantRoutes\x12#\n" +
-	"\rsays_it_waits\x18\xdc\x01 \x01(\bR\vsaysItWaits\"\xdb\v\n" +
+	"\rsays_it_waits\x18\xdc\x01 \x01(\bR\vsaysItWaits\"\x88\f\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -2090,7 +2110,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"heeds_lead\x18\xbe\x01 \x01(\bR\theedsLead\x12\x1c\n" +
 	"\tasked_for\x18\xbf\x01 \x01(\bR\baskedFor\x12\x12\n" +
 	"\x04next\x18S \x01(\bR\x04next\x12\x18\n" +
-	"\ainsists\x18Q \x01(\bR\ainsists\x12\x16\n" +
+	"\ainsists\x18Q \x01(\bR\ainsists\x12+\n" +
+	"\x11insister_has_gone\x18\x84\x02 \x01(\bR\x0finsisterHasGone\x12\x16\n" +
 	"\x06stands\x18T \x01(\bR\x06stands\x12#\n" +
 	"\rholds_nothing\x18U \x01(\bR\fholdsNothing\x12\x1b\n" +
 	"\bquestion\x18\xa1\x02 \x01(\x10R\bquestionJ\x04\b\x17\x10\x18\":\n" +

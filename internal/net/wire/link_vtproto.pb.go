@@ -334,6 +334,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x89
 	}
+	if m.InPlaceOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InPlaceOf))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.OnlyCarried {
 		i--
 		if m.OnlyCarried {
@@ -890,6 +897,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0x89
+	}
+	if m.InsisterHasGone {
+		i--
+		if m.InsisterHasGone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Inquiry != nil {
 		size, err := m.Inquiry.MarshalToSizedBufferVT(dAtA[:i])
@@ -1838,6 +1857,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.OnlyCarried {
 		n += 3
 	}
+	if m.InPlaceOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InPlaceOf))
+	}
 	if m.Question != 0 {
 		n += 10
 	}
@@ -2047,6 +2069,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Inquiry != nil {
 		l = m.Inquiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InsisterHasGone {
+		n += 3
 	}
 	if m.Question != 0 {
 		n += 10
@@ -3974,6 +3999,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyCarried = bool(v != 0)
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPlaceOf", wireType)
+			}
+			m.InPlaceOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InPlaceOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 289:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
@@ -5436,6 +5480,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InsisterHasGone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InsisterHasGone = bool(v != 0)
 		case 289:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
@@ -7770,6 +7834,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyCarried = bool(v != 0)
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPlaceOf", wireType)
+			}
+			m.InPlaceOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InPlaceOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 289:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)
@@ -9224,6 +9307,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InsisterHasGone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InsisterHasGone = bool(v != 0)
 		case 289:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Question", wireType)

@@ -30,7 +30,7 @@ type Client struct {
 func (w *World) AddClient(lease time.Duration) *Client {
 	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}, Spoke: map[*Node]time.Duration{}, Sought: map[*Node]time.Duration{}, reached: map[*Node]bool{}}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
-	config := holder.Config{Lease: lease, Slice: w.Slice}
+	config := holder.Config{Lease: lease, Slice: w.Slice, StepsAsideAtOnce: w.StepsAsideAtOnce}
 	for len(config.Token) < wire.TokenLen {
 		config.Token = binary.BigEndian.AppendUint64(config.Token, w.Rand.Uint64())
 	}

@@ -68,6 +68,7 @@ func (w *World) showRequest(c *Client, r *wire.Request) string {
 	l.add(r.Provisional, "provisional")
 	l.add(r.Revocable && r.Op == wire.Op_WITHDRAW, "and revoke")
 	l.add(r.Passive, "passive")
+	l.add(r.InPlaceOf != 0, "in place of %d", r.InPlaceOf)
 	l.add(len(r.Kept) > 0, "kept %v", r.Kept)
 	w.showProbe(&l, r.Probe)
 	return strings.Join(l, " ")

@@ -295,3 +295,104 @@ func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
 		t.Errorf("the writer was passed %d times, and granted: %t", passed, written)
 	}
 }
+
+// A twoSteps is a crowd of workers. Each makes a call, works, makes another, works, and begins again.
+type twoSteps struct {
+	workers, rows, keys int // a call is for that many keys
+	hold                time.Duration
+	table               func(row int) keyspace.Table
+	descending          bool // so that they do not deadlock
+}
+
+// among has a patient transaction make calls among the workers, and returns how long the last of those took, or an error after limit.
+func (w twoSteps) among(d *bed, limit time.Duration, asks ...func(*holder.Call) error) (took time.Duration, err error) {
+	var work func()
+	work = func() {
+		var rows []int
+		for len(rows) < 2*w.keys {
+			if row := d.Rand.IntN(w.rows); !slices.Contains(rows, row) {
+				rows = append(rows, row)
+			}
+		}
+		if w.descending {
+			slices.SortFunc(rows, func(a, b int) int { return b - a })
+		}
+		t := d.begin(d.anyClient())
+		end := func() { t.release(); work() }
+		lock := func(rows []int, then func()) {
+			var keys []keyspace.Key
+			for _, row := range rows {
+				keys = append(keys, keyspace.Int(int64(row)))
+			}
+			c := new(holder.Call)
+			t.start(c, c.SetLock(64, w.table(rows[0]), keyspace.Exclusive, false, keys), func(err error) {
+				if err != nil {
+					then = end
+				}
+				d.After(d.Between(w.hold*4/10, w.hold*6/10), then)
+			})
+		}
+		lock(rows[:w.keys], func() { lock(rows[w.keys:], end) })
+	}
+	for range w.workers {
+		work()
+	}
+	d.run(300 * time.Millisecond)
+	began, out := d.Now, len(asks)
+	for i, ask := range asks {
+		call, patient := new(holder.Call), d.begin(d.Clients[i])
+		patient.start(call, ask(call), func(failure error) {
+			out, err = out-1, errors.Join(err, failure)
+			d.After(0, patient.release)
+		})
+	}
+	for out > 0 && d.Now < began+limit {
+		d.Step()
+	}
+	if out > 0 {
+		err = errors.New("it has not returned")
+	}
+	return d.Now - began, err
+}
+
+func inSharded(int) keyspace.Table { return keyspace.Sharded(1) }
+
+func lockSharded(c *holder.Call) error { return c.SetTable(64, inSharded(0), keyspace.Exclusive) }
+
+func TestExplore(t *testing.T) {
+	const ms = time.Millisecond
+	inTwo := func(row int) keyspace.Table { return keyspace.Table(3 + row/20) }
+	keys := func(c *holder.Call) error {
+		return c.SetLock(64, inSharded(0), keyspace.Exclusive, false, consecutive(0, 40))
+	}
+	shared := func(c *holder.Call) error { return c.SetTable(64, inSharded(0), keyspace.Shared) }
+	all := func(c *holder.Call) error {
+		return c.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(0, 20)}, {Table: 4, Mode: keyspace.Exclusive, Keys: consecutive(20, 20)}})
+	}
+	type A = []func(*holder.Call) error
+	for name, c := range map[string]struct {
+		w twoSteps
+		a A
+	}{
+		"table":       {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{lockSharded}},
+		"table5":      {twoSteps{32, 100000, 1, 5 * ms, inSharded, false}, A{lockSharded}},
+		"table200":    {twoSteps{32, 100000, 1, 200 * ms, inSharded, false}, A{lockSharded}},
+		"crowd":       {twoSteps{300, 100000, 1, 20 * ms, inSharded, false}, A{lockSharded}},
+		"two":         {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{lockSharded, lockSharded}},
+		"twoshared":   {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{shared, shared}},
+		"threeshared": {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{shared, shared, shared}},
+		"multicrowd":  {twoSteps{100, 100000, 3, 20 * ms, inSharded, false}, A{lockSharded}},
+		"multi":       {twoSteps{32, 100000, 3, 20 * ms, inSharded, false}, A{lockSharded}},
+		"keys":        {twoSteps{16, 40, 1, 20 * ms, inSharded, false}, A{keys}},
+		"keysmulti":   {twoSteps{16, 40, 2, 20 * ms, inSharded, false}, A{keys}},
+		"all":         {twoSteps{32, 40, 1, 200 * ms, inTwo, true}, A{all}},
+		"all20":       {twoSteps{32, 40, 1, 20 * ms, inTwo, true}, A{all}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(4) {
+				t.Log(c.w.among(newBed(seed+1, ms), 30*time.Second, c.a...))
+			}
+		})
+	}
+}

@@ -27,18 +27,19 @@ import (
 
 // Config describes a cluster.
 type Config struct {
-	Nodes, Shards   int
-	Latency, Jitter time.Duration // one way
-	Memory          int64
-	Limits          func(keyspace.Table) locktable.Limits
-	EagerSweeps     bool          // every node sweeps all the time, and not just when probes are slow
-	Lateness        time.Duration // owners are told that each request has waited so much longer than it has
-	MostCredit      int           // unless 0, the most credit that a client gets from one owner
-	Owners          int           // of each node; 0 for one
-	Aliases         bool          // clients know nodes by other addresses than the routes give
-	Slice           int           // as in owner.Config and holder.Config
-	Bounds          locktable.Bounds
-	Trace           io.Writer // nil for none
+	Nodes, Shards    int
+	Latency, Jitter  time.Duration // one way
+	Memory           int64
+	Limits           func(keyspace.Table) locktable.Limits
+	EagerSweeps      bool          // every node sweeps all the time, and not just when probes are slow
+	Lateness         time.Duration // owners are told that each request has waited so much longer than it has
+	MostCredit       int           // unless 0, the most credit that a client gets from one owner
+	Owners           int           // of each node; 0 for one
+	Aliases          bool          // clients know nodes by other addresses than the routes give
+	Slice            int           // as in owner.Config and holder.Config
+	StepsAsideAtOnce bool          // as in holder.Config
+	Bounds           locktable.Bounds
+	Trace            io.Writer // nil for none
 
 	IdleLimit time.Duration // as in owner.Config
 }
