@@ -59,7 +59,8 @@
 //     a sharing mode, it also gives way to holders' calls as a newcomer does under rule 4.
 //  8. A newcomer first passes the table's gate, which keeps it outside while the table is jammed (admission.go).
 //  9. A call passes one that waits for its own transaction anyway. An upgrade is the usual case.
-//     A call that has been told to [Shard.Pass] ignores all reservations.
+//     A call that has been told to [Shard.Pass] ignores all reservations. A part that steps aside for it keeps its age, is overdue,
+//     and is parked on that call for as long as that is parked on a holder who is not slow.
 //
 // With a budget of 3:
 //

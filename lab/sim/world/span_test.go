@@ -406,6 +406,14 @@ func TestHowManyRoundTripsACallThatSpansTakes(t *testing.T) {
 	}
 }
 
+func TestAnUncontendedCallOfManyKeysTakesOneRoundTrip(t *testing.T) {
+	suite.KnownIssue(t)
+	d, c := newBed(1, 10*time.Millisecond), new(holder.Call)
+	if got := d.roundTrips(t, c, c.SetLock(64, 1, keyspace.Exclusive, false, integers(10_000))); got != 1 {
+		t.Errorf("it took %d round trips", got)
+	}
+}
+
 // Each of its keys always has a holder and a queue, and the calls for one key are never short of their turn.
 func TestAWideCallAmongHotKeysDoesNotStarve(t *testing.T) {
 	d, keys, granted := newBed(1, time.Millisecond), keysInEveryShard()[:16], false

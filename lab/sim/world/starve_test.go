@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // overload keeps the owner of a table short of time for probes: every 2 ms, a call begins to wait there for 100 readers.
@@ -299,13 +300,12 @@ func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
 // A twoSteps is a crowd of workers. Each makes a call, works, makes another, works, and begins again.
 type twoSteps struct {
 	workers, rows, keys int // a call is for that many keys
-	hold                time.Duration
 	table               func(row int) keyspace.Table
 	descending          bool // so that they do not deadlock
 }
 
-// among has a patient transaction make calls among the workers, and returns how long the last of those took, or an error after limit.
-func (w twoSteps) among(d *bed, limit time.Duration, asks ...func(*holder.Call) error) (took time.Duration, err error) {
+// among makes each call in a transaction of its own while the workers are at work, and returns their errors, or an error after 10 s.
+func (w twoSteps) among(d *bed, asks ...func(*holder.Call) error) (err error) {
 	var work func()
 	work = func() {
 		var rows []int
@@ -329,7 +329,7 @@ func (w twoSteps) among(d *bed, limit time.Duration, asks ...func(*holder.Call) 
 				if err != nil {
 					then = end
 				}
-				d.After(d.Between(w.hold*4/10, w.hold*6/10), then)
+				d.After(d.Between(8*time.Millisecond, 12*time.Millisecond), then)
 			})
 		}
 		lock(rows[:w.keys], func() { lock(rows[w.keys:], end) })
@@ -346,53 +346,65 @@ func (w twoSteps) among(d *bed, limit time.Duration, asks ...func(*holder.Call) 
 			d.After(0, patient.release)
 		})
 	}
-	for out > 0 && d.Now < began+limit {
+	for out > 0 && d.Now < began+10*time.Second {
 		d.Step()
 	}
 	if out > 0 {
 		err = errors.New("it has not returned")
 	}
-	return d.Now - began, err
+	return err
 }
 
 func inSharded(int) keyspace.Table { return keyspace.Sharded(1) }
 
 func lockSharded(c *holder.Call) error { return c.SetTable(64, inSharded(0), keyspace.Exclusive) }
 
-func TestExplore(t *testing.T) {
-	const ms = time.Millisecond
-	inTwo := func(row int) keyspace.Table { return keyspace.Table(3 + row/20) }
-	keys := func(c *holder.Call) error {
+// inTwoTables has rows 0 to 19 in table 3, and the next twenty in table 4.
+func inTwoTables(row int) keyspace.Table { return keyspace.Table(3 + row/20) }
+
+func lockInTwoTables(more int) func(*holder.Call) error {
+	return func(c *holder.Call) error {
+		return c.SetLockAll(64, []holder.Request{
+			{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(0, 20+more)}, {Table: 4, Mode: keyspace.Exclusive, Keys: consecutive(20, 20)},
+		})
+	}
+}
+
+func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *testing.T) {
+	type asks = []func(*holder.Call) error
+	readSharded := func(c *holder.Call) error { return c.SetTable(64, inSharded(0), keyspace.Shared) }
+	fortyKeys := func(c *holder.Call) error {
 		return c.SetLock(64, inSharded(0), keyspace.Exclusive, false, consecutive(0, 40))
 	}
-	shared := func(c *holder.Call) error { return c.SetTable(64, inSharded(0), keyspace.Shared) }
-	all := func(c *holder.Call) error {
-		return c.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(0, 20)}, {Table: 4, Mode: keyspace.Exclusive, Keys: consecutive(20, 20)}})
-	}
-	type A = []func(*holder.Call) error
+	scattered := twoSteps{workers: 32, rows: 100_000, keys: 1, table: inSharded}
 	for name, c := range map[string]struct {
-		w twoSteps
-		a A
+		twoSteps
+		asks
 	}{
-		"table":       {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{lockSharded}},
-		"table5":      {twoSteps{32, 100000, 1, 5 * ms, inSharded, false}, A{lockSharded}},
-		"table200":    {twoSteps{32, 100000, 1, 200 * ms, inSharded, false}, A{lockSharded}},
-		"crowd":       {twoSteps{300, 100000, 1, 20 * ms, inSharded, false}, A{lockSharded}},
-		"two":         {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{lockSharded, lockSharded}},
-		"twoshared":   {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{shared, shared}},
-		"threeshared": {twoSteps{32, 100000, 1, 20 * ms, inSharded, false}, A{shared, shared, shared}},
-		"multicrowd":  {twoSteps{100, 100000, 3, 20 * ms, inSharded, false}, A{lockSharded}},
-		"multi":       {twoSteps{32, 100000, 3, 20 * ms, inSharded, false}, A{lockSharded}},
-		"keys":        {twoSteps{16, 40, 1, 20 * ms, inSharded, false}, A{keys}},
-		"keysmulti":   {twoSteps{16, 40, 2, 20 * ms, inSharded, false}, A{keys}},
-		"all":         {twoSteps{32, 40, 1, 200 * ms, inTwo, true}, A{all}},
-		"all20":       {twoSteps{32, 40, 1, 20 * ms, inTwo, true}, A{all}},
+		"LockTable":                 {scattered, asks{lockSharded}},
+		"two of them":               {scattered, asks{lockSharded, lockSharded}},
+		"two that share":            {scattered, asks{readSharded, readSharded}},
+		"with queues in all shards": {twoSteps{workers: 150, rows: 100_000, keys: 1, table: inSharded}, asks{lockSharded}},
+		"forty hot keys":            {twoSteps{workers: 16, rows: 40, keys: 1, table: inSharded}, asks{fortyKeys}},
+		"LockAll in two tables":     {twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true}, asks{lockInTwoTables(0)}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(4) {
-				t.Log(c.w.among(newBed(seed+1, ms), 30*time.Second, c.a...))
-			}
-		})
+		if err := c.among(newBed(1, time.Millisecond), c.asks...); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestNorDoesItIfTheirStatementsSpanShardsToo(t *testing.T) {
+	suite.KnownIssue(t)
+	if err := (twoSteps{workers: 100, rows: 100_000, keys: 3, table: inSharded}).among(newBed(1, time.Millisecond), lockSharded); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNorDoesItIfAPartHasThousandsOfKeys(t *testing.T) {
+	suite.KnownIssue(t)
+	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true}
+	if err := w.among(newBed(1, time.Millisecond), lockInTwoTables(2000)); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,14 @@
+# An uncontended call takes a round trip for each 16 KiB of keys
+
+Ids: none (found later). State: open.
+
+**How it showed.** A tester of the running system timed calls on an idle cluster over a route of 50 ms. 2,000 integers took 2 round trips, 10,000 took 7 and 100,000 took 65. Rule 2 promises one. It costs only time.
+
+**Cause.** A part's next chunk leaves when the last has been answered with `STAGED`.
+
+**Fix.** None was tried, since it is not a small change. Credit counts requests that are out, so chunks that were sent together would either pass it, and stand in front of the renewals of all the client's leases, or wait for it.
+And the client takes each answer to be about the one chunk that it has out. After a refusal or a new connection, the answers to the other chunks would be taken for those of the new attempt, which has the same id.
+
+**Cost.** None yet.
+
+**Test.** `TestAnUncontendedCallOfManyKeysTakesOneRoundTrip` in `lab/sim/world/span_test.go`.
