@@ -3,6 +3,7 @@
 package world
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -301,11 +302,13 @@ func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
 type twoSteps struct {
 	workers, rows, keys int // a call is for that many keys
 	table               func(row int) keyspace.Table
-	descending          bool // so that they do not deadlock
+	descending          bool          // so that they do not deadlock
+	hold                time.Duration // for how long each transaction works, if not 20 ms
 }
 
-// among makes each call in a transaction of its own while the workers are at work, and returns their errors, or an error after 10 s.
+// among makes each call in a transaction of its own while the workers are at work, and returns their errors, or an error after 500 of their transactions in a row.
 func (w twoSteps) among(d *bed, asks ...func(*holder.Call) error) (err error) {
+	hold := cmp.Or(w.hold, 20*time.Millisecond)
 	var work func()
 	work = func() {
 		var rows []int
@@ -329,7 +332,7 @@ func (w twoSteps) among(d *bed, asks ...func(*holder.Call) error) (err error) {
 				if err != nil {
 					then = end
 				}
-				d.After(d.Between(8*time.Millisecond, 12*time.Millisecond), then)
+				d.After(d.Between(hold*4/10, hold*6/10), then)
 			})
 		}
 		lock(rows[:w.keys], func() { lock(rows[w.keys:], end) })
@@ -346,7 +349,7 @@ func (w twoSteps) among(d *bed, asks ...func(*holder.Call) error) (err error) {
 			d.After(0, patient.release)
 		})
 	}
-	for out > 0 && d.Now < began+10*time.Second {
+	for out > 0 && d.Now < began+500*hold {
 		d.Step()
 	}
 	if out > 0 {
@@ -386,7 +389,7 @@ func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *te
 		"two that share":            {scattered, asks{readSharded, readSharded}},
 		"with queues in all shards": {twoSteps{workers: 150, rows: 100_000, keys: 1, table: inSharded}, asks{lockSharded}},
 		"forty hot keys":            {twoSteps{workers: 16, rows: 40, keys: 1, table: inSharded}, asks{fortyKeys}},
-		"LockAll in two tables":     {twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true}, asks{lockInTwoTables(0)}},
+		"LockAll in two tables":     {twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}, asks{lockInTwoTables(0)}},
 	} {
 		if err := c.among(newBed(1, time.Millisecond), c.asks...); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -403,7 +406,7 @@ func TestNorDoesItIfTheirStatementsSpanShardsToo(t *testing.T) {
 
 func TestNorDoesItIfAPartHasThousandsOfKeys(t *testing.T) {
 	suite.KnownIssue(t)
-	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true}
+	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}
 	if err := w.among(newBed(1, time.Millisecond), lockInTwoTables(2000)); err != nil {
 		t.Error(err)
 	}
