@@ -479,3 +479,18 @@ func TestABigCallInASharingModeIsRefusedOnceNoReplacementWouldAbsorbIt(t *testin
 		t.Errorf("it was answered %v", answers)
 	}
 }
+
+// Its scope opens while memory is full, so it reserves nothing. If that lasted, later calls could take its keys in turn for ever.
+func TestACallThatHadNoMemoryToReserveDoesSoOnceThereIsSome(t *testing.T) {
+	r := newRig(t, 100, 1<<20).withoutGates()
+	settlement, waiter := r.Begin(), r.Begin()
+	r.want(Granted, r.lockRange(settlement, keyspace.Exclusive, 0, 1))
+	first := r.open(Granted, keyspace.Int(2))
+	r.open(Granted, keyspace.Int(3))
+	r.want(Waiting, r.lock(waiter, keyspace.Exclusive, intKeys([]int{1, 2, 3, 4})...))
+	r.memory.Free(-r.memory.Limit())
+	r.finish(settlement)
+	r.memory.Free(r.memory.Limit())
+	r.finish(first)
+	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(4)))
+}

@@ -54,6 +54,7 @@ type call struct {
 	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
+	unreserved    bool   // see reserve
 	replaced      bool   // it has needed a replacement while it waited
 	accompanies   bool
 	wasStuck      bool // see givesWay and rank
@@ -145,7 +146,7 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 		s.want(c, a, p)
 	}
 	s.join(c, o, newCause)
-	if w, b := c.dueScope(o), c.dueBand(); changed || stopped || w != c.scope || b != c.band {
+	if w, b := c.dueScope(o), c.dueBand(); changed || stopped || c.unreserved || w != c.scope || b != c.band {
 		s.reserve(c, w, b)
 	}
 	if newCause {
@@ -268,8 +269,9 @@ func (s *Shard) reserve(c *call, w scope, b band) {
 	if c.stops != nil {
 		parts = []piece{keysPiece(c.stops, c.mode)}
 	}
-	if c.scope.confined && !s.admit(cost(parts), 0) {
-		parts = nil // with no memory left, it does without
+	c.unreserved = (c.scope.confined || c.unreserved) && !s.admit(cost(parts), 0)
+	if c.unreserved {
+		parts = nil // with no memory left, it does without, until a look finds some
 	}
 	c.setScope(w)
 	c.setBand(b)
