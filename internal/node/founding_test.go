@@ -188,6 +188,17 @@ func TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed(t *testing.T) {
 	})
 }
 
+// Only a node that is no coordinator has the new one as a seed.
+func TestInitHearsOfAHealthyOwnerThatHasItsNodeAsASeed(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Shards: 2})
+	seed := c.newProcess()
+	c.newProcess().run("--cluster", c.ClusterName(), "--join", c.addr(0)+","+seed.addr).awaitReady(2)
+	c.awaitAnswers(seed.run("--cluster", c.ClusterName()).addr)
+	localtest.WantMistake(t, "init "+seed.addr, "already belongs to the cluster")
+}
+
 func TestInitRefusesTwoDifferentBackups(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 3})

@@ -56,13 +56,15 @@ func (n *node) leave(ctx context.Context) {
 func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) error {
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		m, _ := in.View.Map()
-		if !m.Chosen.Has(n.self.Addr) && !m.Chosen.IsWitness(n.self.Addr) {
+		if !n.backsLeases(m) {
 			if granted := n.supervisor.AskToStop(ctx); granted {
 				return nil
 			}
 		}
-		if err := n.awaitOtherNode(ctx, in); err != nil {
+		if stalled, err := n.outlastStall(ctx, in); err != nil {
 			return err
+		} else if stalled {
+			began = time.Now()
 		}
 		if err := clock.Sleep(ctx, rand.N(2*drainPollEvery)); err != nil { // two that ask at once both back off
 			return err
@@ -75,16 +77,13 @@ func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) err
 func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error {
 	fewest, progress := -1, time.Now()
 	for {
-		err := n.awaitOtherNode(ctx, in)
+		if stalled, err := n.outlastStall(ctx, in); err != nil {
+			return err
+		} else if stalled {
+			fewest = -1 // the moves get their full time once etcd is back
+		}
 		m, _ := in.View.Map()
 		owned := len(m.Owned(in.ID))
-		if errors.Is(err, store.ErrNoQuorum) && owned > 0 && n.mayOutlastStall(ctx, in) {
-			fewest = -1 // the moves get their full time once etcd is back
-			clock.Sleep(ctx, drainPollEvery)
-			continue
-		} else if err != nil {
-			return err
-		}
 		if owned == 0 && !slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Next.ID == in.ID }) {
 			return nil
 		}
@@ -99,21 +98,48 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 	}
 }
 
-// mayOutlastStall reports whether a node that etcd does not answer has reason to wait for it: its locks are still good,
-// etcd has not said that the cluster is gone, and another node is staying to take them.
-func (n *node) mayOutlastStall(ctx context.Context, in *placement.Incarnation) bool {
-	if ctx.Err() != nil || in.Context().Err() != nil || n.lease.Left() <= 0 {
-		return false
-	}
-	if n.cfg.external() {
-		read, cancel := context.WithTimeout(ctx, coordinator.CallEvery) // one that is up answers at once
-		defer cancel()
-		if holds, err := placement.HoldsCluster(read, n.store); err == nil && !holds {
-			return false
+// backsLeases reports whether other nodes' leases rest on this one, beside an external etcd.
+func (n *node) backsLeases(m *placement.Map) bool {
+	return m.Chosen.Has(n.self.Addr) || m.Chosen.IsWitness(n.self.Addr)
+}
+
+// outlastStall is awaitOtherNode, but waits for an etcd that is away for as long as that can save locks.
+func (n *node) outlastStall(ctx context.Context, in *placement.Incarnation) (stalled bool, err error) {
+	for {
+		err = n.awaitOtherNode(ctx, in)
+		if !errors.Is(err, store.ErrNoQuorum) || !n.mayStillSaveLocks(ctx, in) {
+			return stalled, err
 		}
+		if n.externalEtcdAnswers(ctx) {
+			return true, n.awaitOtherNode(ctx, in) // it has just come back, or else no longer has this cluster whole
+		}
+		if !stalled {
+			n.log.Warn("waiting for etcd before it hands over")
+		}
+		stalled = true
+	}
+}
+
+// mayStillSaveLocks reports whether locks rest on this node, its lease is good, and another node is staying to take over.
+func (n *node) mayStillSaveLocks(ctx context.Context, in *placement.Incarnation) bool {
+	m, _ := in.View.Map()
+	needed := len(m.Owned(in.ID)) > 0 || n.backsLeases(m)
+	if !needed || ctx.Err() != nil || in.Context().Err() != nil || n.lease.Left() <= 0 {
+		return false
 	}
 	answers, _ := n.greeter.Greet(ctx, slices.Concat(n.greeter.Known(), n.someOwners()))
 	return slices.ContainsFunc(answers, stays)
+}
+
+// externalEtcdAnswers does not ask what it holds.
+func (n *node) externalEtcdAnswers(ctx context.Context) bool {
+	if !n.cfg.external() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, coordinator.CallEvery) // one that is up answers at once
+	defer cancel()
+	_, err := placement.HoldsCluster(ctx, n.store)
+	return err == nil
 }
 
 // someOwners draws a few, for a node beside an external etcd may know no other nodes.

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
@@ -280,32 +282,88 @@ func TestTheManualsCheckBetweenUpgradesWaitsForTheRestartedNode(t *testing.T) {
 	}
 }
 
-func TestAStoppingNodeWaitsOutAStallOfEtcd(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
+// startBesideAnEtcdThatCanStall returns four nodes, and the three of them that grant the leases.
+func startBesideAnEtcdThatCanStall(t *testing.T, shards int) (c cluster, grantors []record.Node, stall func(time.Duration)) {
 	network, started := newProxies(t)
 	etcd := etcdtest.Start(t)
 	front, err := network.Front("etcd", etcd)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: front, Started: started})
+	c = start(t, local.Config{Nodes: 4, Shards: shards, Etcd: front, Started: started})
 	c.awaitEven()
 	c.eventually("three nodes grant the leases", func() bool {
-		m, err := placement.NewView(etcdtest.Store(t, etcd), 4).Refresh(t.Context())
-		return err == nil && len(m.Chosen.Nodes) == 3
+		m, err := placement.NewView(etcdtest.Store(t, etcd), shards).Refresh(t.Context())
+		if err == nil {
+			grantors = m.Chosen.Nodes
+		}
+		return len(grantors) == 3
 	})
+	return c, grantors, func(d time.Duration) {
+		heal := time.AfterFunc(d, network.Add(proxy.Fault{Port: etcd, Block: true}))
+		t.Cleanup(func() { heal.Stop() })
+	}
+}
+
+func TestAStoppingNodeWaitsOutAStallOfEtcd(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, _, stall := startBesideAnEtcdThatCanStall(t, 4)
 	wantKept := c.holdEverywhere(4)
-	defer time.AfterFunc(2*placement.QuorumLasts, network.Add(proxy.Fault{Port: etcd, Block: true})).Stop()
+	stall(2 * placement.QuorumLasts)
 	c.term(3)
 	wantKept()
 }
 
+// Two grantors of three go on for only a mandate without etcd.
+func TestSoDoesOneThatOnlyGrantsLeases(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, grantors, stall := startBesideAnEtcdThatCanStall(t, 4)
+	c.must(c.admin.Drain(t.Context(), grantors[0].Addr, api.Drain{}))
+	const lasts = 3 * placement.QuorumLasts
+	began := time.Now()
+	stall(lasts)
+	c.term(index(grantors[0].Name))
+	if took := time.Since(began); took < lasts {
+		t.Errorf("it left after %v, while the others' leases rested on it", took)
+	}
+}
+
 func TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster(t *testing.T) {
 	t.Parallel()
-	c, etcd := startOnExternalEtcd(t)
-	deleteEverything(t, etcd)
-	c.term(0)
+	for _, key := range []string{"/", "/rowlock/map/shards/0"} {
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			c, etcd := startOnExternalEtcd(t)
+			if r, err := etcdtest.Store(t, etcd).Do(t.Context(), clientv3.OpDelete(key, clientv3.WithPrefix())); err != nil || r.Responses[0].GetResponseDeleteRange().Deleted == 0 {
+				t.Fatal("nothing was deleted:", err)
+			}
+			c.term(0)
+		})
+	}
+}
+
+// Some of the drained node's shards are frozen as the stall begins.
+func TestAStallOfEtcdDuringAMoveAbortsNobody(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c, _, stall := startBesideAnEtcdThatCanStall(t, 128)
+	client := c.dialSeeds(c.Seeds()...)
+	var held []*rowlock.Txn
+	for table := range rowlock.Table(128) {
+		txn, _ := c.hold(client, table)
+		held = append(held, txn)
+	}
+	moves := func() uint64 { s, _ := c.admin.Stats(t.Context(), c.addr(3)); return s.Moves }
+	before := moves()
+	go c.admin.Drain(t.Context(), c.addr(3), api.Drain{})
+	for deadline := time.Now().Add(patience); moves() == before && time.Now().Before(deadline); {
+	}
+	stall(12 * time.Second)
+	for _, txn := range held {
+		c.must(txn.Validate(t.Context()))
+	}
 }
 
 func TestAStoppingNodeHandsOverToADrainedOneIfThereIsNoOther(t *testing.T) {
@@ -374,7 +432,7 @@ func TestLocksListsEveryHolderWhileShardsMove(t *testing.T) {
 	for len(drained) == 0 {
 		l, err := c.admin.Locks(t.Context(), c.addr(0), api.Query{Limit: 100})
 		claimsAll := err == nil && len(l.Unanswered)+len(l.Unfinished)+len(l.Moved) == 0
-		if claimsAll && len(l.Held) != shards {
+		if claimsAll && (len(l.Held) != shards || l.TotalHeld != shards) {
 			t.Fatalf("it lists %d holdings of %d", len(l.Held), shards)
 		}
 	}

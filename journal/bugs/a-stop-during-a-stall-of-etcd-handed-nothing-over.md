@@ -8,8 +8,10 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The hand-over gave up at the first read of the members that failed, and that read has 2 s.
 
-**Fix.** A node that owns shards waits for etcd for as long as its lease is good and another node answers that is staying. It does not wait for an external etcd that answers, and has lost the cluster.
+**Fix.** A node that owns shards, or grants the leases beside an external etcd, waits for etcd for as long as its lease is good and another node answers that is staying. It does not wait for an external etcd that answers, and still fails its next read.
+
+A tester broke the first fix twice. A drained grantor did not wait, and 10 s after it had gone every holder in the cluster was aborted. And a node waited for all six minutes beside an etcd that had a damaged record, or held another cluster.
 
 **Cost.** Without etcd, a stop can take as long as the leases last: seconds with coordinators, and up to six minutes beside an external etcd. A second signal ends the node at once. `rowlock drain` waits in the same way, until its timeout.
 
-**Test.** `TestAStoppingNodeWaitsOutAStallOfEtcd` in `internal/node/move_test.go`. `TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster` guards the exception.
+**Test.** `TestAStoppingNodeWaitsOutAStallOfEtcd` and `TestSoDoesOneThatOnlyGrantsLeases` in `internal/node/move_test.go`. `TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster` guards the exception.

@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The owners were asked by one map. The old owner could be asked after the move, and the new one before it or not at all. And both sides of a move have the shard for a while.
 
-**Fix.** `locks`, `waits` and `top` read the map again afterwards. If a shard has moved, or its new owner says that it has yet to open it, they ask again, up to three times in all, and then say `INCOMPLETE`. A holding is listed only by the node that owns its shard in that map.
+**Fix.** `locks`, `waits` and `top` read the map again afterwards. If a shard has moved, or its new owner has yet to open it, or its old one still shows it, they ask again, up to three times in all, and then say `INCOMPLETE`. A holding is listed only by the node that owns its shard in that map.
 
 **Cost.** One more read of etcd for each question. A node that is cut off from etcd still answers by the map that it has. The console, which asks every second, is as it was.
 

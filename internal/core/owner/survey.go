@@ -32,7 +32,8 @@ type Survey struct {
 	Waiting   []Waiting
 	Obstacles []Obstacle // with Waits
 
-	Staged []int // the shards that it has passed over since they had not opened yet; Forget keeps them
+	// The shards that it has looked into, and those that it has passed over since they had not opened yet. Forget keeps them.
+	Entered, Staged []int
 
 	shard  int
 	left   int // the records of the shard that are still to come; 0 before it is entered
@@ -106,6 +107,9 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 		if s == nil || s.staged() || !v.concerns(s, len(o.shards)) || len(s.records) == 0 {
 			v.shard, v.left = v.shard+1, 0
 			continue
+		}
+		if v.left == 0 {
+			v.Entered = append(v.Entered, v.shard)
 		}
 		// Backwards, because a release moves the last record into its place: one that has been seen, or is new.
 		if v.left == 0 || v.left > len(s.records) {

@@ -21,6 +21,7 @@ type Report struct {
 	Cut          bool      `json:"cut"`              // Blockers leaves out some waits
 	Unfinished   bool      `json:"unfinished"`       // the node ran out of time
 	Staged       []int     `json:"staged,omitempty"` // shards that it has left out, since they were still moving in
+	Shown        []int     `json:"shown,omitempty"`  // and those that it has looked into
 	TotalWaiting int       `json:"total_waiting"`
 
 	// These come with Blockers. Outside has the longest of TotalOutside waits.

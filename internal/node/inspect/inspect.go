@@ -130,7 +130,9 @@ func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.P
 			coverage.Moved = in.ownersOfMoved(ctx, m, matters)
 		}
 		for i, r := range reports {
-			if slices.ContainsFunc(r.Staged, func(shard int) bool { return matters(shard) && slices.Contains(from[i].Shards, shard) }) {
+			isOwn := func(shard int) bool { return matters(shard) && slices.Contains(from[i].Shards, shard) }
+			isAnothers := func(shard int) bool { return matters(shard) && !isOwn(shard) }
+			if slices.ContainsFunc(r.Staged, isOwn) || slices.ContainsFunc(r.Shown, isAnothers) {
 				coverage.Moved = union(coverage.Moved, []string{from[i].Name})
 			}
 		}

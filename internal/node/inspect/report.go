@@ -49,7 +49,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 		v := &owner.Survey{Filter: f, Holdings: wants(api.LocksPart) || wants(api.TopPart), Samples: wants(api.LocksPart), Waits: true}
 		obstacles := obstacleList{}
 		r.TotalWaiting, r.Unfinished = survey(ctx, srv, v, sections, obstacles)
-		r.Obstacles, r.Staged = obstacles.worst(), v.Staged
+		r.Obstacles, r.Staged, r.Shown = obstacles.worst(), v.Staged, v.Entered
 	}
 	for _, s := range sections {
 		s.write(in, &r)
