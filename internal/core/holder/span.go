@@ -40,6 +40,7 @@ type span struct {
 	rangeWaits            int // for ranges that were asked for
 	gaveWay               int
 	swapped               bool       // a lead that needed a replacement has been granted
+	swaps                 int        // how often
 	swappedAt             clock.Time // the last time
 	besideOthers          bool       // its transaction has had another call out since then
 	swapsOnCycle          bool       // and an owner has since insisted on a part, or a probe has found a cycle
@@ -119,8 +120,11 @@ func (r *request) leadBeside() uint64 {
 // noteSwap follows when a lead that needed a replacement has been granted. An owner that heeds the lead lets that happen too soon
 // only when the transaction's locks there have changed. But another call can change them so often that no probe gets round a cycle.
 // Without another call the replacement was free each time, and the next wait is for a new holder.
+// Or else the owner has forgotten the other parts, which it may do each time. So that is believed only as often as rule 3 allows.
 func (h *Holder) noteSwap(c *Call) {
-	if c.heeded && c.swapped && c.besideOthers && h.now.Sub(c.swappedAt) < wire.CycleBound {
+	c.swaps++
+	mayBeEndless := c.besideOthers || c.swaps > maxLongWaits
+	if c.heeded && c.swapped && mayBeEndless && h.now.Sub(c.swappedAt) < wire.CycleBound {
 		c.txn.keepsPartsUntil = h.now.Add(wire.CycleBound)
 		h.watch(c.txn)
 	}

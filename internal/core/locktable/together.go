@@ -18,6 +18,7 @@ type jointNeed struct {
 	keys  [keyspace.NumModes][]keyspace.Key // of those others, by mode; ascending
 	cover cover                             // as of the last look; empty if they made no difference then
 	need  []piece                           // likewise
+	over  bool                              // those keys did not fit beside what was held then
 }
 
 // WithdrawPart is Withdraw for a part of the same call as lead.
@@ -37,6 +38,10 @@ func (s *Shard) remember(c *call, part *provision) {
 	}
 	var joint jointNeed
 	if c.joint != nil {
+		// This part was granted in the room that those had left. With its keys too they would never fit, and c would be granted.
+		if j := s.renewJoint(c); j != nil && j.over {
+			return
+		}
 		joint = *c.joint
 	}
 	var added [keyspace.NumModes][]keyspace.Key
@@ -108,7 +113,7 @@ func (s *Shard) renewJoint(c *call) *jointNeed {
 		h.tally.addKeys(p.mode, len(keys), fresh)
 		s.holdKeys(h, keys, p.mode, origin{level: c.level})
 	}
-	if h.tally.fits(s.config.Limits(h.table.id)) {
+	if j.over = !h.tally.fits(s.config.Limits(h.table.id)); !j.over {
 		j = s.jointNeedOf(c)
 	}
 	h.bounds = had.bounds

@@ -19,11 +19,12 @@ import (
 type bed struct {
 	*World
 	messages, bytes int
-	waits           int
+	waits, locks    int
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
 	onVerdict       func(*Node, *Client)
 	ignoresLeads    bool // as owners of version 0.1.0 do
+	forgetsParts    bool // as owners do that are short of memory
 }
 
 func newBed(seed uint64, roundTrip time.Duration) *bed {
@@ -64,8 +65,11 @@ func (d *bed) slowFailovers() {
 }
 
 func (d *bed) Requested(_ *Client, r *wire.Request) {
-	if d.ignoresLeads {
+	if d.ignoresLeads || d.forgetsParts {
 		r.Lead = 0
+	}
+	if r.Op == wire.Op_LOCK {
+		d.locks++
 	}
 	if r.Op == wire.Op_PROBE || r.Op == wire.Op_FORK {
 		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()

@@ -261,6 +261,60 @@ func TestALockAllThatWaitsForOneHolderOfAGapAfterAnotherHoldsNothing(t *testing.
 	}
 }
 
+// threeParts leaves a LockAll with three requests, of which any two pass the budget, waiting for the settlements between them.
+// It returns the first of those too. The job holds key 1 of table 4.
+func (d *bed) threeParts() (job, inGap *txn) {
+	job, inGap = d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.etcd.shards[3].owner.node.Owner.Of(3).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10} })
+	d.take(job, 4, 1)
+	for i, settlement := range []*txn{inGap, d.begin(d.Clients[2])} {
+		call := new(holder.Call)
+		settlement.start(call, call.SetLock(64, 3, keyspace.Exclusive, false, consecutive(100+200*i, 20)), ignore)
+	}
+	d.run(200 * time.Millisecond)
+	all := new(holder.Call)
+	job.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(1, 6)},
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(200, 6)},
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(400, 6)},
+	}), ignore)
+	d.run(200 * time.Millisecond)
+	return job, inGap
+}
+
+func TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.threeParts()
+	for range 10 {
+		before := d.locks
+		if d.run(50 * time.Millisecond); d.locks > before {
+			t.Fatalf("it has asked for its parts %d times in 50 ms", d.locks-before)
+		}
+		for _, key := range []int64{1, 200, 400} {
+			if !d.canTake(3, keyspace.Int(key)) {
+				t.Fatalf("it keeps key %d", key)
+			}
+		}
+	}
+}
+
+// An owner that is short of memory forgets the parts that were given back, though it has said that it heeds the lead.
+func TestACycleThroughSuchALockAllEndsInTime(t *testing.T) {
+	for _, forgets := range []bool{false, true} {
+		d := newBed(1, time.Millisecond)
+		d.forgetsParts = forgets
+		job, inGap := d.threeParts()
+		d.slowRoute(inGap.client, 4, 30*time.Millisecond, time.Minute)
+		inGap.lock(4, keyspace.Exclusive, 1, ignore)
+		for closed := d.Now; !job.lost() && !inGap.lost(); d.run(10 * time.Millisecond) {
+			if d.Now-closed > 1900*time.Millisecond {
+				t.Errorf("with an owner that forgets (%v), the cycle still stands", forgets)
+				break
+			}
+		}
+	}
+}
+
 func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	d.scanningJob(scans["rollbacks"], time.Minute)
