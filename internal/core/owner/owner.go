@@ -92,6 +92,7 @@ type Owner struct {
 	unanswered unansweredCycles
 	postponed  postponedProbes
 	wantsSweep bool
+	turns      turns
 	killed     []killing
 	deadlocks  []Deadlock // the most recent
 	counts     Counts

@@ -14,6 +14,9 @@ import (
 // and each sweep takes another part.
 const maxGathered = 1 << 17 // a few megabytes, which can be sent and read within deadlock.SweepPatience
 
+// turns counts the two gatherings of sweeps apart. If the first went up in twos, it could take the same half of a call's edges each time.
+type turns struct{ first, second uint64 }
+
 // SweepPause is about a round trip to a client.
 const SweepPause = 500 * time.Microsecond
 
@@ -124,10 +127,12 @@ func (o *Owner) gather(j *SweepJob) (more bool) {
 				waiting += s.waiting
 			}
 		}
+		turn := &o.turns.first
 		if wide := len(j.Request.Wide); wide > 0 {
-			waiting = wide
+			waiting, turn = wide, &o.turns.second
 		}
-		j.turn, j.share = o.counts.Sweeps, max(1, maxGathered/waiting)
+		*turn++
+		j.turn, j.share = *turn, max(1, maxGathered/waiting)
 		if waiting > maxGathered {
 			j.skipped = keyspace.Mix(j.turn) >> 1
 		}
