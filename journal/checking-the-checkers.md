@@ -15,6 +15,7 @@
 - **4050030055 and 1050045699.** A call that yields to a shard that is away returns at once, and the oracle looked before its withdrawals could arrive. It looks one message later. At `01b90d7` both fail without that change and pass with it.
 - **4008802494 and 6020030270.** A recovery began while etcd was paused. The new coordinators begin to wait out the old leases when they first read etcd, so the shards opened 3 s after the pause, and the oracle had counted from the recovery's start.
   Such a recovery now ends one longest lease after that read. Any other ends as it did (`TestARecoveryLastsUntilItsShardsAreBack`).
+- **1010000436**, at `26964a4d`. The same, with coordinators that were restarted while etcd was paused. Such a restart now ends in the same way (`TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack`).
 
 ## Trouble that lasts
 

@@ -18,7 +18,7 @@ type coordinator struct {
 	revision int // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
 	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
-	recovery *Fault                // that started it, if any
+	recovery *Fault                // or the restart that started it, if any
 }
 
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
@@ -118,19 +118,19 @@ const slowFailover = lease.Max + lease.Max/25
 // RestartCoordinators kills so many of them, and starts them again after d. etcd keeps its contents.
 func (w *World) RestartCoordinators(count int, d time.Duration) {
 	e := &w.etcd
-	w.note(Forgetting, Etcd, Everyone, d+slowFailover)
+	f := w.note(Forgetting, Etcd, Everyone, d+slowFailover)
 	for _, i := range w.Rand.Perm(len(e.coordinators))[:count] {
 		name := e.coordinators[i]
 		if c := e.coordinatorAt(name); c != nil {
 			c.Dead = true
-			w.After(d, func() { e.revive(name) })
+			w.After(d, func() { e.revive(name, f) })
 		}
 	}
 }
 
-func (e *etcd) revive(name string) {
+func (e *etcd) revive(name string, restart *Fault) {
 	if slices.Contains(e.coordinators, name) && e.coordinatorAt(name) == nil {
-		e.startCoordinator(name)
+		e.startCoordinator(name).recovery = restart
 	}
 }
 

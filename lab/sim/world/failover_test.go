@@ -184,3 +184,20 @@ func TestARecoveryLastsUntilItsShardsAreBack(t *testing.T) {
 		}
 	}
 }
+
+// So must a restart of the coordinators that holds up a failover.
+func TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack(t *testing.T) {
+	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 4 * time.Second} {
+		d := newBed(1, time.Millisecond)
+		d.LoseQuorum(pause)
+		d.RestartCoordinators(3, 10*time.Millisecond)
+		restart := d.Faults[len(d.Faults)-1]
+		d.Crash(&d.etcd.shards[0].owner.node.Process, true)
+		for d.etcd.latest[0] == 1 {
+			d.Step()
+		}
+		if left := restart.To - d.Now; left < 0 || left > 200*time.Millisecond {
+			t.Errorf("with etcd paused for %v, the shard is back %v before the restart is taken to end", pause, left)
+		}
+	}
+}
