@@ -210,7 +210,9 @@ func (o *Owner) report(j *SweepJob, rec *record) {
 		e := edges[(first+i)%uint64(len(edges))]
 		holder, toPart := recordOf(e.Blocker).client, false
 		if e.Soft && j.Request.SilentParts && o.isNearlySilent(holder) {
-			if hard, found := rec.locks.EdgeToPart(e.Blocker, e.Call); found {
+			if hard, found := rec.locks.EdgeTo(e.Blocker, e.Call); found {
+				e = hard // it has more than a part in the way, so rule 2 does not spare it
+			} else if hard, found := rec.locks.EdgeToPart(e.Blocker, e.Call); found {
 				e, toPart = hard, true
 			}
 		}

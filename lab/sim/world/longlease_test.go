@@ -525,6 +525,21 @@ func TestACycleThroughAStrandedPartEndsInTimeThoughItsClientIsHeardWhereItWaits(
 	}
 }
 
+// The other waits for its part, and for a key that another of its calls has been granted. So rule 2 does not spare it.
+func TestAStrandedPartDoesNotSpareAMemberThatHoldsAnotherKeyInTheWay(t *testing.T) {
+	s := newStrandedPart(t)
+	s.run(time.Millisecond)
+	s.take(s.other, s.tables[1], 2, 3)
+	s.Deafen(s.etcd.shards[s.tables[0]].owner.node.Host, s.silent.client.Host, 5*time.Second)
+	s.silent.lock(s.tables[0], keyspace.Exclusive, 2, ignore)
+	s.run(10 * time.Millisecond)
+	both := new(holder.Call)
+	s.other.start(both, both.SetLock(64, keyspace.Table(s.tables[0]), keyspace.Exclusive, false, consecutive(1, 2)), ignore)
+	if s.run(wire.CycleBound); s.other.lost() || !s.silent.lost() {
+		t.Errorf("the stronger has ended with %v, and the weaker with %v", s.other.Cause(), s.silent.Cause())
+	}
+}
+
 // Each reply renews the client's lease, and comes too late to end its doubt.
 func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
 	const table, lease = 3, 10 * time.Second
