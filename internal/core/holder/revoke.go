@@ -39,18 +39,20 @@ func (br *branch) noteReturned(id uint64, provisional bool) {
 	}
 }
 
-// A told is a grant that has been named as kept, and that KeptBelow does not cover. That word is lost if the connection breaks or the
-// shard moves. The owner would then leave the grant out of a later call's replacement, so it is said again.
+// A told is a grant that has been named as kept. That word is lost if the connection breaks or the shard moves. The owner would then
+// leave the grant out of a later call's replacement, so it is said again. KeptBelow does not make up for it:
+// edges to a part stay soft until it is named, and a cycle through it would have to be found twice.
 type told struct {
 	id    uint64
 	after uint64 // the answer to any request with a higher id shows that the owner has heard
 }
 
 func (br *branch) noteTold(out *wire.Request, lastID uint64) {
+	if out.Op == wire.Op_RELEASE {
+		return
+	}
 	for _, id := range out.Kept {
-		if id >= out.KeptBelow {
-			br.told = append(br.told, told{id, lastID})
-		}
+		br.told = append(br.told, told{id, lastID})
 	}
 }
 

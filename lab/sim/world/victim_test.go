@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -191,4 +192,47 @@ func TestOnlyDeadlocksThatHadAVictimAreListed(t *testing.T) {
 	if counted != 1 {
 		t.Errorf("one deadlock is counted %d times", counted)
 	}
+}
+
+// The word that A's LockAll has returned goes with its next request, and is lost with the connection.
+// An owner that took the part to be provisional would find the cycle twice: first to ask for the part, and then for a victim.
+func TestABrokenConnectionDoesNotLengthenALaterCycleThroughALockAll(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	if with, without := cycleThroughALockAll(roundTrip, true), cycleThroughALockAll(roundTrip, false); with > without+roundTrip/4 {
+		t.Errorf("the cycle stood for %v, and for %v without the break", with, without)
+	}
+}
+
+func cycleThroughALockAll(roundTrip time.Duration, breaks bool) (stood time.Duration) {
+	const table = 3
+	d := newBed(1, roundTrip)
+	d.run(5 * time.Second)
+	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	all, granted := new(holder.Call), false
+	a.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: table, Mode: keyspace.Exclusive, Keys: consecutive(1, 1)},
+		{Table: table + 1, Mode: keyspace.Exclusive, Keys: consecutive(1, 1)},
+	}), func(err error) { granted = must(true, err) })
+	for !granted {
+		d.Step()
+	}
+	a.lock(table, keyspace.Exclusive, 3, ignore)
+	d.run(10 * time.Millisecond)
+	for _, k := range d.conns {
+		if breaks && k.client == a.client && k.node == d.etcd.shards[table].owner.node {
+			k.up.sever(0)
+			k.down.sever(0)
+		}
+	}
+	d.run(2 * time.Second)
+	d.take(b, table+3, 1)
+	d.run(time.Second)
+
+	a.lock(table+3, keyspace.Exclusive, 1, ignore)
+	b.lock(table, keyspace.Exclusive, 1, ignore)
+	closed := d.Now
+	for !a.lost() && !b.lost() && d.Now-closed < 5*time.Second {
+		d.Step()
+	}
+	return d.Now - closed
 }
