@@ -23,6 +23,10 @@ import (
 // A holder that becomes stuck returns its permit: at once, or if it is StuckDeep when it leaves. So a convoy closes the gate
 // only once it has spread so far that over half of those let in join it.
 //
+// All that assumes that those who get through their deep waits will finish. Long transactions only go on to their next statement.
+// So once calls have been outside for a second in which no such holder has finished, each that gets through a wait ceases to count.
+// And whatever keeps a gate shut, its oldest call is let in after five seconds in which nobody was.
+//
 // A gate that nobody leaves is opened by the owner's clock: see tick. A jam among a few keys gets a gate of its own
 // (hotspot.go), and sharded tables need more than these rules (sharded.go).
 
@@ -48,6 +52,9 @@ type gate struct {
 
 	conflict     int // for so many more ticks, it remembers that a call had to wait inside
 	rest, rested int // ticks between two trials, and since the last
+
+	undrained int32 // ticks with deep waits since a holder that had been in one finished, up to drainTicks
+	shut      int32 // ticks since a call was let in
 }
 
 type gateBounds struct {
@@ -65,6 +72,8 @@ const (
 	jammedPermits = 2
 	// In ticks. A conflict is remembered for as long as a holder counts as running, and trials come at least every 5 s.
 	conflictTicks, longestRest = 10, 500
+	// Ten times as long as a holder counts as running. Even a knot loses a member every few ticks.
+	drainTicks = 10 * conflictTicks
 )
 
 func (b Bounds) newGate() gate {
@@ -116,14 +125,16 @@ func (h *holding) takePermit() {
 
 // reclassify must follow a grant to h, a rollback, and a change of its transaction's state.
 func (s *Shard) reclassify(h *holding) {
-	st := Long
-	if len(h.claims) > 0 {
+	g, st := h.gate, Long
+	gotThrough := (h.counted == Blocked || h.counted == BlockedDeep) && h.txn.state == Running
+	h.lingers = h.lingers || gotThrough && g.undrained == drainTicks
+	h.wasDeep = h.wasDeep || len(h.claims) > 0 && h.txn.state == BlockedDeep
+	if len(h.claims) > 0 && !h.lingers {
 		st = h.txn.state
 	}
 	if st == h.counted {
 		return
 	}
-	g := h.gate
 	h.count(-1)
 	h.counted = st
 	switch {
@@ -160,6 +171,9 @@ func (s *Shard) uncount(h *holding) {
 	if g.permits >= g.few {
 		g.rest = 0
 	}
+	if h.wasDeep {
+		g.undrained = 0
+	}
 	s.letInTo(h.table)
 }
 
@@ -190,7 +204,7 @@ func (s *Shard) letIn(g *gate) {
 		g.limitPermits(jammedPermits)
 	}
 	if c := g.outside.first(); c != nil && g.entering == nil && g.admits() {
-		g.entering = c
+		g.entering, g.shut = c, 0
 		s.wake(c)
 	}
 }
@@ -232,7 +246,7 @@ func (c *call) countOutside(n int) {
 		s.closed.add(g, &g.slot)
 	} else {
 		s.closed.remove(&g.slot)
-		g.closedTicks = 0
+		g.closedTicks, g.shut = 0, 0
 	}
 }
 
@@ -335,6 +349,10 @@ func (a *ask) conflictsWith(p piece) bool {
 // tick gives permits to a gate that may get none otherwise.
 func (g *gate) tick() {
 	g.closedTicks, g.rested, g.conflict = g.closedTicks+1, g.rested+1, max(g.conflict-1, 0)
+	g.shut++
+	if g.holders[BlockedDeep] > 0 {
+		g.undrained = min(g.undrained+1, drainTicks)
+	}
 	convoy := g.holders[StuckDeep] >= g.few
 	if g.holders[BlockedDeep] == 0 && !convoy {
 		// Nothing points to a jam, and any number of transactions may be open. Those that have met a conflict vouch for that.
@@ -358,6 +376,10 @@ func (s *Shard) Admit() {
 		g := s.closed[s.nextClosed].value
 		g.tick()
 		s.letIn(g)
+		if c := g.outside.first(); c != nil && g.shut > longestRest {
+			g.shut = 0
+			s.wake(c)
+		}
 	}
 	s.letBystandersIn()
 }

@@ -24,3 +24,65 @@ func TestAConvoyThatHasGoneKeepsNobodyOut(t *testing.T) {
 		}
 	}
 }
+
+// jam opens twice as many transactions in deep waits as it takes to jam table 1.
+func (r *rig) jam() (deep []*Txn) {
+	for range 16 {
+		t, _ := r.lockAs(true, 1, int64(r.calls))
+		r.SetState(t, BlockedDeep)
+		deep = append(deep, t)
+	}
+	return deep
+}
+
+// ticksUntilGranted gives up after twice the longest rest.
+func (r *rig) ticksUntilGranted(t *Txn) (ticks int) {
+	for ; !t.HoldsAny() && ticks < 2*longestRest; ticks++ {
+		r.Admit()
+		r.drain()
+	}
+	return ticks
+}
+
+// With several calls out at once, a transaction can be in one deep wait or another for as long as it likes.
+func TestAJamThatNeverChangesStillLetsTheOldestIn(t *testing.T) {
+	r := newRig(t, 10, 1<<30)
+	r.jam()
+	first, _ := r.lockAs(false, 1, -1)
+	second, _ := r.lockAs(false, 1, -2)
+	for _, newcomer := range []*Txn{first, second} {
+		if ticks := r.ticksUntilGranted(newcomer); ticks != longestRest+1 {
+			t.Errorf("it was outside for %d ticks", ticks)
+		}
+	}
+}
+
+func TestAGateThatHasStoppedCountingSomeHoldersStillSeesTheNextJam(t *testing.T) {
+	r := newRig(t, 10, 1<<30)
+	goOn := func(all []*Txn) {
+		for _, txn := range all {
+			r.SetState(txn, Running)
+			r.SetState(txn, BlockedDeep)
+			r.drain()
+		}
+	}
+	long := r.jam()
+	newcomer, _ := r.lockAs(false, 1, -1)
+	for range drainTicks {
+		goOn(long)
+		r.Admit()
+	}
+	if r.drain(); newcomer.HoldsAny() {
+		t.Fatal("a jam has had less than its second")
+	}
+	if goOn(long); r.ticksUntilGranted(newcomer) > 1 {
+		t.Fatal("holders that have outlasted the jam keep the gate shut")
+	}
+	short := r.jam()
+	goOn(short)
+	r.finish(short[0])
+	goOn(r.jam())
+	if _, status := r.lockAs(false, 1, -2); status != Waiting {
+		t.Errorf("a newcomer to the next jam is %v", status)
+	}
+}

@@ -105,7 +105,8 @@
 // rule 3, which stops it once at each key; under rule 7, which ends with the third slow holder that came after it; or
 // under rule 6, which ends when it is starved and the present ranges have gone, unless coarsened ones follow one another.
 // Once it reserves all that it needs and binds everyone, it only waits for
-// the present holders. A call outside is let in when the jam ends, or after 64 others have been granted past it if it does not.
+// the present holders. A call outside is let in when the jam ends, or after 64 others have been granted past it if it does not,
+// or by the clock if nobody is.
 // Those of them that take its keys count under rule 5, so it is overdue in the end however often it is sent back out.
 //
 // # No cycle is hidden

@@ -55,6 +55,8 @@ type holding struct {
 	permit       permit
 	leftOut      bool  // a replacement may have been planned around a grant that is not kept: see coarsen
 	counted      State // as it counts in its table: Long for not at all
+	wasDeep      bool  // it has been in a deep wait
+	lingers      bool  // it has outlasted a jam, and counts no more: see admission.go
 }
 
 var (
