@@ -30,6 +30,7 @@
 //
 // A transaction is a holder if it holds locks anywhere, or has several calls out. Otherwise it is a newcomer.
 // One whose earlier calls have left it nothing is empty-handed: a holder to the gates, and a newcomer under rules 3 to 5.
+// So is the first part of a call whose other parts are all that makes its transaction a holder.
 //
 //  1. A call stores only what it asked for. Its need is worked out each time it is looked at, from what its
 //     transaction holds then: the keys or the range that it lacks, and the replacement if these would pass the

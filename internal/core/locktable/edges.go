@@ -22,7 +22,7 @@ type Edge struct {
 // Fork notes that t has other calls out, or has gained locks, in other shards. Work must follow.
 func (t *Txn) Fork() {
 	t.forked = true
-	t.shard.becomeHolder(t)
+	t.shard.holdsElsewhere(t)
 	t.shard.forks.add(t, &t.forkSlot)
 }
 

@@ -92,7 +92,9 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	defer s.reconcile()
 	c := t.call(r.ID)
 	if c != nil && c.age != 0 {
-		if r.Holder && !r.EmptyHanded {
+		if holds := r.Holder && !r.EmptyHanded; holds && c.opens() {
+			s.holdsElsewhere(t)
+		} else if holds {
 			s.becomeHolder(t)
 		}
 		return c.waitingResult()

@@ -36,8 +36,12 @@ func onlyKeys(need []piece) bool { return len(need) == 1 && need[0].kind == exac
 // goesFirst reports whether c passes the calls that are not overdue. A replacement keeps its turn, for it would pass thousands at once.
 func (c *call) goesFirst(need []piece) bool {
 	t := c.holding.txn
-	return (t.holder && !t.emptyHanded || c.overdue()) && len(need) > 0 && !replaces(need)
+	return (t.holder && !t.emptyHanded && !c.opens() || c.overdue()) && len(need) > 0 && !replaces(need)
 }
+
+// opens reports whether c is the first part of a call whose transaction holds nothing else. It keeps its turn though other parts
+// come to this shard: they are given back to whoever wants them. If it went first, so would all who make the same call, and readers would pass writers.
+func (c *call) opens() bool { return c.id != 0 && c.id == c.holding.txn.opening }
 
 func replaces(need []piece) bool {
 	return slices.ContainsFunc(need, func(p piece) bool { return p.kind == coarseRange })
@@ -122,6 +126,9 @@ func (c *call) next() *call {
 
 // noteRequest must come before a call of t is looked at. A second call makes t a holder, since either may be granted first.
 func (s *Shard) noteRequest(t *Txn, r *Request) {
+	if r.Provisional && (!r.Holder || r.EmptyHanded) && t.waiting == 0 && !t.HoldsAny() {
+		t.opening = r.ID
+	}
 	if r.EmptyHanded && t.waiting == 0 && !t.HoldsAny() {
 		t.holder, t.emptyHanded = true, true
 	} else if r.Holder || t.waiting > 0 {
@@ -139,6 +146,18 @@ func (s *Shard) becomeHolder(t *Txn) {
 			}
 		}
 	}
+}
+
+// holdsElsewhere is becomeHolder for a transaction that has more than the parts of one call, so that the first of those goes first too.
+func (s *Shard) holdsElsewhere(t *Txn) {
+	s.becomeHolder(t)
+	if t.opening == 0 {
+		return
+	}
+	if c := t.call(t.opening); c != nil && c.age != 0 {
+		s.wake(c)
+	}
+	t.opening = 0
 }
 
 // countPasses must come just before c is granted need. It counts that against the oldest call that c passes at each key,

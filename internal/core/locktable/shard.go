@@ -105,6 +105,7 @@ type Txn struct {
 	seenAhead    uint64 // the last that reported a soft one
 	listed       uint64 // the last Listing that found it
 	waiting      int32
+	opening      uint64 // the id of a call: see opens
 	shed         uint32 // how often it has let go of locks
 	lapses       uint32 // and of one that a call waited for
 	leastStamp   uint32 // see stamp.go

@@ -24,6 +24,7 @@ type savedTxn struct {
 	Forked, Holder, Coarsened bool
 	EmptyHanded               bool
 	State                     State
+	Opening                   uint64
 	Shed                      uint32
 	Spares                    uint32
 	KeptBelow                 uint64
@@ -113,7 +114,7 @@ func (s *Shard) Export() (txns []*Txn, state []byte) {
 		t := m.value
 		saved := savedTxn{ID: t.ID, Forked: t.forked, Holder: t.holder, EmptyHanded: t.emptyHanded, Coarsened: t.coarsened, State: t.state, Shed: t.lapses, KeptBelow: t.keptBelow}
 		staged := len(t.calls) - int(t.waiting) // each would leave a spare
-		saved.Spares = t.spares + uint32(staged)
+		saved.Spares, saved.Opening = t.spares+uint32(staged), t.opening
 		for _, h := range t.holdings {
 			saved.Holdings = append(saved.Holdings, h.save())
 		}
@@ -326,7 +327,7 @@ func (s *Shard) restore(snap *snapshot) (txns []*Txn, err error) {
 		if saved.Forked {
 			t.Fork()
 		}
-		t.emptyHanded = saved.EmptyHanded
+		t.emptyHanded, t.opening = saved.EmptyHanded, saved.Opening
 		if !s.restoreProvisions(t, saved.Holdings) {
 			return nil, errNoRoom
 		}
