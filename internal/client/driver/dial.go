@@ -165,10 +165,10 @@ func (c *conn) noteLosses(now clock.Time) {
 }
 
 // connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
-func (d *Driver) connect(addr string, number int) {
+func (d *Driver) connect(addr string) {
 	defer d.answer.Send()
 	began := time.Now()
-	stream, err := d.attempt(addr, number)
+	stream, err := d.attempt(addr)
 	if err == errNeedless {
 		return
 	}
@@ -197,15 +197,12 @@ func (d *Driver) connect(addr string, number int) {
 }
 
 // attempt is open under rule 3.
-func (d *Driver) attempt(addr string, number int) (*transport.Conn, error) {
+func (d *Driver) attempt(addr string) (*transport.Conn, error) {
 	ctx, cancel := context.WithCancelCause(d.ctx)
 	defer cancel(nil)
 	own := &attempt{cancel: cancel, began: clock.Now()}
 	d.attempts.with(addr, func(t *target) { t.pending[own] = struct{}{} })
-	stream, err := d.open(ctx, addr, func() {
-		d.attempts.with(addr, func(*target) { own.accepted = clock.Now() })
-		d.withUrgency(func(h *holder.Holder, now clock.Time) { h.DialAccepted(addr, number, now) })
-	})
+	stream, err := d.open(ctx, addr, func() { d.attempts.with(addr, func(*target) { own.accepted = clock.Now() }) })
 	d.attempts.with(addr, func(t *target) {
 		delete(t.pending, own)
 		if err == nil {

@@ -30,7 +30,7 @@ func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
 	queue := func() (node net.Conn, first []byte, outcome chan error) {
 		first, outcome = make([]byte, 1), make(chan error, 1)
 		go func() {
-			_, err := d.attempt(addr, 1)
+			_, err := d.attempt(addr)
 			outcome <- err
 		}()
 		node = <-accepted
@@ -73,7 +73,7 @@ func TestNoQueueHoldsBackADialWhileALeaseMayBeSaved(t *testing.T) {
 	dialAfter := func(wait time.Duration) {
 		welcome := &wire.Reply{Kind: wire.Kind_WELCOME, Cluster: &wire.Cluster{Id: "test/1", Shards: 1}, Echo: int64(answered)}
 		d.holder.Receive(l, link, welcome, answered.Add(wait))
-		(*env)(d).Dial(addr, 1)
+		(*env)(d).Dial(addr)
 		d.running.Wait()
 	}
 	if dialAfter(d.config.Lease - 1); dials != 1 {
@@ -181,7 +181,7 @@ func TestAddressesThatAreOutOfUseAreForgotten(t *testing.T) {
 	d.attempts.with("connected", func(t *target) { t.open++ })
 	d.attempts.with("dialled", func(t *target) { t.pending[new(attempt)] = struct{}{} })
 	for port := range 100 {
-		_, _ = d.attempt(fmt.Sprint("node:", port), 1)
+		_, _ = d.attempt(fmt.Sprint("node:", port))
 	}
 	if got, want := slices.Sorted(maps.Keys(d.attempts.byAddr)), []string{"connected", "dialled", "node:99"}; !slices.Equal(got, want) {
 		t.Errorf("it remembers %v, and should remember %v", got, want)

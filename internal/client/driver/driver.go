@@ -186,16 +186,15 @@ func (e *env) Ended(t *holder.Txn) {
 	e.config.Ended(t)
 }
 
-func (e *env) Dial(addr string, number int) (made bool) {
+func (e *env) Dial(addr string) {
 	now := clock.Now()
 	mayDial := !e.attempts.inQueue(addr, now)
 	if e.holder.MaySaveLease(addr) {
 		mayDial = e.attempts.maySave(addr, e.config.Lease, now)
 	}
-	if made = mayDial && e.ctx.Err() == nil; made {
-		e.running.Go(func() { (*Driver)(e).connect(addr, number) })
+	if mayDial && e.ctx.Err() == nil {
+		e.running.Go(func() { (*Driver)(e).connect(addr) })
 	}
-	return made
 }
 
 // Unwrap returns what is inside a *rowlock.Txn. That package sets it, so that the gateway can do what is no part of the client's API.

@@ -21,8 +21,6 @@ const (
 	dialAfter = 2 * silentAfter
 	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
 	lastChance = DefaultLease / 2
-	// An attempt that stands in its node's queue after a break is given all that the lease can have left after the longest.
-	queuePatience = DefaultLease - wire.LongestBreak
 )
 
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
@@ -60,11 +58,8 @@ func (h *Holder) reach(l *Link) {
 }
 
 func (h *Holder) dial(l *Link) {
-	if h.now < max(l.nextDial, l.queuedUntil) || !l.needsDial(h.now) {
+	if h.now < l.nextDial || !l.needsDial(h.now) {
 		return
-	}
-	if h.now.Sub(l.nextDial) > renewEvery {
-		l.accepted = l.dialled // what became of those attempts says nothing about this break
 	}
 	// Quick while a lease can still be saved, then easy on a node that is down.
 	pause := dialEvery
@@ -73,23 +68,7 @@ func (h *Holder) dial(l *Link) {
 		pause = renewEvery
 	}
 	l.nextDial = h.now.Add(pause)
-	if made := h.env.Dial(l.addr, l.dialled+1); made {
-		l.dialled++
-	}
-}
-
-// DialAccepted reports that the kernel at addr has accepted an attempt, which now waits for the node's process.
-//
-// If the attempt before it was lost or refused, a break has just ended, perhaps for hundreds of clients at once. Another attempt
-// could only stand behind this one in the node's queue, and ahead of the HELLOs that save their leases. So none is made for a while.
-// An acceptance alone shows less: a proxy accepts attempts all through a break beyond it, and they lead nowhere.
-func (h *Holder) DialAccepted(addr string, number int, now clock.Time) {
-	h.now = now
-	l := h.link(addr)
-	if endsBreak := number > l.accepted+1; endsBreak {
-		l.queuedUntil = now.Add(queuePatience)
-	}
-	l.accepted = max(l.accepted, number)
+	h.env.Dial(l.addr)
 }
 
 // Connected offers a connection that took so long to make. It returns the Link to pass to Receive with
@@ -97,7 +76,6 @@ func (h *Holder) DialAccepted(addr string, number int, now clock.Time) {
 func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock.Time) *Link {
 	h.now = now
 	l := h.link(addr)
-	l.accepted, l.queuedUntil = l.dialled, 0
 	if !l.needsDial(now) || h.isSuperseded(l) {
 		return nil
 	}
@@ -130,7 +108,6 @@ func (h *Holder) isSuperseded(l *Link) bool {
 // DialFailed reports an attempt that came to nothing.
 func (h *Holder) DialFailed(addr string, err error) {
 	l := h.link(addr)
-	l.queuedUntil = 0 // it may have been the one in the queue
 	if !l.welcomed {
 		l.trouble, l.dialFailed = err, true
 	}

@@ -33,9 +33,8 @@ const (
 
 // Env is what a Holder acts on. None of its methods may block or call the Holder.
 type Env interface {
-	// Dial may make one attempt to connect, which ends with Connected or DialFailed. Attempts may overlap.
-	// Its number is for DialAccepted.
-	Dial(addr string, number int) (made bool)
+	// Dial makes one attempt to connect, and reports it by Connected or DialFailed. Attempts may overlap.
+	Dial(addr string)
 	// Finished hands a call back, with its outcome. The Holder does not touch it again.
 	Finished(*Call)
 	// Ended says that a transaction has been aborted or released.

@@ -53,10 +53,6 @@ type Link struct {
 	nextDial  clock.Time
 	broke     clock.Time // when the last connection failed that had been welcomed
 	attempts  int        // since the last welcome
-
-	// See DialAccepted.
-	dialled, accepted int        // the numbers of the latest attempts that were made, and that were accepted
-	queuedUntil       clock.Time // no other is made before then
 }
 
 func (h *Holder) link(addr string) *Link {

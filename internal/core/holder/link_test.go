@@ -64,11 +64,7 @@ func (c nodeEnd) Send(r *wire.Reply) {
 func (c nodeEnd) Congested() bool { return false }
 func (c nodeEnd) Close()          { c.down = append(c.down, nil) }
 
-func (c *client) Dial(addr string, _ int) bool {
-	c.dials = append(c.dials, addr)
-	return true
-}
-
+func (c *client) Dial(addr string)           { c.dials = append(c.dials, addr) }
 func (c *client) Finished(call *holder.Call) { c.finished[call] = true }
 func (c *client) Ended(*holder.Txn)          {}
 

@@ -70,12 +70,11 @@ func (e *env) Finished(c *holder.Call) { e.world.observer.Finished(c) }
 
 func (e *env) Ended(t *holder.Txn) { e.world.observer.Ended(t) }
 
-func (e *env) Dial(addr string, number int) (made bool) {
+func (e *env) Dial(addr string) {
 	w := e.world
 	machine := w.resolve(addr)
 	if n := w.Nodes[machine]; !e.reached[n] {
 		e.Sought[n] = w.Now
 	}
-	e.After(0, func() { w.dial((*Client)(e), addr, machine, number, w.Now) })
-	return true
+	e.After(0, func() { w.dial((*Client)(e), addr, machine, w.Now) })
 }

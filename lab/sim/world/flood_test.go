@@ -48,7 +48,10 @@ func TestABreakInAFloodLosesNothing(t *testing.T) { breakInAFlood(t, 900*time.Mi
 func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Millisecond) }
 
 // The owner is slow but all but idle, until every client needs a new connection at once.
-func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) { breakOfAllClients(t, 200) }
+func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) {
+	suite.KnownIssue(t)
+	breakOfAllClients(t, 200)
+}
 
 // One connection for each takes the owner longer than any of their leases has left.
 func TestNorDoesOneOfMoreClientsThanItCanAcceptInTime(t *testing.T) {

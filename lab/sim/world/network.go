@@ -212,22 +212,19 @@ const (
 const connectionCost = 20
 
 // dial takes two round trips, one for TCP and one for the handshake, which needs the node to be running.
-func (w *World) dial(c *Client, addr string, machine, number int, began time.Duration) {
+func (w *World) dial(c *Client, addr string, machine int, began time.Duration) {
 	n := w.Nodes[machine]
 	trip := w.delay(c.Host, n.Host) + w.delay(n.Host, c.Host)
-	accepted := func() { c.Holder.DialAccepted(addr, number, c.Clock()) }
 	switch {
 	case w.Now-began >= dialTimeout:
 		c.Holder.DialFailed(addr, errTimeout)
 	case !w.reaches(c.Host, n.Host) || c.detour.loses(addr, w.Now):
-		c.After(synRetry, func() { w.dial(c, addr, machine, number, began) })
+		c.After(synRetry, func() { w.dial(c, addr, machine, began) })
 	case n.Dead || w.Now < n.refusesUntil:
 		c.After(trip, func() { c.Holder.DialFailed(addr, errRefused) })
 	case n.Paused():
-		c.After(trip, accepted)
-		c.After(min(n.resumes, began+dialTimeout)-w.Now, func() { w.dial(c, addr, machine, number, began) })
+		c.After(min(n.resumes, began+dialTimeout)-w.Now, func() { w.dial(c, addr, machine, began) })
 	default:
-		c.After(trip, accepted)
 		var queued time.Duration
 		for range connectionCost {
 			queued = n.work()

@@ -351,7 +351,7 @@ func TestAClientSettlesOnOneOfTwoAddressesOfANode(t *testing.T) {
 		x.lock(table, keyspace.Exclusive, 1, ignore)
 		d.run(3 * time.Second)
 		before := len(d.conns)
-		(*env)(client).Dial(owner.alias(), 0)
+		(*env)(client).Dial(owner.alias())
 		d.run(5 * time.Second)
 		if made := len(d.conns) - before; made != 1 || x.Cause() != nil {
 			t.Errorf("with round trips of %v it has connected %d times, and its transaction has ended with %v", roundTrip, made, x.Cause())
