@@ -10,6 +10,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Such a client now waits, like the others, until a request has gone unanswered for a second. It then dials every 80 ms, as after a break, until an attempt is accepted. That shows on any system that the other kernel is there, so it keeps [the slow pace](a-transparent-proxy-passes-for-the-nodes-kernel.md) from then on (`mayHelpUnseen` in `driver/dial.go`). A client whose lease is shorter than the default cannot wait for that second, and dials as before.
 
+A tester of the running system broke that. With a dialer that takes 0.3 s, as a tunnel may, one dead connection aborted 40 clients of 40. So attempts now begin earlier by as long as the connection in use took to make. The trials below predate this.
+
 The trial on the thin path was run again, with clients that did not ask their kernel:
 
 | rule | runs in which the settlement failed | connections asked for |
@@ -23,4 +25,4 @@ The last rule would leave only 70 ms of the lease after some breaks of just unde
 
 **Cost.** Such a client replaces a dead connection 0.4 s later than before. After any silent break it then has only the 0.2 to 0.5 s of its lease that it used to have after the longest.
 
-**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` in `internal/client/driver/dial_test.go`.
+**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` and `TestWithoutAKernelToAskASlowAttemptBeginsInTime` in `internal/client/driver/dial_test.go`.

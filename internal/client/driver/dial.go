@@ -116,7 +116,8 @@ func (a *attempts) mayHelpUnseen(addr string, c *conn, now clock.Time) bool {
 			accepted = accepted || p.accepted != 0
 		}
 	})
-	return now >= c.breakOver() && !accepted || a.mayHelp(addr, c, now)
+	// A tunnel can take far longer to connect than its round trips suggest.
+	return now.Add(c.took) >= c.breakOver() && !accepted || a.mayHelp(addr, c, now)
 }
 
 // breakOver is when a break that has silenced c would end at the latest, if it began before the first request that is unanswered.
@@ -172,7 +173,7 @@ func (d *Driver) connect(addr string) {
 	if err == errNeedless {
 		return
 	}
-	c := &conn{driver: d, stream: stream}
+	c := &conn{driver: d, stream: stream, took: time.Since(began)}
 	d.withUrgency(func(h *holder.Holder, now clock.Time) {
 		if err != nil {
 			h.DialFailed(addr, err)

@@ -163,6 +163,14 @@ func TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted(t *testing.T) {
 	}
 }
 
+func TestWithoutAKernelToAskASlowAttemptBeginsInTime(t *testing.T) {
+	const answered, took = clock.Time(time.Hour), 400 * time.Millisecond
+	silent := &conn{echo: answered, asked: answered, took: took}
+	if !new(attempts).mayHelpUnseen("node:1", silent, answered.Add(wire.LongestBreak-took)) {
+		t.Error("no attempt begins that would be done when the longest break is")
+	}
+}
+
 // A node whose queue is a second long would otherwise see each connection replaced before it had read anything from it.
 func TestAConnectionThatWasSlowToMakeIsSparedOnlyWhileItIsOpen(t *testing.T) {
 	var a attempts
