@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
@@ -104,7 +106,8 @@ func (l *Link) greet(r *wire.Request, now clock.Time) {
 	if !l.links[0].Open() {
 		return
 	}
-	l.hello = &wire.Hello{Token: slices.Clone(r.Hello.Token), Generation: r.Hello.Generation, LeaseNs: r.Hello.LeaseNs} // r is borrowed
+	l.hello = proto.CloneOf(r.Hello) // r is borrowed
+	l.hello.WantRoutes = false       // the first owner has sent them
 	l.Extend()
 	if len(l.links) > 1 {
 		l.Receive(&wire.Request{Op: wire.Op_RENEW, Sent: r.Sent, UnheardNs: r.UnheardNs}, now)

@@ -193,30 +193,36 @@ type Waiter struct {
 	At   Stop
 }
 
-// waitersPerKey is how many Waiters shows for one key. Those behind them have to wait for these in any case.
-const waitersPerKey = 8
-
-// Waiters yields calls that wait for a lock of t. It looks up all that t holds, so it yields none for a large one.
+// Waiters yields calls that wait for a lock of t, some of them more than once. It begins with the two ends of each key's queue,
+// so that a long queue hides neither another key's nor its own front. It looks up all that t holds, so it yields none for a large one.
 func (t *Txn) Waiters(yield func(Waiter) bool) {
 	if t.entries > maxClaim {
 		return
 	}
-	key, shown := keyspace.Key{}, 0
-	t.meetWaiters(false, (*table).meetAllWaiters, func(w *claim, keys keyspace.Range) step {
-		if w.call.passive {
-			return next
+	more := true
+	show := func(w *claim, keys keyspace.Range) step {
+		if more && w != nil && !w.call.passive {
+			more = yield(Waiter{w.holding.txn, w.call.id, Stop{w.holding.table.id, w.mode, keys}})
 		}
-		if !yield(Waiter{w.holding.txn, w.call.id, Stop{w.holding.table.id, w.mode, keys}}) {
+		if !more {
 			return stop
 		}
-		if keys.Lo != key {
-			key, shown = keys.Lo, 0
-		}
-		if shown++; shown >= waitersPerKey {
-			return nextKey
-		}
 		return next
-	})
+	}
+	t.meetWaiters(false, func(tb *table, p *piece, f filter, _ visitor) bool {
+		return tb.meetAllWaiters(p, f, func(w *claim, keys keyspace.Range) step {
+			if w.call.passive {
+				return next
+			}
+			if show(w, keys) == stop || w.kind == exactKeys && show(w.index.oldest(keys.Lo, f), only(keys.Lo)) == stop {
+				return stop
+			}
+			return nextKey
+		})
+	}, nil)
+	if more {
+		t.meetWaiters(false, (*table).meetAllWaiters, show)
+	}
 }
 
 func (tb *table) meetWanted(p *piece, f filter, visit visitor) bool {

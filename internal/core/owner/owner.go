@@ -70,6 +70,7 @@ type Owner struct {
 	nextReturn     clock.Time
 	yields         []Yield // the most recent
 	arriving       arrival
+	seeking        seeking
 
 	tasks      []*task // in the order of their turns
 	announcing announcing

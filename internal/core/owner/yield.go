@@ -51,8 +51,23 @@ func (a *asking) isOverdue(now clock.Time) bool {
 	return a.since != 0 && now.Sub(a.since) >= wire.LongAfter
 }
 
-// When an answer is overdue, so many clients are asked at once. They are sought among a bounded number of waiters.
-const mostAsked, mostSeen = 8, 512
+// When an answer is overdue, so many clients are asked at once. Each holder may seek them among mostSeen waiters.
+// A paused client can have more calls than that, so all holders together may look at so many more in each wire.LongAfter.
+const mostAsked, mostSeen, mostSeenBeyond = 8, 512, 1 << 16
+
+// A seeking counts the waiters that have been looked at beyond mostSeen.
+type seeking struct {
+	since clock.Time
+	seen  int
+}
+
+func (s *seeking) allowsOneMore(now clock.Time) bool {
+	if now.Sub(s.since) >= wire.LongAfter {
+		*s = seeking{since: now}
+	}
+	s.seen++
+	return s.seen <= mostSeenBeyond
+}
 
 // wanted is how a lock table reports that a call has been parked on a holder that is not active.
 // Only the first waiter is worth a message.
@@ -84,7 +99,7 @@ func (o *Owner) remindWanted(rec *record) {
 			o.askWaiter(rec, w)
 			asked = append(asked, c)
 		}
-		if seen++; !overdue || len(asked) == mostAsked || seen == mostSeen {
+		if seen++; !overdue || len(asked) == mostAsked || seen >= mostSeen && !o.seeking.allowsOneMore(o.now) {
 			return
 		}
 	}

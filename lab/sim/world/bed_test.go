@@ -4,7 +4,9 @@ package world
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"testing"
 	"time"
 
 	"rowlock/internal/core/deadlock"
@@ -32,9 +34,23 @@ func newBed(seed uint64, roundTrip time.Duration) *bed {
 }
 
 func newBedWithIdleLimit(seed uint64, roundTrip, idleLimit time.Duration) *bed {
+	return newBedWith(seed, roundTrip, idleLimit, 1)
+}
+
+// withOneOwnerAndSeveral runs a test on nodes of one core, and on nodes whose every shard has an owner of its own.
+// There, the tables that apart returns are not those of a node's first owner, which alone reads a client's own HELLO.
+func withOneOwnerAndSeveral(t *testing.T, test func(t *testing.T, newBed func(uint64, time.Duration) *bed)) {
+	for _, owners := range []int{1, 4} {
+		t.Run(fmt.Sprint("owners=", owners), func(t *testing.T) {
+			test(t, func(seed uint64, roundTrip time.Duration) *bed { return newBedWith(seed, roundTrip, 0, owners) })
+		})
+	}
+}
+
+func newBedWith(seed uint64, roundTrip, idleLimit time.Duration, owners int) *bed {
 	d := new(bed)
 	d.World = New(Config{
-		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30, IdleLimit: idleLimit,
+		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30, IdleLimit: idleLimit, Owners: owners,
 		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(seed, 0)), d)
 	d.run(time.Second)

@@ -18,6 +18,9 @@ import (
 func (d *bed) apart(n int) (tables []int) {
 	for table := 0; len(tables) < n; table++ {
 		owner := d.etcd.shards[table].owner.node
+		if d.Owners > 1 && owner.Owner.shards.Owner(table) == 0 {
+			continue
+		}
 		if !slices.ContainsFunc(tables, func(o int) bool { return d.etcd.shards[o].owner.node == owner }) {
 			tables = append(tables, table)
 		}

@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 func (t *txn) lockRange(table int, mode keyspace.Mode, lo, hi int64, then func(error)) {
@@ -554,81 +555,166 @@ func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, 
 
 // The waiter's call has failed before x makes its own, so x holds nobody up. But the owner has yet to read the rollback that failed it.
 func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
-	for _, delay := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
-		d := newBed(1, time.Millisecond)
-		tables := d.apart(2)
-		idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
-		x.MayYield = true
-		d.take(idle, tables[0], 1)
-		d.run(200 * time.Millisecond)
-		d.take(x, tables[1], 1)
-		savepoint, left := waiter.Savepoint(), time.Duration(0)
-		waiter.lock(tables[1], keyspace.Exclusive, 1, func(error) { left = d.Now })
-		d.run(10 * time.Millisecond)
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		for _, delay := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
+			d := newBed(1, time.Millisecond)
+			tables := d.apart(2)
+			idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+			x.MayYield = true
+			d.take(idle, tables[0], 1)
+			d.run(200 * time.Millisecond)
+			d.take(x, tables[1], 1)
+			savepoint, left := waiter.Savepoint(), time.Duration(0)
+			waiter.lock(tables[1], keyspace.Exclusive, 1, func(error) { left = d.Now })
+			d.run(10 * time.Millisecond)
 
-		d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, delay)
-		rollback := new(holder.Call)
-		rollback.SetRollback(savepoint)
-		waiter.start(rollback, nil, ignore)
-		if d.run(delay / 2); left == 0 {
-			t.Fatal("the rollback has not failed the waiter's call")
+			d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, delay)
+			rollback := new(holder.Call)
+			rollback.SetRollback(savepoint)
+			waiter.start(rollback, nil, ignore)
+			if d.run(delay / 2); left == 0 {
+				t.Fatal("the rollback has not failed the waiter's call")
+			}
+			x.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
+				t.Errorf("with a link delayed by %v, %v after the waiter's call had failed: %v", delay, d.Now-left, err)
+			})
+			d.run(2 * time.Second)
 		}
-		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
-			t.Errorf("with a link delayed by %v, %v after the waiter's call had failed: %v", delay, d.Now-left, err)
-		})
-		d.run(2 * time.Second)
-	}
+	})
 }
 
 // Here the holder is stuck first, and the waiter's request is so long on its way that its call has failed before the holder's began.
 // The owner has asked that client before, so it can tell when the request left.
 func TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed(t *testing.T) {
-	d := newBed(1, time.Millisecond)
-	tables := d.apart(2)
-	idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
-	x.MayYield = true
-	d.take(idle, tables[0], 1, 2)
-	d.yieldAt(t, tables, 2)
-	d.take(x, tables[1], 1)
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		d := newBed(1, time.Millisecond)
+		tables := d.apart(2)
+		idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+		x.MayYield = true
+		d.take(idle, tables[0], 1, 2)
+		d.yieldAt(t, tables, 2)
+		d.take(x, tables[1], 1)
 
-	d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, 30*time.Millisecond)
-	savepoint, rollback := waiter.Savepoint(), new(holder.Call)
-	waiter.lock(tables[1], keyspace.Exclusive, 1, ignore)
-	d.run(5 * time.Millisecond)
-	rollback.SetRollback(savepoint)
-	waiter.start(rollback, nil, ignore)
-	d.run(5 * time.Millisecond)
-	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
-	d.run(2 * time.Second)
+		d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, 30*time.Millisecond)
+		savepoint, rollback := waiter.Savepoint(), new(holder.Call)
+		waiter.lock(tables[1], keyspace.Exclusive, 1, ignore)
+		d.run(5 * time.Millisecond)
+		rollback.SetRollback(savepoint)
+		waiter.start(rollback, nil, ignore)
+		d.run(5 * time.Millisecond)
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
+		d.run(2 * time.Second)
+	})
 }
 
 // The owner asks the first waiter's client whether it still waits, and gets no answer. The second wants another key.
 func TestAWaiterThatIsPausedDelaysNoYieldForAnother(t *testing.T) {
-	d := newBed(1, time.Millisecond)
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		d := newBed(1, time.Millisecond)
+		tables, client := d.apart(2), d.AddClient(time.Minute)
+		d.run(time.Second)
+		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		x.MayYield = true
+		d.take(idle, tables[0], 1)
+		d.take(x, tables[1], 1, 2)
+		for range 1000 {
+			d.begin(client).lock(tables[1], keyspace.Shared, 1, ignore)
+		}
+		d.run(200 * time.Millisecond)
+		d.Pause(&client.Process, 10*time.Second)
+		d.begin(d.Clients[2]).lock(tables[1], keyspace.Exclusive, 2, ignore)
+		d.run(10 * time.Millisecond)
+		var outcome error
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+		if d.run(wire.LongAfter + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+			t.Errorf("the call has not yielded: %v", outcome)
+		}
+	})
+}
+
+// Rule 22. The owner meets the newest waiters first, and those are all of one client, which is paused.
+func TestTheCallsOfAPausedClientHideNoWaiterForTheSameKey(t *testing.T) {
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		for _, behind := range []int{8, 20, 1000} {
+			wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Exclusive, 0, behind)
+			wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Shared, behind, behind)
+		}
+	})
+}
+
+func TestNoNumberOfPausedCallsHidesTheFrontOfAQueue(t *testing.T) {
+	suite.Long(t)
+	wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.KeyShare, 0, 70_000)
+}
+
+func TestNoNumberOfPausedCallsHidesAReaderAmongThem(t *testing.T) {
+	suite.KnownIssue(t)
+	wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.KeyShare, 1, 70_000)
+}
+
+func wantYieldAmongPausedCalls(t *testing.T, d *bed, mode keyspace.Mode, ahead, behind int) {
+	t.Helper()
 	tables, client := d.apart(2), d.AddClient(time.Minute)
 	d.run(time.Second)
 	idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	x.MayYield = true
 	d.take(idle, tables[0], 1)
-	d.take(x, tables[1], 1, 2)
-	for range 1000 {
-		d.begin(client).lock(tables[1], keyspace.Shared, 1, ignore)
+	d.take(x, tables[1], 1)
+	queue := func(c *Client, calls int) {
+		for i := range calls {
+			if d.begin(c).lock(tables[1], mode, 1, ignore); i%100 == 99 {
+				d.run(2 * time.Millisecond)
+			}
+		}
+		d.run(200 * time.Millisecond)
 	}
-	d.run(200 * time.Millisecond)
+	queue(client, ahead)
+	queue(d.Clients[2], 1)
+	queue(client, behind)
 	d.Pause(&client.Process, 10*time.Second)
-	d.begin(d.Clients[2]).lock(tables[1], keyspace.Exclusive, 2, ignore)
-	d.run(10 * time.Millisecond)
 	var outcome error
 	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
 	if d.run(wire.LongAfter + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-		t.Errorf("the call has not yielded: %v", outcome)
+		t.Errorf("with %d paused calls ahead of the waiter and %d behind, in mode %v, the call has not yielded: %v", ahead, behind, mode, outcome)
 	}
 }
 
 // Rule 22. The waiter wants a hot key, and one that X holds while it waits for an idle holder.
 func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
-	const hot, cold = 1, 2
-	for _, ahead := range []int{20, 100} {
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		const hot, cold = 1, 2
+		for _, ahead := range []int{20, 100} {
+			d := newBed(1, time.Millisecond)
+			tables := d.apart(2)
+			idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+			x.MayYield = true
+			d.take(idle, tables[0], 1)
+			d.take(x, tables[1], cold)
+			var outcome error
+			var yielded time.Duration
+			x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome, yielded = err, d.Now })
+			for range ahead {
+				queued := d.begin(d.Clients[2])
+				queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+			}
+			d.run(10 * time.Millisecond)
+
+			both, asked := new(holder.Call), d.Now
+			d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+			if d.run(10 * time.Second); !errors.Is(outcome, holder.ErrYield) {
+				t.Fatalf("with %d calls ahead of the waiter, X's call has ended with: %v", ahead, outcome)
+			}
+			if took := yielded - asked; took > 500*time.Millisecond {
+				t.Errorf("with %d calls ahead of the waiter, X yielded after %v", ahead, took.Round(time.Millisecond))
+			}
+		}
+	})
+}
+
+// Here X has long been stuck when the waiter comes.
+func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		const hot, cold = 1, 2
 		d := newBed(1, time.Millisecond)
 		tables := d.apart(2)
 		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -636,132 +722,110 @@ func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
 		d.take(idle, tables[0], 1)
 		d.take(x, tables[1], cold)
 		var outcome error
-		var yielded time.Duration
-		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome, yielded = err, d.Now })
-		for range ahead {
-			queued := d.begin(d.Clients[2])
-			queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
-		}
-		d.run(10 * time.Millisecond)
-
-		both, asked := new(holder.Call), d.Now
-		d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
-		if d.run(10 * time.Second); !errors.Is(outcome, holder.ErrYield) {
-			t.Fatalf("with %d calls ahead of the waiter, X's call has ended with: %v", ahead, outcome)
-		}
-		if took := yielded - asked; took > 500*time.Millisecond {
-			t.Errorf("with %d calls ahead of the waiter, X yielded after %v", ahead, took.Round(time.Millisecond))
-		}
-	}
-}
-
-// Here X has long been stuck when the waiter comes.
-func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
-	const hot, cold = 1, 2
-	d := newBed(1, time.Millisecond)
-	tables := d.apart(2)
-	idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-	x.MayYield = true
-	d.take(idle, tables[0], 1)
-	d.take(x, tables[1], cold)
-	var outcome error
-	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
-	for range 100 {
-		queued := d.begin(d.Clients[2])
-		queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
-	}
-	d.run(500 * time.Millisecond)
-	both := new(holder.Call)
-	d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
-	if d.run(wire.Round + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-		t.Errorf("X's call has not yielded: %v", outcome)
-	}
-}
-
-// Here X takes the key, or a range around it, only when the waiter already stands in the tail.
-func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
-	const hot, cold = 1, 2
-	for _, ranged := range []bool{false, true} {
-		d := newBed(1, time.Millisecond)
-		tables := d.apart(2)
-		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-		x.MayYield = true
-		d.take(idle, tables[0], 1)
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
 		for range 100 {
 			queued := d.begin(d.Clients[2])
 			queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
 		}
-		d.run(10 * time.Millisecond)
+		d.run(500 * time.Millisecond)
 		both := new(holder.Call)
 		d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
-		d.run(200 * time.Millisecond)
+		if d.run(wire.Round + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+			t.Errorf("X's call has not yielded: %v", outcome)
+		}
+	})
+}
 
-		var outcome error
-		next := func(error) { x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err }) }
-		if ranged {
-			x.lockRange(tables[1], keyspace.Exclusive, cold, cold+5, next)
-		} else {
-			x.lock(tables[1], keyspace.Exclusive, cold, next)
+// Here X takes the key, or a range around it, only when the waiter already stands in the tail.
+func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		const hot, cold = 1, 2
+		for _, ranged := range []bool{false, true} {
+			d := newBed(1, time.Millisecond)
+			tables := d.apart(2)
+			idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+			x.MayYield = true
+			d.take(idle, tables[0], 1)
+			for range 100 {
+				queued := d.begin(d.Clients[2])
+				queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+			}
+			d.run(10 * time.Millisecond)
+			both := new(holder.Call)
+			d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+			d.run(200 * time.Millisecond)
+
+			var outcome error
+			next := func(error) { x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err }) }
+			if ranged {
+				x.lockRange(tables[1], keyspace.Exclusive, cold, cold+5, next)
+			} else {
+				x.lock(tables[1], keyspace.Exclusive, cold, next)
+			}
+			if d.run(20 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+				t.Errorf("with a range: %t, X's call has not yielded: %v", ranged, outcome)
+			}
 		}
-		if d.run(20 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-			t.Errorf("with a range: %t, X's call has not yielded: %v", ranged, outcome)
-		}
-	}
+	})
 }
 
 // The owner reads and answers all the time, but gives little credit, and other calls of the client are ahead in the line for it.
 func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
-	const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
-	d := newBed(1, roundTrip)
-	d.MostCredit = 1
-	client := d.AddClient(holder.DefaultLease)
-	d.run(time.Second)
-	var txns []*txn
-	for key := range 50 {
-		txns = append(txns, d.begin(client))
-		txns[key].MayYield = true
-		txns[key].lock(held, keyspace.Exclusive, key, ignore)
-	}
-	d.begin(client).lock(asked, keyspace.Exclusive, -1, ignore)
-	d.run(2 * time.Second)
-	for key, x := range txns {
-		x.lock(asked, keyspace.Exclusive, key, func(err error) {
-			if err != nil {
-				t.Errorf("nobody has key %d, and its call ends with: %v", key, err)
-			}
-		})
-	}
-	d.run(200 * time.Millisecond)
-	d.begin(d.Clients[0]).lock(held, keyspace.Exclusive, len(txns)-1, ignore)
-	d.run(2 * time.Second)
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
+		d := newBed(1, roundTrip)
+		d.MostCredit = 1
+		client := d.AddClient(holder.DefaultLease)
+		d.run(time.Second)
+		var txns []*txn
+		for key := range 50 {
+			txns = append(txns, d.begin(client))
+			txns[key].MayYield = true
+			txns[key].lock(held, keyspace.Exclusive, key, ignore)
+		}
+		d.begin(client).lock(asked, keyspace.Exclusive, -1, ignore)
+		d.run(2 * time.Second)
+		for key, x := range txns {
+			x.lock(asked, keyspace.Exclusive, key, func(err error) {
+				if err != nil {
+					t.Errorf("nobody has key %d, and its call ends with: %v", key, err)
+				}
+			})
+		}
+		d.run(200 * time.Millisecond)
+		d.begin(d.Clients[0]).lock(held, keyspace.Exclusive, len(txns)-1, ignore)
+		d.run(2 * time.Second)
+	})
 }
 
 // The wait for credit excuses an owner only for as long as it answers.
 func TestACallThatWaitsForCreditYieldsToAnOwnerThatHasStopped(t *testing.T) {
-	d := newBed(1, 8*time.Millisecond)
-	d.MostCredit = 1
-	tables, client := d.apart(2), d.AddClient(holder.DefaultLease)
-	d.run(time.Second)
-	var txns []*txn
-	for key := range 50 {
-		txns = append(txns, d.begin(client))
-		txns[key].MayYield = true
-		txns[key].lock(tables[0], keyspace.Exclusive, key, ignore)
-	}
-	d.begin(client).lock(tables[1], keyspace.Exclusive, -1, ignore)
-	d.run(2 * time.Second)
-	var outcome error // of the last in the line
-	for key, x := range txns {
-		x.lock(tables[1], keyspace.Exclusive, key, func(err error) {
-			if key == len(txns)-1 {
-				outcome = err
-			}
-		})
-	}
-	d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, len(txns)-1, ignore)
-	d.run(50 * time.Millisecond)
-	d.Deafen(client.Host, d.etcd.shards[tables[1]].owner.node.Host, 900*time.Millisecond)
-	if d.run(600 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-		t.Errorf("the call has not yielded: %v", outcome)
-	}
+	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+		d := newBed(1, 8*time.Millisecond)
+		d.MostCredit = 1
+		tables, client := d.apart(2), d.AddClient(holder.DefaultLease)
+		d.run(time.Second)
+		var txns []*txn
+		for key := range 50 {
+			txns = append(txns, d.begin(client))
+			txns[key].MayYield = true
+			txns[key].lock(tables[0], keyspace.Exclusive, key, ignore)
+		}
+		d.begin(client).lock(tables[1], keyspace.Exclusive, -1, ignore)
+		d.run(2 * time.Second)
+		var outcome error // of the last in the line
+		for key, x := range txns {
+			x.lock(tables[1], keyspace.Exclusive, key, func(err error) {
+				if key == len(txns)-1 {
+					outcome = err
+				}
+			})
+		}
+		d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, len(txns)-1, ignore)
+		d.run(50 * time.Millisecond)
+		d.Deafen(client.Host, d.etcd.shards[tables[1]].owner.node.Host, 900*time.Millisecond)
+		if d.run(600 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+			t.Errorf("the call has not yielded: %v", outcome)
+		}
+	})
 }
