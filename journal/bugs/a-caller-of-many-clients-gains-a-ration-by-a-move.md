@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Scarce memory [is rationed](small-transactions-filled-lock-memory.md) by client and by caller. A snapshot named no callers, so what arrived counted against a caller only from each transaction's next call, and these made none.
 
-**Fix.** The first record of each client in a snapshot names its caller, and an owner remembers that until the client connects, so the name also survives further moves. The scarce memory that arrives counts against that caller at once.
+**Fix.** The first record of each client in a snapshot names its caller, [if that has drawn on a ration](a-shard-that-fills-its-new-owner-spends-a-fleets-ration.md), and an owner remembers that until the client connects, so the name also survives further moves. The scarce memory that arrives counts against that caller at once.
 
 **Cost.** A new field in a snapshot. A node of 0.1.0 drops it, so a move from there can still bring a new ration. A caller whose transactions fill the new owner is refused there from the move on, and not only from their next calls.
 

@@ -221,3 +221,24 @@ func TestAClientThatHasHadItsRationIsGrantedWhatItHoldsAgain(t *testing.T) {
 		t.Fatalf("it got %v", hog.inbox.last())
 	}
 }
+
+// A fleet has one certificate. Its ten settlements took no scarce memory where they were, but fill their new owner to 95.5%.
+func TestACallerThatHadNoRationIsNotRefusedForWhatAMoveHasMadeScarce(t *testing.T) {
+	o := New(Config{Shards: 1, Memory: locktable.NewMemory(16 << 20)})
+	o.SetLease(at(time.Hour), at(0))
+	if err := o.Open(0, 1, false, at(0)); err != nil {
+		t.Fatal(err)
+	}
+	settlement := connectAs(o, "fleet", 1)
+	for n := range uint64(90_000) {
+		if settlement.table = 10 + n/9000; !settlement.take(settlement.table) {
+			t.Fatalf("it got %v", settlement.inbox.last())
+		}
+	}
+	o = moveTo(t, o, 2, 0)
+	o = moveTo(t, o, 3, o.config.Memory.Limit()/1000*955-o.config.Memory.Used())
+	teller := connectAs(o, "fleet", 2)
+	if teller.epoch = 3; !teller.link.Open() || !teller.take(1) {
+		t.Fatalf("another of its clients got %v", teller.inbox.last())
+	}
+}

@@ -84,7 +84,7 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 	for _, t := range txns {
 		saved := o.save(recordOf(t), work)
 		if c := recordOf(t).client; !named[c] {
-			saved.Caller, named[c] = c.caller, true
+			saved.Caller, named[c] = o.rations.nameIfDrawing(c.caller), true
 		}
 		if vouch {
 			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(recordOf(t).client.longestPromise()+reapGrace))
@@ -161,8 +161,11 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 		bulk += t.Bulk()
 		work.did(1)
 	}
+	callers := map[uint64]string{} // by client
 	for i, saved := range snapshot.Records {
-		o.restore(s, saved, txns[i], int64(float64(scarce)*float64(txns[i].Bulk())/float64(bulk)), work)
+		id := deadlock.IDOf(saved.Id).Client
+		callers[id] = cmp.Or(callers[id], saved.Caller)
+		o.restore(s, saved, txns[i], callers[id], int64(float64(scarce)*float64(txns[i].Bulk())/float64(bulk)), work)
 	}
 	return nil
 }
@@ -178,7 +181,7 @@ func (o *Owner) importTable(state []byte) (locks *locktable.Shard, txns []*lockt
 	return locks, txns, err
 }
 
-func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, scarce int64, work *slicer) {
+func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, caller string, scarce int64, work *slicer) {
 	work.did(1)
 	id := deadlock.IDOf(saved.Id)
 	c := o.client(id.Client)
@@ -189,7 +192,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, scar
 	rec.timesLetGo = saved.LetGo
 	rec.passing.restore(saved, o.now)
 	o.chargePicks(rec)
-	o.rationArrival(rec, c, scarce)
+	o.rationArrival(rec, c, caller, scarce)
 	o.setSettlement(rec, saved.Settlement)
 	rec.holds = locks.HoldsAny()
 	if rec.holds && locks.State() != locktable.Long {

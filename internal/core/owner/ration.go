@@ -92,11 +92,24 @@ func (o *Owner) ration(l *Link, s *shard, txn uint64) (done func()) {
 }
 
 // rationArrival counts a record's part of the scarce memory that its shard has taken by moving here, or each move would bring its client
-// and its caller a new ration. A snapshot of version 0.1.0 names no callers. The caller may then be unknown until the record's next call.
-func (o *Owner) rationArrival(rec *record, c *client, bytes int64) {
-	if bytes > 0 {
-		rec.draw = o.rations.count(nil, [2]drawer{{client: c.id}, {isCaller: true, caller: c.caller}}, bytes)
+// and its caller a new ration. If the snapshot names no caller, the client stands for its caller until the record's next call.
+func (o *Owner) rationArrival(rec *record, c *client, caller string, bytes int64) {
+	by := [2]drawer{{client: c.id}, {isCaller: true, caller: caller}}
+	if caller == "" {
+		by[1].client = c.id
 	}
+	if bytes > 0 {
+		rec.draw = o.rations.count(nil, by, bytes)
+	}
+}
+
+// nameIfDrawing is what a snapshot says of a caller. One that has nothing of a ration here cannot gain a second by the move.
+// To name it would let one large transaction that fills its new owner spend the ration of a whole fleet.
+func (r *rations) nameIfDrawing(caller string) string {
+	if r.takenBy(drawer{isCaller: true, caller: caller}) == 0 {
+		return ""
+	}
+	return caller
 }
 
 // Unread is what the replies that one link's client has yet to read have taken while memory was scarce.

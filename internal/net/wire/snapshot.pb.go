@@ -131,7 +131,7 @@ type Record struct {
 	OutranksNs int64 `protobuf:"varint,32,opt,name=outranks_ns,json=outranksNs,proto3" json:"outranks_ns,omitempty"`
 	// The cycles to which those two apply, as in Sighting.members. With none, or with a 0, they apply to all.
 	PassedOverIn []uint64 `protobuf:"fixed64,33,rep,packed,name=passed_over_in,json=passedOverIn,proto3" json:"passed_over_in,omitempty"`
-	// Whose client it is, in the first record of each client. Version 0.1.0 drops it.
+	// Whose client it is, in the first record of each client, if that caller has drawn on a ration. Version 0.1.0 drops it.
 	Caller        string `protobuf:"bytes,50,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
