@@ -44,6 +44,12 @@ Some fifty more fixes later, the same commands were run again, on a machine that
 
 So the loss is about what it was: 12% of the peak rate, and 7% on the night's p99.
 
+## Lock memory
+
+The same lock memory holds 6% to 7% fewer transactions of one key than at `50c960f1`. Each is now charged 1,560 bytes, and was charged 1,460, so one client fits 10,110 in 16 MiB where it fitted 10,797.
+Of the difference, 64 bytes are for the owner's record, which keeps more of what it has asked the client before a yield or a verdict. Another 24 are the lock table's state of the transaction, and 8 its claim.
+These are per transaction and per claim, so a large transaction hardly notices them.
+
 ## Availability
 
 - A start after a full stop takes 1.5 s longer. With an empty folder among the coordinators, it also waits for every node in their `--join`.

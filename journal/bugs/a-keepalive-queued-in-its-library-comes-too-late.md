@@ -8,6 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** The library queued only because the node had let the sockets fill. Now a connection's reader empties its socket while it waits for turns, and keeps the bytes unparsed (`internal/node/callers/readahead.go`). So the library writes each request when it is made, and the ping's answer follows them all. The reaper is unchanged. To ping again for as long as a connection is far behind was rejected: one that always is would keep a dead caller's locks. [A burst for which the node has no room](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) is left.
 
-**Cost.** Those bytes are charged to the room for waiting calls, of which a caller's can take half of what others leave: 128 MiB at the default. A connection that sends faster than the node works can be that much further behind, and its dead callers' locks stay until the node has caught up. A reader that waits looks at its socket every 100 ms, and every 2 ms while much comes.
+**Cost.** Those bytes are charged to the room for waiting calls, of which a caller's can take half of what others leave: 128 MiB at the default. A connection that sends faster than the node works can be that much further behind, and its dead callers' locks stay until the node has caught up. A reader that waits looks at its socket every 100 ms, and every 2 ms while much comes. At first it also [took in floods that only its own throttle held up](reading-ahead-takes-in-what-only-the-throttle-holds-up.md).
 
 **Test.** `TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst` in `internal/node/gateway/callers_test.go`.

@@ -1,6 +1,6 @@
 # A cycle through a transaction stands until its owner has read that transaction's burst of calls
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed, but for two cases that are open.
 
 **How it showed.** A transaction made 20,000 calls at once, at an owner that took 0.2 ms for each. It was also on a cycle across two nodes, which stood for 4 s.
 
@@ -17,14 +17,16 @@ The simulator's seeds never fill a window. With the old id used after every refu
 
 **What is open.** If the call on the cycle is itself behind the burst, no owner has its edge until the burst has been read. A large call goes in requests of 1,600 integers, and each waits for the window to be read, so asking again for 9,000 keys beside the burst above took the cycle 2.9 s. Bursts by very many transactions, each of 16 requests or fewer, hold up other transactions in the same way as before.
 
-**Why no order of sending can end the first of those.** Let T have calls out for a set A of keys, which have not left its client. Let transactions that wait for T hold a set H. There is a cycle exactly if A and H share a key. Only T's client knows A, and it knows nothing of H.
+**Why no order of sending can end the first of those for a burst of any size.** Let T have calls out for a set A of keys, which have not left its client. Let transactions that wait for T hold a set H. There is a cycle exactly if A and H share a key. Only T's client knows A, and it knows nothing of H.
 
 1. That is the problem of set disjointness. For sets of n keys, every protocol needs a number of bits proportional to n to cross between the client and the rest, in one direction or the other. That holds even if it may err a third of the time (Kalyanasundaram and Schnitger, 1992).
 2. A link carries only so many bits in 2 s, and the contract bounds neither set: a transaction may make any number of calls, and any number may wait for it. So for a large enough n nobody can tell, within 2 s, some case with a cycle from one without.
 3. In both the system must then do the same. If it aborts someone, it breaks rule 13 in the case without a cycle. If it lets all calls stand, it breaks rule 12 in the other.
 
-All that is left is to fail calls without knowing of a cycle, whenever someone waits for a transaction whose burst takes over 2 s. Someone always waits for a settlement, so each of its attempts would fail in the same way, against rule 4. A cycle that ends when the burst has been read is the lesser harm. A caller avoids it by putting more keys into fewer calls, or by having only some hundreds out at once.
+That proves nothing about the burst of the test. Its 20,000 keys fit in 160 KB, and what takes the time is that each is a call. A client could send the keys of its waiting calls ahead in a few messages, or ask which keys those that wait for it hold. Neither was tried. Nor does the argument cover the call that is asked again, whose keys the owner has already seen.
+
+For the largest bursts, all that is left is to fail calls without knowing of a cycle, whenever someone waits for a transaction whose burst takes over 2 s. Someone always waits for a settlement, so each of its attempts would fail in the same way, against rule 4. A cycle that ends when the burst has been read is the lesser harm. A caller avoids it by putting more keys into fewer calls, or by having only some hundreds out at once.
 
 **Cost.** One more message for each shard where a transaction waits during its own burst.
 
-**Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction`, `TestNorDoTheyIfItIsTheVictim`, `TestNorDoTheyIfItOutgrowsAVerdictMeanwhile` and `TestNorOneThatOnlyTheOrderOfAQueueHasMade`, and for the open case `TestNorDoTheyIfItsCallOnTheCycleComesAfterThem`, in `lab/sim/world/window_test.go`.
+**Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction`, `TestNorDoTheyIfItIsTheVictim`, `TestNorDoTheyIfItOutgrowsAVerdictMeanwhile` and `TestNorOneThatOnlyTheOrderOfAQueueHasMade`, and for the open cases `TestNorDoTheyIfItsCallOnTheCycleComesAfterThem` and `TestNorDoTheyIfItMustAskAgainForThousandsOfKeys`, in `lab/sim/world/window_test.go`.

@@ -1,6 +1,6 @@
 # When too many callers of the public API start together, all of them can be refused
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **How it showed.** The smallest node has room for more than ten callers that use six owners under TLS. Twenty went through the same tables in step, and each released its transaction when it was refused. None reached the last table. A reader of the fix that charges for links found it.
 
@@ -8,6 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A link that no open transaction needs is only a cache. Before a caller is refused, the node closes such links, and idle clients, the longest idle first (`internal/node/gateway/reclaim.go`). So the room of a caller that gives up goes at once to those that are left. That does not help if all are refused before any has released. So one caller at a time may also overdraw by a sixteenth of the room for transactions, which at the default is links to 120 owners with TLS. To charge for every owner at `Begin` would do too, but [refused callers that use few](the-links-of-the-gateways-clients-are-not-charged.md).
 
-**Cost.** None until the room is spent. Then a call can wait for the search, which takes a turn of other callers' clients, and a call whose link was closed waits for a dial. At most 200 links a second are closed, after the first 2,000, or callers that take turns could use up the node's ports; past that a caller is refused as before. Transactions are sure of only a sixteenth of the room, and not an eighth. On the smallest node the overdraft is seven links with TLS, so callers of more owners can still all be refused if none releases first.
+**Cost.** None until the room is spent. Then a call can wait for the search, which takes a turn of other callers' clients, and a call whose link was closed waits for a dial. At most 200 links a second are closed, after the first 2,000, or callers that take turns could use up the node's ports; past that a caller is refused as before. Transactions are sure of only a sixteenth of the room, and not an eighth. On the smallest node the overdraft is seven links with TLS, so callers of more owners can still all be refused if none releases first. That is open: none of 25 callers of 16 owners was served.
 
-**Test.** `TestSomeCallersAreServedThoughTooManyStartTogether`, `TestOneCallerIsServedThoughAllWhoStartTogetherKeepWhatTheyHave` and `TestOnlyTheLinksThatHaveNoLocksAreReclaimed` in `internal/node/gateway/callers_test.go`.
+**Test.** `TestSomeCallersAreServedThoughTooManyStartTogether`, `TestOneCallerIsServedThoughAllWhoStartTogetherKeepWhatTheyHave` and `TestOnlyTheLinksThatHaveNoLocksAreReclaimed`, and for the open case `TestOneCallerIsServedThoughAllWhoStartTogetherUseManyOwners`, in `internal/node/gateway/callers_test.go`.

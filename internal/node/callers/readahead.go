@@ -1,6 +1,7 @@
 package callers
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ type spool struct {
 	account *account
 	chunks  [][]byte
 	at      int          // how much of the first has been passed on
+	bytes   int64        // that have yet to be
 	count   atomic.Int64 // of chunks
 	next    clock.Time   // when the socket is looked at again
 	full    atomic.Int64 // the clock.Time when bytes were last left in the socket for want of room
@@ -26,6 +28,9 @@ type spool struct {
 const (
 	chunkBytes = 32 << 10
 	chunkCost  = 64 // beside its bytes
+	// throttledSpool is all that is taken in from a connection that floods with steps. Those are handled slowly on purpose, and the
+	// reaper waits for them all. It is more than a window of bodies, which must not make the socket look full: see windowWatch.
+	throttledSpool = 4 * receiveWindow
 )
 
 var scratchChunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
@@ -36,6 +41,7 @@ func (s *spool) empty() bool { return s.count.Load() == 0 }
 func (s *spool) read(b []byte) int {
 	first := s.chunks[0]
 	n := copy(b, first[s.at:])
+	s.bytes -= int64(n)
 	if s.at += n; s.at == len(first) {
 		s.account.chargeSpool(-int64(cap(first) + chunkCost))
 		s.chunks[0], s.at = nil, 0
@@ -46,15 +52,15 @@ func (s *spool) read(b []byte) int {
 	return n
 }
 
-// fill moves what the socket has into s, if it is time to look. It looks often only while much comes.
-func (s *spool) fill(socket transport.Incoming) {
+// fill moves what the socket has into s, if it is time to look, and until s has most bytes. It looks often only while much comes.
+func (s *spool) fill(socket transport.Incoming, most int64) {
 	if clock.Now() < s.next {
 		return
 	}
 	scratch, moved := scratchChunks.Get().(*[chunkBytes]byte), 0
 	defer scratchChunks.Put(scratch)
 	for socket.HasUnread() {
-		if !s.account.chargeSpool(chunkBytes + chunkCost) {
+		if s.bytes >= most || !s.account.chargeSpool(chunkBytes+chunkCost) {
 			s.full.Store(int64(clock.Now()))
 			break
 		}
@@ -66,6 +72,7 @@ func (s *spool) fill(socket transport.Incoming) {
 		chunk := append([]byte(nil), scratch[:n]...)
 		s.account.chargeSpool(int64(cap(chunk) - chunkBytes))
 		s.chunks, moved = append(s.chunks, chunk), moved+n
+		s.bytes += int64(n)
 		s.count.Add(1)
 	}
 	if s.next = clock.Now().Add(longestPause); moved >= chunkBytes {
@@ -87,13 +94,22 @@ func (a *account) chargeSpool(bytes int64) bool {
 	return true
 }
 
+// mostSpooled asks whether the connection has just taken a step, when its caller had used half of those that it can save.
+// To ask whether it is paused would not do: between two pauses it waits for its handlers, and one look can empty the socket.
+func (c *webConn) mostSpooled() int64 {
+	if resume := clock.Time(c.resume.Load()); resume != 0 && clock.Now().Sub(resume) < stepBurst/2 {
+		return throttledSpool
+	}
+	return math.MaxInt64
+}
+
 // await is how the reader of HTTP/2 waits: for so long, for a signal or for the connection's end. It reports whether it was the first.
 // Only a connection that has finished a request about locks is read ahead. Any other has no lease to lose.
 func (c *webConn) await(d time.Duration, signal <-chan struct{}) (timedOut bool) {
 	for end := clock.Now().Add(d); ; {
 		wake := end
 		if socket, ok := c.socket.(transport.Incoming); ok && c.proven.Load() > 0 {
-			c.spool.fill(socket)
+			c.spool.fill(socket, c.mostSpooled())
 			wake = min(end, c.spool.next)
 		}
 		c.late.Reset(wake.Sub(clock.Now()))

@@ -336,7 +336,11 @@ func inUse() int64 {
 
 // listenAsSmallest is listen for the smallest node, whose links to six owners have TLS. Its callers are told apart by their addresses.
 func listenAsSmallest(t *testing.T) (_ *callers.Frontend, caller func(n int) pb.LocksClient) {
-	cluster := localtest.Start(t, local.Config{Nodes: 6, TLS: true})
+	return listenAsSmallestOf(t, 6)
+}
+
+func listenAsSmallestOf(t *testing.T, owners int) (_ *callers.Frontend, caller func(n int) pb.LocksClient) {
+	cluster := localtest.Start(t, local.Config{Nodes: owners, TLS: true})
 	g, mux := gateway.New(gateway.Config{Seeds: cluster.Seeds()[:1], Options: []rowlock.Option{rowlock.WithCerts(cluster.Certs("client"))}}), http.NewServeMux()
 	g.Mount(mux)
 	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
@@ -399,7 +403,17 @@ func TestSomeCallersAreServedThoughTooManyStartTogether(t *testing.T) {
 // All are refused, if at all, before any has released. So nothing can be reclaimed.
 func TestOneCallerIsServedThoughAllWhoStartTogetherKeepWhatTheyHave(t *testing.T) {
 	suite.Long(t)
-	_, caller := listenAsSmallest(t)
+	startTogetherAndKeep(t, 6)
+}
+
+// The smallest node lets one caller overdraw by seven links.
+func TestOneCallerIsServedThoughAllWhoStartTogetherUseManyOwners(t *testing.T) {
+	suite.KnownIssue(t)
+	startTogetherAndKeep(t, 16)
+}
+
+func startTogetherAndKeep(t *testing.T, owners int) {
+	_, caller := listenAsSmallestOf(t, owners)
 	txns := map[int]string{}
 	for n := range 25 {
 		txns[n] = begin(t, caller(n), 10*minute)

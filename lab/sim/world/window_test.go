@@ -466,7 +466,17 @@ func (s *burst) burstOfGrants() {
 
 // The burst makes it heavier all the time, so it refuses the first verdict, and must ask again over the link that the burst fills.
 func TestNorDoTheyIfItOutgrowsAVerdictMeanwhile(t *testing.T) {
-	for name, keys := range map[string]int{"one key": 1, "a call in two requests": wire.MaxKeyBytes / 8} {
+	outgrowAVerdict(t, map[string]int{"one key": 1, "a call in two requests": wire.MaxKeyBytes / 8})
+}
+
+// Each request of the call that is asked again waits for a window of the burst to be read.
+func TestNorDoTheyIfItMustAskAgainForThousandsOfKeys(t *testing.T) {
+	suite.KnownIssue(t)
+	outgrowAVerdict(t, map[string]int{"a call in six requests": 9000})
+}
+
+func outgrowAVerdict(t *testing.T, calls map[string]int) {
+	for name, keys := range calls {
 		s := newBurst()
 		y, c, verdicts := s.begin(s.Clients[1]), new(holder.Call), 0
 		s.wide.Priority, s.onVerdict = -1, func(*Node, *Client) { verdicts++ }
