@@ -109,6 +109,13 @@ func (r *run) hasNoOwner(q *request) bool {
 	})
 }
 
+// awaitsCountAlone reports whether c may have given its parts back to count the keys of a sharded table, in a shard that has no owner,
+// while nobody waits for its transaction. That is then on no cycle. Once somebody does, c must yield or fail.
+func (r *run) awaitsCountAlone(c *call) bool {
+	return c.txn.countedAt >= c.began && r.someViewIsStale() &&
+		!slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == c.txn })
+}
+
 // cannotFit reports whether q alone passes the exact limit of a sharded table. It awaits a refusal then, and no holder.
 func (r *run) cannotFit(q *request) bool {
 	tb := r.tables[q.table]
@@ -136,7 +143,7 @@ func (r *run) auditSpans() {
 			if q.done && q.Err != nil && r.Now-q.ended > spanBound && slices.Contains(t.allowed, q) && !r.someViewIsStale() {
 				r.checkGone(q.call, Whole)
 			}
-			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) {
+			if q.done || len(t.granted) == 0 || q.op == tryLock || q.op == lockAvailable || r.hasNoOwner(q) || r.awaitsCountAlone(q.call) {
 				continue
 			}
 			for _, o := range r.open {

@@ -91,6 +91,7 @@ type standing struct {
 	outgrew      bool              // it has refused a verdict
 	spared       bool              // it may have: it has outlived one, perhaps for a call that had ended
 	refusedAt    time.Duration     // when it last has
+	countedAt    time.Duration     // when its client last asked an owner to count its keys
 	firstWait    time.Duration     // when a call of it first waited at an owner
 	silentAt     time.Duration     // when an owner where it waited had last not heard its client for the default lease
 	outOfReachAt time.Duration     // the same where it held something
@@ -114,6 +115,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		}
 		if t.asks[m.Id] == nil {
 			t.asks[m.Id] = &ask{txn: t, id: m.Id, table: table, passive: m.Passive, calls: slices.DeleteFunc(slices.Clone(t.calls), func(c *call) bool {
+				if c.op == tryLock && !m.NoWait {
+					return true
+				}
 				return !slices.ContainsFunc(c.requests, func(q *request) bool { return q.table == table && q.mode == mode && set&^q.keys == 0 })
 			})}
 			if c.Reply.Status == wire.Status_DEADLOCK && c.Reply.Txn == m.Txn {
@@ -128,6 +132,8 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		if m.InPlaceOf != 0 {
 			r.counts.SteppedAside++
 		}
+	case wire.Op_COUNT:
+		t.countedAt = r.Now
 	case wire.Op_PROBE, wire.Op_FORK:
 		t.noteSearch(m.Probe)
 		// A client cannot tell a call that waits from one that is held up on its way.
