@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -378,5 +379,48 @@ func cycleBesideSwaps(t *testing.T, oldOwner bool) {
 	}
 	if d.run(2 * time.Second); !broken {
 		t.Error("the cycle still stands")
+	}
+}
+
+// The job's replacement leaves one gap open, and prefers the lowest that another holds. Wherever that is, the other member is in its way.
+// The cycle closes half a round trip after that one has asked.
+func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, visited := range []bool{false, true} {
+		d := newBed(1, time.Millisecond)
+		d.etcd.shards[3].owner.node.Owner.Of(3).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 6, KeepGaps: true} })
+		job, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		d.take(job, 4, 1)
+		d.take(other, 3, 35, 55)
+		var keys []keyspace.Key
+		for key := range int64(8) {
+			keys = append(keys, keyspace.Int(10+10*key))
+		}
+		call := new(holder.Call)
+		job.start(call, call.SetLock(64, 3, keyspace.Exclusive, false, keys), ignore)
+		d.run(10 * time.Millisecond)
+		var scan func(error)
+		scan = func(err error) {
+			if err == nil {
+				scans["rollbacks"](job, 1000, scan)
+			}
+		}
+		scan(nil)
+		var visit func()
+		visit = func() {
+			visitor := d.begin(d.Clients[2])
+			visitor.lock(3, keyspace.Exclusive, 2000, func(error) { visitor.lock(3, keyspace.Exclusive, 15, ignore) })
+			d.After(150*time.Millisecond, visitor.release)
+			d.After(300*time.Millisecond, visit)
+		}
+		if visited {
+			visit()
+		}
+		d.slowRoute(other.client, 4, 500*time.Millisecond, time.Minute)
+		d.slowRoute(other.client, 3, 500*time.Millisecond, time.Minute)
+		other.lock(4, keyspace.Exclusive, 1, ignore)
+		if d.run(2250 * time.Millisecond); !job.lost() && !other.lost() {
+			t.Errorf("the cycle still stands (with visitors: %v)", visited)
+		}
 	}
 }
