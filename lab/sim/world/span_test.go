@@ -520,3 +520,27 @@ func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
 		}
 	}
 }
+
+// The call has found every shard taken twice, and has given all those places up but the first. Then all of them come free at once.
+func TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips(t *testing.T) {
+	const roundTrip = time.Millisecond
+	d := newBed(1, roundTrip)
+	var keys []keyspace.Key
+	for shard := range 64 {
+		keys = append(keys, keyIn(shard, 0))
+	}
+	txns, granted := make([]*txn, 2), make([]bool, 2)
+	for i := range txns {
+		txns[i] = d.begin(d.Clients[i])
+		c := new(holder.Call)
+		txns[i].start(c, c.SetLock(64, spread, keyspace.Exclusive, false, keys), func(err error) { granted[i] = must(true, err) })
+		d.run(10 * roundTrip)
+	}
+	released := d.Now
+	for txns[0].release(); !granted[1]; {
+		d.Step()
+	}
+	if took := d.Now - released; took > 5*roundTrip {
+		t.Errorf("it took %d round trips after its keys came free", took/roundTrip)
+	}
+}

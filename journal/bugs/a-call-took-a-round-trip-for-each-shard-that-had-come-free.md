@@ -1,0 +1,15 @@
+# A call took a round trip for each of its shards after all had come free
+
+Ids: none (found later). State: fixed.
+
+**How it showed.** Over a route of 0.4 s, a `LockTable` on 64 shards asked for one free shard after another, for 27 s, while others waited behind it. No call returned for 30 s, which the simulator takes for a hang. It showed that at seed 7040018828 of commit b613d6ff.
+
+**Who found it.** The simulator.
+
+**Cause.** A part that has had to wait is given back, and asked for again when the part before it is next in its line. An owner says so only of a part that waits. If that part was granted at once, the next one was asked for alone, and so on through all of them.
+
+**Fix.** When the part that the call waits for is granted without having been next, all the others are asked for again (`grantedProvisionally` in `holder/span.go`).
+
+**Cost.** Those that are still taken are given back once more, which is two messages for each.
+
+**Test.** `TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips` in `lab/sim/world/span_test.go`.
