@@ -30,7 +30,8 @@ begin
 end $$;
 
 -- It guards against a mistake, and not against malice: anyone can change the settings.
-create or replace function rowlock_guard() returns trigger language plpgsql as $$
+-- Release 0.1.0 replaces the function and the trigger named rowlock_guard whenever it installs a table, so nothing may rest on those.
+create or replace function rowlock_counting_guard() returns trigger language plpgsql as $$
 declare
     unfenced bigint := nullif(current_setting('rowlock.unfenced', true), '');
 begin
@@ -53,6 +54,8 @@ begin
         raise object_not_in_prerequisite_state using
             message = format('a change by a trigger, a cascade or a function has no fence (rows: %s)', current_setting('rowlock.unfenced')),
             hint = 'Lock those rows in rowlock too, and change them with package pgfence.';
+    elsif current_setting('rowlock.unfenced')::bigint < 0 then -- its own rows were not counted, and could hide as many others
+        raise object_not_in_prerequisite_state using message = 'the table, or one below it, lacks the guard of this release: call Install';
     end if;
     perform set_config('rowlock.fenced', 'off', true), set_config('rowlock.unfenced', '', true);
 end $$;
@@ -68,9 +71,9 @@ begin
         with recursive tree(id) as (select top::oid union select inhrelid from pg_inherits join tree on inhparent = tree.id)
         select id, relispartition from tree join pg_class on pg_class.oid = tree.id
     loop
-        execute format('create or replace trigger rowlock_guard before update or delete or truncate on %s execute function rowlock_guard()', guarded);
+        execute format('create or replace trigger rowlock_guard_statements before update or delete or truncate on %s execute function rowlock_counting_guard()', guarded);
         if not inherits_triggers then
-            execute format('create or replace trigger rowlock_guard_rows after update or delete on %s for each row execute function rowlock_guard()', guarded);
+            execute format('create or replace trigger rowlock_guard_rows after update or delete on %s for each row execute function rowlock_counting_guard()', guarded);
         end if;
     end loop;
 end $$;

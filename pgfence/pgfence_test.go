@@ -268,6 +268,27 @@ var scenes = map[string]func(bank){
 		b.must(b.write(7, stamp))
 		b.wantBalances(10, 7, 7)
 	},
+	"the last release's Install weakens no guard, and is not enough for this one": func(b bank) {
+		const installOfLastRelease = `create or replace function rowlock_guard() returns trigger language plpgsql as $$ begin
+				if current_setting('rowlock.fenced', true) is distinct from 'on' then raise 'it has no fence'; end if;
+				return null;
+			end $$;
+			create or replace trigger rowlock_guard before update or delete on accounts execute function rowlock_guard()`
+		b.exec(installOfLastRelease)
+		b.exec("create function meddle() returns bigint language sql as 'update accounts set balance = 120 where id = 2 returning 7'")
+		defer b.exec("drop function meddle")
+		b.wantRefused("a function", b.update("balance = meddle()", 1))
+		b.wantNoFence("truncate accounts")
+		b.must(b.write(8, b.read(1)))
+		b.wantBalances(8, 20)
+
+		b.exec("create table bare (like accounts); insert into bare select * from accounts; drop table accounts; alter table bare rename to accounts")
+		b.exec(installOfLastRelease)
+		_, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64])
+		if err == nil || !strings.Contains(err.Error(), "call Install") {
+			b.Fatalf("got %v, want to be told to install", err)
+		}
+	},
 	"several can install at once": func(b bank) {
 		errs := make([]error, 16)
 		var installs sync.WaitGroup

@@ -15,6 +15,6 @@ delete from a table that has a cascade, even after its children had gone.
 
 **Cost.** A read and a write of 5,000 rows took 84 to 103 ms in place of 41 to 47 ms, and of one row 0.23 to 0.25 ms in place of 0.18 to 0.21 ms (three runs each in turn, on busy cores, without fsync).
 A schema whose triggers or cascades change guarded rows is now refused, even if its transaction has locked them: it must change them through pgfence first, or in a `BEFORE` trigger of the row itself.
-`Install` must be called again before this release's package is used. A program that still has the package of 0.1.0 works as it did, with the bug.
+`Install` must be called again before this release's package is used. A program that still has the package of 0.1.0 works as it did, with the bug, and [its `Install` does no harm](the-last-releases-install-weakened-pgfences-guard.md).
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scenes about triggers, functions and cascades.
