@@ -1,6 +1,6 @@
 # Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good
 
-Ids: clients-2. State: fixed.
+Ids: clients-2, fts-5. State: fixed.
 
 **How it showed.** After one stall of 0.6 s behind a balancer of connections, every transaction of the client that lived to see a `KeepAlive` was aborted. A tester of the running system found it.
 
@@ -8,6 +8,10 @@ Ids: clients-2. State: fixed.
 
 **Fix.** A new connection counts only if its node knows one of the transactions, which the new field `unknown` tells. It then takes all requests, and not only KeepAlives. If for 1.5 s every try finds a node that knows none, the right one is taken to have restarted.
 
+A tester of the running system found two holes in that. Each try opened two connections, the first as a probe, and at a balancer that takes two nodes in turn the probe could use up every turn of the right one. Now there is no probe while other nodes answer. And the 1.5 s could be counted from an earlier silence. Now they begin anew with each.
+
+Two cases are still open: [a connection that is reset](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md), and [a silence of over 1.8 s under a longer lease](behind-a-balancer-typescript-gives-up-a-long-lease-early.md).
+
 **Cost.** If a node restarts and the old connection stays silent, its transactions hear of it 1.5 s later. Their trust ends as before. When a connection breaks outright, gRPC opens the next by itself, and if that reaches another node the open transactions are aborted, once.
 
-**Test.** `TestTypeScriptStaysWithItsNodeBehindABalancer` and `TestTypeScriptBelievesInTheEndThatItsNodeHasGone` in `internal/node/gateway/typescript_test.go`.
+**Test.** `TestTypeScriptStaysWithItsNodeBehindABalancer`, `TestTypeScriptFindsItsNodeWhoseverTurnItIsAtABalancer`, `TestTypeScriptForgetsTheOtherNodesThatAnsweredInAnEarlierSilence` and `TestTypeScriptBelievesInTheEndThatItsNodeHasGone` in `internal/node/gateway/typescript_test.go`.

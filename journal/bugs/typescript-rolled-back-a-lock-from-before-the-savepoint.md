@@ -8,6 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** `savepoint` waits until earlier calls for locks have returned, and later ones wait for it. No request tells a caller that a waiting call has begun in the node, so nothing less would do.
 
-**Cost.** A `savepoint` beside a waiting call waits as long as that does, and so do the calls after it.
+That made a later `noWait` or `lockAvailable` wait for another transaction, as a reader of the fix found. To send either it or the savepoint early would put some call on the wrong side. So it now fails at once as `invalid`.
 
-**Test.** "a savepoint comes after the calls made before it, and before those made after it" in `examples/node/src/tests/client.test.ts`.
+**Cost.** A `savepoint` beside a waiting call waits as long as that does, and so do the calls after it. Before a call that may not wait, await such a savepoint.
+
+**Test.** "a savepoint comes after the calls made before it, and before those made after it" and "a call that may not wait does not wait behind a savepoint either" in `examples/node/src/tests/client.test.ts`.

@@ -1,6 +1,6 @@
 # TypeScript stayed with a node that was cut off from its cluster
 
-Ids: clients-8. State: fixed.
+Ids: clients-8, fts-4. State: fixed.
 
 **How it showed.** Every `run` hung in its first call, although the client's other addresses worked. A tester of the running system found it.
 
@@ -8,6 +8,8 @@ Ids: clients-8. State: fixed.
 
 **Fix.** Both answers now say `cut_off` while the node has no lease. The library then begins at another address if one answers. A first call that waits at a node which has said so for 1.5 s fails with `unavailable`, if the client has other addresses.
 
-**Cost.** One added field in each answer. While no node has a lease, each `begin` tries all addresses, and a first call that was waiting fails once. Nodes of 0.1.0 do not say it.
+At first that left out a transaction which had begun there because no other address answered, so it hung after they were back. A tester of the running system found that too.
+
+**Cost.** One added field in each answer. While no node has a lease, each `begin` tries all addresses, and after 1.5 s every first call that waits fails, which `run` retries. Nodes of 0.1.0 do not say it.
 
 **Test.** `TestTypeScriptLeavesANodeThatIsCutOffFromItsCluster` in `internal/node/gateway/typescript_test.go`.

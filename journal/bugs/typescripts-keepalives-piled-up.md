@@ -6,7 +6,7 @@ Ids: clients-10. State: fixed.
 
 **Cause.** All handles were sent every 100 ms, whether or not the last round had been answered. Once a round took longer than that, the queue grew until none was answered in time.
 
-**Fix.** With over 1,000 transactions at a node, a round waits for the last, for up to 350 ms. On four cores a client then kept 40,000, with its event loop 90% busy.
+**Fix.** With over 1,000 transactions at a node, a round waits for the last, for up to 350 ms. On four cores a client then kept 30,000. It kept 40,000 in one run, with its event loop 90% busy, and lost their leases in another, on a busier machine.
 
 **Cost.** Such a client notices a cut up to 0.3 s later, and its trust can lapse between rounds. How many transactions one process can renew still depends on its CPU.
 

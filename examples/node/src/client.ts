@@ -125,8 +125,8 @@ export class Client {
         const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
         this.#open.add(txn);
         if (!begun.cutOff) this.#cutOffSince.delete(connection);
-        txn.hasAlternative = left > 0 && this.#connections.length > 1;
-        if (!(begun.cutOff && txn.hasAlternative)) return txn;
+        txn.hasAlternative = this.#connections.length > 1; // also at the last resort, since the others may be back soon
+        if (!(begun.cutOff && txn.hasAlternative && left > 0)) return txn;
         txn.release().catch(() => {});
         lastResort ??= connection;
       } catch (err) {

@@ -1,6 +1,6 @@
 // All that knows of gRPC.
 import { connect, type Socket } from 'node:net';
-import { setTimeout as sleep } from 'node:timers/promises';
+import { setImmediate, setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import grpc from '@grpc/grpc-js';
 import loader from '@grpc/proto-loader';
@@ -37,7 +37,7 @@ const redialEveryMs = 1000;
  * drops it for ever. But a new one gets through at once. So when the channel is silent:
  *
  * 1. Each KeepAlive also tries a new channel. The first that reaches the same node takes all later requests.
- * 2. Movable requests that were out are repeated there by their callers.
+ * 2. Movable requests that were out are repeated there by their callers, unless the old channel brings answers after all.
  * 3. Calls for locks stay, since a repeat could take more than it reports. They fail if their channel stays silent.
  */
 export class Connection {
@@ -48,6 +48,7 @@ export class Connection {
   #silentSince = 0;
   #redialled = 0;
   #strangersSince?: number; // since when only nodes that do not know the transactions have answered
+  #strangerAt = -Infinity; // when the latest did
 
   constructor(readonly address: string, private readonly credentials = grpc.credentials.createInsecure()) {
     this.#channel = this.#open();
@@ -60,7 +61,10 @@ export class Connection {
 
   async keepAlive(request: Message): Promise<Message> {
     const now = performance.now(), channel = this.#channel;
-    if (this.#renewals++ === 0) this.#silentSince = now;
+    if (this.#renewals++ === 0) {
+      this.#silentSince = now;
+      this.#strangersSince = undefined; // they were of an earlier silence
+    }
     const attempts = [channel.call('KeepAlive', request, { impatient: true })];
     const silentMs = now - this.#silentSince, eager = silentMs < eagerForMs || this.#strangersSince !== undefined;
     if (silentMs > silentAfterMs && (eager || now - this.#redialled > redialEveryMs)) {
@@ -81,11 +85,13 @@ export class Connection {
 
   async #keepAliveAnew(request: Message, silent: Channel): Promise<Message> {
     const began = performance.now();
-    await reach(this.address);
+    // A balancer that has just answered needs no probe. If it takes its nodes in turn, probes could use up every turn of the right one.
+    if (began - this.#strangerAt > silentAfterMs) await reach(this.address);
     const fresh = this.#open();
     try {
       const reply = await fresh.call('KeepAlive', request, { impatient: true });
       const stillSilent = this.#channel === silent && this.#silentSince < began;
+      if (knowsNone(reply)) this.#strangerAt = performance.now();
       // A balancer may have led to another node. Only if no try finds the right one for long has that been restarted.
       if (knowsNone(reply) && !(stillSilent && performance.now() - (this.#strangersSince ??= performance.now()) > patienceMs)) {
         throw new RowlockError('unavailable', 'another node has answered');
@@ -177,6 +183,8 @@ class Channel {
 
   /** Resolves once no call is out. It fails them if two questions in a row go unanswered, by when TCP is over a cut of a second. */
   async drain(): Promise<void> {
+    // A busy process or node makes a sound channel seem silent. Its answers are then on the way, and repeats would only add to the backlog.
+    while (this.#calls.size > 0 && (await this.#bringsAnswers()));
     for (const call of [...this.#calls]) if (call.movable) call.fail(new Moved());
     for (let unanswered = 0; this.#calls.size > 0 && unanswered < 2; await sleep(silentAfterMs, undefined, { ref: false })) {
       const sent = performance.now();
@@ -184,6 +192,13 @@ class Channel {
       unanswered = this.heardAt < sent ? unanswered + 1 : 0;
     }
     for (const call of [...this.#calls]) call.fail(new Moved());
+  }
+
+  async #bringsAnswers(): Promise<boolean> {
+    const began = performance.now();
+    await sleep(50);
+    await setImmediate(); // which lets the socket be read, however late the timer was
+    return this.heardAt > began - silentAfterMs;
   }
 
   close(): void {

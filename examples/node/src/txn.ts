@@ -20,6 +20,16 @@ export interface Savepoint {
   /** @internal */ readonly number: number;
 }
 
+// A rollback is given up once it has failed between so many answers of its node, which takes 3 s or more.
+const maxRebuffs = 30;
+
+// A call for locks that has not returned.
+interface OpenCall {
+  tables: string[];
+  mayWait: boolean; // for another transaction
+  holdsUpSavepoint: boolean;
+}
+
 /** A transaction. Several of its calls may wait at once. It must be released. */
 export class Txn {
   /** The name that it goes by in deadlocks and operators' tools. */
@@ -34,7 +44,7 @@ export class Txn {
   readonly #hungUp = new AbortController(); // ends its calls, which a node that is silent never would
   #knows: 'no' | 'unacknowledged' | 'acknowledged' = 'no'; // that the node has ended it; a victim's time to undo begins once the node sees that
   #calls = 0; // under way
-  readonly #locking = new Map<Promise<unknown>, string[]>(); // the calls for locks that have not returned, with their tables
+  readonly #locking = new Map<Promise<unknown>, OpenCall>();
   #cancelled?: Set<string>; // tables in which a call has returned before the node had done with it
   #savepoints: Promise<unknown> = Promise.resolve(); // settles with the latest
   #refusals = 0; // of rollbacks. Each makes the next request a new attempt.
@@ -108,8 +118,10 @@ export class Txn {
   /**
    * Marks the present: calls that were made before it are never rolled back to it, and later ones are. The node knows only the
    * order in which requests reach it, so this waits for earlier calls for locks to return, and later ones wait for this.
+   * A later `noWait` or `lockAvailable` must not wait for another transaction, so it is `invalid` while such an earlier call might.
    */
   async savepoint(): Promise<Savepoint> {
+    this.#locking.forEach((call) => (call.holdsUpSavepoint = call.mayWait));
     const marked = Promise.allSettled([this.#savepoints, this.#rollbacks, ...this.#locking.keys()]).then(() => this.#ask('Savepoint'));
     this.#savepoints = marked.catch(() => {});
     return { txn: this, number: (await marked).savepoint };
@@ -124,7 +136,7 @@ export class Txn {
   async unlock(since: Savepoint, table: Table, keys: Key[]): Promise<void> {
     const request = { ...tableTo(table), keys: keys.map(keyTo) }, name = nameOf(request);
     this.signal.throwIfAborted();
-    if ([...this.#locking.values()].some((tables) => tables.includes(name))) {
+    if ([...this.#locking.values()].some(({ tables }) => tables.includes(name))) {
       throw new RowlockError('invalid', `unlock must wait until the transaction's calls on table ${name} have returned`);
     }
     await this.#free('Unlock', since, request);
@@ -186,10 +198,14 @@ export class Txn {
   }
 
   async #callForLocks(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
-    const tables: string[] = (request.requests ?? [request]).map(nameOf);
+    const tables: string[] = (request.requests ?? [request]).map(nameOf), mayWait = !request.noWait && method !== 'LockAvailable';
+    if (!mayWait && [...this.#locking.values()].some((call) => call.holdsUpSavepoint)) {
+      this.signal.throwIfAborted();
+      throw new RowlockError('invalid', 'a call that may not wait cannot follow a savepoint that waits for an earlier call: await the savepoint first');
+    }
     const turn = unless([signal, this.whole], Promise.all([this.#rollbacks, this.#savepoints]));
     const call = turn.then(([rollbacks]) => this.#call(method, { ...request, rollbacks }, signal));
-    this.#locking.set(call, tables);
+    this.#locking.set(call, { tables, mayWait, holdsUpSavepoint: false });
     try {
       const reply = await call;
       this.waitedMs += (reply.grants ?? [reply.grant]).reduce((longest: number, grant: Message) => Math.max(longest, grant.waitedMs), 0);
@@ -216,7 +232,7 @@ export class Txn {
     for (const began = performance.now(); ; await sleep(5)) {
       let copies = 0;
       try {
-        return await this.#insist(() => (copies++, this.#call(method, { ...request, attempt: this.#refusals })));
+        return await this.#insist(() => (copies++, this.#call(method, { ...request, attempt: this.#refusals })), { rebuffs: maxRebuffs });
       } catch (err) {
         const refused = err instanceof RowlockError && (err.kind === 'invalid' || err.kind === 'limit');
         // The refusal of the only copy changed nothing. After any other failure nobody knows what the transaction holds:
@@ -233,12 +249,16 @@ export class Txn {
   }
 
   // Repeats a request whose outcome is unknown, for as long as the node may still have the transaction.
-  async #insist(request: () => Promise<unknown>, { ref = true } = {}): Promise<void> {
-    for (; ; await sleep(50, undefined, { ref })) {
+  // One that keeps failing while the node answers KeepAlives would keep its locks alive for ever, so rebuffs bounds that.
+  async #insist(request: () => Promise<unknown>, { ref = true, rebuffs = Infinity } = {}): Promise<void> {
+    for (let heardAt = this.#heardAt; ; await sleep(50, undefined, { ref })) {
       try {
         return void (await request());
       } catch (err) {
+        if (err instanceof Moved) continue; // the node may well answer: behind a backlog, the lease only seems to be over
         if (!(err instanceof RowlockError) || err.kind !== 'unavailable' || this.#leaseIsOver) throw err;
+        if (this.#heardAt > heardAt && --rebuffs === 0) throw err;
+        heardAt = this.#heardAt;
       }
     }
   }

@@ -310,6 +310,11 @@ func (c *Charge) RoomForTransactions() int64 {
 	return c.account.pool.size / 8 * ceilings[transactions].eighths
 }
 
+// RoomForOneRequest returns how many bytes a request can count on in a pool that is otherwise idle.
+func (c *Charge) RoomForOneRequest() int64 {
+	return c.account.pool.size - c.account.pool.size/16
+}
+
 // Free ends a charge. Doing so twice is harmless.
 func (c *Charge) Free() {
 	a := c.account

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -70,11 +71,16 @@ const (
 	shortBody = 1 << 10
 )
 
+var errNeverFits = errors.New("the request is too long for this node's memory: unlock fewer keys at once, or give it more lock memory")
+
 // Read leaves the request with a turn, in which to decode and handle what has been read.
 func (b *chargedBody) Read(p []byte) (int, error) {
 	b.charge.EndTurn()
 	n, err := b.ReadCloser.Read(p)
 	b.read += n
+	if b.frees && int64(b.read)*b.byteCost > b.charge.RoomForOneRequest() {
+		return 0, exhausted(errNeverFits) // which holds for every copy, whatever room there is when that comes
+	}
 	if n > 0 && b.read > freeBytes {
 		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil && b.frees {
 			return 0, status(unsettled(refused))

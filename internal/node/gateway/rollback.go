@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowlock"
 )
@@ -58,6 +59,8 @@ func (all *rollbacks) admits(after uint32, requests []rowlock.Request) bool {
 func (all *rollbacks) outOfTurn(number uint32) error {
 	if all.begun > all.done {
 		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d has failed and must be repeated", rowlock.ErrInvalid, number, all.begun)
+	} else if all.rolledBack > all.done {
+		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d is under way", rowlock.ErrInvalid, number, all.rolledBack)
 	}
 	return fmt.Errorf("%w: the request says rollbacks = %d, and %d are complete", rowlock.ErrInvalid, number, all.done)
 }
@@ -91,13 +94,43 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 		s.awaitCancelled(r.table)
 		err = s.txn.Unlock(ctx, savepoints[r.savepoint-1], r.table, r.keys...)
 	default:
-		err = s.txn.RollbackTo(ctx, savepoints[r.savepoint-1])
+		err = s.rollBackPast(ctx, savepoints[r.savepoint-1], s.overtake(r))
 	}
 	if errors.Is(err, rowlock.ErrInvalid) {
 		return s.refuse(r, err)
 	}
 	s.noteBegun(r, err == nil) // one that has failed goes on in the background
 	return err
+}
+
+// overtake shuts out the calls that a rollback comes after, and returns those since its savepoint that are in already.
+func (s *session) overtake(r rollback) (overtaken []*openCall) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rollbacks.rolledBack = r.number
+	for c := range s.calls {
+		if c.savepoints >= int(r.savepoint) {
+			overtaken = append(overtaken, c)
+		}
+	}
+	return overtaken
+}
+
+// rollBackPast rolls back until the overtaken calls have returned, and once more. A rollback fails only the calls that have
+// begun in the client, and nothing tells whether one that has been admitted is that far.
+func (s *session) rollBackPast(ctx context.Context, to rowlock.Savepoint, overtaken []*openCall) error {
+	for {
+		overtaken = slices.DeleteFunc(overtaken, (*openCall).hasReturned)
+		if err := s.txn.RollbackTo(ctx, to); err != nil || len(overtaken) == 0 {
+			return err
+		}
+		select {
+		case <-overtaken[0].returned:
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // refuse makes a refusal hold for good, and returns what to tell the caller.
@@ -144,11 +177,21 @@ func (s *session) noteBegun(r rollback, complete bool) {
 	all.unlocked[r.table] = r.number
 }
 
-// An openCall is a call for locks that has been admitted and has not returned.
+// An openCall is a call for locks that has arrived and has not returned.
 type openCall struct {
-	cancelled func() error
-	tables    []rowlock.Table
-	returned  chan struct{}
+	cancelled  func() error
+	tables     []rowlock.Table
+	savepoints int // that came before it
+	returned   chan struct{}
+}
+
+func (c *openCall) hasReturned() bool {
+	select {
+	case <-c.returned:
+		return true
+	default:
+		return false
+	}
 }
 
 func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *openCall {
@@ -161,7 +204,7 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 	if s.calls == nil {
 		s.calls = map[*openCall]struct{}{}
 	}
-	s.calls[c] = struct{}{}
+	s.calls[c], c.savepoints = struct{}{}, len(s.savepoints)
 	return c
 }
 

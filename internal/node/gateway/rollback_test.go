@@ -73,6 +73,36 @@ func TestACallMayBeOvertakenByAnUnlockInAnotherTable(t *testing.T) {
 	wantCode(t, second(locks.Lock(ctx, exclusive(txn, table, 1))), connect.CodeInvalidArgument) // it would take the key back
 }
 
+// The call has many keys, so that it is long on its way through the gateway. Whenever the rollback comes, it must leave nothing.
+func TestARollbackLeavesNothingOfACallThatItOvertakes(t *testing.T) {
+	t.Parallel()
+	locks, c := sharedLocks(t), native(t, shared)
+	for i := range 100 {
+		table, txn := newTable(), begin(t, locks, minute)
+		rollback := &pb.RollbackToRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1}
+		lock, returned := exclusive(txn, table, 1), make(chan error)
+		lock.Keys = slices.Repeat(lock.Keys, 1+i%2*1000)
+		go func() { returned <- second(locks.Lock(soon(t), lock)) }()
+		time.Sleep(time.Duration(i/2) * 20 * time.Microsecond)
+		must(locks.RollbackTo(soon(t), rollback))(t)
+		if err := <-returned; held(t, c, table, 1) {
+			t.Fatalf("the key is still held; its call returned %v", err)
+		}
+		must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
+	}
+}
+
+// UNAVAILABLE would ask the caller to repeat it, for ever.
+func TestAnUnlockThatCanNeverFitIsRefused(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{})
+	txn := begin(t, locks, minute)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: newTable(), Keys: slices.Repeat(keys(1), 200_000)}
+	wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeResourceExhausted)
+	unlock.Keys = keys(1)
+	must(locks.Unlock(soon(t), unlock))(t)
+}
+
 // A lagging link delivers what its owner says only after a wait.
 type lagging struct {
 	net.Conn

@@ -69,10 +69,10 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 		return nil, 0, status(err)
 	}
 	parts := mostParts(asked, s.client.Shards())
+	defer s.closeCall(s.openCall(ctx, requests)) // before it is admitted, so that a rollback either sees it or shuts it out
 	if err := s.admitCall(r.GetRollbacks(), requests, parts); err != nil {
 		return nil, 0, status(err)
 	}
-	defer s.closeCall(s.openCall(ctx, requests))
 	s.client.countAsking(requests, 1)
 	defer s.client.countAsking(requests, -1)
 	if err := g.clients.reach(ctx, s.client, requests); err != nil {

@@ -193,6 +193,101 @@ func TestTypeScriptStaysWithItsNodeBehindABalancer(t *testing.T) {
 		console.log('ok');`)
 }
 
+// If each try took two turns, the first for a probe, it would never get past the second node.
+func TestTypeScriptFindsItsNodeWhoseverTurnItIsAtABalancer(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0, 1}, `
+		const txn = await client.begin({ leaseMs });
+		await lock(txn, 1);
+		await new Promise((resolve) => net.connect(balancer.once('connection', resolve).address().port, '127.0.0.1'));
+		freeze();
+		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
+}
+
+func TestTypeScriptForgetsTheOtherNodesThatAnsweredInAnEarlierSilence(t *testing.T) {
+	t.Parallel()
+	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 1000)...), `
+		const earlier = await client.begin({ leaseMs });
+		freeze();
+		await sleep(700);
+		earlier.hangUp(new Error('as at the end of its lease'));
+		await sleep(2000); // its KeepAlives have all failed
+		thaw();
+		const txn = await client.begin({ leaseMs });
+		freeze();
+		await sleep(700);
+		thaw();
+		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
+}
+
+func TestTypeScriptWaitsALongLeaseForItsNodeBehindABalancer(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 1000)...), `
+		const txn = await client.begin({ leaseMs });
+		await lock(txn, 1);
+		freeze();
+		await sleep(3000);
+		thaw();
+		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
+}
+
+// Behind a backlog, the last request to be answered may have been sent more than a lease ago.
+func TestTypeScriptRepeatsWhatAMoveHasFailedHoweverOldItsLastAnswer(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		import { Moved } from '../connection.js';
+		const client = new Client([address]), { connection } = await client.begin(), moved = new Set(['Begin', 'Savepoint']);
+		connection.keepAlive = () => new Promise(() => {});
+		connection.call = async (method) => {
+		  if (moved.has(method)) return {};
+		  moved.add(method);
+		  await sleep(20);
+		  throw new Moved();
+		};
+		const work = async (txn) => {
+		  const since = await txn.savepoint();
+		  await txn.rollbackTo(since);
+		  await txn.unlock(since, table, [1]);
+		};
+		const txn = await client.begin({ leaseMs: 1 });
+		console.log(await work(txn).then(() => txn.release()).then(() => 'ok', (err) => err.message));`)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
+// A busy process makes its connection seem silent. Here the move is forced, while one request is out.
+func TestTypeScriptLeavesItsRequestsOnAConnectionThatAnswersAfterAll(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		const { connection } = await new Client([address]).begin({ leaseMs: 60_000 });
+		let outcome;
+		for (let i = 0; i < 10 && outcome !== 'ok'; i++) { // since on a starved machine the connection may really be silent
+		  await connection.call('KeepAlive', {});
+		  const sent = performance.now() + 1, answer = connection.call('KeepAlive', {}, { movable: true });
+		  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 310);
+		  connection.startAfresh(sent);
+		  outcome = await answer.then(() => 'ok', (err) => err.message);
+		}
+		console.log(outcome);`)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
+func TestTypeScriptGivesUpARollbackThatKeepsFailingAtANodeThatAnswers(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		const txn = await new Client([address]).begin({ leaseMs: 60_000 }), since = await txn.savepoint();
+		txn.connection.call = () => Promise.reject(new RowlockError('unavailable', 'no room'));
+		console.log(await txn.rollbackTo(since).catch((err) => err.kind), txn.signal.reason.kind);`)
+	if got := nextLine(); got != "unavailable aborted" {
+		t.Fatal(got)
+	}
+}
+
 func TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
@@ -273,9 +368,10 @@ func TestTypeScriptLeavesANodeThatIsCutOffFromItsCluster(t *testing.T) {
 		  console.log(txn.connection.address === first ? 'first' : 'second');
 		  if (txn.connection.address === first) await txn.lock(table, 'EXCLUSIVE', [1]); // waits, as if for its shard
 		}, { leaseMs });
-		await new Client([first, '127.0.0.1:1']).begin();
-		console.log('first, for want of another');`)
-	for _, want := range []string{"first", "second", "first, for want of another"} {
+		const txn = await new Client([first, '127.0.0.1:1']).begin({ leaseMs });
+		console.log('first, for want of another');
+		await txn.lock(table, 'EXCLUSIVE', [1]).catch((err) => console.log('next, after a call that was', err.kind));`)
+	for _, want := range []string{"first", "second", "first, for want of another", "next, after a call that was unavailable"} {
 		if got := nextLine(); got != want {
 			t.Fatalf("it began at the %s, and not at the %s", got, want)
 		}

@@ -120,6 +120,18 @@ test('a savepoint comes after the calls made before it, and before those made af
   await txn.release();
 });
 
+test('a call that may not wait does not wait behind a savepoint either', async () => {
+  const table = newTable(), holder = await client.begin(), txn = await client.begin(), signal = AbortSignal.timeout(10_000);
+  await holder.lock(table, 'EXCLUSIVE', [1]);
+  const calls = Promise.all([txn.lock(table, 'EXCLUSIVE', [1]), txn.savepoint()]);
+  await assert.rejects(txn.lock(table, 'EXCLUSIVE', [2], { noWait: true, signal }), { kind: 'invalid' });
+  await assert.rejects(txn.lockAvailable(table, 'EXCLUSIVE', 1, [2], { signal }), { kind: 'invalid' });
+  await holder.release();
+  await calls;
+  await Promise.all([txn.lock(table, 'EXCLUSIVE', [2], { noWait: true }), txn.savepoint(), txn.lock(table, 'EXCLUSIVE', [3], { noWait: true })]);
+  await txn.release();
+});
+
 test('unlock fails no call in another table, and no cancelled call fails unlock', async () => {
   const table = newTable(), holder = await client.begin(), txn = await client.begin(), since = await txn.savepoint();
   await holder.lock(table, 'EXCLUSIVE', [9]);
