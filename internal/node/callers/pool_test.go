@@ -327,3 +327,27 @@ func TestAMessageIsReadWithinAFewTurnsOnOneCore(t *testing.T) {
 		t.Errorf("messages waited for %v turns", delays)
 	}
 }
+
+// The node is too slow for a caller, whose requests all wait for turns. A flood has the rest of the pool.
+func TestAFloodPaysBeforeACallerWhoseRequestsOnlyWaitForTurns(t *testing.T) {
+	suite.KnownIssue(t)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(1000, 1000)
+		b.turns = newTurns(2)
+		flood, honest := b.connect("flood", "flood").request(400), b.connect("honest", "honest")
+		flood.TakeTurn()
+		defer flood.EndTurn()
+		for range 60 {
+			if charge := honest.request(10); charge != nil {
+				go func() {
+					charge.TakeTurn()
+					charge.EndTurn()
+				}()
+				synctest.Wait()
+			}
+		}
+		if slices.Contains(b.closed, "honest") {
+			t.Errorf("these were closed: %v", b.closed)
+		}
+	})
+}
