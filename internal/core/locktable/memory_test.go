@@ -80,8 +80,11 @@ func TestAccountingFollowsTheHeap(t *testing.T) {
 func (r *rig) keptForTails() (bytes int64) {
 	for _, t := range r.txns {
 		for _, c := range t.value.calls {
-			if c.inTail != nil {
-				bytes += c.dueAtFront()
+			if c.inTail == nil {
+				continue
+			}
+			if bytes += cost(c.need); c.inTail.run {
+				bytes += cost(c.need) // a run has yet to take room in an index
 			}
 		}
 	}
