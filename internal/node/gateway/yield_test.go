@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func TestACallerYieldsAndItsRetryAwaitsTheObstacle(t *testing.T) {
@@ -94,4 +97,34 @@ func TestACallWithNoWaitIsNeverAskedToYield(t *testing.T) {
 	}
 	_, _ = locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}) // it may be unable to reach the shard
 	paid()
+}
+
+// Rule 24. The waiter's caller has given up, but the node that calls for it has yet to hear that, and says that it waits.
+func TestNobodyYieldsForACallThatItsCallerHasCancelled(t *testing.T) {
+	suite.KnownIssue(t)
+	var stalled atomic.Bool
+	defer stalled.Store(false)
+	locks := locksAt(t, delayedEachWay(t, func(opened time.Time) time.Time {
+		if stalled.Load() {
+			return opened.Add(time.Hour)
+		}
+		return opened
+	}, func(opened time.Time) time.Time { return opened }))
+	c, table, waiter := native(t, shared), newTable(), begin(t, locks, minute)
+	idle, x := c.Begin(), c.Begin(rowlock.WithYield(true))
+	must(idle.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)))(t)
+	must(x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	ctx, cancel := context.WithCancel(soon(t))
+	returned := make(chan error)
+	go func() { returned <- second(locks.Lock(ctx, exclusive(waiter, table, 2))) }()
+	awaitWaiter(t, table)
+	stalled.Store(true)
+	cancel()
+	<-returned
+
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := x.Lock(ctx, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)); errors.Is(err, rowlock.ErrYield) {
+		t.Errorf("it held nobody up, but: %v", err)
+	}
 }
