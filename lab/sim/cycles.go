@@ -414,23 +414,27 @@ func (r *run) auditQueues() {
 			blocked := func(e edge) bool {
 				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.passive && !e.ask.outside
 			}
-			if !v.served() || w.ask.passive || w.outside || slices.ContainsFunc(r.graph.edges, blocked) {
+			if !v.served() || w.ask.passive || w.outside || r.faultDelaysAnswer(w) || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
+			patience := 2 * auditEvery
 			if slices.ContainsFunc(v.waits, func(o wait) bool { return o.ask.table == w.ask.table && r.faultDelaysAnswer(o) }) {
-				continue
+				patience += standsAsideWithin
 			}
 			if idle == nil {
 				idle = map[*ask]time.Duration{}
 			}
 			idle[w.ask] = cmp.Or(r.graph.idle[w.ask], r.Now)
-			if r.Now-idle[w.ask] > 2*auditEvery {
+			if r.Now-idle[w.ask] > patience {
 				r.fail(Live, "call %d of %s waits in table %d, where no holder is in anybody's way", w.ask.id, w.ask.txn, w.ask.table)
 			}
 		}
 	}
 	r.graph.idle = idle
 }
+
+// standsAsideWithin is how long a replacement keeps its reservation without an answer, when that is late for the fourth time.
+const standsAsideWithin = 4 * wire.LongAfter
 
 // faultDelaysAnswer reports whether w is a replacement that would be granted if its owner and its client could talk.
 func (r *run) faultDelaysAnswer(w wait) bool {

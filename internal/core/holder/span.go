@@ -39,6 +39,7 @@ type span struct {
 	longWaits, deepWaits  int
 	rangeWaits            int // for ranges that were asked for
 	gaveWay               int
+	heededIn              uint64     // the epoch of the owner that said so
 	swapped               bool       // a lead that needed a replacement has been granted
 	swaps                 int        // how often
 	swappedAt             clock.Time // the last time
@@ -220,6 +221,7 @@ func (h *Holder) partQueued(r *request, reply *wire.Reply) bool {
 			c.leadIsNext()
 		}
 		c.replaces, c.heeded, c.keepsShards = reply.Replaces, reply.HeedsLead, c.keepsShards && !stuck
+		c.heededIn = r.branch.shard.epoch
 	}
 	if reply.Replaces && r.branch.provisional > 0 {
 		h.expose(c) // its owner has pinned those grants
@@ -428,6 +430,10 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 		p.contended, rearrange = true, true
 		h.giveWayWholly(c, r)
 	} else if p == c.lead {
+		if c.heeded && c.replaces && c.leadOnly && c.heededIn != br.shard.epoch {
+			// The next owner has not learnt what the lead needed with the other parts. The same wait will begin again, and counts once.
+			c.longWaits = max(c.longWaits-1, 0)
+		}
 		if c.replaces {
 			h.noteSwap(c)
 		}

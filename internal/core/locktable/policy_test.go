@@ -3,6 +3,7 @@ package locktable
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sort"
 	"testing"
@@ -334,7 +335,7 @@ func TestAReplacementThatHasWaitedCoversJustTheCallsThatItsClientNames(t *testin
 }
 
 // Rule 4. Each time, a newcomer takes a gap while the answer is late.
-func TestAReplacementWhoseAnswersAreLateStandsAsideOnlyThreeTimes(t *testing.T) {
+func TestAReplacementWhoseAnswersAreLateStandsAsideAtOnceOnlyThreeTimes(t *testing.T) {
 	r := newRig(t, 3, 1<<20)
 	txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
 	r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 4)...))
@@ -376,5 +377,49 @@ func TestAPartWaitsForAJointReplacementJustAsLongAsItsCallNeedsThat(t *testing.T
 	r.Rollback(txn, 0)
 	if r.drain(); len(r.granted) != 1 || txn.Entries(1) != 2 {
 		t.Errorf("%d calls have been granted, and %d entries are retained", len(r.granted), txn.Entries(1))
+	}
+}
+
+// waitJointly leaves a part waiting for a replacement that it needs only with another, which has a whole raised budget of keys and has been given back.
+// It returns a step of a scan by their transaction.
+func waitJointly(t *testing.T) (r *rig, scan func()) {
+	const budget = 200_000
+	r = newRig(t, budget, 1<<30)
+	txn := r.Begin()
+	r.open(Granted, keyspace.Int(2*budget))
+	part := func(id uint64, from, to int64) Result {
+		return r.Lock(txn, &Request{ID: id, Call: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, from, to), Provisional: true})
+	}
+	r.want(Granted, part(1, 1, budget))
+	r.want(Waiting, part(2, 3*budget, 3*budget))
+	r.WithdrawPart(txn, 1, 2)
+	if r.drain(); len(r.granted) > 0 || txn.Entries(1) > 0 {
+		t.Fatal("the part should go on waiting, and its transaction hold nothing")
+	}
+	return r, func() {
+		r.want(Granted, r.Lock(txn, &Request{ID: 3, Table: 1, Mode: keyspace.Shared, Keys: keysEvery(1, -1, -1), Level: 1}))
+		r.drain()
+		r.Rollback(txn, 0)
+		r.drain()
+	}
+}
+
+// Millions of them would hold up the owner until leases ran out. To hold a key takes memory, which is a steadier measure than time.
+func TestAScanBesideAWaitingPartDoesNotGoThroughARaisedBudgetOfKeys(t *testing.T) {
+	_, scan := waitJointly(t)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	scan()
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 1<<20 {
+		t.Errorf("one step of the scan has allocated %d bytes", bytes)
+	}
+}
+
+func TestAPartWaitsThroughAScanUnderARaisedBudgetToo(t *testing.T) {
+	suite.KnownIssue(t)
+	r, scan := waitJointly(t)
+	if scan(); len(r.granted) > 0 {
+		t.Error("it has been granted, and its call still cannot return")
 	}
 }

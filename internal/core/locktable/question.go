@@ -11,7 +11,7 @@ import "slices"
 //     So it asks only once, however many other calls are granted meanwhile.
 //   - If it meets another obstacle first, the question is void.
 //   - Whoever queues behind it waits for no holder, and so would never yield. If the answer is late it therefore reserves nothing.
-//     It does that only three times, as under rule 7 of this package, so a slow route does not starve it.
+//     After three times it waits four times as long before it does that, and then twice as long each time, so a slow route does not starve it.
 //
 // A question does not move with its shard. The next owner's first look asks it again.
 type question uint8
@@ -42,7 +42,7 @@ func (p *plan) takesInUnsettled(h *holding, a *ask) bool {
 func (s *Shard) askClient(c *call, a *ask, p *plan) {
 	first := c.question == unasked
 	if first {
-		c.question = asked
+		c.question, c.reminders = asked, 0
 	}
 	s.park(c, a, p, obstacle{})
 	if first && s.config.Ask != nil {
@@ -66,10 +66,20 @@ func (s *Shard) Answer(t *Txn, call uint64) {
 	}
 }
 
-// AnswerIsLate says that the question about a call has been open for long. Work must follow.
-func (s *Shard) AnswerIsLate(t *Txn, call uint64) {
-	if c := t.call(call); c != nil && c.question == asked && c.lateAnswers < maxLongHolders {
-		c.question, c.lateAnswers = late, c.lateAnswers+1
-		s.wake(c)
+// mostLateAnswers is where the patience of a call stops growing, at 128 reminders, or 12.8 s.
+const mostLateAnswers = 8
+
+// AnswerIsLate says that the question about a call has been open for long. It reports whether the call keeps its reservation,
+// and must be reminded when as long has passed again. Work must follow.
+func (s *Shard) AnswerIsLate(t *Txn, call uint64) (again bool) {
+	c := t.call(call)
+	if c == nil || c.question != asked {
+		return false
 	}
+	if c.reminders++; c.lateAnswers >= maxLongHolders && c.reminders < 1<<(c.lateAnswers-1) {
+		return true
+	}
+	c.question, c.lateAnswers = late, min(c.lateAnswers+1, mostLateAnswers)
+	s.wake(c)
+	return false
 }

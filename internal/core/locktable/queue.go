@@ -50,6 +50,7 @@ type call struct {
 	longHolders   uint8  // see noteCause
 	causeCounted  bool   // likewise
 	lateAnswers   uint8  // see AnswerIsLate
+	reminders     uint8  // likewise
 	passes        bool   // it ignores reservations
 	insists       bool   // it is in Shard.insisting
 	stale         bool   // need is out of date until the next look
@@ -335,6 +336,9 @@ func (s *Shard) replan(h *holding) {
 	}
 	for _, c := range h.txn.calls {
 		if c.holding == h {
+			if c.joint.isFixed() {
+				s.setJoint(c, nil)
+			}
 			s.outdate(c)
 		}
 	}
@@ -342,7 +346,7 @@ func (s *Shard) replan(h *holding) {
 
 // replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
 // Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
-func (s *Shard) replanAfterGain(h *holding) {
+func (s *Shard) replanAfterGain(h *holding, gained *plan) {
 	if h.txn.waiting == 0 || h.txn.ending {
 		return
 	}
@@ -350,6 +354,9 @@ func (s *Shard) replanAfterGain(h *holding) {
 	for _, c := range h.txn.calls {
 		if c.holding != h {
 			continue
+		}
+		if c.joint.isFixed() && !c.joint.standsAfter(gained) {
+			s.setJoint(c, nil)
 		}
 		onHolder, staysExact := c.behind == nil && !c.accompanies, !c.isRange && c.cover == nil && len(c.keys) <= room
 		if !onHolder || !staysExact {

@@ -46,7 +46,10 @@ func (o *Owner) noteLateAnswers() {
 			continue
 		}
 		if rec := o.find(q.txn, s); rec != nil && rec.ending == nil && rec.stillAsks(q.call, q.number) {
-			s.locks.AnswerIsLate(rec.locks, q.call)
+			if again := s.locks.AnswerIsLate(rec.locks, q.call); again {
+				q.lateAt = o.now.Add(wire.LongAfter)
+				o.questions = append(o.questions, q)
+			}
 			o.schedule(s)
 		}
 	}

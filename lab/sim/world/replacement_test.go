@@ -424,3 +424,30 @@ func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
 		}
 	}
 }
+
+// Rules 2 and 4, through a rolling restart. It waits for one holder all the time.
+func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
+	const table = 3
+	d, granted := newBed(1, time.Millisecond), false
+	job, idle, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+	d.take(idle, table, 100_000)
+	job.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: table, Mode: keyspace.Exclusive, Keys: consecutive(1, 6000)},
+		{Table: table, Mode: keyspace.Exclusive, Keys: consecutive(130_000, 6000)},
+	}), func(err error) { granted = must(true, err) })
+	d.run(time.Second)
+	for move := range 6 {
+		target := d.Nodes[(slices.Index(d.Nodes, d.etcd.shards[table].owner.node)+1)%len(d.Nodes)]
+		d.MoveHeavy(0, table, target, func(_, _ *Node) {})
+		if d.run(time.Second); d.etcd.shards[table].owner.node != target {
+			t.Fatal("the shard has not moved")
+		}
+		if !d.canTake(table, keyspace.Int(1)) || !d.canTake(table, keyspace.Int(130_000)) {
+			t.Fatalf("after %d moves it keeps a part", move+1)
+		}
+	}
+	idle.release()
+	if d.run(time.Second); !granted {
+		t.Error("it has not been granted")
+	}
+}

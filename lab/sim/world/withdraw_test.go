@@ -525,6 +525,33 @@ func TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer(t *testing.T) 
 	}
 }
 
+// Each time a newcomer takes a gap while the answer is late. The route is too slow for a prompt answer, and must not starve the replacement.
+func TestNorDoesItAfterThreeLateAnswers(t *testing.T) {
+	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
+	for _, last := range []time.Duration{250 * ms, 600 * ms} {
+		d := newBed(1, ms)
+		d.slowFailovers()
+		x, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		d.take(rival, table, 1)
+		x.lockEach(table, 0, budget)
+		d.run(50 * ms)
+		for i, delay := range []time.Duration{250 * ms, 250 * ms, 250 * ms, last} {
+			d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, delay)
+			x.lock(table, keyspace.Exclusive, 1_000_000+i, ignore)
+			d.run(5 * ms)
+			rival.release()
+			rival = d.begin(d.Clients[2])
+			granted := false
+			rival.lock(table, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
+			d.run(delay - 50*ms)
+			if want := i < 3 || delay > 400*ms; granted != want {
+				t.Fatalf("while answer %d was %v late, a call for a key in its range was granted: %t", i+1, delay, granted)
+			}
+			d.run(time.Second)
+		}
+	}
+}
+
 // A sweep reads its cycles off the owners too. Here A's rollback is held up, and there are sweeps meanwhile.
 func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
 	d := newBed(1, time.Millisecond)
