@@ -12,7 +12,7 @@ So it does not change when the replacement grows, or shrinks elsewhere. A claim 
 
 An earlier attempt let all lapses count for all claims whenever a need changed or a part was kept. A stream of those still changed the stamps all the time.
 
-A stamp still changes once when its claim is absorbed into a wider range after a lapse in the same table. To hide a cycle, a settlement would have to pass its budget, and give back a wanted row of that table, during every confirmation.
+A stamp still changes once when its claim is absorbed into a wider range after a lapse in the same table. A settlement that keeps doing both [still hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md), which is open. [A cursor](a-cursor-hid-a-cycle-through-a-range.md) was missed too.
 
 **Cost.** Eight bytes in each claim and each unsettled grant. A call that waits for a replacement keeps up to eight earlier ones, which are charged to lock memory. Reading its edges can search the holder's claims once for each.
 A stamp is now a hash of 32 bits, so after a replacement has changed, a lapse goes unnoticed once in four billion times. Nothing is added to a snapshot: a move changes the stamps of such a call, as it did.

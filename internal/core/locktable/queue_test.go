@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // Under traffic that never leaves its keys free, a call is granted once those ahead of it have gone (rule 4).
@@ -526,5 +527,76 @@ func TestAStarvedCallHoldsUpNoRangeOnceTheRangeInItsWayIsCoarsened(t *testing.T)
 	r.drain()
 	if !slices.Equal(r.granted, []*Txn{heldUp}) {
 		t.Errorf("a call for a range outside %v still waits", r.Ranges(job, 1, nil))
+	}
+}
+
+// cursorStamps has a job go hand over hand through a range that another waits for, and returns the stamps that their edge shows.
+// each comes before a row is given back.
+func cursorStamps(t *testing.T, each func(r *rig, job *Txn, row int64)) (stamps []uint32) {
+	r := newRig(t, 100, 1<<30)
+	r.open(Granted, keyspace.Int(1000))
+	job, waiter := r.Begin(), r.Begin()
+	r.takeRow(job, 0)
+	r.want(Waiting, r.lockRange(waiter, keyspace.Shared, 0, 1000))
+	for row := range int64(10) {
+		r.takeRow(job, row+1)
+		each(r, job, row)
+		r.Unlock(job, 1, keysEvery(1, row, row), 0)
+		r.drain()
+		e, found := waiter.EdgeTo(job, waiter.calls[0].id)
+		if !found {
+			t.Fatal("there is no edge")
+		}
+		stamps = append(stamps, e.Stamp)
+	}
+	return slices.Compact(stamps)
+}
+
+func (r *rig) takeRow(job *Txn, row int64) {
+	r.calls++
+	r.want(Granted, r.Lock(job, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, row, row), Level: 1, Holder: true}))
+}
+
+func TestAnEdgeKeepsItsStampWhileACursorMovesThroughItsRange(t *testing.T) {
+	if stamps := cursorStamps(t, func(*rig, *Txn, int64) {}); len(stamps) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+func TestAnEdgeHasAnotherStampWhenACursorHasLeftItsRangeMeanwhile(t *testing.T) {
+	stamps := cursorStamps(t, func(r *rig, job *Txn, row int64) {
+		r.takeRow(job, -1-row)
+		r.Unlock(job, 1, keysEvery(1, row, row+1), 0)
+		r.takeRow(job, row+1)
+	})
+	if len(stamps) != 10 {
+		t.Errorf("the stamps of an edge that lapsed ten times are %v", stamps)
+	}
+}
+
+func TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant(t *testing.T) {
+	suite.KnownIssue(t)
+	if stamps := cursorStamps(t, func(r *rig, _ *Txn, row int64) { r.lockAs(true, 1, row) }); len(stamps) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+func TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable(t *testing.T) {
+	suite.KnownIssue(t)
+	r, row := newRig(t, 3, 1<<30), []keyspace.Key{keyspace.Int(-5)}
+	job := r.open(Granted, keysEvery(1, 1, 4)...)
+	waiter := r.open(Waiting, keyspace.Int(2))
+	var stamps []uint32
+	for i := range int64(3) {
+		r.calls++
+		r.want(Granted, r.Lock(job, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: row, Level: 1}))
+		payer, _ := r.lockAs(true, 1, -5)
+		r.Unlock(job, 1, row, 0)
+		r.finish(payer)
+		r.want(Granted, r.lock(job, keyspace.Exclusive, keysEvery(1, 10*i+10, 10*i+14)...))
+		r.edgesOfEachCall(waiter, func(e Edge) { stamps = append(stamps, e.Stamp) })
+	}
+	if len(stamps) != 3 || len(slices.Compact(slices.Clone(stamps))) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
 	}
 }

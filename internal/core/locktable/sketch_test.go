@@ -141,3 +141,17 @@ func weighWithMemoryFull(t *testing.T) (once, again int64) {
 	r.memory.Reserve(r.memory.Left())
 	return r.lock(short, keyspace.Exclusive, keyspace.Int(1)).Locked, r.lock(short, keyspace.Exclusive, keyspace.Int(1)).Locked
 }
+
+// Rules 1 and 14.
+func TestAskingAgainAddsNoWeightAfterACallHasFailed(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 10_000, 1<<30)
+	r.open(Granted, keyspace.Int(1<<41))
+	job := r.Begin()
+	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+	once := r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked
+	r.want(Conflict, r.tryLock(job, keyspace.Exclusive, append(rowsFrom(5000, 2000), keyspace.Int(1<<41))...))
+	if again := r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked; again != once {
+		t.Errorf("asking again has taken the weight from %d to %d", once, again)
+	}
+}

@@ -40,6 +40,40 @@ func (h *holding) noteLapse(p *piece) {
 	}
 }
 
+// noteUnlock is noteLapse for some of the ascending keys that h is giving back. A cursor takes its next row before it gives back the last,
+// so it stays in the way of a call for a range. No edge lapses then, and the row that it gives back last will count.
+// The search is bounded, and what it does not settle counts as a lapse.
+func (h *holding) noteUnlock(p *piece, all []keyspace.Key) {
+	const mostWaiters = 64
+	seen := 0
+	if h.table.waiters > 0 && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
+		if seen++; seen <= mostWaiters && w.call.isRange && h.staysInTheWay(&w.call.ask, all) {
+			return next
+		}
+		return stop
+	}) {
+		h.txn.countLapse()
+		h.lapses = h.txn.lapses
+	}
+}
+
+// staysInTheWay reports whether one of the latest keys of h makes a hard edge from the range of a, and is not among those that go.
+func (h *holding) staysInTheWay(a *ask, going []keyspace.Key) bool {
+	const latestClaims = 4
+	for _, m := range h.claims[max(len(h.claims)-latestClaims, 0):] {
+		c := m.value
+		if c.kind != exactKeys || c.len() == 0 || c.soft() || !c.mode.Conflicts(a.mode) {
+			continue
+		}
+		for _, k := range [...]keyspace.Key{c.key(0), c.key(c.len() - 1)} {
+			if _, goes := slices.BinarySearchFunc(going, k, keyspace.Key.Compare); !goes && a.span.Contains(k) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // changeAllStamps is a lapse that counts for the edges to all of t's claims.
 func (t *Txn) changeAllStamps() {
 	t.countLapse()

@@ -107,7 +107,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 			gone = append(gone, records[0].key)
 		}
 		lost := keysPiece(sorted(gone), c.mode)
-		if h.noteLapse(&lost); len(gone) == c.len() {
+		if h.noteUnlock(&lost, keys); len(gone) == c.len() {
 			s.letGo(h, c)
 		} else {
 			s.thin(c, lost.keys)
