@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -170,9 +171,39 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 func (cl *claim) mayHaveBeenOutBeside(k *call) bool {
 	beside := func(o *call) bool {
 		another := o != nil && o.holding == k.holding && o != cl.call && (!o.joined() || o.together != cl.together)
-		return another && o.asked <= cl.answer.At.Latest && (cl.joined() || o.joined() || !o.granted() || o.asked.Add(o.waited()) <= cl.answer.At.Latest)
+		return another && o.asked <= cl.answer.At.Latest && (cl.joined() || o.joined() || !o.granted() || o.waitedUntil() <= cl.answer.At.Latest)
 	}
 	return beside(k) || beside(k.untold) || slices.ContainsFunc(k.txn.open, beside)
+}
+
+// waitedUntil is when the wait of k, which has been granted, ended at the earliest. It does not take the owner's word alone:
+// a call that has waited went on until the release of each key that another held between its own, and that its range now covers.
+func (k *call) waitedUntil() clock.Time {
+	until := k.asked.Add(k.waited())
+	if k.waited() == 0 || k.table.KeepsGaps {
+		return until
+	}
+	for b := range k.blockers {
+		t := b.txn
+		if b.kind != exact || !b.held() || !b.answer.At.Before(k.ask.At) || !conflict(b.mode, k.mode) {
+			continue
+		}
+		released := t.release != nil && t.release.At.Before(k.answer.At) && t.lost == nil && t.aborted == nil && !t.victim
+		if released && t.release.At.Earliest > until && k.surrounds(b.span.Lo) {
+			until = t.release.At.Earliest
+		}
+	}
+	return until
+}
+
+// surrounds reports whether key lies between two that k has asked for, and in a range of its mode that its grant reports.
+func (k *call) surrounds(key keyspace.Key) bool {
+	for nth, r := range k.answer.Ranges {
+		if k.answer.RangeModes[nth] == k.mode && r.Contains(key) {
+			return slices.ContainsFunc(k.ask.Keys, key.Less) && slices.ContainsFunc(k.ask.Keys, func(own keyspace.Key) bool { return own.Less(key) })
+		}
+	}
+	return false
 }
 
 // checkBound does not take the owner's word for it: it also counts the granted keys that no range covers.

@@ -418,8 +418,10 @@ func (r *run) auditQueues() {
 				continue
 			}
 			patience := 2 * auditEvery
-			if slices.ContainsFunc(v.waits, func(o wait) bool { return o.ask.table == w.ask.table && r.faultDelaysAnswer(o) }) {
-				patience += standsAsideWithin
+			for _, o := range v.waits {
+				if o.ask.table == w.ask.table && r.faultDelaysAnswer(o) {
+					patience += o.ask.standsAsideWithin()
+				}
 			}
 			if idle == nil {
 				idle = map[*ask]time.Duration{}
@@ -433,8 +435,13 @@ func (r *run) auditQueues() {
 	r.graph.idle = idle
 }
 
-// standsAsideWithin is how long a replacement keeps its reservation without an answer, when that is late for the fourth time.
-const standsAsideWithin = 4 * wire.LongAfter
+// standsAsideWithin is how long a replacement may keep its reservation without an answer. That grows after three late ones.
+func (a *ask) standsAsideWithin() time.Duration {
+	if a.questions <= mostLongWaits {
+		return wire.LongAfter
+	}
+	return wire.LongAfter << min(a.questions-2, 7)
+}
 
 // faultDelaysAnswer reports whether w is a replacement that would be granted if its owner and its client could talk.
 func (r *run) faultDelaysAnswer(w wait) bool {

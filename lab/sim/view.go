@@ -59,6 +59,7 @@ type ask struct {
 	outside    bool // it is kept outside a gate
 	wasOutside bool
 	waitedLong bool
+	questions  int     // how often its client has been asked which calls have returned
 	calls      []*call // it belongs to one of these
 	cycles     []*knot // those that it has been in
 
@@ -152,6 +153,9 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	t := r.txns[deadlock.TxnID{Client: c.Holder.ID(), Seq: m.Txn}]
 	if m.Kind == wire.Kind_QUEUED && (m.Obstacle != nil || m.Confined) {
 		t.asks[m.Id].noteLongWait()
+	}
+	if m.Kind == wire.Kind_WHICH_KEPT {
+		t.asks[m.Id].questions++
 	}
 	switch {
 	case m.Kind == wire.Kind_BLOCKING || m.Kind == wire.Kind_PROBED:
