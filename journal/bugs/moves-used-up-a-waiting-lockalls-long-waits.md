@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** What the parts need together does not move with the shard. The next owner grants the part that waited, and the other then waits for the same holder. The client counted that as another long wait, and after three a call keeps its parts.
 
-**Fix.** When such a part is granted in another epoch than the one in which it waited, the client takes that wait off the count (`grantedProvisionally` in `holder/span.go`).
+**Fix.** When such a part is granted in another epoch than the one in which it waited, the client takes that wait, and that swap, off its counts (`grantedProvisionally` in `holder/span.go`).
 
 **Cost.** If the holder does go during the move, the call may stand back for one more long wait.
 

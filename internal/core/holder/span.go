@@ -432,7 +432,8 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 	} else if p == c.lead {
 		if c.heeded && c.replaces && c.leadOnly && c.heededIn != br.shard.epoch {
 			// The next owner has not learnt what the lead needed with the other parts. The same wait will begin again, and counts once.
-			c.longWaits = max(c.longWaits-1, 0)
+			// Nor does this swap count towards an endless run of them.
+			c.longWaits, c.swaps = max(c.longWaits-1, 0), c.swaps-1
 		}
 		if c.replaces {
 			h.noteSwap(c)
