@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -10,8 +9,9 @@ import (
 )
 
 const (
-	defaultLease = 1500 * time.Millisecond
-	reapGrace    = 50 * time.Millisecond
+	defaultLease  = 1500 * time.Millisecond
+	harmlessBreak = time.Second // rule 17
+	reapGrace     = 50 * time.Millisecond
 )
 
 // A pulse is how a client process was last known to run. Silence alone proves nothing, since a recorder may stall
@@ -47,13 +47,20 @@ func (c *Checker) leaseOf(p *pulse) time.Duration {
 }
 
 // mayBeSilent reports whether an owner can have kept t's locks during p though it had not heard its client for the default lease (rule 14).
-// That takes a fault, and a longer lease or else a move, during which a lease does not run.
+// That takes a death or faults that outlast a harmless break, and a longer lease or else a move, during which a lease does not run.
 func (c *Checker) mayBeSilent(t *txn, p period) bool {
 	pulse := c.pulses[t.source]
 	p.from = p.from.Add(-defaultLease)
-	own := pulse != nil && pulse.dead || slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host != 0 && s.host == t.host && s.overlaps(p) })
-	nodes, long := c.nodeFaultNear(p, 0), c.leaseOf(pulse) > defaultLease
-	return long && (own || nodes) || own && (nodes || c.config.Moves)
+	dead := pulse != nil && pulse.dead
+	own, nodes, lasted := dead, false, c.config.Stalls
+	for _, s := range c.stalls {
+		if (s.host == 0 || s.host == t.host) && s.overlaps(p) {
+			own, nodes = own || s.host != 0, nodes || s.host == 0
+			lasted += min(s.to, p.to, c.now).Sub(s.from) + onset
+		}
+	}
+	long := c.leaseOf(pulse) > defaultLease
+	return (dead || lasted > harmlessBreak) && (long && (own || nodes) || own && (nodes || c.config.Moves))
 }
 
 // silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.

@@ -102,7 +102,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if (holding == nil || c.possiblyHeldDuring(holding, k)) && k.search != search && c.possiblyOut(k).overlaps(wait) && k.firstBlocker() != nil {
+			if (holding == nil || c.possiblyHeldDuring(holding, k) || c.mayBeStranded(holding, k)) && k.search != search && c.possiblyOut(k).overlaps(wait) && k.firstBlocker() != nil {
 				k.search, ring = search, append(ring, k)
 			}
 		}
@@ -119,7 +119,9 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 			case b.txn != victim:
 				visit(b.txn, b)
 			default:
-				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool { return c.possiblyHeldDuring(b, k) })
+				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool {
+					return c.possiblyHeldDuring(b, k) || !k.isOnlyCall() && c.mayBeStranded(b, k) // rule 2
+				})
 			}
 			first = cmp.Or(first, b.txn)
 			lone = lone && b.txn == first
@@ -138,13 +140,10 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
 // But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another needs the replacement.
-// And a silent client cannot give a part back.
 func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
-	case (cl.call == k && k.table.id.IsSharded() || cl.call != k && k.joined() && cl.together == k.together) && c.mayBeSilent(k.txn, k.possiblyWaiting()):
-		return true
 	case cl.call == k:
 		return false
 	case k.joined() && cl.together == k.together:
@@ -153,6 +152,15 @@ func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
 	}
 	return cl.asked <= k.possiblyWaiting().to
 }
+
+// mayBeStranded reports whether cl may be a part of k's own call, which a silent client cannot give back.
+func (c *Checker) mayBeStranded(cl *claim, k *call) bool {
+	isPart := cl.call == k && k.table.id.IsSharded() || cl.call != k && k.joined() && cl.together == k.together
+	return isPart && cl.kind != reach && c.mayBeSilent(k.txn, k.possiblyWaiting())
+}
+
+// isOnlyCall reports whether k's transaction has made no other call.
+func (k *call) isOnlyCall() bool { return k.txn.calls == len(k.requests()) }
 
 func (c *Checker) countVictim(k *call, ring []*call) {
 	if ring == nil {

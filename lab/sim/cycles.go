@@ -69,10 +69,11 @@ func (r *run) findEdges() {
 }
 
 // isHard reports whether e can end only with a victim. A silent client cannot give a part back (rule 2).
-func (r *run) isHard(e edge) bool { return !e.soft || e.holder.isOutOfReach(r.Now) }
+func (r *run) isHard(e edge) bool { return !e.soft || e.holder.isOutOfReach(e.shard, r.Now) }
 
-func (t *txn) isOutOfReach(at time.Duration) bool {
-	return t.outOfReachAt != 0 && t.outOfReachAt >= at-2*deadlock.SweepPatience
+func (t *txn) isOutOfReach(shard int, at time.Duration) bool {
+	last, was := t.outOfReachAt[shard]
+	return was && last >= at-2*deadlock.SweepPatience
 }
 
 func (r *run) showKnots() {
@@ -93,7 +94,7 @@ func (r *run) showKnots() {
 
 // noteSilent finds those whom rule 14 lets n pass over.
 func (r *run) noteSilent(n *world.Node) {
-	for _, v := range r.views {
+	for shard, v := range r.views {
 		if v.node != n || !v.open {
 			continue
 		}
@@ -107,8 +108,11 @@ func (r *run) noteSilent(n *world.Node) {
 		}
 		for i := range v.holds {
 			if t := v.holds[i].txn; silent(t) {
-				was := t.isOutOfReach(r.Now)
-				if t.outOfReachAt = r.Now; !was {
+				was := t.isOutOfReach(shard, r.Now)
+				if t.outOfReachAt == nil {
+					t.outOfReachAt = map[int]time.Duration{}
+				}
+				if t.outOfReachAt[shard] = r.Now; !was {
 					r.showKnots()
 				}
 			}
@@ -243,7 +247,7 @@ func (a *ask) isWeakestAt(weight int64) bool {
 			return true
 		}
 		// Rule 2 spares a silent client's transaction that has nothing but parts, also where it is heard.
-		if t != v && t.isOutOfReach(a.failedAt) && slices.ContainsFunc(a.cycles, func(k *knot) bool { return k.entersOnlyByParts(t) }) {
+		if t != v && !e.ask.followsAGrant() && slices.ContainsFunc(a.cycles, func(k *knot) bool { return k.entersByStrandedPart(t, a.failedAt) }) {
 			return true
 		}
 		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
@@ -258,10 +262,16 @@ func (a *ask) isWeakestAt(weight int64) bool {
 	return false
 }
 
-// entersOnlyByParts reports whether t is in k, and all the edges to it there are soft.
-func (k *knot) entersOnlyByParts(t *txn) bool {
+// followsAGrant reports whether a's transaction had been granted a key for good when it asked, so that a's owner knows of that.
+func (a *ask) followsAGrant() bool {
+	return !slices.ContainsFunc(a.calls, func(c *call) bool { return c.locked <= a.txn.Carried })
+}
+
+// entersByStrandedPart reports whether all the edges to t in k are soft, and one is at an owner that did not hear t's client.
+func (k *knot) entersByStrandedPart(t *txn, at time.Duration) bool {
 	edges := where(k.edges, func(e edge) bool { return e.holder == t })
-	return len(edges) > 0 && !slices.ContainsFunc(edges, func(e edge) bool { return !e.soft })
+	stranded := func(e edge) bool { return t.isOutOfReach(e.shard, at) }
+	return slices.ContainsFunc(edges, stranded) && !slices.ContainsFunc(edges, func(e edge) bool { return !e.soft })
 }
 
 // judgeVictim follows a client's learning that t is one.

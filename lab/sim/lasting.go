@@ -59,7 +59,6 @@ func (p *profile) addCrowd(random *rand.Rand) {
 	}
 	if random.IntN(3) == 0 && p.roundTrip == 0 {
 		p.crowd = 4 + random.IntN(12)
-		p.cluster.Lateness = 0 // an owner that says that it is overloaded may refuse some of a crowd
 	}
 }
 

@@ -90,8 +90,11 @@ func (o *Owner) isSilent(c *client) bool { return o.silence(c) >= silentAfter }
 
 // isNearlySilent is false of a client that will be reaped first.
 func (o *Owner) isNearlySilent(c *client) bool {
-	return o.silence(c) >= nearlySilentAfter && c.expires > c.heard.Add(silentAfter)
+	return o.silence(c) >= nearlySilentAfter && c.outlastsSilence()
 }
+
+// outlastsSilence reports whether c would still have its locks when the default lease would have reaped it.
+func (c *client) outlastsSilence() bool { return c.expires > c.heard.Add(silentAfter) }
 
 // passesOver reports whether a sweep may choose another member in place of rec, on the cycle of those members.
 func (o *Owner) passesOver(rec *record, members uint64) bool {
@@ -170,14 +173,15 @@ func (o *Owner) needsRollCall(j *SweepJob, was *wire.Sighting, w *waitingCall) b
 
 // attendance reports whether a call has waited at a time when all the edges of its cycle had been gathered, and whether that is known yet.
 // Nothing but its client's word shows that: whatever else a slow link delivers may have left before the call returned.
-// The victim's client gives its word by accepting the verdict, so it need only be in touch.
+// The victim's client gives its word by accepting the verdict, so it need only be in touch, if its lease would end the cycle in time
+// should the verdict be lost. One with a longer lease must answer: it may be heard and not hear, and a verdict leaves no edge for a later sweep.
 //
 // No sweep waits for an overloaded link. In a flood there always is one, and every other cycle would wait with it.
 func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited, known bool) {
 	c, w, roll := rec.client, rec.waitingCall(was.Hop.Call), o.firstRoll(j, was)
 	over, inTouch := o.now.Sub(j.began) >= rollPatience || c.credit.overloaded(o.now), o.now.Sub(w.link.heard) < rollPatience
 	switch {
-	case w.answered >= roll, over && inTouch && was.OfVictim:
+	case w.answered >= roll, over && inTouch && was.OfVictim && !c.outlastsSilence():
 		return true, true
 	case !over:
 		return false, false

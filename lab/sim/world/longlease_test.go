@@ -365,6 +365,33 @@ func TestACycleOfSilentMembersHidesNoOther(t *testing.T) {
 	}
 }
 
+// The weaker is still heard, but has stopped hearing before the cycle closes. A verdict would only withdraw its call.
+func TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear(t *testing.T) {
+	for _, gap := range []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond} {
+		d := newBed(1, time.Millisecond)
+		patient := d.AddClient(30 * time.Second)
+		d.run(time.Second)
+		tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
+		d.take(a, tables[0], 1)
+		d.take(a, tables[1], 9) // or it would give up on that owner, and withdraw its call
+		d.take(b, tables[1], 1, 2, 3)
+		a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+		d.run(50 * time.Millisecond)
+		for _, n := range d.Nodes {
+			d.Deafen(n.Host, patient.Host, 5*time.Second)
+		}
+		d.run(gap)
+		b.lock(tables[0], keyspace.Exclusive, 1, func(error) { b.release() })
+		d.Nodes[0].sweepEagerly()
+		if d.run(wire.CycleBound); !errors.Is(b.Cause(), deadlock.Err) {
+			t.Errorf("the cycle closed %v after the cut, and 2 s later the one that can be told has ended with: %v", gap, b.Cause())
+		}
+		if d.run(6 * time.Second); a.Cause() != nil {
+			t.Errorf("the cycle closed %v after the cut, and the one that is back has ended with: %v", gap, a.Cause())
+		}
+	}
+}
+
 // The verdict has withdrawn the victim's call, but only its lease frees its locks.
 func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
 	suite.KnownIssue(t)
@@ -537,6 +564,86 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAnotherKeyInTheWay(t *testing.
 	s.other.start(both, both.SetLock(64, keyspace.Table(s.tables[0]), keyspace.Exclusive, false, consecutive(1, 2)), ignore)
 	if s.run(wire.CycleBound); s.other.lost() || !s.silent.lost() {
 		t.Errorf("the stronger has ended with %v, and the weaker with %v", s.other.Cause(), s.silent.Cause())
+	}
+}
+
+// Rule 14. It is heard where it waits, and holds a key that is in nobody's way. So it has made two calls, and has its true rank.
+func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+	b.Priority = 1
+	d.take(a, tables[2], 1)
+	d.take(b, tables[1], 1)
+	strand(d, tables[0], tables[2], a)
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	b.lock(tables[0], keyspace.Exclusive, 7, ignore)
+	if d.run(wire.CycleBound); b.Cause() != nil || !errors.Is(a.Cause(), deadlock.Err) {
+		t.Errorf("the stronger has ended with %v, and the weaker with %v", b.Cause(), a.Cause())
+	}
+}
+
+// lockBoth starts a LockAll of one key in each of two tables.
+func lockBoth(x *txn, first, second, key int, then func(error)) *holder.Call {
+	all, keys := new(holder.Call), []keyspace.Key{keyspace.Int(int64(key))}
+	x.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(first), Mode: keyspace.Exclusive, Keys: keys}, {Table: keyspace.Table(second), Mode: keyspace.Exclusive, Keys: keys},
+	}), then)
+	return all
+}
+
+// strand leaves x with key 7 of a table as the part of a call that has failed. Its client is cut off from that owner for 10 s.
+func strand(d *bed, table, busy int, x *txn) {
+	earlier, obstacle := d.begin(x.client), d.begin(d.Clients[2])
+	d.take(earlier, table, 9) // so that it has its links, and both parts leave at once
+	d.take(earlier, busy, 9)
+	earlier.release()
+	d.take(obstacle, busy, 7)
+	all := lockBoth(x, table, busy, 7, ignore)
+	d.run(750 * time.Microsecond)
+	d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 10*time.Second)
+	x.timeOut(all, 0)
+	d.run(holder.WithdrawPatience + 10*time.Millisecond)
+	obstacle.release()
+}
+
+// Each is heard where it waits, and has made two calls, so rule 2 protects neither.
+func TestACycleOfTwoStrandedPartsEndsInTime(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	clients := []*Client{d.AddClient(30 * time.Second), d.AddClient(30 * time.Second)}
+	d.run(time.Second)
+	tables, pair, ended := d.apart(4), []*txn{d.begin(clients[0]), d.begin(clients[1])}, false
+	for i, x := range pair {
+		strand(d, tables[i], tables[2+i], x)
+	}
+	for i, x := range pair {
+		x.lock(tables[1-i], keyspace.Exclusive, 7, func(error) { ended = true })
+	}
+	if d.run(wire.CycleBound); !ended {
+		t.Error("after 2 s both still wait")
+	}
+}
+
+// Both keys were taken, so the LockAll waits only for the first. That is granted unheard, and the holder of the second asks for it.
+func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b, first := d.apart(2), d.begin(patient), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	d.take(first, tables[0], 1)
+	d.take(b, tables[1], 1)
+	lockBoth(a, tables[0], tables[1], 1, ignore)
+	d.run(50 * time.Millisecond)
+	d.Pause(&patient.Process, 10*time.Second)
+	first.release()
+	d.run(50 * time.Millisecond)
+	ended := false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	if d.run(wire.CycleBound); !ended {
+		t.Error("after 2 s the one that can be told still waits")
 	}
 }
 
