@@ -10,7 +10,7 @@ Ids: none (found later). State: fixed.
 
 That alone took the slowest cycle after a break in a simulated flood to 2.5 s, and a tangle of two slow clients to 2.3 s. Four more rules bring both back within the bound:
 
-- The victim's own answer is not needed, since its client accepts a verdict only for a call that waits.
+- The victim's own answer is not needed, since its client accepts a verdict only for a call that waits. Under a longer lease that holds [only on an overloaded link](a-verdict-goes-to-a-client-that-cannot-hear.md).
 - A sweep does not wait for an overloaded link. It asks once, and the sweeps that follow look for the answer.
 - A call that is asked again on a new connection answers every roll call from before that connection was welcomed.
 - For a second after a client has been late with an answer, that owner sends it no probes that multiply. They were what the roll calls queued behind.

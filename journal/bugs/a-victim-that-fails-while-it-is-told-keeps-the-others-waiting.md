@@ -17,6 +17,8 @@ Ids: none (found later). State: open.
 
 To keep the edge until the client acknowledges the verdict, and to pass the member over once it is silent, only picks the other side of step 5: it gives X a second victim. To reap a victim that has fallen silent frees its locks before it can undo its work, and takes them from a client that would have refused the verdict. Both give a wrong answer to save a wait, so neither was built. As it stands the owner has chosen exactly one victim within 2 s, and B waits as it would for any lock of a failed client. Under the default lease that wait ends in time.
 
+The proof is for a client that is well until the verdict. It does not cover one that [stopped hearing earlier](a-verdict-goes-to-a-client-that-cannot-hear.md). That is mended, but for a moment on an overloaded link, which is a choice and no impossibility.
+
 The simulator has shown the other side of that choice, at seeds 6002758 and 2007003362 of an earlier commit. There the victim had a second call on the cycle, accepted the verdict, and was cut off before it could withdraw that call. Its owner passed the call over, and the cycle had two victims. The same scene with the verdict lost is `TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim`, which needs that victim for its 2 s.
 
 **Cost.** None.

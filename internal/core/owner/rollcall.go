@@ -173,15 +173,14 @@ func (o *Owner) needsRollCall(j *SweepJob, was *wire.Sighting, w *waitingCall) b
 
 // attendance reports whether a call has waited at a time when all the edges of its cycle had been gathered, and whether that is known yet.
 // Nothing but its client's word shows that: whatever else a slow link delivers may have left before the call returned.
-// The victim's client gives its word by accepting the verdict, so it need only be in touch, if its lease would end the cycle in time
-// should the verdict be lost. One with a longer lease must answer: it may be heard and not hear, and a verdict leaves no edge for a later sweep.
+// The victim's client gives its word by accepting the verdict, so it may be enough that it is in touch.
 //
 // No sweep waits for an overloaded link. In a flood there always is one, and every other cycle would wait with it.
 func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited, known bool) {
 	c, w, roll := rec.client, rec.waitingCall(was.Hop.Call), o.firstRoll(j, was)
 	over, inTouch := o.now.Sub(j.began) >= rollPatience || c.credit.overloaded(o.now), o.now.Sub(w.link.heard) < rollPatience
 	switch {
-	case w.answered >= roll, over && inTouch && was.OfVictim && !c.outlastsSilence():
+	case w.answered >= roll, over && inTouch && was.OfVictim && o.mayTellUnasked(c):
 		return true, true
 	case !over:
 		return false, false
@@ -192,6 +191,13 @@ func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited
 		c.lateAt = o.now
 	}
 	return false, true
+}
+
+// mayTellUnasked reports whether a verdict may go to a client that has not answered its roll call. It may be heard and not hear,
+// and a verdict leaves no edge for a later sweep. The default lease ends that wait in time. Under a longer one the client must answer,
+// unless its answer has to queue on an overloaded link and its requests say that it hears.
+func (o *Owner) mayTellUnasked(c *client) bool {
+	return !c.outlastsSilence() || c.credit.overloaded(o.now) && o.silence(c) < rollPatience
 }
 
 // unansweredCycles are those for which a sweep has had no answer in time, each with its first roll call. A later sweep that finds

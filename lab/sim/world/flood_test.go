@@ -120,11 +120,11 @@ func TestSmallHoldersThatEndTogetherDoNotBuryASlowOwner(t *testing.T) {
 // ringsInAFlood is "rowlock-lab chaos flood" in simulated time: 200 clients offer two slow owners 16,000 transactions a second,
 // and each group of 50 is cut off for 0.9 s in turn. Rings of two close in the 0.9 s before their own group's break,
 // so each meets one break at most. It returns how long they stood, the longest first.
-func ringsInAFlood(seed uint64) (stood []time.Duration) {
+func ringsInAFlood(seed uint64, lease time.Duration) (stood []time.Duration) {
 	const groups, each, length, broken = 4, 50, 12 * time.Second, 900 * time.Millisecond
 	o := &overload{bed: newBed(seed, 200*time.Microsecond)}
 	for len(o.Clients) < groups*each {
-		o.AddClient(holder.DefaultLease).Host = o.Clients[0].Host
+		o.AddClient(lease).Host = o.Clients[0].Host
 	}
 	o.run(time.Second)
 	o.slow, o.other = o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
@@ -176,9 +176,18 @@ func ringsInAFlood(seed uint64) (stood []time.Duration) {
 func TestABreakInAFloodLeavesEveryCycleItsBound(t *testing.T) {
 	suite.Long(t)
 	for seed := range uint64(4) {
-		stood := ringsInAFlood(1 + seed)
+		stood := ringsInAFlood(1+seed, holder.DefaultLease)
 		if t.Logf("seed %d: the slowest of %d cycles stood for %v", 1+seed, len(stood), stood[:3]); stood[0] > wire.CycleBound {
 			t.Fail()
+		}
+	}
+}
+
+func TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	for seed := range uint64(4) {
+		if stood := ringsInAFlood(1+seed, 30*time.Second); stood[0] > wire.CycleBound {
+			t.Errorf("seed %d: the slowest of %d cycles stood for %v", 1+seed, len(stood), stood[:3])
 		}
 	}
 }
