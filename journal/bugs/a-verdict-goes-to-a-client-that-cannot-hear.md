@@ -12,4 +12,4 @@ On an overloaded link it is still enough that the client's requests say that it 
 
 **Cost.** If a sweep's victim has a longer lease and a round trip of over 0.2 s, its cycle takes that round trip and another sweep more.
 
-**Test.** `TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear` in `lab/sim/world/longlease_test.go`.
+**Test.** `TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear` in `lab/sim/world/longlease_test.go`. `TestNoVerdictGoesToAMemberThatHasJustStoppedHearingOnAnOverloadedLink` in `overload_test.go` shows what is left.

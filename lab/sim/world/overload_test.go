@@ -14,6 +14,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -194,5 +195,33 @@ func TestASweepAtAnOverloadedOwnerChoosesNoVictimForACallThatHasReturned(t *test
 	a.release()
 	if o.run(2 * time.Second); outcome != nil {
 		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
+	}
+}
+
+// The weaker's link is overloaded, so a sweep does not wait for its answer. It stops hearing just as the cycle closes.
+func TestNoVerdictGoesToAMemberThatHasJustStoppedHearingOnAnOverloadedLink(t *testing.T) {
+	suite.KnownIssue(t)
+	o := newCrowd(4)
+	patient := o.AddClient(30 * time.Second)
+	o.run(time.Second)
+	a, b := o.begin(patient), o.begin(o.Clients[1])
+	b.Priority = 1
+	o.take(a, o.other, -1)
+	o.take(a, o.slow, -2)
+	o.take(b, o.slow, -1)
+	a.lock(o.slow, keyspace.Exclusive, -1, ignore)
+	o.run(50 * time.Millisecond)
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	for range 3 * 2500 * 2 {
+		o.After(o.Between(0, time.Second), func() { o.transact(patient, false) })
+	}
+	o.run(time.Second)
+
+	o.Deafen(o.Nodes[1].Host, patient.Host, 10*time.Second)
+	ended := false
+	b.lock(o.other, keyspace.Exclusive, -1, func(error) { ended = true })
+	o.Nodes[0].sweepEagerly()
+	if o.run(wire.CycleBound + time.Second); !ended && a.Cause() == nil {
+		t.Error("no member has been told, and the other still waits")
 	}
 }
