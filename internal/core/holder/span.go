@@ -438,9 +438,6 @@ func (h *Holder) grantedProvisionally(r *request) (whole bool) {
 		if c.replaces {
 			h.noteSwap(c)
 		}
-		if !c.next {
-			c.leadIsNext() // or each part that was given back would become the lead in turn, and take a round trip
-		}
 		h.setLead(c, nil, false)
 	}
 	goesOn := true
