@@ -11,6 +11,7 @@ import (
 	"rowlock"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // dialsDuringAPause has ten clients hold a lock each at an owner that then pauses, and counts the connections that they ask for meanwhile.
@@ -124,10 +125,22 @@ func TestClientsWithWrappedConnectionsDoNotStormAPausedOwner(t *testing.T) {
 // lockAfterASilentDeath has a client hold a lock through a transparent proxy, whose connections then die without a word.
 // New ones work at once. It returns the outcome of the transaction's next call.
 func lockAfterASilentDeath(t *testing.T, lease time.Duration) error {
+	return lockAfterADeathBehind(t, lease, func(conn net.Conn, _ bool) net.Conn { return conn })
+}
+
+// Each connection goes through finish before the client gets it.
+func lockAfterADeathBehind(t *testing.T, lease time.Duration, finish func(conn net.Conn, afterDeath bool) net.Conn) error {
 	cluster, table := localtest.Start(t, local.Config{}), newTable()
 	var dead atomic.Pointer[atomic.Bool]
-	dead.Store(new(atomic.Bool))
-	proxied := rowlock.WithDialer(func(_ context.Context, addr string) (net.Conn, error) { return throughProxy(addr, true, dead.Load()) })
+	first := new(atomic.Bool)
+	dead.Store(first)
+	proxied := rowlock.WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+		conn, err := throughProxy(addr, true, dead.Load())
+		if err != nil {
+			return nil, err
+		}
+		return finish(conn, first.Load()), nil
+	})
 	txn := dial(t, cluster, proxied, rowlock.WithLease(lease)).Begin()
 	lock(t, txn, table, x, 1)
 	dead.Swap(new(atomic.Bool)).Store(true)
@@ -145,6 +158,25 @@ func TestAClientWithALongLeaseReplacesADeadConnectionThatSeemsSound(t *testing.T
 
 func TestASilentBreakBehindATransparentProxyLosesNothing(t *testing.T) {
 	wantErr(t, lockAfterASilentDeath(t, 1500*time.Millisecond), nil)
+}
+
+// A tunnel has died with the connection, and takes half a second to come back.
+func slowAfterDeath(conn net.Conn, afterDeath bool) net.Conn {
+	if afterDeath {
+		time.Sleep(500 * time.Millisecond)
+	}
+	return conn
+}
+
+func TestAWrappedConnectionIsReplacedInTimeThoughTheDialIsSlow(t *testing.T) {
+	wantErr(t, lockAfterADeathBehind(t, 1500*time.Millisecond, func(conn net.Conn, afterDeath bool) net.Conn {
+		return struct{ net.Conn }{slowAfterDeath(conn, afterDeath)}
+	}), nil)
+}
+
+func TestSoIsOneThatSeemsSoundBehindAProxy(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	wantErr(t, lockAfterADeathBehind(t, 1500*time.Millisecond, slowAfterDeath), nil)
 }
 
 type connWithoutAddress struct{ net.Conn }

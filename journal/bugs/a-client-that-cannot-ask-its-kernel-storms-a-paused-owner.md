@@ -1,6 +1,6 @@
 # A client that could not ask its kernel dialled an owner that was only paused every 80 ms
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **How it showed.** Ten clients whose dialer wraps its connections made well over a hundred while their owner paused for 2 s. With 200 such clients on [a thin path](../dial-storms.md#trials), a pause of a second aborted a settlement in every run.
 
@@ -8,21 +8,21 @@ Ids: none (found later). State: fixed.
 
 **Cause.** A client spared a silent owner only if its kernel showed that what is sent is acknowledged. It can ask only on Linux, and only about a plain TCP connection.
 
-**Fix.** Such a client now waits, like the others, until a request has gone unanswered for a second. It then dials every 80 ms, as after a break, until an attempt is accepted. That shows on any system that the other kernel is there, so it keeps [the slow pace](a-transparent-proxy-passes-for-the-nodes-kernel.md) from then on (`mayHelpUnseen` in `driver/dial.go`). A client whose lease is shorter than the default cannot wait for that second, and dials as before.
+**Fix.** Such a client dials after 0.6 s and every 80 ms, as before, but only until an attempt is accepted. That shows on any system that the other kernel is there, so it keeps [the slow pace](a-transparent-proxy-passes-for-the-nodes-kernel.md) from then on (`mayHelpUnseen` in `driver/dial.go`). A client whose lease is shorter than the default dials as before.
 
-A tester of the running system broke that. With a dialer that takes 0.3 s, as a tunnel may, one dead connection aborted 40 clients of 40. So attempts now begin earlier by as long as the connection in use took to make. The trials below predate this.
+The first fix also waited until a request had gone unanswered for a second, which did better on the thin path. Testers of the running system broke it twice. With a dialer that takes 0.3 s, as a tunnel may, one dead connection aborted 40 clients of 40. Beginning earlier by as long as the last dial took did not help if that had been quick. A dead connection is the more ordinary fault, so that wait is gone, and **on the thin path a pause can still abort a settlement,** as it did in one trial of four.
 
 The trial on the thin path was run again, with clients that did not ask their kernel:
 
 | rule | runs in which the settlement failed | connections asked for |
 | --- | --- | --- |
 | as it was | 4 of 4 | about 2,100 |
-| dial after 0.6 s as before, and slow down once an attempt is accepted | 1 of 4 | 400 to 800 |
-| wait for the second, and slow down once an attempt is accepted (**kept**) | 0 of 15 | 70 to 125 |
+| dial after 0.6 s as before, and slow down once an attempt is accepted (**kept**) | 1 of 4 | 400 to 800 |
+| wait for the second, and slow down once an attempt is accepted | 0 of 15 | 70 to 125 |
 | wait for the second, and keep the slow pace in any case | 0 of 6 | 60 to 160 |
 
 The last rule would leave only 70 ms of the lease after some breaks of just under a second.
 
-**Cost.** Such a client replaces a dead connection 0.4 s later than before. After any silent break it then has only the 0.2 to 0.5 s of its lease that it used to have after the longest.
+**Cost.** If the accepted attempt leads nowhere, as through a proxy during a break, the next comes up to 0.4 s later.
 
-**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` and `TestWithoutAKernelToAskASlowAttemptBeginsInTime` in `internal/client/driver/dial_test.go`.
+**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` and `TestAWrappedConnectionIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` in `internal/client/driver/dial_test.go`.

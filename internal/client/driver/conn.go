@@ -20,7 +20,6 @@ type conn struct {
 	driver      *Driver
 	stream      *transport.Conn
 	link        *holder.Link
-	took        time.Duration // to make it
 	closing     atomic.Bool
 	busy        atomic.Bool  // its last read woke several callers
 	linger      atomic.Int64 // the time.Duration for which the node last asked that requests be gathered

@@ -31,8 +31,8 @@ import (
 // acknowledges, whose own connection is dead, and which accepts attempts that lead nowhere. So one is made when the longest break would be over,
 // and another a little later, since the break may have begun after the request arrived. Then the three rules hold.
 //
-// A client that cannot ask its kernel whether the connection is sound waits for that moment too. It then dials at the holder's pace,
-// as after a break, until an attempt is accepted. That shows as much as its kernel could have.
+// A client that cannot ask its kernel whether the connection is sound dials at the holder's pace, as after a break, until an attempt is accepted.
+// That shows as much as its kernel could have. It must not wait for that moment first: nothing tells it how long its next dial will take.
 const (
 	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
 	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
@@ -116,8 +116,7 @@ func (a *attempts) mayHelpUnseen(addr string, c *conn, now clock.Time) bool {
 			accepted = accepted || p.accepted != 0
 		}
 	})
-	// A tunnel can take far longer to connect than its round trips suggest.
-	return now.Add(c.took) >= c.breakOver() && !accepted || a.mayHelp(addr, c, now)
+	return !accepted || a.mayHelp(addr, c, now)
 }
 
 // breakOver is when a break that has silenced c would end at the latest, if it began before the first request that is unanswered.
@@ -173,7 +172,7 @@ func (d *Driver) connect(addr string) {
 	if err == errNeedless {
 		return
 	}
-	c := &conn{driver: d, stream: stream, took: time.Since(began)}
+	c := &conn{driver: d, stream: stream}
 	d.withUrgency(func(h *holder.Holder, now clock.Time) {
 		if err != nil {
 			h.DialFailed(addr, err)

@@ -140,14 +140,15 @@ func TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted(t *testing.T) {
 		acceptedFrom time.Duration
 		want         []time.Duration
 	}{
-		{0, []time.Duration{1000, 1200}},
-		{1150 * time.Millisecond, []time.Duration{1000, 1100, 1200}},
-		{time.Hour, []time.Duration{1000, 1100, 1200, 1300, 1400}},
+		{0, []time.Duration{600, 1000, 1200}},
+		{1150 * time.Millisecond, []time.Duration{600, 700, 800, 900, 1000, 1100, 1200}},
+		{time.Hour, []time.Duration{600, 700, 800, 900, 1000, 1100, 1200, 1300, 1400}},
 	} {
 		var a attempts
 		var began []time.Duration
 		silent := &conn{echo: answered, asked: answered}
-		for since := time.Duration(0); since < wire.DefaultLease; since += 100 * time.Millisecond {
+		const holderAsks = 600 * time.Millisecond
+		for since := holderAsks; since < wire.DefaultLease; since += 100 * time.Millisecond {
 			if now := answered.Add(since); a.mayHelpUnseen("node:1", silent, now) {
 				next := &attempt{began: now}
 				if since >= c.acceptedFrom {
@@ -160,14 +161,6 @@ func TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted(t *testing.T) {
 		if !slices.Equal(began, c.want) {
 			t.Errorf("accepted after %v: attempts began after %d ms, and should have after %d", c.acceptedFrom, began, c.want)
 		}
-	}
-}
-
-func TestWithoutAKernelToAskASlowAttemptBeginsInTime(t *testing.T) {
-	const answered, took = clock.Time(time.Hour), 400 * time.Millisecond
-	silent := &conn{echo: answered, asked: answered, took: took}
-	if !new(attempts).mayHelpUnseen("node:1", silent, answered.Add(wire.LongestBreak-took)) {
-		t.Error("no attempt begins that would be done when the longest break is")
 	}
 }
 

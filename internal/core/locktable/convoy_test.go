@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
+
+	"rowlock/lab/suite"
 )
 
 // A transaction that is tried again and again, and joins a chain of waiters each time, is no jam.
@@ -55,6 +57,25 @@ func TestAJamThatNeverChangesStillLetsTheOldestIn(t *testing.T) {
 			t.Errorf("it was outside for %d ticks", ticks)
 		}
 	}
+}
+
+// The caller gives up after three seconds, and tries again.
+func TestSoItDoesThoughThatCallerIsImpatient(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 10, 1<<30)
+	r.jam()
+	for range 10 {
+		newcomer, _ := r.lockAs(false, 1, -1)
+		for range longestRest * 3 / 5 {
+			r.Admit()
+			r.drain()
+		}
+		if newcomer.HoldsAny() {
+			return
+		}
+		r.finish(newcomer)
+	}
+	t.Error("nobody was let in for 30 s")
 }
 
 func TestAGateThatHasStoppedCountingSomeHoldersStillSeesTheNextJam(t *testing.T) {

@@ -1,0 +1,13 @@
+# A slow dial comes too late if the dead connection seems sound
+
+Ids: none (found later). State: open.
+
+**Found by** a tester of the running system.
+
+**How it showed.** A client's dialer took 0.33 or 0.44 s, and returned a plain connection to a proxy. That connection died beyond the proxy. 48 clients of 60 were aborted, and none with quick dials.
+
+**Cause.** The proxy goes on acknowledging, so the client takes its owner for paused, and [dials only after a second](a-transparent-proxy-passes-for-the-nodes-kernel.md).
+
+**Fix.** None is in place. To begin earlier by as long as the last dial took was written, and left out without a trial: clients that start together all have slow handshakes, and would storm a paused owner again.
+
+**Test.** `TestSoIsOneThatSeemsSoundBehindAProxy` in `dial_linux_test.go`.

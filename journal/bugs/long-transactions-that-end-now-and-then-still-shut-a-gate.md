@@ -1,0 +1,13 @@
+# Long transactions that enter by `TryLock`, and end now and then, still keep a gate shut
+
+Ids: none (found later). State: open.
+
+**Found by** a tester of the running system.
+
+**How it showed.** 300 or 500 workers each claimed a row of one table by `TryLock`, queued in another for ten statements, and began again. A caller that asked for a free row of the first with a deadline of 3 s never got it, in six runs of seven. Callers without a deadline waited for 45 to 87 s in five runs of nine.
+
+**Cause.** This is what is left of [the gate that was shut for good](long-transactions-shut-a-gate-for-good.md). By reading, each holder that ends makes the jam seem to drain, and its successor is not kept out. That leaves the one call in 5 s, whose clock starts again whenever nobody is outside.
+
+**Fix.** Not tried. The gate could keep the time of its last admission while nobody is outside. That would not shorten the waits of many newcomers.
+
+**Test.** `TestSoItDoesThoughThatCallerIsImpatient` in `internal/core/locktable/convoy_test.go` shows the clock. The long waits have no test.
