@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"rowlock/lab/suite"
 )
 
 var seeds = flag.Int("seeds", 300, "how many seeds to try")
@@ -85,6 +87,17 @@ func TestEveryPromiseHoldsWhenCallsStepAside(t *testing.T) {
 	if sweep(t, firstCrowdedSeed, *seeds/6).SteppedAside < 20 {
 		t.Fatal("too little happened")
 	}
+}
+
+// Any change to the core can give a seed another course, so these may pass by chance.
+func TestAShortPauseOfAnOwnerMakesNoCallUnavailable(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 5040100889, 1)
+}
+
+func TestNoSeedHasAVictimOfACallThatHadReturned(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 1000920200, 1)
 }
 
 func TestASeedRepeatsItself(t *testing.T) {
