@@ -1,30 +1,44 @@
 -- Two transactions cannot replace a function at once, so they take turns. The number is "rowlock" in ASCII.
 select pg_advisory_xact_lock(x'726f776c6f636b'::bigint);
 
--- rowlock_fence returns the fence that a row is to have. A read may raise it, and a write must find its own.
--- "Not lower" would not do for a write: a row that was deleted and inserted again starts from 0.
-create or replace function rowlock_fence(stamped bigint, mine bigint, writing boolean) returns bigint language plpgsql as $$
-begin
-    if stamped > mine or writing and stamped <> mine then
-        raise serialization_failure using constraint = 'rowlock_fence',
-            message = format('the lock has been lost: the row has fence %s, not %s', stamped, mine);
-    end if;
-    return mine;
-end $$;
-
-create or replace function rowlock_all(changed bigint, expected bigint) returns void language plpgsql as $$
-begin
-    if changed <> expected then
-        raise serialization_failure using constraint = 'rowlock_fence',
-            message = format('the lock has been lost: only %s of %s rows still have their fence', changed, expected);
-    end if;
-end $$;
+-- Release 0.1.0 has the same two functions, and replaces them without taking its turn. So they are only made if they are missing,
+-- and a change to either needs a new name.
+do $missing$ begin
+if to_regprocedure('rowlock_fence(bigint, bigint, boolean)') is null then
+    -- rowlock_fence returns the fence that a row is to have. A read may raise it, and a write must find its own.
+    -- "Not lower" would not do for a write: a row that was deleted and inserted again starts from 0.
+    create function rowlock_fence(stamped bigint, mine bigint, writing boolean) returns bigint language plpgsql as $$
+    begin
+        if stamped > mine or writing and stamped <> mine then
+            raise serialization_failure using constraint = 'rowlock_fence',
+                message = format('the lock has been lost: the row has fence %s, not %s', stamped, mine);
+        end if;
+        return mine;
+    end $$;
+end if;
+if to_regprocedure('rowlock_all(bigint, bigint)') is null then
+    create function rowlock_all(changed bigint, expected bigint) returns void language plpgsql as $$
+    begin
+        if changed <> expected then
+            raise serialization_failure using constraint = 'rowlock_fence',
+                message = format('the lock has been lost: only %s of %s rows still have their fence', changed, expected);
+        end if;
+    end $$;
+end if;
+end $missing$;
 
 -- A statement of pgfence can set off others, by a trigger, a cascade or a function, and those have no fence. Nothing tells a trigger
 -- which statement has changed its row: a function runs at the same depth, and may write to the same table. So the guard adds each
 -- row to rowlock.unfenced, the statement takes off each of its own, and rowlock_close refuses the transaction if any is left.
-create or replace function rowlock_own(n bigint) returns bigint language plpgsql as $$
+-- An own row that no guard counts would hide one of the others, so its table must have the guard. rowlock.guarded is the last that had.
+create or replace function rowlock_own(n bigint, home oid) returns bigint language plpgsql as $$
 begin
+    if current_setting('rowlock.guarded') <> home::text then
+        if not exists (select from pg_trigger where tgrelid = home and tgname = 'rowlock_guard_rows') then
+            raise object_not_in_prerequisite_state using message = format('table %s lacks the guard of this release: call Install', home::regclass);
+        end if;
+        perform set_config('rowlock.guarded', home::text, true);
+    end if;
     perform set_config('rowlock.unfenced', (current_setting('rowlock.unfenced')::bigint - 1)::text, true);
     return n;
 end $$;

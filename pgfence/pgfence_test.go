@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -15,6 +16,7 @@ import (
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
+	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -112,6 +114,25 @@ func (b bank) wantBalances(want ...int64) {
 	if got, err := pgx.CollectRows(rows, pgx.RowTo[int64]); err != nil || !slices.Equal(got, want) {
 		b.Fatalf("the balances are %v (%v), want %v", got, err, want)
 	}
+}
+
+const installOfLastRelease = `create or replace function rowlock_guard() returns trigger language plpgsql as $$ begin
+		if current_setting('rowlock.fenced', true) is distinct from 'on' then raise 'it has no fence'; end if;
+		return null;
+	end $$;
+	create or replace trigger rowlock_guard before update or delete on accounts execute function rowlock_guard()`
+
+// addTotals makes a table whose one row a trigger changes with each balance.
+func (b bank) addTotals() pgfence.Table[int64] {
+	b.exec(`create table totals (id bigint primary key, total bigint not null);
+		insert into totals values (1, 0);
+		create function keep_total() returns trigger language plpgsql as 'begin update totals set total = total + 100; return null; end';
+		create trigger keep_total after update on accounts for each row execute function keep_total()`)
+	b.Cleanup(func() {
+		_, err := b.db.Exec(context.Background(), "drop table totals; drop function keep_total cascade")
+		b.must(err)
+	})
+	return pgfence.Table[int64]{Name: "totals", Key: "id", KeyType: "bigint", LockKey: rowlock.Int}
 }
 
 var scenes = map[string]func(bank){
@@ -269,11 +290,6 @@ var scenes = map[string]func(bank){
 		b.wantBalances(10, 7, 7)
 	},
 	"the last release's Install weakens no guard, and is not enough for this one": func(b bank) {
-		const installOfLastRelease = `create or replace function rowlock_guard() returns trigger language plpgsql as $$ begin
-				if current_setting('rowlock.fenced', true) is distinct from 'on' then raise 'it has no fence'; end if;
-				return null;
-			end $$;
-			create or replace trigger rowlock_guard before update or delete on accounts execute function rowlock_guard()`
 		b.exec(installOfLastRelease)
 		b.exec("create function meddle() returns bigint language sql as 'update accounts set balance = 120 where id = 2 returning 7'")
 		defer b.exec("drop function meddle")
@@ -288,6 +304,32 @@ var scenes = map[string]func(bank){
 		if err == nil || !strings.Contains(err.Error(), "call Install") {
 			b.Fatalf("got %v, want to be told to install", err)
 		}
+	},
+	"a table without this release's guard is refused though its trigger changes as many guarded rows": func(b bank) {
+		stamp := b.read(1)
+		b.exec("create table bare (like accounts); insert into bare select * from accounts; drop table accounts; alter table bare rename to accounts")
+		b.exec(installOfLastRelease)
+		b.must(b.addTotals().Install(b.Context(), b.db))
+		_, _, read := pgfence.Read(b.Context(), b.db, accounts, b.grant(2), []int64{2}, "balance", pgx.RowTo[int64])
+		for _, err := range []error{read, b.write(7, stamp)} {
+			if err == nil || !strings.Contains(err.Error(), "call Install") {
+				b.Errorf("got %v, want to be told to install", err)
+			}
+		}
+		b.wantBalances(10)
+	},
+	"Install leaves alone the functions that the last release is replacing": func(b bank) {
+		old, err := b.db.Begin(b.Context())
+		b.must(err)
+		defer old.Rollback(b.Context())
+		_, err = old.Exec(b.Context(), `do $$ begin
+			execute pg_get_functiondef('rowlock_fence'::regproc);
+			execute pg_get_functiondef('rowlock_all'::regproc);
+		end $$`)
+		b.must(err)
+		ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
+		defer cancel()
+		b.must(accounts.Install(ctx, b.db)) // if it waited for the other, it would fail when that commits
 	},
 	"several can install at once": func(b bank) {
 		errs := make([]error, 16)
@@ -329,7 +371,28 @@ var scenes = map[string]func(bank){
 	},
 }
 
-func TestFences(t *testing.T) {
+func TestFences(t *testing.T) { play(t, scenes) }
+
+func TestATriggerCannotChangeATableThatOnlyTheLastReleaseHasInstalled(t *testing.T) {
+	suite.KnownIssue(t)
+	play(t, map[string]func(bank){"by an update": func(b bank) {
+		stamp := b.read(1)
+		b.addTotals()
+		b.exec(strings.ReplaceAll(installOfLastRelease, "accounts", "totals"))
+		b.wantRefused("a trigger", b.write(7, stamp))
+	}})
+}
+
+func TestAnInstalledTableCanBeAttachedAsAPartition(t *testing.T) {
+	suite.KnownIssue(t)
+	play(t, map[string]func(bank){"to an installed one": func(b bank) {
+		b.exec("create table parent (like accounts) partition by range (id)")
+		b.must(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db))
+		b.exec("alter table parent attach partition accounts default")
+	}})
+}
+
+func play(t *testing.T, scenes map[string]func(bank)) {
 	url, stop, err := peer.ScratchPostgres(t.Context(), "--fsync=off")
 	if errors.Is(err, peer.ErrNotInstalled) {
 		localtest.Missing(t, err)

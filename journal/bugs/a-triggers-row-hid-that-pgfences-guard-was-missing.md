@@ -1,0 +1,13 @@
+# A trigger's row hid that pgfence's guard was missing
+
+Ids: fts2-1. State: fixed.
+
+**How it showed.** Only 0.1.0 had installed a table, whose trigger changed one row of a guarded table for each of its own. The package did not refuse it, and the holder of that row overwrote a committed update. A tester of the running system found it.
+
+**Cause.** [The check for a missing guard](the-last-releases-install-weakened-pgfences-guard.md) looked for a count below zero. The uncounted own row and the trigger's row cancelled out.
+
+**Fix.** The package asks PostgreSQL's catalog whether the table that each of its rows is in has the guard. [The opposite case](a-trigger-can-change-a-table-that-only-0-1-0-has-installed.md) is open.
+
+**Cost.** One look-up for each statement, and another whenever its next row is in another partition. That has not been measured.
+
+**Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a table without this release's guard.
