@@ -93,6 +93,7 @@ export class Client {
         const err = lossBehind(thrown, txn);
         await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
         if (!(err instanceof RowlockError && err.retryable)) throw err;
+        if (txn?.lackOfRoom) throw new RowlockError('limit', txn.lackOfRoom);
         options.signal?.throwIfAborted(); // its reason may be retryable itself, and then no attempt would wait for anything
         retryOf = txn ?? retryOf;
         if (!(yielded = err.kind === 'yield')) {

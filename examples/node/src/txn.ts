@@ -22,6 +22,7 @@ export interface Savepoint {
 
 // A rollback is given up once it has failed between so many answers of its node, which takes 3 s or more.
 const maxRebuffs = 30;
+const noRoom = 'this node has no more room'; // in the node's answer to one that might fit later
 
 // A call for locks that has not returned.
 interface OpenCall {
@@ -38,6 +39,8 @@ export class Txn {
   waitedMs = 0;
   /** @internal Whether another node might serve it, should its own be cut off. */
   hasAlternative = false;
+  /** @internal What its node said, if it ended because that had no room for its unlock. Another attempt would need as much. */
+  lackOfRoom?: string;
 
   readonly #handle: string; // a secret, so no log of this object shows it
   readonly #ended = new AbortController();
@@ -238,6 +241,7 @@ export class Txn {
         // The refusal of the only copy changed nothing. After any other failure nobody knows what the transaction holds:
         // a node of 0.1.0 would still do an earlier copy that came late.
         if (!refused || copies > 1) this.#ended.abort(new RowlockError('aborted', `its ${method} failed: ${err}`));
+        if (!refused && err instanceof RowlockError && err.message.includes(noRoom)) this.lackOfRoom = err.message;
         if (!refused) throw err;
         this.signal.throwIfAborted();
         this.#refusals++;

@@ -73,16 +73,25 @@ const (
 
 var errNeverFits = errors.New("the request is too long for this node's memory: unlock fewer keys at once, or give it more lock memory")
 
+func (b *chargedBody) neverFits() bool {
+	return int64(b.read)*b.byteCost > b.charge.RoomForOneRequest()
+}
+
 // Read leaves the request with a turn, in which to decode and handle what has been read.
 func (b *chargedBody) Read(p []byte) (int, error) {
 	b.charge.EndTurn()
 	n, err := b.ReadCloser.Read(p)
 	b.read += n
-	if b.frees && int64(b.read)*b.byteCost > b.charge.RoomForOneRequest() {
+	if b.frees && b.neverFits() {
 		return 0, exhausted(errNeverFits) // which holds for every copy, whatever room there is when that comes
 	}
 	if n > 0 && b.read > freeBytes {
 		if refused := b.charge.Grow(int64(n) * b.byteCost); refused != nil && b.frees {
+			// The rest is only counted, so that the answer to one that is too long does not depend on how full the node is.
+			rest, _ := io.CopyN(io.Discard, b.ReadCloser, int64(maxRequestBytes-b.read))
+			if b.read += int(rest); b.neverFits() {
+				return 0, exhausted(errNeverFits)
+			}
 			return 0, status(unsettled(refused))
 		} else if refused != nil {
 			return 0, exhausted(refused)

@@ -103,6 +103,17 @@ func TestAnUnlockThatCanNeverFitIsRefused(t *testing.T) {
 	must(locks.Unlock(soon(t), unlock))(t)
 }
 
+func TestAnUnlockThatCanNeverFitIsRefusedByABusyNodeToo(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{})
+	for range 3000 {
+		begin(t, locks, minute)
+	}
+	txn := begin(t, locks, minute)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: newTable(), Keys: slices.Repeat(keys(1), 200_000)}
+	wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeResourceExhausted)
+}
+
 // A lagging link delivers what its owner says only after a wait.
 type lagging struct {
 	net.Conn

@@ -288,6 +288,24 @@ func TestTypeScriptGivesUpARollbackThatKeepsFailingAtANodeThatAnswers(t *testing
 	}
 }
 
+func TestTypeScriptDoesNotRunAgainForAnUnlockThatFoundNoRoom(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		let attempts = 0;
+		const outcome = await new Client([address]).run(async (txn) => {
+			if (++attempts > 1) return 'again';
+			const since = await txn.savepoint(), call = txn.connection.call.bind(txn.connection);
+			const full = new RowlockError('unavailable', '`+callers.ErrFull.Error()+`');
+			txn.connection.call = (method, ...rest) => method === 'Unlock' ? Promise.reject(full) : call(method, ...rest);
+			await txn.unlock(since, 1, [1]);
+		}, { leaseMs: 60_000 }).catch((err) => err.kind);
+		console.log(outcome);`)
+	if got := nextLine(); got != "limit" {
+		t.Fatal(got)
+	}
+}
+
 func TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
