@@ -16,7 +16,7 @@
 - **4008802494 and 6020030270.** A recovery began while etcd was paused. The new coordinators begin to wait out the old leases when they first read etcd, so the shards opened 3 s after the pause, and the oracle had counted from the recovery's start.
   Such a recovery now ends one longest lease after that read. Any other ends as it did (`TestARecoveryLastsUntilItsShardsAreBack`).
 - **1010000436**, at `26964a4d`. The same, with coordinators that were restarted while etcd was paused. Such a restart now ends in the same way (`TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack`).
-- **810092**, at `69b58cf8`. A client crashed while its connection was stalled, and its requests arrived a second later and renewed its lease. Rule 12 adds such a stall to its bound, but the oracle counted only the 0.6 s that a live client needs to notice. A stall whose client dies meanwhile now counts in full.
+- **810092**, at `69b58cf8`. A client crashed while its connection was stalled, and its requests arrived a second later and renewed its lease. Rule 12 adds such a stall to its bound, but the oracle counted only the 0.6 s that a live client needs to notice. What is left of such a stall when the cycle closes is now added to the 2 s, and excuses nothing else.
 - **8040022261**, at `78f7641a`. A `TryLock` that had returned named the same key as a waiting call, so the oracle missed that this call had outgrown a verdict. A request that waits is no longer matched to a `TryLock`.
 - **6035002320**, at `74423022`. A call had given its parts back to count its keys, in a shard that had no owner, so no owner knew of its wait. That can hide no cycle while nobody waits for its transaction, and only for so long is it excused.
 - **8040025745**, at `78f7641a`, still fails. With credit for one request at a time, a `LockTable` needs longer to reach 64 shards than the 0.2 s within which the owners must know of its wait. The limit was left as it is.

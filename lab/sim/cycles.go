@@ -383,6 +383,7 @@ func (r *run) auditKnots(edges []edge) {
 			} else if faults > 1 || !slices.ContainsFunc(k, canBeTold) {
 				bound += stalls + time.Duration(faults)*aftermath
 			}
+			bound = max(bound, cycleBound+r.stallOfTheDead(since, hosts))
 			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {
 				r.fail(Broken, "%v", k)
 			}
@@ -390,6 +391,18 @@ func (r *run) auditKnots(edges []edge) {
 			edges = append(edges, where(k, func(e edge) bool { return e.since < since })...)
 		}
 	}
+}
+
+// stallOfTheDead is how long after since a connection stayed stalled whose client died before it could replace it.
+// What that delivers late renews the lease, and rule 12 adds the stall to its bound.
+func (r *run) stallOfTheDead(since time.Duration, among world.Hosts) (longest time.Duration) {
+	for _, f := range r.Faults {
+		died := func(o *world.Fault) bool { return o.Kind == world.Crash && o.A == f.A && o.From < f.To }
+		if f.Kind == world.Stall && f.Among(among) && slices.ContainsFunc(r.Faults, died) {
+			longest = max(longest, f.Held-max(since, f.From))
+		}
+	}
+	return longest
 }
 
 // lapTime is the contract's other limit: a given round trip allows only so long a ring. Breaking one takes up to

@@ -98,11 +98,6 @@ func (w *World) Crash(p *Process, power bool) *Fault {
 			w.etcd.refuseConnections(n)
 		}
 	}
-	for _, f := range w.Faults {
-		if f.Kind == Stall && f.A == p.Host && f.To > w.Now {
-			f.To = f.Held // no new connection takes its place, so what it delivers late renews the lease (rule 12)
-		}
-	}
 	for _, k := range w.conns {
 		for _, pipe := range []*pipe{&k.up, &k.down} {
 			if pipe.from == p && !power {
