@@ -18,7 +18,7 @@
 - **1010000436**, at `26964a4d`. The same, with coordinators that were restarted while etcd was paused. Such a restart now ends in the same way (`TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack`).
 - **810092**, at `69b58cf8`. A client crashed while its connection was stalled, and its requests arrived a second later and renewed its lease. Rule 12 adds such a stall to its bound, but the oracle counted only the 0.6 s that a live client needs to notice. What is left of such a stall when the cycle closes is now added to the 2 s, and excuses nothing else.
 - **8040022261**, at `78f7641a`. A `TryLock` that had returned named the same key as a waiting call, so the oracle missed that this call had outgrown a verdict. A request that waits is no longer matched to a `TryLock`.
-- **6035002320**, at `74423022`. A call had given its parts back to count its keys, in a shard that had no owner, so no owner knew of its wait. That can hide no cycle while nobody waits for its transaction, and only for so long is it excused.
+- **6035002320**, at `74423022`. A call had given its parts back to count its keys, in a shard that had no owner, so no owner knew of its wait. That can hide no cycle while nobody waits for its transaction, and only for so long is it excused. The count must be in a table of that call, and the shard one that the transaction has used.
 - **8040025745**, at `78f7641a`, still fails. With credit for one request at a time, a `LockTable` needs longer to reach 64 shards than the 0.2 s within which the owners must know of its wait. The limit was left as it is.
 
 ## Trouble that lasts

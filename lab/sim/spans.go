@@ -112,8 +112,16 @@ func (r *run) hasNoOwner(q *request) bool {
 // awaitsCountAlone reports whether c may have given its parts back to count the keys of a sharded table, in a shard that has no owner,
 // while nobody waits for its transaction. That is then on no cycle. Once somebody does, c must yield or fail.
 func (r *run) awaitsCountAlone(c *call) bool {
-	return c.txn.countedAt >= c.began && r.someViewIsStale() &&
-		!slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == c.txn })
+	t := c.txn
+	counts := func(q *request) bool { return t.countedAt[q.table] >= c.began }
+	away := func(q *request) bool {
+		tb := r.tables[q.table]
+		return slices.ContainsFunc(tb.keys, func(k keyspace.Key) bool {
+			return (q.isRange() || q.keys>>numberOf(k)&1 != 0) && r.views[tb.id.ShardOf(k, r.Shards)].stale()
+		})
+	}
+	return slices.ContainsFunc(c.requests, counts) && slices.ContainsFunc(t.made, away) &&
+		!slices.ContainsFunc(r.graph.edges, func(e edge) bool { return e.holder == t })
 }
 
 // cannotFit reports whether q alone passes the exact limit of a sharded table. It awaits a refusal then, and no holder.

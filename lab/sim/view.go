@@ -83,21 +83,21 @@ func (a *ask) returned() bool {
 // A standing is what the views say of one transaction.
 type standing struct {
 	has          [maxTables]claim
-	exact        [maxTables]keySet     // the keys of that which lie in no range
-	present      bool                  // it holds or awaits something
-	involved     int                   // the last version in which it waited or blocked someone, plus one
-	lately       time.Duration         // when it was last seen to do so
-	victim       *ask                  // the call that an owner has failed
-	coarsens     [maxTables]bool       // it has held or awaited a replacement there
-	outgrew      bool                  // it has refused a verdict
-	spared       bool                  // it may have: it has outlived one, perhaps for a call that had ended
-	refusedAt    time.Duration         // when it last has
-	countedAt    time.Duration         // when its client last asked an owner to count its keys
-	firstWait    time.Duration         // when a call of it first waited at an owner
-	silentAt     time.Duration         // when an owner where it waited had last not heard its client for the default lease
-	outOfReachAt map[int]time.Duration // the same, for each shard where it held something
-	searches     map[search]int64      // that have passed it, with its weight then
-	place        int                   // in the graph being built
+	exact        [maxTables]keySet        // the keys of that which lie in no range
+	present      bool                     // it holds or awaits something
+	involved     int                      // the last version in which it waited or blocked someone, plus one
+	lately       time.Duration            // when it was last seen to do so
+	victim       *ask                     // the call that an owner has failed
+	coarsens     [maxTables]bool          // it has held or awaited a replacement there
+	outgrew      bool                     // it has refused a verdict
+	spared       bool                     // it may have: it has outlived one, perhaps for a call that had ended
+	refusedAt    time.Duration            // when it last has
+	countedAt    [maxTables]time.Duration // when its client last asked an owner to count its keys there
+	firstWait    time.Duration            // when a call of it first waited at an owner
+	silentAt     time.Duration            // when an owner where it waited had last not heard its client for the default lease
+	outOfReachAt map[int]time.Duration    // the same, for each shard where it held something
+	searches     map[search]int64         // that have passed it, with its weight then
+	place        int                      // in the graph being built
 }
 
 // Requested is for world.Observer.
@@ -134,7 +134,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 			r.counts.SteppedAside++
 		}
 	case wire.Op_COUNT:
-		t.countedAt = r.Now
+		t.countedAt[placeOf(keyspace.Table(m.Table))] = r.Now
 	case wire.Op_PROBE, wire.Op_FORK:
 		t.noteSearch(m.Probe)
 		// A client cannot tell a call that waits from one that is held up on its way.
