@@ -4,7 +4,7 @@
 - **Options.** Trust the project's own checkers, which had passed that commit, or have a reviewer who wrote none of the code run a black-box one. This is the second.
 - **Choice.** The checker that the list names, unchanged and with none of its optional excuses, and small programs for what it leaves out. They are not kept in the repository.
 - **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost. A second reviewer found the same in 2.7 million more at `e677ad0`.
-- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced. [A later check](#checked-again-after-the-known-issues-were-worked-on) has newer verdicts.
+- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced. [A later check](#checked-again-after-the-known-issues-were-worked-on) has newer verdicts, and [a third](#checked-again-after-the-testers-finds-were-worked-on) has the newest.
 
 *The code of what lost.* No design lost here. The [check before the release](checked-before-release.md) is the one before this.
 
@@ -193,3 +193,88 @@ Another reader then went through the weaker sentences. Each is now either justif
 | P42 | It does so within the budget, or at 80% of the memory. | [An open bug](bugs/asking-again-adds-weight-within-the-budget.md). |
 | P42 | A member that is back is passed over for 0.8 s. | For a cycle that stood during its silence, that is the decision. For a later one it is [an open bug](bugs/a-member-that-is-back-is-passed-over-in-new-cycles.md). |
 | P65 | Nobody yields for a call in a tail. | [An open bug](bugs/nobody-yields-for-a-call-in-a-tail.md). |
+
+## Checked again after the testers' finds were worked on
+
+A fourth reviewer, who wrote none of the code, repeated the check at `2084564a` with new seeds, on ten reserved cores of a busy machine. "The checker" is again the unchanged one, with none of its optional excuses.
+No key was held twice, no fence fell, no setting was lost and no node crashed in any run. P37 broke, in the way that is a known issue. P56 broke once, probably for lack of CPU. The checker's reports of P72 and P44 are its own mistakes.
+
+| code | by | seed | scenarios | transactions | faults | reported |
+| --- | --- | --- | --- | --- | --- | --- |
+| **`2084564a`** | **the checker** | 40001 | **the default 27** | 2,243,397 | 917 | P37 twice, P56 once, P72 394 times |
+| `2084564a` | the checker | 40101 | `restless`, `stutter`, `idle`, `old-backup`, `succession`, `twin-storm`, `few-shards`, `memory`, `slow`, `balancers` | 1,178,831 | 876 | P37 three times, P44 once, P72 332 times |
+| `2084564a` | the checker | 40102 | `moves`, `queues`, `long-lease`, `forgetful` | 497,872 | 20 | P72 43 times |
+| `2084564a`, for a comparison | the checker | 40101, 40102 | `stutter` twice | 136,040 | 384 | P72 27 times |
+| `50c960f1`, for that comparison | the checker | 40101, 40102 | `stutter` twice | 137,409 | 368 | none |
+| 0.1.0, then `2084564a` | the checker | 40201 | `rolls`, as an upgrade | 109,956 | 13 | P13 three times, P72 19 times |
+| `2084564a` | a copy with [one mend](#a-late-call-after-an-unlock-in-another-table) | 40001 | `crashes` | 66,945 | 4 | none |
+
+For the upgrade, a script in the binary's place started each node as 0.1.0 the first time, and as the new build afterwards. All Go clients and commands were new.
+
+In the default run, P1 rests on 19.5 million holds, P62 on 9.5 million fences, P77 on 91,009 observations, P37 on 7,657 cycles, P40 on 9,097 victims and P67 on 12,479 yields.
+The checker excused 4,639 observations for P18, 393 for P88 and one for P8, under its own rules. Those were not traced.
+
+### The verdicts
+
+| promise | what was seen | verdict |
+| --- | --- | --- |
+| P37 | A ring of seven stood for 2.48 s while a tenth of all packets were lost. | **Broken: [a known issue](bugs/no-bound-on-a-cycle-under-heavy-loss.md).** |
+| P37 | In `tempest`, a ring of five stood for just over 2 s. One node's shards had just failed over, a second was cut off from etcd, and then a third fell mute. The ring ended when that one's lease ran out. | **Broken**, among faults that followed one another, as in the same known issue. Why no verdict came in the 0.4 s between the last two faults was not traced. |
+| P37 | In `stutter`, three rings stood for 3.25, 3.32 and 3.82 s while links stalled one after another and shards moved. | **Broken: the same known issue**, but for longer than the 2.10 s recorded above. The stalls on each ring's own links were not added up, so rule 12's exact bound was not checked. It did not repeat: in two more runs on each build, the slowest cycle took 1.34 s at `2084564a` and 1.43 s at `50c960f1`. So few runs do not rule out that the fixes made it worse. |
+| P56 | Half a second after one node was killed, a client with a lease of 0.5 s lost that lease at an owner that was alive. One of its aborted transactions had used no other shard. | **Broken once, and the cause is not proved.** The client was told. Too little CPU is likely: releases of all six clients slowed to as much as 114 ms on average, and a node logged that it was reading that client's link more slowly. But no process of the checker stood still for 100 ms. The copy's run of the same scenario and seed did not show it. |
+| P44 | With no fault, the winner's call returned 1.42 s after the victim had been told. | P44 held, and the checker is wrong, [as before](#what-was-reported). By `Waited`, the owner granted the key after 0.90 s. The winner used the public API, whose node holds such an answer back. |
+| P13 | In the upgrade, `LockAvailable` stopped short of free keys three times. | Fixed before. Each call went through the public API of a node that still ran 0.1.0. |
+| P72 | A late copy of a call for locks succeeded after a later `Unlock`. | P72 held, and the checker asks for more than it does. See below. |
+
+### A late call after an Unlock in another table
+
+Since `26964a4d`, a node refuses a call for locks only if it comes from before the latest `RollbackTo`, or from before the latest `Unlock` in one of its own tables. That mended [a bug](bugs/an-unlock-failed-a-call-in-another-table.md).
+The checker still expects a refusal after any `Unlock`.
+
+That breaks neither P72 nor api.md. P72 says that any request may be repeated, that one which arrives after `Release` takes nothing, and that a late or repeated rollback frees no later lock. Neither says that a late call for locks is refused.
+An `Unlock` frees nothing in another table, so the copy cannot take back a key that the caller has given up. It does what a repeat would have done just before the `Unlock`. A repeated `LockAvailable` may take further keys, as api.md says.
+
+The 788 reports of the runs above, apart from the comparison, were traced in the histories. Each was a call whose only later rollbacks were `Unlock`s in other tables, and none came after `Release`.
+A program matched all but five, which had concurrent calls and were read by hand. In one of those the history does not say which of two `LockAvailable`s was copied, and the one that returned later is in another table.
+By hand, a single node also refused a late call after an `Unlock` in its own table, a late `LockAll` that named that table, a late call after a `RollbackTo` or `Release`, and one that came before its rollback. A later `Unlock` in a third table did not lift the refusals.
+
+The copy has one mend. For each transaction it remembers the number of the latest `RollbackTo` that succeeded, and of the latest such `Unlock` in each table. It sends the same late copies as before.
+It reports a success only if the copy's number is below that of the `RollbackTo`, or below that of the `Unlock` in any table that the call names. With it, P72 held in 1,719 observations. No second reader has judged this mend, and it has not been tried against a node that is wrong.
+
+### What was not checked this time
+
+The commits after `2084564a` were not checked, and they include more fixes to yields and to calls that span shards. Thirteen of the checker's scenarios and its self-test were not run.
+There was no downgrade, no old Go client, and no upgrade with an external etcd or under other faults. The promises that the list marks as not checked were not tried, apart from that upgrade, and those that it marks as partly checked still are.
+
+### The testers of the running system
+
+Three testers who wrote none of the code attacked `50c960f1` on real processes, each with loads and checks of their own. Seven more then tried to break the fixes, and read the changed tests and documents as second readers.
+The figures are from their reports, and were not reproduced here. Each find is as it stood at the commit tested. [The list of bugs](bugs/README.md) says what has become of it.
+
+| part | code | what ran | what held | what broke |
+| --- | --- | --- | --- | --- |
+| Locks, queues and deadlocks | `50c960f1` | The checker ran 27 scenarios at seed 30001, with 1.7 million transactions and 1,051 faults, and seven at seed 30020. Fuzzers ran about 10,000 episodes against a model, 17,000 groups of deadlocks, 1,600 scenes of blocking and 4,000 trials of starvation. | These runs showed no double grant, fallen fence, lost setting, leak or unbroken cycle. Two settlements of 8 million keys stayed within their bound. | Calls starved in three ways with no fault (P16, P21). A large call took several round trips (P15). After 2^32 savepoints a rollback freed an earlier lock (P1, P36), in the one run that was made. Four known issues were reproduced (P37, P38, P42, P49, P52, P57). |
+| Clients | `50c960f1` | Fuzzers made 2.4 million successful calls in Go and JSON, with no check of exclusion. TypeScript clients made 85,890 commits and 300,438 holds under 111 faults. | Nothing was found in the Go client. In the TypeScript runs no holds overlapped, no fence fell and no work was repeated. | A late copy of a refused `Unlock` let two transactions hold one key (P1, P70, P72). pgfence let writes from triggers through, and an update was lost (P64). There were seven more bugs and four small ones, in the TypeScript library, the public API and pgfence. |
+| Operation | `50c960f1` with 0.1.0 | There were 1,119 planned operations and 223 with faults, all under load. They included upgrades and the way back, restores, a new CA and an external etcd. | The planned ones aborted nobody. Those with faults showed no double grant or fallen fence. One recovery lost a setting, by a known bug of 0.1.0. | An `init` straight after the nodes' start founded a second cluster, so that a key was held twice, or missed a backup, so that settings were lost and fences repeated (P1, P62, P77). There were ten smaller bugs in stops, disks, certificates and commands. |
+| Fixes to links and limits | `26964a4d` | There were 6,160 breaks of connections, 20,414 holds while links were closed, and 131 rounds of bursts. The checker ran 638,000 transactions under 47 faults. | No key was granted twice. The checker reported only P72, 75 times, and the cases that were read were of the kind judged above. | Three fixes had cost availability (P49 twice, P71). |
+| Fixes to operation | `26964a4d`, `69b58cf8` | The first tester's scripts ran again, with nine races of two `init`s, stalls of etcd of up to 30 s, and 1,941 listings during moves. | The six original cases that had been fixed held. | One fix made a stop hang for six minutes. Three were incomplete, and one of those still let a mistaken `init` found a second cluster. A stall of etcd during a move aborted holders, as it had before. |
+| Fixes to the lock table | `74423022`, partly with 0.1.0 | There were about 68,000 waiting replacements, and 7,250 episodes and 8,850 groups of deadlocks under about 435 drains. | There was no double grant or crash. | Two fixes had caused new bugs (P47, P65), and two were incomplete (P37, P42). An older bug broke P7 and P19. |
+| Fixes to TypeScript, the public API and pgfence | `b613d6ff`, partly with 0.1.0 | There were 74,222 holds under 18 faults, 2,628 programs that vary the order of calls, and 2,815 concurrent `Install`s. | No key had two holders, and no lock was freed wrongly. | Two fixes had caused new bugs that need no fault, and two were incomplete. The `Install` of 0.1.0 brought pgfence's lost update back. A rollback could miss a call that had not been awaited. |
+| Fixes to yields | `74423022`, partly with 0.1.0 | There were about 7,700 scenes of yields, 3,500 of them under 132 drains, and three storms of 4,000 to 8,000 callers. | In those no yield was missed, no key was granted twice, and memory stayed under its limit. | One fix was off in most shards of a node with several cores (P67). Eight paused calls could hide a live waiter (P65). |
+| Fixes to verdicts | `69b58cf8`, `2084564a` | There were about 8,300 rings of 2 to 20 members, counting those on builds for comparison, and 11 runs of crowds. | There was no double grant, second victim, wrong victim or crash. | In three cases a cycle stood while a client with a long lease was cut off (P37, P38). |
+| Fixes to starvation, and second fixes to dials and stops | `2084564a` | There were 36 runs of writers among readers, 1,473 episodes, 2,041 groups of deadlocks, eight stops and 572 listings during moves. | There was no wrong grant. No stop aborted anyone, and every listing was exact. | Two fixes were incomplete: a slow dial still cost clients their locks (P49), and a table's gate could still keep a caller out (P16, P21). |
+
+In the first tester's run of the checker, six scenarios reported P8, P47, P56, P57, P67 or P79 while other loads shared their cores. They held on another seed without those loads, but too little CPU was not proved to be the cause. P37 and P44 were each reported once, in cases that the documents admit.
+
+The first tester did not cover P64, P74, P86, P87, P89 or P92 to P95, and covered P31, P32, P42, P57, P59, P68 and P91 only in part. The others tried P64 and P74, the upgrade in P87, the listings in P89 and the replacement of certificates in P94.
+No report covers P92, P93 or P95, or P86 beyond `init` and restores. None covers a release with no protocol in common, a real loss of power, or an external etcd with several members.
+
+The second readers judged three changes to the contract.
+
+| rule | the change | the second reader's verdict |
+| --- | --- | --- |
+| 17 | A transaction is aborted once one shard's doubts have held up a call of it for a whole lease. | **It is weaker, and it says so.** With round trips of 1.1 s and a lease of 3 s, six of six transactions were aborted. Before, none was, but one call hung. Nobody was aborted at round trips of up to 0.9 s. |
+| 24 | Nobody yields for a waiter whose client is paused or cut off. | **It weakens P65**, which has no such exception. The loss is small, since that waiter could not use the lock, but the reader asks that it be approved as an exception. It does not excuse hiding a live waiter. By reading, the sentence is also untrue of waiters behind the public API and of 0.1.0. |
+| 12 | A cycle through a silent client's part has a victim like any other. | **It promises more than `2084564a` does.** A cycle of two such parts had no victim, and neither had one whose `LockAll` had given back the later part, each in 12 of 12 scenes. Rule 2 still says without exception that a part is given back, and rule 14 does not mention the member that is passed over. The replaced test is stricter and sound. But the project's checker and simulator are looser here than the journal and the code. |
+
+The reader of the lock table's fixes also rejected three changes to the project's own checks as too loose: `mayHaveBeenOutBeside`, the history called "stale replacement", and `faultDelaysAnswer`.
