@@ -11,41 +11,57 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | --- | --- |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
-| d19 | [Asking again for a key inside its own range made a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
-| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
+|  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
-|  | [A busy scan can still hide a cycle, beside a LockAll or from a call whose need has changed](a-busy-scan-can-still-hide-a-cycle.md) |
-|  | [A call of a transaction in doubt waits for as long as its route is too slow](a-call-in-doubt-waits-while-its-route-is-too-slow.md) |
-|  | [A call that waits for credit yields to a shard that is well](a-call-that-waits-for-credit-yields-to-a-shard-that-is-well.md) |
+|  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
+|  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
+|  | [A call that spans shards can still starve, among statements that span shards or if a part is large](a-call-that-spans-shards-can-still-starve.md) |
+|  | [A call took a round trip for each of its shards after all had come free](a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) |
 |  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
-|  | [A caller with many clients gets a new ration of lock memory when its shard moves](a-caller-of-many-clients-gains-a-ration-by-a-move.md) |
-|  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
-|  | [A client that cannot ask its kernel dials an owner that is only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
+|  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
+|  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
-|  | [A cycle through a silent member stands for 2.3 s if both its shards move while the sweep's leader is paused](a-cycle-outlasts-two-moves-and-a-paused-sweep.md) |
-|  | [A cycle through a part of a silent client's LockAll stands for its long lease](a-cycle-through-a-silent-clients-part-stands.md) |
+|  | [A coordinator whose disk stalls does not end on SIGTERM](a-coordinator-whose-disk-stalls-does-not-stop.md) |
+|  | [After a break in a flood, a cycle among clients with long leases can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
+|  | [A cycle of nothing but stranded parts has no victim, though its members can be told](a-cycle-of-stranded-parts-has-no-victim.md) |
+|  | [A cycle through a silent client's part is not seen if its LockAll has given back the other part](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
-|  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
-|  | [A member that is back from a silence is passed over in cycles that close afterwards](a-member-that-is-back-is-passed-over-in-new-cycles.md) |
-|  | [A move is slow when thousands of waiting calls name a key that thousands of their transaction's parts have been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
+|  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
+|  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
-|  | [A replacement that has waited, or has no room otherwise, takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
+|  | [A replacement that has no room otherwise takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
+|  | [A waiting replacement that changes its gaps holds up a cycle](a-replacement-that-changes-its-gaps-holds-up-a-cycle.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
-|  | [A waiting `LockAll` holds a part while another call of its transaction scans that table](a-scan-makes-a-waiting-lockall-hold-a-part.md) |
+|  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
-|  | [A sweep chooses a victim for a call that has returned, if that call's link is slow or overloaded](a-sweep-does-not-wait-for-a-slow-links-answer.md) |
+|  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
+|  | [After a short pause of its owner, a call can fail as if its route were too slow](a-short-pause-can-use-up-a-calls-tries.md) |
+|  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
+|  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
+|  | [A stopping node hands nothing over if the only other owner is drained](a-stopping-node-hands-nothing-to-a-drained-one.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
+|  | [A trigger can change a table that only 0.1.0 has installed](a-trigger-can-change-a-table-that-only-0-1-0-has-installed.md) |
 |  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
 |  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
-|  | [Asking again inside a range adds weight although the keys are within the budget](asking-again-adds-weight-within-the-budget.md) |
+|  | [Nobody yields for a waiter among tens of thousands of paused calls](a-waiter-among-very-many-paused-calls.md) |
+|  | [A call yields for a waiter that a caller of the public API has cancelled](a-yield-for-a-call-that-its-caller-has-cancelled.md) |
+|  | [A table that pgfence has installed cannot be attached as a partition](an-installed-table-cannot-be-attached-as-a-partition.md) |
+|  | [An owner whose disk is full does not follow a recovery](an-owner-that-cannot-write-does-not-follow-a-recovery.md) |
+|  | [After a failed call, asking again inside a range adds weight](asking-again-adds-weight-after-a-failed-call.md) |
+|  | [With lock memory full, asking again inside a range adds weight](asking-again-adds-weight-with-memory-full.md) |
+|  | [Behind a balancer, TypeScript gives up a long lease early](behind-a-balancer-typescript-gives-up-a-long-lease-early.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
-|  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
-|  | [A stuck holder does not yield for a call at the back of a long queue](nobody-yields-for-a-call-in-a-tail.md) |
-|  | [Two calls of several parts can give way to each other for about 150 round trips](two-calls-keep-giving-way-to-each-other.md) |
+|  | [Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
+|  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
+|  | [Under a raised budget, keys that a range absorbs can count twice](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md) |
+|  | [Long transactions that enter by `TryLock`, and end now and then, still keep a gate shut](long-transactions-that-end-now-and-then-still-shut-a-gate.md) |
+|  | [A few seeds in 100,000 break a promise about deadlocks, and were not traced](seeds-that-fail-and-were-not-traced.md) |
+|  | [Transactions of two statements starved a call that spans shards](transactions-of-two-statements-starved-a-call-that-spans-shards.md) |
+|  | [Under a raised budget, a scan makes a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 
 ## Fixed
 
@@ -95,12 +111,14 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | d11 | [`LockAvailable` returns nil, and holds keys that it did not return](lockavailable-holds-keys-that-it-did-not-return.md) |
 | d12 | [Retries never came back while ranges were busy at their owner](busy-ranges-kept-retries-from-coming-back.md) |
 | d17 | [After a move or a break, a cycle through a provisional grant stood for seconds](a-cycle-through-a-provisional-grant-stood-after-a-move.md) |
+| d19 | [Asking again for a key inside its own range made a transaction heavier](asking-again-inside-a-range-adds-weight.md) |
 | d20 | [The notices for one client's calls made the yields of all others late](other-calls-notices-made-yields-late.md) |
 | d21 | [Beside a dense convoy, sweeps found nothing and a ring of four stood](a-dense-convoy-used-up-every-sweep.md) |
 | d22 | [Sweeps never reached the oldest waiters of a very full shard](sweeps-never-reached-the-oldest-waiters.md) |
 | k1, c3, d18 | [A call that has failed keeps its keys until `Release`](a-failed-call-keeps-its-keys.md) |
 | k2, o2 | [A stream of short ranges starved a settlement, a `LockTable`, a wide range and even a `Lock` of two keys](short-ranges-starved-a-writer.md) |
 | k3 | [A `LockAll` that waited for a settlement held keys outside every range](a-waiting-lockall-holds-keys-outside-the-range.md) |
+| k4, o13 | [A transaction is aborted for a cycle through a call that had already returned](a-victim-of-a-call-that-had-returned.md) |
 | k5 | [A cycle stands for the whole of a failed client's long lease](a-cycle-stands-for-a-failed-clients-long-lease.md) |
 | k6 | [`LockAvailable` leaves out free keys, and returns no error](lockavailable-leaves-out-free-keys.md) |
 | k7, c5 | [A client that was behind yielded to a shard that had answered](a-client-that-was-behind-yielded-to-a-live-shard.md) |
@@ -155,14 +173,25 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | z1 | [A client believed a grant from a connection that had been fenced, and the key was held twice](a-grant-from-a-fenced-connection-was-believed.md) |
 | z2 | [`Release` returned nil for a victim whose locks had gone to another](release-returned-nil-for-a-victim-that-had-lost-its-locks.md) |
 |  | [`rowlock backup` replaced a symbolic link, and left its target as it was](a-backup-replaced-a-symbolic-link.md) |
+|  | [A broken connection made a later cycle through a granted `LockAll` last longer](a-broken-connection-made-a-later-cycle-last-longer.md) |
+|  | [A burst of TypeScript runs failed their releases](a-burst-of-typescript-runs-failed-their-releases.md) |
 |  | [A busy connection on which nothing new began kept a dead caller's locks](a-busy-connection-keeps-a-dead-callers-locks.md) |
+|  | [A busy scan could still hide a cycle, beside a LockAll or from a call whose need had changed](a-busy-scan-can-still-hide-a-cycle.md) |
 |  | [A call at many owners hung for ever when its round trips took nearly all of its lease](a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md) |
 |  | [A call hung for ever on a route that had grown too slow for its lease by degrees](a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md) |
+|  | [A call of a transaction in doubt waited for as long as its route was too slow](a-call-in-doubt-waits-while-its-route-is-too-slow.md) |
+|  | [A call that found lock memory full never reserved its keys again, and starved](a-call-that-found-memory-full-never-reserved-again.md) |
+|  | [A call that waits for credit yields to a shard that is well](a-call-that-waits-for-credit-yields-to-a-shard-that-is-well.md) |
+|  | [A caller with many clients gets a new ration of lock memory when its shard moves](a-caller-of-many-clients-gains-a-ration-by-a-move.md) |
+|  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
 |  | [A client went to and fro between two addresses of one node](a-client-went-to-and-fro-between-two-addresses-of-a-node.md) |
 |  | [A dialer's connection that had no local address crashed the client](a-connection-without-a-local-address-crashed-the-client.md) |
+|  | [A cursor hid a cycle through a call that waited for a range](a-cursor-hid-a-cycle-through-a-range.md) |
 |  | [A cycle stood unseen while a part of a `LockAll` waited for credit to be asked for again](a-cycle-hid-behind-a-part-that-waited-for-credit.md) |
 |  | [A cycle of silent members hid another, whose victim could be told](a-cycle-of-silent-members-hid-another.md) |
+|  | [A cycle through a silent member stands for 2.3 s if both its shards move while the sweep's leader is paused](a-cycle-outlasts-two-moves-and-a-paused-sweep.md) |
 |  | [A cycle stood while a call fetched its parts one round trip at a time](a-cycle-stood-while-a-call-fetched-its-parts-one-by-one.md) |
+|  | [A cycle through a part of a silent client's LockAll stands for its long lease](a-cycle-through-a-silent-clients-part-stands.md) |
 |  | [A deadlock's error said that its cycle had two transactions, and listed three](a-deadlock-error-miscounted-its-cycle.md) |
 |  | [A failed call keeps its keys if it was one of many, and another wanted the same key](a-failed-call-in-a-burst-keeps-its-keys.md) |
 |  | [A first call did not yield, though others waited for a range that a failed call had left](a-first-call-did-not-yield-for-a-range-that-a-failed-call-left.md) |
@@ -173,14 +202,20 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A call that had been granted was refused under a lowered limit, and kept its locks](a-granted-call-was-refused-under-a-lowered-limit-and-kept-its-locks.md) |
 |  | [The idle limit counted the time for which a node held its caller's answer back](a-held-back-answer-counts-as-idle-time.md) |
 |  | [A KeepAlive that repeated one handle held up every other caller for half a second](a-keepalive-of-one-repeated-handle-held-a-turn.md) |
+|  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
+|  | [A late copy of a refused Unlock freed a lock, and two transactions held one key](a-late-copy-of-a-refused-unlock-freed-a-lock.md) |
 |  | [A node that turns up late did not bring back the settings that old folders had lost](a-late-node-does-not-bring-lost-settings-back.md) |
 |  | [A node that turned up late forgot the lost settings and epochs if it ended while it was joining](a-late-node-forgot-what-it-knew-if-it-ended-while-joining.md) |
 |  | [A node that started after certain records were deleted from an external etcd did not notice](a-later-node-misses-some-deletions-in-an-external-etcd.md) |
 |  | [A coordinator that rejoined an idle etcd with a long history waited ten seconds or more for its vote](a-learner-with-only-a-snapshot-waited-for-others-to-write.md) |
+|  | [A waiting `LockAll` kept a part after two idle holders had followed one another in its gap](a-lockall-kept-a-part-after-two-holders-of-a-gap.md) |
+|  | [A `LockAll` whose requests passed the budget in pairs swapped its parts for ever, and hid a cycle](a-lockall-of-three-requests-swapped-its-parts-for-ever.md) |
 |  | [A `LockAll` in two tables starved while short ranges followed one another in both](a-lockall-starves-under-short-ranges.md) |
 |  | [A LockAll that kept swapping its parts hid a cycle of its transaction](a-lockall-that-swapped-its-parts-hid-a-cycle.md) |
 |  | [A silent member that came back became its cycle's second victim](a-member-that-came-back-was-a-second-victim.md) |
 |  | [A silent member that had come back went on being passed over](a-member-that-came-back-went-on-being-passed-over.md) |
+|  | [A member that is back from a silence is passed over in cycles that close afterwards](a-member-that-is-back-is-passed-over-in-new-cycles.md) |
+|  | [A move was slow when thousands of waiting calls named a key that thousands of their transaction's parts had been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
 |  | [A move left the cycle of a member that had been passed over without a victim](a-move-left-a-protected-members-cycle-without-a-victim.md) |
 |  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
 |  | [A node ended when one of its shards had used all the fences of an epoch](a-node-ended-when-an-epoch-ran-out-of-fences.md) |
@@ -188,25 +223,47 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Two coordinators of three ran, and saved no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A pair of coordinators started a second cluster beside old folders from before one move](a-pair-started-a-second-cluster-after-one-move.md) |
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
+|  | [A paused client's calls hid a live waiter, so nobody yielded for it](a-paused-clients-calls-hid-a-waiter.md) |
+|  | [One coordinator's read-only disk kept the others from starting after a full stop](a-read-only-disk-kept-the-others-from-starting.md) |
+|  | [`rowlock recover` undid a drain](a-recovery-undid-a-drain.md) |
 |  | [A release in doubt waited, with its locks, for as long as its route was too slow](a-release-in-doubt-waits-while-its-route-is-too-slow.md) |
 |  | [A coordinator that had been replaced vouched for a second cluster](a-replaced-coordinator-vouched-for-a-second-cluster.md) |
+|  | [A replacement that had waited took in the keys of a call that then failed](a-replacement-that-waited-took-in-a-call-that-failed.md) |
+|  | [A retry came back when its obstacle freed another key than the one that it had yielded to](a-retry-came-back-when-another-key-was-freed.md) |
+|  | [A rollback missed a call that was on its way through the gateway](a-rollback-missed-a-call-on-its-way-through-the-gateway.md) |
 |  | [A cycle through a waiting `LockAll` stood for as long as another call of its transaction scanned that table](a-scan-beside-a-waiting-lockall-hid-a-cycle.md) |
+|  | [Under a raised budget, a scan beside a waiting `LockAll` stalled its owner](a-scan-beside-a-waiting-lockall-stalled-its-owner.md) |
+|  | [A waiting `LockAll` held a part while another call of its transaction scanned that table](a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
+|  | [A shard that fills its new owner above 95% spends the ration of a whole fleet](a-shard-that-fills-its-new-owner-spends-a-fleets-ration.md) |
+|  | [A cut of 0.9 s failed a TypeScript release](a-short-cut-failed-a-typescript-release.md) |
 |  | [A call yielded to a shard that was well, after its own client had paused during the first dial](a-short-pause-during-a-first-dial-made-a-call-yield.md) |
 |  | [A link that had died without a word kept the room that its replacement needed](a-silent-links-replacement-found-no-room.md) |
 |  | [A slow read from etcd could undo what a coordinator had heard meanwhile](a-slow-read-undid-what-a-coordinator-had-heard.md) |
 |  | [Over a slow route every verdict was refused as late](a-slow-route-made-every-verdict-late.md) |
 |  | [On a slow route, a link that woke from idleness lost a round trip of its lease](a-slow-route-was-taken-off-the-lease.md) |
 |  | [A short stall of a node cost a client its lease if its calls spanned thousands of shards](a-stall-under-very-wide-calls-cost-the-lease.md) |
+|  | [A node that was told to stop while etcd stalled handed nothing over](a-stop-during-a-stall-of-etcd-handed-nothing-over.md) |
 |  | [A stopping node gave up before it had offered its shard to the one node that had room](a-stopping-node-gives-up-before-it-has-tried-every-node.md) |
+|  | [A stranded part spared a member that had another key in the way](a-stranded-part-spared-a-member-that-held-more.md) |
+|  | [A sweep chooses a victim for a call that has returned, if that call's link is slow or overloaded](a-sweep-does-not-wait-for-a-slow-links-answer.md) |
 |  | [A test failed by chance because its cut left a gap in a live connection](a-tests-cut-left-a-gap-in-a-connection.md) |
 |  | [`rowlock lease 500us` set the default lease without an error](a-tiny-lease-set-the-default.md) |
 |  | [A victim that had been told, and whose KeepAlives stopped, kept its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
 |  | [A client took a transparent proxy for the node's kernel, and did not replace a dead connection in time](a-transparent-proxy-passes-for-the-nodes-kernel.md) |
+|  | [A trigger's row hid that pgfence's guard was missing](a-triggers-row-hid-that-pgfences-guard-was-missing.md) |
+|  | [A TypeScript call hung on a dead connection while its locks were kept alive](a-typescript-call-hung-on-a-dead-connection.md) |
+|  | [A sweep gives its verdict to a client that cannot hear, and the others wait for its long lease](a-verdict-goes-to-a-client-that-cannot-hear.md) |
 |  | [A victim whose answers alone stalled heard of the deadlock after others had its locks](a-victim-whose-answers-stall-hears-late.md) |
 |  | [A `LockAvailable` that waited for a shard held up those who wanted the keys that it had taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
+|  | [After three late answers, a replacement held others up for as long as its client was deaf](after-three-late-answers-a-replacement-held-others-up.md) |
+|  | [Through the public API, an Unlock failed a call in another table](an-unlock-failed-a-call-in-another-table.md) |
+|  | [An unlock that could never fit was repeated for ever](an-unlock-that-never-fitted-was-repeated-for-ever.md) |
+|  | [Through the public API, an Unlock was refused for a call that had been cancelled](an-unlock-was-refused-for-a-cancelled-call.md) |
+|  | [Asking again inside a range added weight although the keys were within the budget](asking-again-adds-weight-within-the-budget.md) |
+|  | [A renewal that was left half done broke the public API, and cost the coordinators their quorum](certificates-that-did-not-fit-broke-etcd-and-the-gateway.md) |
 |  | [`rowlock certs` could report success and leave certificates that nothing accepts](certs-reported-success-for-useless-certificates.md) |
 |  | [`rowlock certs` synced no file, so a power cut could lose the CA's key](certs-synced-no-file.md) |
 |  | [Clients behind a proxy dialled an owner that was only paused every 80 ms](clients-behind-a-proxy-storm-a-paused-owner.md) |
@@ -215,24 +272,48 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
 |  | [Each call beyond a budget that was full of unsettled calls made a replacement of its own](each-call-beyond-a-full-budget-made-a-replacement.md) |
 |  | [Each call for a range that had to wait went through all the others of its transaction](each-waiting-range-went-through-its-transactions-others.md) |
+|  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
+|  | [`rowlock init`, run straight after a start, founded a second cluster or left a backup out](init-missed-nodes-that-had-not-yet-called.md) |
 |  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
+|  | [`rowlock locks` left out the locks of a shard that moved, and listed others twice](locks-left-out-a-shard-that-moved.md) |
+|  | [Long transactions that queued in one table shut another table's gate for good](long-transactions-shut-a-gate-for-good.md) |
 |  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
 |  | [Thousands of one transaction's calls for one key held their owner for so long that leases ran out](many-calls-for-one-key-held-their-owner.md) |
 |  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
+|  | [After three moves, a waiting `LockAll` held a part for the rest of its wait](moves-used-up-a-waiting-lockalls-long-waits.md) |
+|  | [A stuck holder does not yield for a call at the back of a long queue](nobody-yields-for-a-call-in-a-tail.md) |
 |  | [Behind a proxy and over a long route, the one early dial was lost in the break, and the next came too late](one-early-dial-was-lost-in-a-break-beyond-a-proxy.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
+|  | [Only a node's first owner asked whether a waiter still waits](only-the-first-owner-asked-waiters.md) |
+|  | [pgfence's Install failed when several processes called it at once](pgfence-could-not-be-installed-twice-at-once.md) |
+|  | [pgfence left a row unusable after its key had changed](pgfence-left-a-row-unusable-after-its-key-changed.md) |
+|  | [pgfence let triggers and cascades write without a fence, so a committed update was lost](pgfence-let-triggers-and-cascades-write.md) |
+|  | [pgfence's `Install` failed beside the last release's](pgfences-install-failed-beside-the-last-releases.md) |
+|  | [Readers that held nothing passed writers, if their `LockAll` had two parts in one shard](readers-of-two-tables-passed-writers.md) |
+|  | [A paused caller keeps its locks for a minute, because the node has taken in its flood of health checks](reading-ahead-takes-in-what-only-the-throttle-holds-up.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
+|  | [TypeScript's `run` repeated a long unlock at a busy node for ever](run-repeated-a-long-unlock-at-a-busy-node-for-ever.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
 |  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
+|  | [Sweeps that gathered twice never came to some of a call's edges](sweeps-that-gathered-twice-never-came-to-some-edges.md) |
+|  | [After four billion savepoints, a rollback freed locks from before its savepoint](the-count-of-savepoints-began-again.md) |
 |  | [`rowlock demo` said that every promise held when it had not tested one](the-demo-claimed-a-promise-that-it-had-not-tested.md) |
 |  | [The fault tests no longer noticed a panic of etcd](the-fault-tests-no-longer-noticed-a-panic-of-etcd.md) |
+|  | [The last release's `Install` weakened pgfence's guard on all tables](the-last-releases-install-weakened-pgfences-guard.md) |
 |  | [The links that a node opens for its callers of the public API were not charged](the-links-of-the-gateways-clients-are-not-charged.md) |
 |  | [Under the race detector, the test of a flood on links failed because it could not flood](the-test-of-a-flood-on-links-could-not-flood.md) |
 |  | [Thousands of one transaction's unsettled calls that overlap make their owner slow, and a snapshot long](thousands-of-unsettled-calls-make-long-steps.md) |
+|  | [Two calls of several parts can give way to each other for about 150 round trips](two-calls-keep-giving-way-to-each-other.md) |
 |  | [During a move, two empty folders of three did not make the cluster wait](two-empty-folders-did-not-wait-during-a-move.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 |  | [Two nodes of one name both got in if they joined at the same moment](two-nodes-of-one-name-can-join-at-once.md) |
 |  | [Two recoveries at once made two clusters](two-recoveries-at-once-made-two-clusters.md) |
+|  | [Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good](typescript-believed-another-node-behind-a-balancer.md) |
+|  | [TypeScript locked what a buffer held later](typescript-locked-what-a-buffer-held-later.md) |
+|  | [TypeScript rolled back a lock that was asked for before the savepoint](typescript-rolled-back-a-lock-from-before-the-savepoint.md) |
+|  | [TypeScript said `limit` when something had changed](typescript-said-limit-when-something-had-changed.md) |
+|  | [TypeScript stayed with a node that was cut off from its cluster](typescript-stayed-with-a-node-that-was-cut-off.md) |
+|  | [TypeScript's KeepAlives piled up, and cost 20,000 transactions their leases](typescripts-keepalives-piled-up.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A link to a safe place became a plain file, so the copy in the safe place stayed old. A private file also became readable by all.
 
 **Cause.** A file is replaced by renaming a new one over its path.

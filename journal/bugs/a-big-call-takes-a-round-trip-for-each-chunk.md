@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** a tester of the running system.
+
 **How it showed.** A tester of the running system timed calls on an idle cluster over a route of 50 ms. 2,000 integers took 2 round trips, 10,000 took 7 and 100,000 took 65. Rule 2 promises one. It costs only time.
 
 **Cause.** A part's next chunk leaves when the last has been answered with `STAGED`.

@@ -2,6 +2,8 @@
 
 Ids: t4. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A transaction held two keys far apart, and asked for millions between them as `Shared`. At 30 million keys the last step took 1.3 s and the heap reached 3.1 GiB, with 753 MiB charged. At 40 million a bystander lost its lock.
 
 **Cause.** A staged call was refused early only for its keys outside the bounds of what its transaction held, since the others might be upgrades or fall into a replacement. Only the writing modes were folded.

@@ -2,6 +2,8 @@
 
 Ids: d3. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** In simulated time, with one break of 0.9 s, the slowest of 600 rings stood for 2.0 to 2.3 s in each of four seeds. It is the shape in which `rowlock-lab chaos flood` failed now and then.
 
 **Cause.** A ring of two takes six or seven hops, each of which waits its turn on an overloaded link, and a break loses all that the probes have done. A sweep needs none of those hops, but a ring of two never called for one.

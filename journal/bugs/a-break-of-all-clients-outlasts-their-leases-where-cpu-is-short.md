@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** 200 clients ran `rough-night` against one node, and all packets to its port were dropped for 0.9 to 0.98 s. With two busy loops on each of their six cores, that aborted the settlement in three runs of three, against rule 17. It did so just as often before [the dials were paced](clients-dialled-a-paused-owner-until-their-leases-ran-out.md). Without the loops it aborted nothing, in three runs of each version. With the loops it aborted nothing in one run with only ten clients, nor in one with 200 whose break began 0.2 s later and lasted 0.95 s at most.
 
 **Cause.** After such a break the lease has 0.2 to 0.5 s left, and every client needs a new connection in that time. In the simulator, an owner that takes 2 ms for a connection loses all 200 idle holders, and one that takes 1 ms loses none. Whether the real clients or the real node were the slower was not measured.

@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **How it showed.** Over a route of 0.53 s, a cycle of two stood for longer than the three round trips for each member that the guarantees allow. One member's connection had broken shortly before. The simulator showed it at seed 7000511294 of commit 50c960f1.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Cause.** The word that a call of several parts has returned goes with the transaction's next request, and was lost with the connection. The client said such words again only if `KeptBelow` did not cover them. But that number does not make a part final. So the owner still took the edge for soft: probes went round once to ask for the part, and once more for a victim.
 

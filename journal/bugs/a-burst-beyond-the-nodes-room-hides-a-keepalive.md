@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Others had all the turns of the smallest node for 4 s. A caller sent 140 MB of requests on its one connection, and then a `KeepAlive` every 100 ms. Its transaction, whose lease was 3 s, was aborted. The author of [the fix for smaller bursts](a-keepalive-queued-in-its-library-comes-too-late.md) found it.
 
 **Cause.** The node takes in only what it has room for. The rest waits in the caller's library, which answers a ping ahead of it.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A caller fell silent on a connection that it shared with others, as behind a proxy. Their requests always had one waiting for a turn, and none of them began a transaction. Its locks outlasted its lease, for as long as that went on, up to 5 minutes.
 
 **Cause.** [The first fix](a-callers-own-burst-cost-it-its-locks.md) that kept a live caller's locks did not count such time as silence, nor as much again, since a `KeepAlive` might lie unread. Only a request of a new transaction proved that none did. The factor and the 5 minutes had been raised until a test passed.

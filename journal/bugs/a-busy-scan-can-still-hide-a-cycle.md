@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** A reader of the earlier fix found it. A transaction gave back rows that others waited for, in twelve tables of one shard at once, and made one `LockAll` after another with a part there. A cycle through it stood for over 2 s. With a single `LockAll` it was broken in time.
 
 **Cause.** [Stamps follow the claim in the way](a-scan-that-gave-rows-back-hid-a-cycle.md), except where an older claim could come into the way. Then each row that was given back changed them, and a confirmation got through only between two of those. That was so while the holder had an unsettled part in the shard, and once the waiting call's need had changed.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** the simulator.
+
 **How it showed.** The simulator's seed 7000000849 gave a client with a lease of 0.5 s a round trip of 0.62 s. Every grant was older than its lease when it arrived, so the client asked again. The call should have failed after five tries, with the round trip in its error, and it never returned. The same happens at the default lease with a round trip of 1.4 s.
 
 **Cause.** Tries were counted only on a link that was known to be slow, and a link was measured only after it had fallen silent for 0.3 s. If the delay rises in smaller steps, replies never cease for that long.

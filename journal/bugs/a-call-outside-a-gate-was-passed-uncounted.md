@@ -2,6 +2,8 @@
 
 Ids: t7, k9. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** On a sharded table whose gate was short of permits, a first call was sent back out each time that its key was free, and found it taken each time that it was let in. After 2,000 later grants it still waited. In a jammed whole table, the oldest call was passed 128 times where the documents say 64.
 
 **Cause.** Passes were counted only against reservations, and a call outside has none. Grants past a gate had a count of their own, which let the oldest call in after 64 but did not bring it nearer to being overdue.

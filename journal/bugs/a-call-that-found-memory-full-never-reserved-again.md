@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The simulator found it, once it drew endless transactions of two statements. In seed 8000007851 a `LockTable` on a whole table still waited after 30 s, while thousands of those passed it.
 
 **Cause.** A call that waits for a range, or for something long, reserves only a little. When that wait ends it needs memory to reserve the rest, and does without if there is none.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** In the simulator, while [the commoner case](transactions-of-two-statements-starved-a-call-that-spans-shards.md) was being fixed. Among 100 workers whose two statements each lock three rows
 of a sharded table, a `LockTable` was not granted in 30 s. Among 32 it took from 2 s to over 30 s. A `LockAll` with over 16 KiB of keys for one shard starves among statements of one row too.
 

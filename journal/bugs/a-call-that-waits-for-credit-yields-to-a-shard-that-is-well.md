@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator's seed 7005100380 a call had not left its client after 0.13 s, while that link carried many other requests and their answers. Someone waited for a lock of its transaction, and the call failed with `ErrYield`, saying that its shard does not answer. `Run` tries again, so only time is lost.
 
 **Cause.** A call counts as unanswered after 100 ms without a word (`unanswered` in `holder/yield.go`). `dueSince` leaves out the time in which answers to earlier requests were still coming, and the wait for the link's window, but not the wait for credit.

@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **How it showed.** Over a route of 0.4 s, a `LockTable` on 64 shards asked for one free shard after another, for 27 s, while others waited behind it. No call returned for 30 s, which the simulator takes for a hang. It showed that at seed 7040018828 of commit b613d6ff.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Cause.** A part that has had to wait is given back, and asked for again when the part before it is next in its line. An owner says so only of a part that waits. If that part was granted at once, the next one was asked for alone, and so on through all of them.
 

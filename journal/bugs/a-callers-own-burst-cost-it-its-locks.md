@@ -2,6 +2,8 @@
 
 Ids: a11. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Another caller flooded a node of one core, and this one sent 20,000 requests at once. Its transaction was aborted for silence, although it sent a `KeepAlive` every 100 ms.
 
 **Cause.** The node reads a connection only a few requests ahead of their turns on the cores. The `KeepAlive`s lay unread behind the burst, and that time counted as the caller's silence.

@@ -2,6 +2,8 @@
 
 Ids: a17. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A CA started a certificate at the instant of its issue, and the machine's clock was a little behind. The old certificate stayed in use until it expired, and then every new connection failed.
 
 **Cause.** A folder remembered the files that it had refused, and tried again only when they changed.

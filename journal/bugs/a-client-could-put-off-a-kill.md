@@ -2,6 +2,8 @@
 
 Ids: d2. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Once a second a hostile client said that it knew of the kill, and then had the transaction lock a key in another shard of the same owner. It kept all its locks. And a client that answered at the last moment kept them for 6 s, where the command promises 5.
 
 **Cause.** Each new record of a killed transaction starts the killing afresh, because its client may not have known of those locks when it answered. That also moved the time at which the old records were to go.

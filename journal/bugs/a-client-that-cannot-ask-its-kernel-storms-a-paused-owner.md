@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **How it showed.** Ten clients whose dialer wraps its connections made well over a hundred while their owner paused for 2 s. With 200 such clients on [a thin path](../dial-storms.md#trials), a pause of a second aborted a settlement in every run.
 
-**Who found it.** A reader of [the first fix for that storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md).
+**Found by** a reader of [the first fix for that storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md).
 
 **Cause.** A client spared a silent owner only if its kernel showed that what is sent is acknowledged. It can ask only on Linux, and only about a plain TCP connection.
 

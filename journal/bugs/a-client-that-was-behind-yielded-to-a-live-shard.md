@@ -2,6 +2,8 @@
 
 Ids: k7, c5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** After a pause of the client of 0.25 s, or while it was that far behind with reading, a call for a free key failed with `ErrYield` and said that a healthy shard did not answer. Its grant lay unread in the socket.
 
 **Cause.** A call counted as unanswered 100 ms after it had left, whatever the client itself had been doing.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** In the simulator a client on a slow route replaced a healthy connection every 1.5 s, for nine seconds. Its probes were lost each time, and a cycle stood for 3.5 s.
 
 **Cause.** The client knew the node by two addresses, and a connection by either fences the other. If the old one was seen to end before the new one was welcomed, its address was dialled again at once. That dial came through after the shards had gone over to the new connection, and fenced it in turn.

@@ -2,6 +2,8 @@
 
 Ids: c12. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With the threads forced into that order, one of them spun on a healthy link until it closed, and that link's requests were said to have waited ever longer. It was not seen by chance.
 
 **Cause.** A thread polls without the mutex, and then finds each reader by its descriptor alone. Meanwhile the connection can end, and another can get the descriptor.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** With 300,000 tables that have settings, three coordinators form no quorum. With 50,000 they do. Only release 0.1.0 can have made so many, since there is now a limit of 10,000.
 
 **Cause.** Every greeting between coordinators carries all the settings, twice once there is a plan, and has half a second. A plan must be accepted within 3 s.

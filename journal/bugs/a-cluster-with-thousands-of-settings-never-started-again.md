@@ -2,6 +2,8 @@
 
 Ids: m13. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With 6,000 tables that had settings, and coordinators 20 to 40 ms apart, the cluster worked until its first full stop. Then it never had a quorum again.
 
 **Cause.** A new etcd was filled 100 settings at a time, each try had 1.5 s, and each began again from the start.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a tester of the running system.
+
 **How it showed.** A tester of the running system found it. A job went hand over hand through a table: it locked a row, and unlocked the one before. Another transaction waited in `LockTable`, over a route of 20 ms, and the job waited for it elsewhere. The cycle stood for as long as the scan went on (rule 12).
 
 **Cause.** Each `Unlock` gave back a row that the range wanted, and so counted as a lapse, though the job was never out of the way. The edge's stamp changed at every step, and no confirmation got through.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator's seed 7000001076 a client had very little credit at one owner, over a round trip of 0.4 s. A cycle of two stood for 3 s and more, and every probe ended at the same member.
 
 **Cause.** When the part that a call has waited for is granted, its passive parts are withdrawn and asked for again, which waits for credit. A probe that passes through a transaction sends such requests at once. But if nothing else of the transaction was waiting at an owner, it was taken to wait for nobody, and the probe was dropped before that (`relayProbe` and `member` in `holder/probe.go`). The cycle ended when the credit came.

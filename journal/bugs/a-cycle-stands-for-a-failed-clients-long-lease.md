@@ -2,6 +2,8 @@
 
 Ids: k5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A client with a lease of 30 s was paused or killed while one of its transactions waited. Another transaction, under the default lease, then closed a cycle with it. The cycle stood for 20 to 30 s, where the promise is 2 s.
 
 **Cause.** Probes must pass through the failed client. Both waits stood at owners that were well, but nobody asked for a sweep, and a sweep did not see a call whose link was closed. The simulator and `lab/check` excused it.

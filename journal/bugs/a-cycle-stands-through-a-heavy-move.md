@@ -2,6 +2,8 @@
 
 Ids: k13, d13. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A cycle ran through a shard that was frozen for a move of 6 s. Under the default lease it ended after 1.5 s. When a member had a longer lease it stood for the 6 s, though nobody had failed.
 
 **Cause.** No probe passes a frozen shard. What ends the cycle is that a call there gives up, and `tend` in `holder/shard.go` measured that by the client's own lease. `auditCycles` in the simulator excused any cycle that met a move if a member had a long lease.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The simulator showed it on a slow route. A call for keys in many shards had met another holder in each, for a moment. Its transaction waited in another call, and the holder there wanted one of the first call's keys. With 64 shards and a round trip of 0.1 s, that cycle stood for over 2 s.
 
 **Cause.** Parts that have had to wait are given back, and each is asked for again only when it has become the lead. If their keys are free by then, the call takes a round trip for each. An owner that insisted on a granted part was heeded only while the lead stood in a queue, since otherwise the call was taken to be about to return.

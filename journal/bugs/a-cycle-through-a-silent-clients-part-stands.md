@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A client with a lease of 30 s died during a `LockAll`. One part had been granted, and the other waited for a second transaction, which then asked for the granted part. Neither call ended within 2 s. The review found it.
 
 **Cause.** An edge to a part is soft: a live client gives the part back, and the cycle needs no victim. A silent one cannot. Nor may the owner take the part, since the call may have returned for all that it knows. The simulator allowed this wait (`awaitsSilentPart`). The same happened if the call had returned, and the word that its part was kept had been lost.

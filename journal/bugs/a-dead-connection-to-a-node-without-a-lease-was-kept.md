@@ -2,6 +2,8 @@
 
 Ids: o6. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A node without a lease welcomed a client, and said so. Then its machine lost power, booted, and was given shards. The cluster was ready, but that client's calls to those shards waited for ever.
 
 **Cause.** The client renewed only links to which a shard was bound, and asked for routes only on links without trouble. So it sent nothing on that connection, no answer was ever owed, and nothing showed that it was dead.

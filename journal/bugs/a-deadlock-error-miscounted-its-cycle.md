@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator's seed 7000207539, with no fault. The victim was right and the cycle was real, but `Length` disagreed with `Cycle`.
 
 **Cause.** `Length` was the number of edges that the search had crossed, and `Cycle` is what the confirmation met on its way back. By reading, those differ when a search has reached one member in two ways.

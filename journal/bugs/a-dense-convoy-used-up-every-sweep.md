@@ -2,6 +2,8 @@
 
 Ids: d21. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Some 10,000 transactions with no cycle stood behind an idle holder, each waiting for a dozen others. A younger ring whose members also waited for them was never broken.
 
 **Cause.** A sweep searched around every waiter that a cycle waits for, the strongest first, and stopped at its bound on steps. It never came to the ring, and the next sweep did just the same.

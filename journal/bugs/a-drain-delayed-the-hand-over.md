@@ -2,6 +2,8 @@
 
 Ids: u1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A drain leaves a shard with over 8 MiB of locks behind, as documented. If the node was stopped some 20 s later, it ended after 8 s without handing that shard over,
 and every transaction in it was aborted. Without the drain, the same stop kept the locks.
 

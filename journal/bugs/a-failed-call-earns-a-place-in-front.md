@@ -2,6 +2,8 @@
 
 Ids: x2. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A program calls `TryLock`, and then `Lock` if that failed. It passed everyone who had waited in good order, although rule 4 lets only transactions that hold locks go first. The passes were counted, so nobody starved.
 
 **Cause.** A client marks a request as `Alone` only if it is the first that its transaction has ever sent (`holder/request.go`). The owner took any other for a holder's, and `Txn.holder` never went back.

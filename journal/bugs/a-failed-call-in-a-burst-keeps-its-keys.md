@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** It was a remainder of [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md). A transaction has 64 or more calls unsettled at one shard. Two of them are granted one key,
 and the later fails while its grant is on the way. Its keys, or its range, stay until `Release` or a rollback.
 

@@ -2,6 +2,8 @@
 
 Ids: k1, c3, d18. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** An owner granted a call while its answers were held up, or read it only after a pause. Meanwhile the call failed by its timeout, with `ErrUnavailable` or with `ErrYield`. The transaction lived on, and eight seconds after the owner was back it still held the key and blocked others. Rule 2 says that such a key is freed as soon as the shard answers.
 
 **Cause.** The client sends a `WITHDRAW`, but an owner frees only a provisional grant for that, and a call of one part is not provisional. The owner does not know which call took which key. The client ignores the late grant. The simulator excused this (`mayRemain` in `lab/sim/spans.go`), and so did `leftNothing` in `lab/check`.

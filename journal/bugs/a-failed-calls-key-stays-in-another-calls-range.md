@@ -2,6 +2,8 @@
 
 Ids: t9. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A `LockAll` has been granted one part and waits for another. A concurrent call of that transaction coarsens in the first part's table. Then the `LockAll` fails. Its key, and all up to it, stay locked until `Release`. That breaks rule 2, and rule 7's smallest range. It is rare, and no key is held twice.
 A plain call that timed out while its grant was on the way had the same fault.
 

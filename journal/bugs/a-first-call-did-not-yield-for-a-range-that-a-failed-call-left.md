@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** In one simulated run, a transaction's first call waited for an idle holder. A second call coarsened in another shard and failed within 2 ms, which leaves the range. Others waited for that range, and the first call never failed with `ErrYield` (rule 22).
 
 **Cause.** An owner tells a first call nothing of what it waits for until the client sends a `FORK`. The client sent one only if two calls were out at a tick, or the transaction had gained weight. Neither was so here.

@@ -2,6 +2,8 @@
 
 Ids: a19. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A client asked for one descriptor over and over, on 1,500 connections. The node's lease lapsed within two seconds, and every holder there lost its locks.
 
 **Cause.** A stream of reflection counted as one step, however many questions it carried, and was answered outside the turns on the cores. Hundreds of goroutines were always ready to run, and the lease waited behind them. Health checks with large bodies had the same gap.

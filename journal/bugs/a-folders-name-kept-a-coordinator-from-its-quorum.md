@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The cluster did not start.
 
 **Cause.** The path of the socket of the node's member of etcd was dialled as a URL.

@@ -2,6 +2,8 @@
 
 Ids: o5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** The next write that the embedded etcd could not make ended the node, and every transaction with a lock there was aborted.
 
 **Cause.** etcd calls its logger's `Fatal` or `Panic` when it cannot write its log, its database or a snapshot, at its start or later. Apart from that, a node that could not save its own checkpoint ignored the answers to its greetings, and did not follow the coordinators when they moved.

@@ -2,6 +2,8 @@
 
 Ids: m10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Every node stopped while a dead coordinator was being moved. The three present coordinators started with their folders, and waited until a node ran at the dead one's address, or someone ran `rowlock recover`.
 
 **Cause.** During a move, a plan needed all four nodes. The move might have been forgotten by a later group, in which the old coordinator was one of the two that saved a change.

@@ -2,6 +2,8 @@
 
 Ids: z1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A client knew a node by two addresses. A grant was held up on the first connection until the client had been reaped and another had the key. The client connected by the other address and got a fresh lease, that connection broke, and then the first one delivered. `Lock` returned nil, and `Err` stayed nil for both holders.
 
 **Cause.** The age of an answer was judged by the latest promise for its shard, from whichever connection. But an owner that takes a lock away only undertakes to end the connection, so a later promise on another one says nothing about that answer. And the client left a connection open although it knew that a newer one had fenced it, so an old announcement could bind the shard to it again.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** `rowlock-lab chaos` and its audit failed with "a range is the smallest that covers". A transaction had a coarsened range, and asked for a range around it beside another call. The first grant showed only the new range, and the second showed both. No release had this bug: it came with the fix for [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md).
 
 **Cause.** A revocable range absorbs nothing until it is kept. The owner left what it was about to absorb out of its own call's answer, but not out of any other.

@@ -2,6 +2,8 @@
 
 Ids: t8. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A call of more than one request's worth of keys was granted, its answer was lost with the connection, and lock memory was over 80% full. Asked again, it failed with `ErrLimit`, and its keys stayed held until `Release`.
 
 **Cause.** The record of a staged call was admitted against the ceiling for its transaction's size, even when the call asked for nothing new.

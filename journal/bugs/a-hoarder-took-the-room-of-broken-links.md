@@ -2,6 +2,8 @@
 
 Ids: a15. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A fleet had a third of a node's room for links. Its connections broke together for 0.16 s, and another caller took the room meanwhile. Of 100 holders, 72 lost their locks.
 
 **Cause.** The room of a link was freed as soon as it closed.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The guarantees say that if a jam is among a few keys, only those who ask for one of them wait outside. `TestAJamAmongAFewKeysSparesTheRestOfTheTable` shows that for its own random stream, but fails for 1 of 24 others, where the bystanders' p99 goes from 3 ms to 9 ms. With 3,000 accounts in place of 1,000 it fails for 2 of 8. If every other transfer first locks a key of its own, their p99 is 30 to 50 ms, and 2 s at nearly three times the load.
 
 **Cause.** A transaction comes to the hotspot's gate only if its first call in the table names a hot key, and it counts for good at the gate that it came by. One that begins with a cold key and then gets into a deep wait at a hot one counts at the table's first gate. Eight of those jam that gate, and as its running holders drain, the ratio that says so only gets worse.

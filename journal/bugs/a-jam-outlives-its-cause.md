@@ -2,6 +2,8 @@
 
 Ids: s1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Some ten thousand transactions wait for one table, as they do after an outage of 4 s, and then some holders take over 100 ms. A node that carries 44,000 transactions a second calmly, and was offered 28,000 to 32,000, completed 19 to 2,300 a second some 20 s after a full stop, in three runs of three. The documents promise that a jam clears by itself.
 
 **Cause.** While a backlog is served, holders keep their locks longer, so the few hottest keys fall behind, and thousands of newcomers queue for them. Three things then fed one another.

@@ -2,6 +2,8 @@
 
 Ids: c10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A settlement with sixteen workers, or one `LockAll` of 8,192 parts, was alone in a cluster of slow owners. Every attempt failed with `ErrUnavailable`.
 
 **Cause.** A call was refused once a part had waited half a second for credit at an overloaded owner, even if only its own parts were ahead of it.

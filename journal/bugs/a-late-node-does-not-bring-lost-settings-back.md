@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The only coordinator starts from an old folder while the one node that knows better is paused. When that node returns, epochs are raised above its own, but it takes the cluster's old settings and drops its newer ones.
 
 **Cause.** The new raft group has a higher generation, so its checkpoint counts as the later one.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The only coordinator started from an old folder while the one node that knew better was down. That node started, ended before it had joined, and started again. The setting that only it had never came back, and fences stayed below those of before.
 
 **Cause.** A node saves the new raft group's checkpoint over its own as soon as it hears of it. What it had known before was then only in its memory, until it had joined and [written it back](a-late-node-does-not-bring-lost-settings-back.md).

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A table's settings were deleted, or a shard's record together with `/rowlock/map/placed`, and a new view of the map took what was left for the whole.
 So such a node had the default settings for that table. It took the shard for one that was never placed, with the outcome that [a-new-node-took-a-deleted-shard-for-a-new-one.md](a-new-node-took-a-deleted-shard-for-a-new-one.md) describes: keys held twice, and lower fences.
 

@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **How it showed.** In the simulator, a call whose requests passed the budget only together waited for an idle holder, and kept a part that another call wanted for over a second. That breaks rule 4.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Cause.** A call whose replacement comes free twice within 2 s keeps a part for 2 s, because [a scan beside it could hide a cycle](a-scan-beside-a-waiting-lockall-hid-a-cycle.md). But it also comes free twice if one holder after another takes a key in the gap, with no scan at all.
 

@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **How it showed.** With no fault, a `LockAll` of three requests in one table waited for a replacement behind a coarsened range. It asked for its parts and gave them back in every round trip, for as long as the range stood. A cycle through it was never broken, since no edge lasted long enough to be confirmed. That breaks rule 12. The simulator showed it at seed 4010000846 of commit 26964a4d.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Cause.** Two earlier fixes combined badly.
 

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Short transactions take shared ranges in two tables in turn, each before the last has left. A `LockAll` that needs a key under the ranges of both never returned. This was what was left of [the starvation under short ranges](short-ranges-starved-a-writer.md), whose finding mentions it.
 
 **Cause.** When an owner said that a part was confined by a range, the client gave back the call's other parts, however often that had happened (`holder/span.go`, `partQueued`). Each part was asked for anew, so no owner ever counted enough ranges against it.

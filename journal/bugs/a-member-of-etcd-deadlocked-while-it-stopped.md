@@ -2,6 +2,8 @@
 
 Ids: m8. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Once in some thousands of stops on a busy machine, the member never closed. At a shutdown the node ended by force after 10 s, which no test noticed. At any other stop it reported a vote that it did not have, for ever, and so the coordinators could not start etcd afresh.
 
 **Cause.** A read that comes after etcd's last commit panics while it holds a lock. The panic was recovered, but the lock stayed taken. An earlier read then waited for it, the database waited for that read, and the supervisor waited for the database.

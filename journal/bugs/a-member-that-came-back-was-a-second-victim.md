@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A sweep passed over a silent member, and its verdict on the other was held up for 0.3 s or more. Meanwhile the silent one came back, and the shard where it waited moved. Both were aborted.
 
 **Cause.** [A member that is passed over](a-cycle-stands-for-a-failed-clients-long-lease.md) cannot be a victim for 0.8 s. A move forgot that. And nothing kept the other's verdict from arriving later still.

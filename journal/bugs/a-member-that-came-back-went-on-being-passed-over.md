@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A paused client came back, and its call still waited. One stronger transaction after another closed a cycle with that call, and was aborted in its place.
 
 **Cause.** [A member that is passed over](a-cycle-stands-for-a-failed-clients-long-lease.md) cannot be a victim for 0.8 s. So sweeps passed it over in that time, and each began the 0.8 s again. The simulator missed it, because it took a transaction that had once been silent for silent ever after.

@@ -2,6 +2,8 @@
 
 Ids: t1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A `LockAll` named one key in two requests, and then the shard moved, by a drain, a join or SIGTERM. When that transaction released, another transaction's lock vanished from the index. A writer was granted a key that a reader held, `Validate` returned nil for both, and the node later panicked. It needed no fault and no setting.
 
 **Cause.** Each part of a call has its own record of a key, in a claim that carries the part's id. A snapshot drops the id of a part that has been kept, so the new owner merged the two records into one claim. The key tree orders its entries by key, age and claim, so the two had the same place. `keyTree.removeFrom` took whatever entry its search found, and the second removal took the next one, which was someone else's.

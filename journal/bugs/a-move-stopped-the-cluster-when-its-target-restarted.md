@@ -2,6 +2,8 @@
 
 Ids: m10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A coordinator's machine was lost, and the operator moved it. The target failed just after it had begun to vote. All three present coordinators then ran with their folders, and waited for the dead one until someone ran `rowlock recover`.
 
 **Cause.** The target was promoted before the dead member was removed. That made four voters with one dead, so the quorum could spare nobody.

@@ -2,6 +2,8 @@
 
 Ids: u5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A node that was started with `--dir /var/lib` deleted `/var/lib/etcd` without a word, even if it was no coordinator, and even with `--etcd`.
 
 **Cause.** No member of etcd may start from what an earlier process wrote, so the supervisor removed the whole folder at every start and every stop.

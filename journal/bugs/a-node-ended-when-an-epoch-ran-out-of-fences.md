@@ -2,6 +2,8 @@
 
 Ids: none (found by reading). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** It was never seen. At a million fences a second in one shard it takes three months without a move or a restart, and then all transactions on the node would have been aborted.
 
 **Cause.** A fence has 43 bits for its count within the epoch. The owner panicked when they were used up, and nothing began a new epoch before then.

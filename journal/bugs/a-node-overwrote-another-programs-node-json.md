@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A node whose `--dir` held some other `node.json` started as if the folder were empty, and replaced the file when it joined.
 
 **Cause.** JSON without rowlock's fields decoded as an empty checkpoint, and anything that is no JSON counted as damaged.

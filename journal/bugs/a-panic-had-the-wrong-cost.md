@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** The first half showed in [the scrape during a move](a-scrape-during-a-move-ended-the-node.md). The second was found by reading: the node would have gone on granting from a lock table that had been left halfway through a step.
 
 **Cause.** Whether a panic ended the node depended on whose goroutine it was on. Prometheus collects on one of its own, as does a node that asks the others for their reports, and nothing recovered there. A kill and an arriving shard come through `net/http`, which recovers from anything, and the owner's mutex was let go on the way.

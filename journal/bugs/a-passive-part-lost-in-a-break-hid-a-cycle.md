@@ -2,6 +2,8 @@
 
 Ids: d8. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A cycle of two that closed after a short break stood for 3.1 s, at a slow owner where the same client had 30,000 other calls.
 
 **Cause.** After a break, passive parts go again last, on the assumption that the owner has them. A probe let a branch's requests go ahead only if none had ever been sent, so a part that was lost on its way had no edge until its turn came.

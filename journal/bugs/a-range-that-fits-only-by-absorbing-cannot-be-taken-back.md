@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** It is what remains of [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md). A transaction is within two entries of the bound of rule 9, which usually means that it has a coarsened range and a full budget of keys beside it. It asks for a range over some of those keys, and the call fails while its grant is on the way. The range stays until `Release` or a rollback.
 
 **Cause.** A range can be taken back because it absorbs nothing until its call has returned. Here the range and the keys together would pass the bound, so it absorbs them at once and is final (`putOffAbsorbing` in `locktable/revocable.go`). To free it then would free those keys.

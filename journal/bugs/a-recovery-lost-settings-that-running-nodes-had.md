@@ -2,6 +2,8 @@
 
 Ids: m4. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** The coordinators' folders were lost while other nodes still ran. `rowlock recover` succeeded, and every budget, limit, policy and lease that had been set since those nodes joined was gone. Nothing said so.
 
 **Cause.** A node that was no coordinator saved a checkpoint only when etcd moved, and a recovery read only folders.

@@ -2,6 +2,8 @@
 
 Ids: c7, a24. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** An `Unlock` of over 4,096 keys failed with `ErrInvalid`, because a later key was too long or because another worker had begun a call in that table. `Validate` returned nil, and yet others could lock the first 4,096 keys. The public API did the same.
 
 **Cause.** The client made one call for each 4,096 keys, and checked each only when it came to it.

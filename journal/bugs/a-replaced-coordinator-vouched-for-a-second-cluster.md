@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** It was caused by [the pairing of coordinators](a-restart-beside-a-dead-coordinator-stops-the-cluster.md). n3 took the place of n0 while n2 was down. Out of n3's reach, an emptied n0, n1 with an old folder, and n2 started a raft group by the earlier list, in which n0 paired with n1. n0 was cut off, and n1, n2 and n3 started the real list again. n1 then restarted beside n0, with a folder that did not show that: it had been put back once more, or its disk had been full. n0 vouched for a plan of two. Both groups served, one key was held twice, and the first holder's `Validate` passed. There was one move, and never more than one old folder.
 
 **Cause.** The proof looked at plans by an earlier list than that of the coordinator that vouches, and not by a later one. It took for granted that every later plan of three includes that coordinator. The simulator brings the former coordinators back only once, and has no fault after that, so it could not come upon this.

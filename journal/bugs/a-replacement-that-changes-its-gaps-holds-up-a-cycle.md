@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **How it showed.** In a table with the policy `keep-gaps`, over a route of 0.5 s, a cycle of two stood for 3.7 s. One member waited for a replacement, and the other was in its way all the time. That breaks rule 12. The simulator showed it at seed 7040016362 of commit b613d6ff.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Cause.** Such a replacement prefers to leave open the gaps that others hold, so it changes as they come and go. If the new one does not include the old, [the stamp of each edge to it](../../internal/core/locktable/stamp.go) changes, and every confirmation that is under way fails. Each change costs a search, which shows only where a search takes long.
 

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A reader of [an earlier fix](a-failed-calls-key-stays-in-another-calls-range.md) found it. One call waits for a replacement. Another call of that transaction is granted a far key, and its caller does not hear so.
 The replacement is granted, the other call fails, and the range reaches to its key until `Release`. That breaks rules 2 and 7. No key is held twice.
 

@@ -2,6 +2,8 @@
 
 Ids: m6. State: open.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** One coordinator is down, and another restarts with its own folder, by SIGTERM or SIGKILL. Nothing is granted until a node runs at the dead one's address, or an operator runs `rowlock recover`.
 
 **Cause.** A member of etcd dies with its process, so the group has one live voter of three. A plan then needs all three, because the survivor cannot know that it has missed nothing, and the folder of the one that restarted may be old.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** It is the twin of [the same stop with three coordinators](a-restart-beside-a-dead-coordinator-stops-the-cluster.md). Nothing is granted until a node runs at the address of one of the dead, or an operator runs `rowlock recover`.
 
 **Cause.** A plan needs four of five, because three cannot know that they have missed nothing if the folder of one is old.

@@ -2,6 +2,8 @@
 
 Ids: m1, m15. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With an external etcd, a backup counted only if its node started first. With coordinators, it counted only if `rowlock init` named its node. Otherwise the settings were gone, fences started from the bottom, and the status said `ready`.
 
 **Cause.** The founder read only its own folder, or asked only the named nodes. A node removed `restore.json` on joining any cluster.

@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **How it showed.** In the simulator's seed 1000500611 a call yielded, and its error named key 6 and a holder. That holder unlocked key 4, and the retry went on at once, though key 6 was still held. That breaks rule 23, and can use up one of the three yields.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Cause.** A call that a range confines is said to be stopped at the first of its keys in that range. But the place that its retry watches was looked for only at the key where it had been parked, which can be another.
 

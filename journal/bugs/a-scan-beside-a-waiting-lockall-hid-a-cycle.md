@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Two requests of a `LockAll` passed the budget only together, and waited for a settlement. The settlement waited for a third transaction, and that for the first. Meanwhile other calls of the first took keys in the other writing mode, took ranges, or rolled back, in the same table. The cycle was still standing after 4 s.
 
 **Cause.** [The joint need](a-waiting-lockall-holds-keys-outside-the-range.md) caused it. The owner forgets that need after each such change, and the two requests then swap places. Each swap ends the wait that a probe has seen, so no cycle was ever confirmed. The client used to stop that by keeping a part, and no longer did so with an owner that heeds the lead.

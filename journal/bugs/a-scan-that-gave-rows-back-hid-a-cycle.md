@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A transaction locked one row after another and gave each back, by `Unlock` or `RollbackTo`, while another of its calls was on a cycle of two. With no fault, the cycle stood for as long as the scan went on.
 
 **Cause.** A cycle is confirmed by seeing each edge twice under the same stamp. Whatever a holder let go of in a shard changed the stamps of all edges to it there, so no confirmation got through.

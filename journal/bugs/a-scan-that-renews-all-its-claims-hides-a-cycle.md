@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** a tester of the running system.
+
 **How it showed.** A tester of the running system found it. A settlement locked 10,001 more keys, then locked and unlocked a row of that table which others wanted, and so on. A transaction that was 20 ms from the nodes waited for one of its keys, and it waited for that one elsewhere. The cycle stood for as long as the scan went on, against rule 12. At 5 ms it was broken in 0.2 s.
 [A cursor](a-cursor-hid-a-cycle-through-a-range.md) does the same if others wait for its rows by key. By reading, so it does if the call on the cycle waits for a replacement, or over 64 calls wait for ranges there.
 

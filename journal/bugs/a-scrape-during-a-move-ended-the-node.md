@@ -2,6 +2,8 @@
 
 Ids: t2, d1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A shard with over 256 transactions moved, one of them waited for another that came later in the snapshot, and the receiver was scraped meanwhile. It panicked, and all transactions on its other shards were aborted.
 
 **Cause.** `Stage` makes a shard's records in slices, with other events in between. A survey walked every shard, and asked for the record of a blocker that had none yet.

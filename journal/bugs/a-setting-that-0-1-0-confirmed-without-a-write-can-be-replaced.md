@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** a reader of the code.
+
 **How it showed.** It was found by reading, and then shown with a binary of 0.1.0. The coordinators start from old folders, in which a table's budget is 50, while the node that knows of 70 is out of reach. An operator sets that budget to 50 through a node of 0.1.0.
 The late node then [brings its setting back](a-late-node-does-not-bring-lost-settings-back.md), and the budget is 70, although 50 was confirmed last.
 

@@ -2,6 +2,8 @@
 
 Ids: k14. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A transaction outgrew a verdict when it had four keys. Its call went on waiting while another locked 20,000 rows. A second cycle then closed through the waiting call, with a transaction of six keys, and the large one was the victim.
 
 **Cause.** After a refusal a transaction shows one weight for 2 s, so that it cannot outgrow every verdict. `judged` in `holder/weight.go` accepted that weight for any cycle, also one that closed after it had grown. The simulator weighed a victim only as it was when its call began.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** In one simulated run a client paused for 122 ms while it was first connecting to an owner. When it woke, a call for that shard failed with `ErrYield`, as if the shard were away (rule 22).
 
 **Cause.** A first connection is allowed 100 ms. The client left its own pauses out of that time only if they were longer than the time between renewals.

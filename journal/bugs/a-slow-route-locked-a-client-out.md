@@ -2,6 +2,8 @@
 
 Ids: c13, k11. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A route turned slow and stayed so. The node answered everything and renewed the lease, but new transactions were never sent, and `Validate` failed with "does not answer". Over 0.6 s a new client hung too.
 
 **Cause.** A silent link counted as alive again only after a reply younger than 0.3 s plus the time that connecting had taken. That time was measured once, and capped at 0.3 s. Since replies kept coming, the link was not dialled again either.

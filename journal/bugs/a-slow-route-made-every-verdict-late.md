@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A client with a lease of a minute had round trips of 1.8 s to an owner, and the weaker member of a cycle. It refused 15 verdicts in a minute, and the cycle stood. At 1.35 s it took a second verdict, and at 1.6 s a fifth.
 
 **Cause.** [The fix for silent clients](a-cycle-stands-for-a-failed-clients-long-lease.md) has a client refuse a verdict that echoes a request 1.5 s old, since it may have been passed over meanwhile. Over such a route every reply is that old, though the owner hears the client all the time.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator's seed 7000008574 a transaction was aborted just after its first grant, with a round trip of 0.7 s and no other fault. The guarantees say that about 0.8 s is served. In seed 7000010866, with a lease shorter than the round trip, the owner ended the client's lease between the two parts of a large call, again and again. That call neither succeeded nor failed.
 
 **Cause.** A client tells the owner for how long it has awaited a reply, and that comes off its lease, so that a deaf client's locks end in time. A link that has been idle awaits its first reply for a whole round trip. The requests that it sent meanwhile got a lease that was too short to last until the next reply.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** In a cluster of 4,096 shards a hundred transactions each called `LockTable` on a sharded table, and now and then their client lost its lease. In simulated time, with a node paused for 0.7 s under fifty such calls, one step of the client took 15 s.
 
 **Cause.** For each shard that went away or came back, the client went through all the parts and branches of each transaction that had asked it. Thousands go away in one tick. Entering and leaving doubt was quadratic in the same way.

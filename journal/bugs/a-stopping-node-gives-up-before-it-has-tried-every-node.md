@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Of 39 other nodes, only the last had the lock memory for a shard. Its owner was stopped, and the shard's transaction was aborted and told so.
 
 **Cause.** Receivers are tried about three a second, and a stopping node waits 8 s for a shard of under 2 MiB to move. It was what was left of [a-stopping-node-never-tried-the-node-with-room.md](a-stopping-node-never-tried-the-node-with-room.md).

@@ -2,6 +2,8 @@
 
 Ids: u2. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Four nodes had too little lock memory for a shard, and a fifth had plenty. The shard was offered to the four, and to the first again, and then its locks were lost.
 
 **Cause.** The balancer knows nothing of memory. A receiver was left out for 3 s after a failed move, but the shard's own pause soon grew past that, so the first choice came round again.

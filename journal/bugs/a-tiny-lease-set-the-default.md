@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** The command succeeded, and the lease went back to half a second.
 
 **Cause.** The duration was rounded down to milliseconds before it was checked, and 0 means the default.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A caller of the public API sent a `KeepAlive`, made a call that failed with the deadlock, and then sent nothing. The winner had its key 1.50 s later, and rule 15 allows 1 s.
 
 **Cause.** [The fix](a-victim-heard-after-others-had-its-locks.md) for victims whose connection stalls gave 1.5 s from the last `KeepAlive`. The node saw the same silence from a victim that had read the abort as from one that had not.

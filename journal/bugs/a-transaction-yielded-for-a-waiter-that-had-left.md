@@ -2,6 +2,8 @@
 
 Ids: o11. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** One link stalled for 0.3 s. A call that began after the only waiter had been released failed with `ErrYield`.
 
 **Cause.** The client acted on an owner's word that someone waits, however old that was.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed, but for two cases that are open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A transaction made 20,000 calls at once, at an owner that took 0.2 ms for each. It was also on a cycle across two nodes, which stood for 4 s.
 
 **Cause.** A transaction's requests to one node kept their order, so its probes, and its release if it was the victim, waited behind its own calls.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A proxy showed the node the client's own address and port. Its connection then died without a word, though a new one would have worked at once. The client made none until its lease had ended, so its transaction was aborted, against rule 17. With a lease of a minute, its next call had no answer after 20 s.
 
 **Cause.** [The first fix for the storm of dials](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) brought this. The client believed TCP's acknowledgements if the node saw the connection come from the client's own address and port. Such a proxy meets that test, and acknowledges what it never passes on.

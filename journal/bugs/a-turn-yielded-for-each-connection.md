@@ -2,6 +2,8 @@
 
 Ids: c6. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With 24 nodes, and twelve goroutines that computed on one processor, a client lost its lease though no goroutine waited for over 0.25 s.
 
 **Cause.** After its turn a goroutine yielded to the scheduler before each busy connection that it wrote, to let callers share the write. Nobody else writes those connections meanwhile.

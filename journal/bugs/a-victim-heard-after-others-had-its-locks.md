@@ -2,6 +2,8 @@
 
 Ids: a13. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** The victim's connection stalled for a second, within its lease. The winner had its key 0.17 s before it was told, so it had no time to undo. Its trust had ended by then.
 
 **Cause.** Its 0.82 s to undo began when the gateway's client heard of the deadlock, and not when the caller did.

@@ -2,6 +2,8 @@
 
 Ids: k4, o13. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A's waiting call timed out during a break of 0.6 s, or was failed by a `RollbackTo` whose packet was late. After that call had returned, B began to wait for A in the same shard, and was aborted. The two waits never stood together for their callers, which breaks rule 13. It costs a retry.
 
 **Cause.** An owner broke a cycle of two within one shard without asking either client (`breakPairs`), and a sweep did the same. Both took a waiting call for live until its withdrawal arrived. The simulator could not see it, because it read cycles off the owners.

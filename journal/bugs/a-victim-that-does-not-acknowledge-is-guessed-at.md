@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A caller in HTTP/1 that did not set `acknowledges` was a deadlock's victim. Its answers stalled while its requests arrived, and the winner had its key after 0.92 s, before it knew. Its trust had ended by then. Such a caller that does know, and stops its `KeepAlive`s, keeps its locks for up to 1.5 s.
 
 **Cause.** Rule 15 asks for at most 1 s after the caller knows, and for the whole lease if it cannot be told. The node has to guess which it is.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A client with a lease of 30 s confirmed that its call waited, and lost power as the verdict left. No caller was told of the deadlock, and the other member went on waiting.
 
 **Cause.** The verdict withdraws the victim's call, so no cycle is left for a sweep to find. The victim's locks must last for its lease (rules 15 and 17).

@@ -2,6 +2,8 @@
 
 Ids: k15. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** `rowlock deadlocks` and the console showed a transaction as a victim although it had outgrown the verdict and lived. That cycle was counted twice, too.
 
 **Cause.** An owner remembered and counted a deadlock when it sent the verdict, which the client may refuse or never hear.

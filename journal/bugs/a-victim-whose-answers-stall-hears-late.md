@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A victim's `KeepAlive` reached the node, and the answers were held up. The winner had its key after 0.92 s, before it had been told. Its trust had ended by then.
 
 **Cause.** The node took a `KeepAlive` that it answered with the abort as the moment at which the caller was told, and did not know whether the answer had arrived. Likewise it took a transaction that had sent no `KeepAlive` in the last 0.7 s to be told by the failure of its call.

@@ -6,7 +6,7 @@ Ids: none (found later). State: open.
 
 **Cause.** An owner [seeks a client that answers](a-paused-clients-calls-hid-a-waiter.md) among a bounded number of waiters, so that the search cannot stall it. It always starts from the same place. The bound is shared, so many stuck holders reach it with fewer paused calls: each looks at 512 for certain, and together at 65,536 more.
 
-**Who found it.** A reader of the fix.
+**Found by** a reader of the fix.
 
 **What would fix it.** A search that goes on in each round from where the last one stopped. That has not been tried.
 

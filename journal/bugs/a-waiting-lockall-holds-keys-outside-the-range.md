@@ -2,6 +2,8 @@
 
 Ids: k3. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** One `LockAll` read a row of a table and updated 10,001 others, which overlapped a settlement's range. While it waited it kept the row that it had read, and a bystander waited for that row for as long as the settlement ran. That breaks rules 2 and 10.
 
 **Cause.** `keptWithLead` in `holder/span.go` kept every granted part in the table of the waiting part whenever that needed a replacement. It is meant for two requests that pass the budget only together: each is granted at once when the other is given back, so the call would swap them without end. The simulator's check of long waits took all such parts for final.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** the check from outside.
+
 **How it showed.** [The check from outside](../checked-after-the-review.md) led to it. A `LockAvailable` on a sharded table took a key in its first round, and its next round waited for a paused shard.
 A rival waited 1.3 s for that key. By rules 2 and 4 a waiting call holds none of its keys.
 

@@ -2,6 +2,8 @@
 
 Ids: a8, x1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A page that scanned the ports of 127.0.0.1 found the raft port of the embedded etcd, read the member's ID there, and sent one forged heartbeat. Raft panicked, and the node ended with all its locks.
 
 **Cause.** The node guards the two ports that it advertises, and relays them to the member. But the member itself listened on two more ports of the loopback address, and nothing guarded those.

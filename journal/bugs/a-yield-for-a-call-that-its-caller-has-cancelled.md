@@ -6,7 +6,7 @@ Ids: none (found later). State: open.
 
 **Cause.** An owner [asks the waiter's client](a-call-yields-for-a-waiter-whose-call-has-failed.md) whether it still waits. Behind the public API that client is a node, which answers from what it has heard. The checker of real processes excuses this case (`hadReturned`).
 
-**Who found it.** A reader of the fix.
+**Found by** a reader of the fix.
 
 **What would fix it.** The node would have to ask the caller, and the API has no message for that. It has not been tried.
 

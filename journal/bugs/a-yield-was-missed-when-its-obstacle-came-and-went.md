@@ -2,6 +2,8 @@
 
 Ids: k12. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** In one seed of the simulator in 96,000, with no fault, a transaction that held others up waited for an idle holder for over a second.
 
 **Cause.** When a holder said that it would yield, its owner told it at once only of waiters that were parked on it. The others were left to the rounds, and four of those in a row fell at moments when it was not stuck.

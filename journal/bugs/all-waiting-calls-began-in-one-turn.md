@@ -2,6 +2,8 @@
 
 Ids: c11. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Five thousand calls of twenty sharded tables began together. For seconds the client read no reply and wrote nothing, and an idle transaction at another node was aborted.
 
 **Cause.** A turn ran all that was in the inbox, however long that took, and wrote only afterwards.

@@ -2,6 +2,8 @@
 
 Ids: m2. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** The external etcd came back empty, and a node with an empty folder started. It founded a cluster of the same name within a second. The old nodes go on for six minutes without etcd, so for that long both clusters granted every key, and `Validate` passed in both.
 
 **Cause.** A node with `--etcd` founded a cluster in any empty etcd, and asked nobody. An empty etcd and an empty folder cannot tell a first start from a loss.

@@ -2,6 +2,8 @@
 
 Ids: m9. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** An etcd with its default settings reached its quota and refused every write. Leases went on and the status looked well, but the next owner that died was never replaced.
 
 **Cause.** Each of the three grantors wrote a heartbeat four times a second, and etcd keeps every revision unless it is told to compact.

@@ -2,6 +2,8 @@
 
 Ids: fts2-3a. State: open.
 
+**Found by** a tester of the running system.
+
 **How it shows.** `ATTACH PARTITION` fails with `trigger "rowlock_guard_rows" ... already exists` if both tables have been installed. It worked with 0.1.0. Nothing is lost. A tester of the running system found it.
 
 **Cause.** PostgreSQL copies the parent's row trigger to the partition under the same name.

@@ -2,6 +2,8 @@
 
 Ids: m3. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** The only coordinator, or several of three, came back with old folders while another node ran throughout. Settings went back and fences fell. Clients and owners that knew a higher epoch ignored the lower one for ever, so the status said `ready` while they were not served.
 
 **Cause.** The other node's folder was as old as the coordinators', and its answers came from that folder. The coordinators asked only their seeds, once. The node's memory of higher epochs came too late, because the controller never raised the epoch of a shard that had an owner.

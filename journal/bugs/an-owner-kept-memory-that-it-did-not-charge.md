@@ -2,6 +2,8 @@
 
 Ids: t6. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With 16 MiB of lock memory, a client could make an owner keep 130 MiB of live heap by locking two keys of 1 KiB and rolling back, again and again. Three other patterns kept 42 to 55 MiB: bursts of transactions that were over, parts that had been given back, and big calls of long keys that were left unfinished.
 
 **Cause.** A holding's bounds kept their two keys after the claims had gone. A client's map of records, and a transaction's lists, never shrank. The ends of a call's folded ranges were not charged. The owner's record of a transaction was charged at about half its size.

@@ -2,6 +2,8 @@
 
 Ids: m5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** One owner lost its path to etcd, and the list of the nodes that grant leases changed. Its shards were then served by nobody for as long as the cut lasted. With an external etcd that took only one fault, since a grantor that is cut off is dropped from the list.
 
 **Cause.** The owner could not read the new list, so it asked under the old one and was refused. But each request still counted as a sign of life.

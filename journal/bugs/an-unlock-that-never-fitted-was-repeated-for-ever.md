@@ -2,6 +2,8 @@
 
 Ids: fts-2. State: fixed.
 
+**Found by** a tester of the running system.
+
 **How it showed.** At nodes with 128 MiB of lock memory, a TypeScript `unlock` of 0.6 MB never returned, and its transaction kept its locks. [The fix for late copies](a-late-copy-of-a-refused-unlock-freed-a-lock.md) had caused it. A tester of the running system found it.
 
 **Cause.** A rollback that found no room for its body always got `UNAVAILABLE`. The library repeated it until the lease was over, which its KeepAlives prevented.

@@ -2,6 +2,8 @@
 
 Ids: a9. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A page in Chromium started the node's profiler, and got GETs and a POST through to etcd's ports. It could not read the answers.
 
 **Cause.** The guard relied on `Sec-Fetch-Site`, which browsers send only to https and to localhost, and on `Origin`, which a plain GET lacks. At etcd's ports only a connection's first request is checked, so such a GET cleared the way for others.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** a tester of the running system.
+
 **How it showed.** A tester of the running system found it. A transaction held a range and had named 2,000 keys in it. A call for 2,000 others in the range, and one that somebody else held, failed. It asked again for the first 2,000, and they counted twice. A transaction of 3,000 keys was then the victim in its place, against rules 1 and 14.
 Keys that were upgraded inside a range and rolled back also count twice when they are upgraded again.
 

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** a reader of the code.
+
 **How it showed.** It is what is left of [asking again within the budget](asking-again-adds-weight-within-the-budget.md), and a reader of that fix found it. Lock memory is so full that short transactions are refused.
 A transaction that has a range asks twice for one key inside it, and the key counts twice. That breaks rules 1 and 14.
 

@@ -2,6 +2,8 @@
 
 Ids: d19. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A locked a range of two keys, and then asked for one of them 20 times. It then weighed more than 20 keys, and B, which had locked 10 different ones, was the victim of their cycle. That breaks rules 1 and 14.
 
 **Cause.** `sift` in `locktable/plan.go` counted every key that lay in a held range, each time that it was named. That is how a settlement goes on gaining weight once it has coarsened.

@@ -2,6 +2,8 @@
 
 Ids: x3. State: open.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With a raised budget, a transaction locked millions of scattered keys, and tens of thousands of calls that may not yield piled up behind it. In two runs of five, about 2% of the transactions on unrelated keys of that table were refused as overload. No key was held twice, and with the default budget it did not happen.
 
 **Cause.** There are two, and neither is that of [the jam that outlived its cause](a-jam-outlives-its-cause.md). We traced them on a node with one core, with five million keys.

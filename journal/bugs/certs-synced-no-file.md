@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** It was found by reading. No power was cut: the test sees the calls.
 
 **Cause.** Files were written and renamed with no `fsync`.

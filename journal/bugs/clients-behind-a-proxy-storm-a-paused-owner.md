@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Ten clients behind a proxy made well over a hundred connections while their owner paused for 2 s. With 200 clients on a thin path, [such a storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md) made a pause of a second abort a settlement. The test counts the dials, and does not show that abort.
 
 **Cause.** A client spared a silent owner only if it knew that the owner's own kernel acknowledged what was sent. Behind a proxy or an address translation, or with a node of 0.1.0, it did not know that, and dialled as quickly as it would after a break.

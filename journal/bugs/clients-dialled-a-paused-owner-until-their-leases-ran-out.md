@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** An owner that holds a settlement may pause for a second at no cost to any transaction. With 200 clients, on [a path of 6,000 packets a second](../dial-storms.md#trials), such a pause aborted the settlement in three runs of three. The clients made 2,600 to 3,500 connections, and in the run that we looked at nothing was served for 8 s.
 
 **Cause.** A client could not tell a dead connection from a paused process. So after 0.6 s of silence it dialled every 80 ms, to save its lease from a break. When the owner woke, those connections took the packets and the time that the renewals needed.

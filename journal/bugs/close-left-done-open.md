@@ -2,6 +2,8 @@
 
 Ids: c8. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A goroutine waited for `Done` of a transaction that had only begun, and hung after `Client.Close`.
 
 **Cause.** `Close` found transactions only through what they had asked for.

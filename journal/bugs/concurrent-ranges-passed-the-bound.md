@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Under a budget of 10, a transaction with ten shared keys asked at once for 100 shared ranges, each around the same two of those keys. All were granted, and it retained 208 entries after they had returned.
 Even one range at the bound passed it by two entries until its owner heard how the call had ended. No release had this bug.
 

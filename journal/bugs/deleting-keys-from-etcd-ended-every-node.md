@@ -2,6 +2,8 @@
 
 Ids: m14. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** After `etcdctl del --prefix`, every node panicked at once. A record that was not JSON did the same, a damaged member's record ended a node that was starting, and so did a cluster's record with no shards or fewer.
 
 **Cause.** The view of the shard map decoded a deletion as a record, and panicked on any record that it could not decode. Nothing checked the values in a record.

@@ -2,6 +2,8 @@
 
 Ids: a10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Without TLS, or with more than 16 certificates, one caller's wide calls made another lose its lock within seconds.
 
 **Cause.** The gateway chose a client by the certificate, which without TLS is the same for everybody. It had only 16 clients, and further callers shared the last.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** One transaction made 20,000 calls of one key at once, under a budget of 10,000. Their owner spent about 8 ms on each of the second half, and over a minute in all, during which it would have served others only between those steps. It had needed 0.2 s before [unsettled calls were left out of a replacement](a-failed-calls-key-stays-in-another-calls-range.md). No test failed, since that work takes no simulated time.
 
 **Cause.** The first 10,000 grants might yet be given back, so the replacement left them out. It fitted, but it freed no room. So the next call needed another, and each looked at all 10,000 claims.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** To queue 16,384 calls of one transaction for one range took over a second, and so did a move of their shard. The time grew with the square of their number.
 
 **Cause.** Each call reserves the range. A search for the reservations of other transactions visited every one of its own, only to pass over it.

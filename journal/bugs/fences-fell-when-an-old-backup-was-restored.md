@@ -2,6 +2,8 @@
 
 Ids: m12, o4. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A backup was taken, the cluster was recovered, and later that backup was restored, all with the defaults. Every new fence was lower than those in the storage.
 
 **Cause.** `recover` and `restore` both skipped 10,000 epochs, so one recovery used up a backup's whole margin. No fixed margin is certain.

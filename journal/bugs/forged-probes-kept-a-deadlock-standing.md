@@ -2,6 +2,8 @@
 
 Ids: d4. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A hostile client queued behind both members, and sent each the other's probes in advance, five a second. The cycle was never broken.
 
 **Cause.** A client drops a search whose origin and round it has seen before, and rounds counted 1, 2, 3.

@@ -2,6 +2,8 @@
 
 Ids: a1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Transactions held 16 ranges with keys of 1 KiB, and each made one `LockAll` of 1,024 requests, or 11 KiB, that had to wait. Each call kept about 35 MiB, and was charged 1.3 MiB.
 
 **Cause.** The grant of every request repeats the transaction's lowest ranges in its table. The gateway's client keeps them while the call waits, and the answer has them all again. Neither was charged.

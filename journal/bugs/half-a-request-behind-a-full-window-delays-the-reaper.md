@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: open.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A caller sent the head of a `KeepAlive` and stopped. The others on its connection always had 256 KiB of bodies waiting for the node, and the window is 64 KiB. Its locks outlasted its lease until the node gave up that request, after 30 s. The author of [the fix for other busy connections](half-a-request-on-a-busy-connection-delays-the-reaper.md) found it.
 
 **Cause.** A body is given up once the peer has had window to spare. This peer never has.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** 300 nodes shared four cores. Two of the three coordinators were killed, and started again 8 s later. The cluster was not ready after 35 s in any of three runs, nor after 65 s in another.
 At 01b90d7 it was ready after 9 to 15 s. An idle node also took a third more CPU than it had.
 

@@ -2,6 +2,8 @@
 
 Ids: a7. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A process that does not know how a transfer ended repeats it by its name. If the transfer had taken over half of the balance,
 the repeat said "insufficient funds", although the money had moved.
 

@@ -2,6 +2,8 @@
 
 Ids: d11. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A `LockAvailable` on a sharded table had taken one key, and the answer to its next round was 300 ms late. Its context ended, and it returned the first key and no error. The key of the late round stayed locked until `Release`, and a cycle through it cost a victim.
 
 **Cause.** A round of one part is not provisional (`planRound` in `holder/available.go`), so its withdrawal frees nothing. `finish` in `holder/request.go` then turns the error into nil, because some keys were taken. The simulator excused it (`atOneShard`).

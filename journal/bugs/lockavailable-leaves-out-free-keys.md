@@ -2,6 +2,8 @@
 
 Ids: k6. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A queue on a sharded table was read while one shard was away for 2 s. The call had no deadline and a limit of two, and two keys were free. It returned one key and nil, which looks like a queue that is nearly empty. A context that ends between two rounds has the same effect, and so has a yield.
 
 **Cause.** The keys of its first round make the transaction one that holds locks elsewhere, so it gives up on the shard (`givesUpOn` in `holder/call.go`). `finish` then turns the error into nil. Rule 2 was reworded to allow that, and the simulator never checked which keys are picked.

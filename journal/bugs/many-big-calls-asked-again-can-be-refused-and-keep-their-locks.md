@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A transaction has 17 calls out in one shard, each too big for one request. All are granted, and their answers are lost with the connection. Lock memory is over 96% full when they are asked again. One gets `ErrLimit`, and its keys stay held until `Release`. One such call is enough if the shard has just come from a node of 0.1.0.
 
 **Cause.** A call that comes in parts needs a record until its last part. A transaction kept the room of only 16 such records, and 0.1.0 keeps none.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** `TestATransactionMayHaveOnlySoManyCallsWaiting` failed every time under the race detector. When the key that 65,536 calls waited for was released, the node stopped answering, and a bystander lost its lock.
 
 **Cause.** [Revocable grants](a-failed-call-keeps-its-keys.md) caused it. Such a grant satisfies no other call, so each of those calls got a record of the key until its client had answered.

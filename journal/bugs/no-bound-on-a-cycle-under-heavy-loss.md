@@ -2,6 +2,8 @@
 
 Ids: d14. State: open, and shown impossible.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With a tenth of all packets lost and a round trip of 30 ms, 177 of 11,200 simulated rings took over 2 s from their closing calls to the victim's error. The slowest took 3.2 s.
 
 **Cause.** The closing call must reach an owner, and the verdict must reach the victim's client. TCP sends a lost packet again after 200 ms and doubles that each time, so four losses in a row stall a stream for 3 s. Detection itself was never the slow part: from the last call's arrival to the verdict's leaving took 1.3 s at most.

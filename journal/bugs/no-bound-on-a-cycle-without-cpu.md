@@ -2,6 +2,8 @@
 
 Ids: d15. State: open, and shown impossible.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With four nodes and their clients on three cores, the last victim of a tangle of 10,000 came after 1.5 to 2.3 s. On one core it was worse than in proportion, and leases were lost.
 
 **Cause.** The review found no fault of logic. The calls themselves took up to 0.8 s to reach their owners, a sweep took 0.5 to 0.75 s, and a cycle that just misses one sweep waits for two.

@@ -2,6 +2,8 @@
 
 Ids: s3. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** When a small coordinator started, all nodes connected at once. The first two hundred got through, and then none did, however long one waited.
 
 **Cause.** A node gave a connection 2 s, its handshake included, and then dialled again. The coordinator takes handshakes in turn. Once its queue was longer than 2 s, it shook hands only with nodes that had given up.

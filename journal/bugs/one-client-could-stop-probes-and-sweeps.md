@@ -2,6 +2,8 @@
 
 Ids: d5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A hostile client worked only in a table of its own. A cycle of two other clients' transactions at that node was still standing after 10 s.
 
 **Cause.** Each `KEEP` was charged to the node's allowance for probes however overdrawn that was, so three seconds of them stopped probes for over ten. And the client's own 200 long cycles used up every sweep's bound on checks, since its members were the strongest.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Clients held a lock each through a proxy, with round trips of 120 ms beyond it. The way beyond the proxy broke for 0.7 or 0.8 s, and left their connections dead. All 16 lost their locks, against rule 17. None did of 16 that dialled every 80 ms, as all clients used to. With TLS, 80 ms were enough for 10 of 16.
 
 **Cause.** [The pace of dials beside a sound connection](a-transparent-proxy-passes-for-the-nodes-kernel.md) brought this. It allowed one attempt before a second had passed. The proxy accepted that one during the break, and it led nowhere. The next began after a second, and its round trips did not fit into the rest of the lease.

@@ -2,6 +2,8 @@
 
 Ids: m7. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** After a power loss, one coordinator's disk was full. The cluster never started, although four of five would have done so if that node had stayed down. Three coordinators were stopped in the same way.
 
 **Cause.** Every idle coordinator that answers is a party to the plan for a new etcd, and every party had to save the plan before any member started. Each plan was given up after 3 s, and the next was the same.

@@ -2,6 +2,8 @@
 
 Ids: m11. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** n0 died and was moved. n1 was moved and emptied, as the documents advise. Then n0 was mended and n2 came back with one old folder, while these three could not reach the new coordinators. They started a second cluster with the same ID, and keys were held twice. It went on after the partition had healed, and when a real coordinator restarted, the real cluster gave way and lost its settings.
 
 **Cause.** A plan had only the list in its parties' folders, and an empty folder made up the third party. Nodes with a quorum asked nobody. The later of two checkpoints was the one with the higher generation, and that was the second cluster's.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A transaction made 20,000 calls at once, at an owner that took 0.2 ms for each. Another transaction of the same client was on a cycle across two nodes. That cycle stood for 4 s, and beside 50,000 calls for 10 s.
 
 **Cause.** What did not fit the link's window waited in one line. The cycle's probes and its victim's release stood behind the whole burst. Before there was a window they stood behind it in the socket.

@@ -2,6 +2,8 @@
 
 Ids: d20. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** After a client with 20,000 waiting calls had connected again, a transaction of another client, in another table, took 9.8 s to yield.
 
 **Cause.** An owner had one paced line for all the calls that were to be told again what they wait for. The news that a call was stuck stood behind thousands of notices that said nothing new.

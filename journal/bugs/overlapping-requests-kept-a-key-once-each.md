@@ -2,6 +2,8 @@
 
 Ids: t10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** One `LockAll` could have 1,024 requests for the same 10,000 keys. Its grant said 10,000 entries, but the owner kept ten million records until `Release`, and steps that visited them all took long enough to cost a bystander its lease.
 
 **Cause.** A provisional grant satisfies no other call, since it may be given back, so each part records its keys again. Nothing removed the doubles when the parts were kept, and the limit counts distinct keys.

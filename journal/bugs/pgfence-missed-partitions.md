@@ -2,6 +2,8 @@
 
 Ids: a16. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A script added 1,000 to a row by the name of its partition, without a fence, while a holder had stamped that row.
 The holder's write then passed, and overwrote the committed update. `TRUNCATE` was not refused at all.
 

@@ -2,6 +2,8 @@
 
 Ids: d10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Fifty transactions of one client each held a key of a sharded table, and all called `LockTable`. The client sent hundreds of thousands of probes, and its renewals queued behind them until every transaction was aborted.
 
 **Cause.** A search goes on to every shard where a transaction waits, so it multiplies at each member. Credit limited the probes that come to a client, but not those that leave it.

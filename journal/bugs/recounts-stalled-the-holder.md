@@ -2,6 +2,8 @@
 
 Ids: c2. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A transaction at the exact limit upgraded 2,000 keys in as many concurrent calls. The holder was busy for 2 s at a time, and another transaction of that client was aborted.
 
 **Cause.** At each refusal, each call that awaited a recount went through all the earlier calls to see whether its turn had come. The work was cubic.

@@ -2,6 +2,8 @@
 
 Ids: c1, s4. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A client made tens of thousands of parts or calls at once, at an owner that was short of CPU. An idle transaction of the same client was aborted because its lease ran out. This is why `TestAHugeLockAllCostsNobodyElseALock` failed now and then.
 
 **Cause.** A renewal stood in the same queue as every other request, and nothing bounded that queue. Credit holds back only new work. Withdrawals and a holder's further calls never waited, and each took along all that its branch had waiting for credit.

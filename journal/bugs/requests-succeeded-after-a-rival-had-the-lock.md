@@ -2,6 +2,8 @@
 
 Ids: a3, o1. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** The guide lets a caller take any success as proof that its locks were held without a break. When the node was cut off from an owner that was then replaced, `Savepoint` succeeded and `KeepAlive` gave a plain renewal for about a second, while a rival had the key. A repeated `RollbackTo` or `Unlock` succeeded at any time, even after `rowlock kill`.
 
 **Cause.** `Savepoint` let doubt pass on purpose. A repeated rollback was answered from its number alone. `KeepAlive` had no way to say that it did not know.

@@ -2,6 +2,8 @@
 
 Ids: u6. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Given a saved `rowlock status --json`, it succeeded, replaced that file with three fields, and prepared a cluster with no settings and low fences. A lease of a minute or a budget below zero was taken as it was. A restore that failed had already raised the file's epoch, and `rowlock init` ignored its flags after a restore.
 
 **Cause.** The only check was for a number of shards above zero, and the file was written before the folder was looked at.

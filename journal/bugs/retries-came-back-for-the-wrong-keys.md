@@ -2,6 +2,8 @@
 
 Ids: k8, d16. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A settlement that unlocked a row after each batch woke all who had yielded to it. They used up their three yields in 0.3 s, and then waited all night with their busy keys: 97 of 100 payments stood behind one refund. And when a holder rolled back the very key that 40 retries of one client waited for, 39 of them waited until its release.
 
 **Cause.** A watch named only the holder. So whatever that let go of ended the watch, and the next watch, for the rest of the line, began to wait anew.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Two concurrent calls of one transaction were granted the same keys, and the shard moved before its next request. The lock table of 0.1.0 was given that snapshot. When the transaction released, two locks of other transactions vanished, and a writer was granted their keys. No release had this bug: it came with the fix for [a failed call that keeps its keys](a-failed-call-keeps-its-keys.md).
 
 **Cause.** A snapshot has a key once for each grant that can still be taken back. It names a revocable grant in a field that 0.1.0 ignores, so that version saw two final records alike and merged them into one claim, which breaks its index.

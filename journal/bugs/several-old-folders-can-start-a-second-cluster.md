@@ -2,6 +2,8 @@
 
 Ids: m11. State: open.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Two coordinators are moved. Later the three first coordinators start from copies of their folders that were taken before that, and reach no other node. They grant keys that the real cluster also grants, until the two meet. Two copies are enough if the third folder is empty.
 
 **Cause.** They cannot tell this from a power loss.

@@ -2,6 +2,8 @@
 
 Ids: k2, o2. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Short transactions took shared ranges at two places of a table, each before the last had left. A call that needed something at both places waited for as long as that went on, with no fault and no long holder.
 
 **Cause.** Under rule 10 a call that a range blocks reserves nothing outside that range. So it reserved nothing where the next range landed, that grant passed no reservation, and nothing was counted. Rules 4 and 10 cannot both hold in this schedule: either the next range waits although it lies outside the one that blocks the call, or it passes.

@@ -2,6 +2,8 @@
 
 Ids: a14. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A program forgot `Release`, and its client went on renewing. Once it had filled the node's lock memory, another caller's transaction of one key got `ErrLimit`.
 
 **Cause.** Near its limit a node ranks transactions by their size alone, so many small ones can take all that is kept for short ones.

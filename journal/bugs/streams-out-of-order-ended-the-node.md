@@ -2,6 +2,8 @@
 
 Ids: a22, a23. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Four requests from any client made the node panic in the goroutine that reads frames. With another order, one connection took a node with 64 MiB of lock memory past 600 MiB.
 
 **Cause.** The front end counted a request only if its stream had the highest number so far. `net/http` resets a stream with a malformed header without noting its number, so it went on to accept lower numbers. Those requests were neither counted nor charged, and the count of requests on their way to a handler fell below zero.

@@ -2,6 +2,8 @@
 
 Ids: d22. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A ring of 200 stood for 4.3 s beside 35,000 later waiters in one shard, each of which waited for four readers.
 
 **Cause.** A reply holds 131,072 edges, but each call was given at least four, and a shard was always read from its newest waiter on.

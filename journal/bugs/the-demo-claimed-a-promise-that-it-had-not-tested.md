@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** With `--duration 1s --rate 0.001` it printed "not tested" beside a promise, then "Every promise held.", and exited 0. It also took `--rate NaN`.
 
 **Cause.** It looked only for violations, and not for evidence.

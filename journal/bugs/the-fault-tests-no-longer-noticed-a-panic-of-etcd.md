@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** It was found by reading. Since a node outlives its member of etcd, a member that panicked was replaced within seconds, and every test went on to pass.
 
 **Cause.** The tests knew of a panic only by the end of the process.

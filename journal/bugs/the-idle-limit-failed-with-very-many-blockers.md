@@ -2,6 +2,8 @@
 
 Ids: u8. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** After 50 s under a limit of 15 s, none of 30,000 idle holders had been ended.
 
 **Cause.** An owner sends at most 20,000 blocking notices a second, so a round took over a second. A client took any such gap to mean that the transaction had stopped blocking, and began to count again.

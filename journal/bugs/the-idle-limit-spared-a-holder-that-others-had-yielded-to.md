@@ -2,6 +2,8 @@
 
 Ids: u3. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Under a limit of 2 s, a transaction that had yielded to a forgotten holder was still waiting after 20 s.
 
 **Cause.** The limit is driven by blocking notices, and those went only to the blockers of waiting calls. A transaction that has yielded has no call, only a watch.

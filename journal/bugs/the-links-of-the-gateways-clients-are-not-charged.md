@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Two hundred callers that each held locks at two owners took 21 MiB, and were charged 0.8 MiB. With 256 callers and 16 owners, without TLS, the node grew by 90 MiB and spent 1.2 cores while they were idle. At the 68 KiB that a link with TLS is reckoned at, 256 callers and 64 owners would take about 1 GiB. That was not measured. It is outside rule 11's count, and more than the 512 MiB that operators are told to allow for all that is not counted.
 
 **Cause.** Each caller has a client of its own in the gateway, with a link to every owner that it has used. Only the owner's end of a link is charged. That was always so, but [the fix](different-callers-shared-a-client.md) that keeps callers apart raised the number of clients from 16 to 256.

@@ -2,6 +2,8 @@
 
 Ids: u10. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** An operator followed the manual with a binary that did not start. The check said `ready` after each node, so he went on until no owner was left.
 
 **Cause.** The check asked any node. One that stops resigns from the cluster, which is then ready without it.

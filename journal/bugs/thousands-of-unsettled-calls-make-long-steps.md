@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** In the lock table alone, on a busy machine, one transaction was granted 4,000 calls before any was settled. If they were ranges that overlap, or `LockAvailable`s of one key,
 the calls took about 2 s in all, and a snapshot 0.9 to 2.6 s in one step. Without revocable grants a snapshot took 1 to 3 ms. It was not tried on real nodes, where so long a step could cost others their locks.
 

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed, but for [two cases](a-call-that-spans-shards-can-still-starve.md).
 
+**Found by** a tester of the running system.
+
 **How it showed.** A tester of the running system had 32 workers each lock one row of a sharded table and then another. A `LockTable` among them was not granted in 90 s.
 Nor was a `Lock` of 40 keys, or a `LockAll` in two whole tables. No fault was needed.
 

@@ -2,6 +2,8 @@
 
 Ids: a4. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** After any loss of locks, TypeScript's `trustedUntil` ended up later than the rival's grant. Code that checked afterwards whether its write had ended in time was told that it had.
 
 **Cause.** The formula in the guide, which the library followed, added a `trust_ms` of 0 to the time of sending. So even an answer that said that the transaction had ended moved the trust on.

@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** One call holds the earlier part and waits for the later, and the other holds the later and waits for the earlier. By rule 2 in `holder/span.go` the second gives its part back, which is enough. But the first hears that its wait is deep, since the holder is waiting too. Having once waited for long, it gives back its other parts by rule 3, at the same moment. Each is then granted what the other had, and they meet again with their roles swapped. That ends only when they have used up their 16 deep waits (`maxDeepWaits`), and each turn takes about four round trips.
 
-**Who found it.** The simulator.
+**Found by** the simulator.
 
 **Fix.** A client's report that its transaction waits now says where the lead of its call is (`waits_at`). The owner does not call a wait deep if the lock in its way is a provisional grant that does not come before that lead, since rule 2 is about to give it back (`givesWay` in `locktable/provisional.go`). That includes the lead itself, which may have been granted since the report. So of the two calls only the one that is out of order gives way. A transaction with several calls out reports no lead, and a wait for it is deep as before.
 

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** By reading, and then in a test. After a full stop during a move, the coordinators started although two of the three on the new list had empty folders. A setting or an epoch that only those two had saved was lost.
 
 **Cause.** A plan counted the folders that had caught up among all four nodes of the move, and needed only two. A change is saved by a majority of the new list, so the folder of the coordinator that is leaving proves nothing.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Two nodes had each other as seeds, and each was named in an `init` of its own at the same moment. Both commands succeeded, six times out of six, and left two clusters of one name.
 
 **Cause.** Both commands found every node in reach free. Each then handed its checkpoint only to its own coordinators, so no node was asked to take both.

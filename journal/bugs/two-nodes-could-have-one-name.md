@@ -2,6 +2,8 @@
 
 Ids: u7. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A `node.yaml` was copied with its name unchanged. `rowlock drain n1` then picked one of the two by chance, `rowlock move-coordinator n1 ADDR` replaced the live one of two such coordinators, and `recover --stopped n1` would have taken one promise for both.
 
 **Cause.** Neither `init` nor a join looked at names, and each command took the first match.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** Two processes with one `--name` were started together, and both joined. No lock was at risk, since shards go by incarnation. Commands refused that name, and took an address.
 
 **Cause.** A node looked for a namesake among the members, and registered afterwards. Both could look before either had registered.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a reader of the code.
+
 **How it showed.** By reading, and then in three runs of three. Two `rowlock recover` commands that named different coordinators ran at the same moment. Both succeeded, each with a new ID, and the nodes were split between two clusters.
 
 **Cause.** The commands were kept apart only by the nodes that both handed a checkpoint to. Those were not taken in one order, and with every old coordinator dead there need be no such node at all.

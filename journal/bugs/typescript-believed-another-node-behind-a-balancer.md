@@ -2,6 +2,8 @@
 
 Ids: clients-2, fts-5. State: fixed.
 
+**Found by** a tester of the running system.
+
 **How it showed.** After one stall of 0.6 s behind a balancer of connections, every transaction of the client that lived to see a `KeepAlive` was aborted. A tester of the running system found it.
 
 **Cause.** The library tried a new connection, which reached another node. It believed that node's `ended`, and kept the connection for all later KeepAlives, while transactions began on the old one.

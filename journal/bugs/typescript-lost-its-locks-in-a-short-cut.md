@@ -2,6 +2,8 @@
 
 Ids: a6. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** Packets were dropped for 0.9 s, and all the transactions of the process were aborted. The guide says that a caller which is back within a second carries on.
 
 **Cause.** The library kept to its one connection, and TCP's next retransmission came after the lease had ended.

@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** a tester of the running system.
+
 **How it showed.** `lock` was called, and then `savepoint` without awaiting it. A rollback to that savepoint freed the lock in about 40 of 50 runs. In Go a rollback frees only the calls that began after the savepoint. A tester of the running system found it.
 
 **Cause.** The two requests raced to the node, and the savepoint had a start.

@@ -2,6 +2,8 @@
 
 Ids: clients-8, fts-4. State: fixed.
 
+**Found by** a tester of the running system.
+
 **How it showed.** Every `run` hung in its first call, although the client's other addresses worked. A tester of the running system found it.
 
 **Cause.** Such a node answers `Begin` and `KeepAlive`, and a first call for locks waits for its shard without limit.

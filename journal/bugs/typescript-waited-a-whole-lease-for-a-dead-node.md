@@ -2,6 +2,8 @@
 
 Ids: a21. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** With a `leaseMs` of an hour, both hung for that hour, although the locks of a dead node's transactions go after 1.5 s.
 
 **Cause.** `release` repeated its request until the lease was over, and both waited for it.

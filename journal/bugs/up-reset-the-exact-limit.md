@@ -2,6 +2,8 @@
 
 Ids: none (found later). State: fixed.
 
+**Found by** those who mended or checked the other bugs. Which of them was not recorded.
+
 **How it showed.** A limit that had been set before was gone after the next `up`.
 
 **Cause.** With a budget and no limit, `up` always set the limit to 0, so that it could not be below the new budget.

@@ -2,6 +2,8 @@
 
 Ids: t3. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A transaction with 4,999 ranges and 100 waiting calls gained two keys, and lock memory went from 1 MiB to 310 MiB, of 64 MiB. In a second case, batches of 4,000 keys piled up behind a range until memory was short, and took twice as much when they were granted.
 
 **Cause.** A later look parked or granted a call without admission, whatever its need had become. And keys that wait as a run cost 24 bytes each, but about 55 when they are held in the hash table.

@@ -2,6 +2,8 @@
 
 Ids: t5. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A settlement held a range, and some call ran into it at least every 100 ms. When more than 256 other transactions wanted to be open at once in that table, on free keys outside the range, they waited for a few times their hold: 8 s where each held its key for 5 s.
 
 **Cause.** `noteParked` told the gate of a conflict for every call that was parked, and the gate's clock adds permits only while it has seen none.

@@ -2,6 +2,8 @@
 
 Ids: a12. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** One process of a fleet made contended `LockAll`s of thousands of parts through the public API. Within five seconds another with the same certificate lost its lock, because the lease of the gateway's client ran out.
 
 **Cause.** Callers with one certificate share a client in the gateway, and its renewals waited behind the parts of those calls.

@@ -2,6 +2,8 @@
 
 Ids: c14. State: fixed.
 
+**Found by** the review of 01b90d7.
+
 **How it showed.** A client that was given a nil configuration, as after a forgotten error, joined a cluster that showed no certificate.
 
 **Cause.** The driver takes nil for no TLS, while `crypto/tls` takes it for the default configuration.
