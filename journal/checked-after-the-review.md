@@ -277,4 +277,4 @@ The second readers judged three changes to the contract.
 | 24 | Nobody yields for a waiter whose client is paused or cut off. | **It weakens P65**, which has no such exception. The loss is small, since that waiter could not use the lock, but the reader asks that it be approved as an exception. It does not excuse hiding a live waiter. By reading, the sentence is also untrue of waiters behind the public API and of 0.1.0. |
 | 12 | A cycle through a silent client's part has a victim like any other. | **It promises more than `2084564a` does.** A cycle of two such parts had no victim, and neither had one whose `LockAll` had given back the later part, each in 12 of 12 scenes. Rule 2 still says without exception that a part is given back, and rule 14 does not mention the member that is passed over. The replaced test is stricter and sound. But the project's checker and simulator are looser here than the journal and the code. |
 
-The reader of the lock table's fixes also rejected three changes to the project's own checks as too loose: `mayHaveBeenOutBeside`, the history called "stale replacement", and `faultDelaysAnswer`.
+The reader of the lock table's fixes also rejected three changes to the project's own checks as too loose: `mayHaveBeenOutBeside`, the history called "stale replacement", and `faultDelaysAnswer`. All three were then narrowed, and another reader confirmed that. That reader also confirmed the new sentences of rules 2 and 14, and narrowed two new excuses of the simulator.

@@ -44,6 +44,18 @@ Some fifty more fixes later, the same commands were run again, on a machine that
 
 So the loss is about what it was: 12% of the peak rate, and 7% on the night's p99.
 
+Some sixty more fixes later, they were run once more. No transaction failed in `night`.
+
+| | `01b90d7` | `e725dcb` |
+| --- | --- | --- |
+| night: bystanders' p99, ms | 2.78 (2.69 to 3.09) | 2.99 (2.99 to 3.02) |
+| rough night: p99 of all bystanders, ms | 303 (252 to 305) | 266 (203 to 272) |
+| uniform: thousands of transactions a second | 190 (189 to 204) | 185 (174 to 200) |
+| its nodes' CPU for a transaction, µs | 19.9 (18.9 to 20.4) | 20.7 (19.1 to 22.1) |
+| failover of one node in eight, s | 0.57 (0.56 to 0.63) | 0.47 (0.47 to 0.56) |
+
+The ranges overlap, so these runs show no further loss, and no gain either.
+
 ## Lock memory
 
 The same lock memory holds 6% to 7% fewer transactions of one key than at `50c960f1`. Each is now charged 1,560 bytes, and was charged 1,460, so one client fits 10,110 in 16 MiB where it fitted 10,797.
@@ -59,7 +71,11 @@ These are per transaction and per claim, so a large transaction hardly notices t
 - `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.
 - There are new limits: 10,000 tables with settings, 256 callers of one node's public API, and 160,000 records of keys for a transaction in a table.
 - A node now charges its API callers for their links. Under TLS, only about 25 fit that each use 64 owners.
-- A deadlock of two takes one more round trip, in which each member's client confirms that its call still waits.
+- A deadlock of two takes one more round trip, in which each member's client confirms that its call still waits. A sweep waits for that too, which took the slowest cycle of the simulated flood from 1.57 s to 1.81 s.
+- A yield can take one more round trip, and nobody yields for a waiter whose client is paused. A replacement that has waited beside another call takes one more as well.
+- A transaction is aborted once doubt has held up a call of it for a whole lease. That call used to hang.
+- The public API refuses every copy of an `Unlock` that it has refused, unless `attempt` is raised. So 0.1.0's TypeScript library cannot make the very same one again.
+- pgfence takes about 90 ms in place of 43 to read and write 5,000 rows. It refuses what triggers and cascades write into guarded tables, and needs `Install` on every one again.
 
 ## Formats and the protocol
 

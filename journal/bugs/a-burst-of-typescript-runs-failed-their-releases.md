@@ -1,6 +1,6 @@
 # A burst of TypeScript runs failed their releases
 
-Ids: fts-1. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

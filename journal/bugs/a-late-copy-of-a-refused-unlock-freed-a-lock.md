@@ -1,6 +1,6 @@
 # A late copy of a refused Unlock freed a lock, and two transactions held one key
 
-Ids: clients-1. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # A rollback missed a call that was on its way through the gateway
 
-Ids: fts-6. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # A cut of 0.9 s failed a TypeScript release
 
-Ids: clients-5. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # A trigger can change a table that only 0.1.0 has installed
 
-Ids: fts2-1. State: open.
+Ids: none (found later). State: open.
 
 **Found by** a tester of the running system.
 

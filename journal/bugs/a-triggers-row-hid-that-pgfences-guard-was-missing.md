@@ -1,6 +1,6 @@
 # A trigger's row hid that pgfence's guard was missing
 
-Ids: fts2-1. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # A TypeScript call hung on a dead connection while its locks were kept alive
 
-Ids: clients-3. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

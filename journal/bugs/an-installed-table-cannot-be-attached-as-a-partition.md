@@ -1,6 +1,6 @@
 # A table that pgfence has installed cannot be attached as a partition
 
-Ids: fts2-3a. State: open.
+Ids: none (found later). State: open.
 
 **Found by** a tester of the running system.
 

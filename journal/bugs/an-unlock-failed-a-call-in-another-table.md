@@ -1,6 +1,6 @@
 # Through the public API, an Unlock failed a call in another table
 
-Ids: clients-4. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # An unlock that could never fit was repeated for ever
 
-Ids: fts-2. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # Through the public API, an Unlock was refused for a call that had been cancelled
 
-Ids: clients-9. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # Behind a balancer, TypeScript gives up a long lease early
 
-Ids: fts-5. State: open.
+Ids: none (found later). State: open.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # pgfence's `Install` failed beside the last release's
 
-Ids: fts2-3b. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # TypeScript's `run` repeated a long unlock at a busy node for ever
 
-Ids: fts2-2. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # The last release's `Install` weakened pgfence's guard on all tables
 
-Ids: fts-3. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good
 
-Ids: clients-2, fts-5. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

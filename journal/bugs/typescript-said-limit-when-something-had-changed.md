@@ -1,6 +1,6 @@
 # TypeScript said `limit` when something had changed
 
-Ids: clients-10. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # TypeScript stayed with a node that was cut off from its cluster
 
-Ids: clients-8, fts-4. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 

@@ -1,6 +1,6 @@
 # TypeScript's KeepAlives piled up, and cost 20,000 transactions their leases
 
-Ids: clients-10. State: fixed.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
