@@ -58,23 +58,24 @@ func (l *Link) Open() bool { return l.client != nil && !l.closed }
 
 // A client outlives its connections for as long as it has records here.
 type client struct {
-	id         uint64
-	link       *Link  // nil between connections
-	caller     string // of its latest link, here or where a shard of its locks came from
-	generation uint64
-	lease      time.Duration
-	expires    clock.Time
-	heard      clock.Time // when its lease was last renewed, here or where a shard of its locks came from
-	missedRoll bool       // it has not been heard since a sweep gave up waiting for it
-	lateAt     clock.Time // when a sweep last waited in vain for its answer
-	itsClock   clock.Remote
-	credit     *credit // of its latest link
-	tally      *tally
-	untold     [changed]untoldLine  // by reason
-	placeBytes int64                // the lock memory that its places take
-	records    map[uint64]*record   // by recordKey
-	list       []*record            // the same, in an order that a replay repeats
-	deferred   map[uint64]*deferred // likewise
+	id          uint64
+	link        *Link  // nil between connections
+	caller      string // of its latest link, here or where a shard of its locks came from
+	callerKnown bool   // since the empty name is a name too
+	generation  uint64
+	lease       time.Duration
+	expires     clock.Time
+	heard       clock.Time // when its lease was last renewed, here or where a shard of its locks came from
+	missedRoll  bool       // it has not been heard since a sweep gave up waiting for it
+	lateAt      clock.Time // when a sweep last waited in vain for its answer
+	itsClock    clock.Remote
+	credit      *credit // of its latest link
+	tally       *tally
+	untold      [changed]untoldLine  // by reason
+	placeBytes  int64                // the lock memory that its places take
+	records     map[uint64]*record   // by recordKey
+	list        []*record            // the same, in an order that a replay repeats
+	deferred    map[uint64]*deferred // likewise
 }
 
 func (o *Owner) client(id uint64) *client {
@@ -106,7 +107,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 	}
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
 	l.saysItWaits = r.Hello.SaysItWaits
-	c.caller = l.Caller
+	c.caller, c.callerKnown = l.Caller, true
 	l.rolls = o.rolls
 	o.renew(l, r)
 	o.openCredit(l)

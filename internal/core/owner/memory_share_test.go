@@ -190,6 +190,27 @@ func TestACallerWithManyClientsGetsNoNewRationWhenItsShardMoves(t *testing.T) {
 	}
 }
 
+// The empty name is a name like any other, and must not be taken for a snapshot that names nobody.
+func TestNorDoesACallerWithoutAName(t *testing.T) {
+	hog, _, _ := leak(t)
+	o, client, epoch := hog.owner, 10, uint64(1)
+	for range 2 {
+		epoch++
+		o = moveTo(t, o, epoch, 0)
+		for range 100 {
+			client++
+			k := connectAs(o, "", client)
+			k.epoch = epoch
+			for txn := uint64(1); k.link.Open() && k.take(txn); txn++ {
+			}
+		}
+	}
+	bystander := connectAs(o, "another", 3)
+	if bystander.epoch = epoch; !bystander.link.Open() || !bystander.take(1) {
+		t.Fatalf("another caller got %v", bystander.inbox.last())
+	}
+}
+
 // The shard has one large transaction and one of a single key, and fills its new owner to 95.5%. The first move only measures it.
 func TestASmallTransactionDoesNotPayForALargeOneThatMovesWithIt(t *testing.T) {
 	o := New(Config{Shards: 1, Memory: locktable.NewMemory(16 << 20)})

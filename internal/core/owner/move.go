@@ -84,7 +84,7 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 	for _, t := range txns {
 		saved := o.save(recordOf(t), work)
 		if c := recordOf(t).client; !named[c] {
-			saved.Caller, named[c] = o.rations.nameIfDrawing(c.caller), true
+			saved.Caller, named[c] = o.rations.nameIfDrawing(c), true
 		}
 		if vouch {
 			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(recordOf(t).client.longestPromise()+reapGrace))
@@ -161,7 +161,7 @@ func (o *Owner) Stage(snapshot *wire.Snapshot, now clock.Time) error {
 		bulk += t.Bulk()
 		work.did(1)
 	}
-	callers := map[uint64]string{} // by client
+	callers := map[uint64]*string{} // by client
 	for i, saved := range snapshot.Records {
 		id := deadlock.IDOf(saved.Id).Client
 		callers[id] = cmp.Or(callers[id], saved.Caller)
@@ -181,11 +181,13 @@ func (o *Owner) importTable(state []byte) (locks *locktable.Shard, txns []*lockt
 	return locks, txns, err
 }
 
-func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, caller string, scarce int64, work *slicer) {
+func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, caller *string, scarce int64, work *slicer) {
 	work.did(1)
 	id := deadlock.IDOf(saved.Id)
 	c := o.client(id.Client)
-	c.caller = cmp.Or(c.caller, saved.Caller)
+	if !c.callerKnown && saved.Caller != nil {
+		c.caller, c.callerKnown = *saved.Caller, true
+	}
 	s.leasesLeft[c] = leaseLeft{max(s.leasesLeft[c].lease, stretch(saved.LeaseLeftNs)), time.Duration(saved.SilenceNs)}
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks

@@ -93,10 +93,10 @@ func (o *Owner) ration(l *Link, s *shard, txn uint64) (done func()) {
 
 // rationArrival counts a record's part of the scarce memory that its shard has taken by moving here, or each move would bring its client
 // and its caller a new ration. If the snapshot names no caller, the client stands for its caller until the record's next call.
-func (o *Owner) rationArrival(rec *record, c *client, caller string, bytes int64) {
-	by := [2]drawer{{client: c.id}, {isCaller: true, caller: caller}}
-	if caller == "" {
-		by[1].client = c.id
+func (o *Owner) rationArrival(rec *record, c *client, caller *string, bytes int64) {
+	by := [2]drawer{{client: c.id}, {isCaller: true, client: c.id}}
+	if caller != nil {
+		by[1] = drawer{isCaller: true, caller: *caller}
 	}
 	if bytes > 0 {
 		rec.draw = o.rations.count(nil, by, bytes)
@@ -105,11 +105,11 @@ func (o *Owner) rationArrival(rec *record, c *client, caller string, bytes int64
 
 // nameIfDrawing is what a snapshot says of a caller. One that has nothing of a ration here cannot gain a second by the move.
 // To name it would let one large transaction that fills its new owner spend the ration of a whole fleet.
-func (r *rations) nameIfDrawing(caller string) string {
-	if r.takenBy(drawer{isCaller: true, caller: caller}) == 0 {
-		return ""
+func (r *rations) nameIfDrawing(c *client) *string {
+	if !c.callerKnown || r.takenBy(drawer{isCaller: true, caller: c.caller}) == 0 {
+		return nil
 	}
-	return caller
+	return new(c.caller)
 }
 
 // Unread is what the replies that one link's client has yet to read have taken while memory was scarce.

@@ -132,7 +132,7 @@ type Record struct {
 	// The cycles to which those two apply, as in Sighting.members. With none, or with a 0, they apply to all.
 	PassedOverIn []uint64 `protobuf:"fixed64,33,rep,packed,name=passed_over_in,json=passedOverIn,proto3" json:"passed_over_in,omitempty"`
 	// Whose client it is, in the first record of each client, if that caller has drawn on a ration. Version 0.1.0 drops it.
-	Caller        string `protobuf:"bytes,50,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller        *string `protobuf:"bytes,50,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,8 +266,8 @@ func (x *Record) GetPassedOverIn() []uint64 {
 }
 
 func (x *Record) GetCaller() string {
-	if x != nil {
-		return x.Caller
+	if x != nil && x.Caller != nil {
+		return *x.Caller
 	}
 	return ""
 }
@@ -397,7 +397,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xec\x03\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xfc\x03\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -416,8 +416,9 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\fprotected_ns\x18\x1f \x01(\x03R\vprotectedNs\x12\x1f\n" +
 	"\voutranks_ns\x18  \x01(\x03R\n" +
 	"outranksNs\x12$\n" +
-	"\x0epassed_over_in\x18! \x03(\x06R\fpassedOverIn\x12\x16\n" +
-	"\x06caller\x182 \x01(\tR\x06caller\"J\n" +
+	"\x0epassed_over_in\x18! \x03(\x06R\fpassedOverIn\x12\x1b\n" +
+	"\x06caller\x182 \x01(\tH\x00R\x06caller\x88\x01\x01B\t\n" +
+	"\a_caller\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +
@@ -464,6 +465,7 @@ func file_rowlock_wire_snapshot_proto_init() {
 		return
 	}
 	file_rowlock_wire_probe_proto_init()
+	file_rowlock_wire_snapshot_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

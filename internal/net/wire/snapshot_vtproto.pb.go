@@ -122,10 +122,10 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Caller) > 0 {
-		i -= len(m.Caller)
-		copy(dAtA[i:], m.Caller)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Caller)))
+	if m.Caller != nil {
+		i -= len(*m.Caller)
+		copy(dAtA[i:], *m.Caller)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Caller)))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -441,8 +441,8 @@ func (m *Record) SizeVT() (n int) {
 	if len(m.PassedOverIn) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PassedOverIn)*8)) + len(m.PassedOverIn)*8
 	}
-	l = len(m.Caller)
-	if l > 0 {
+	if m.Caller != nil {
+		l = len(*m.Caller)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1093,7 +1093,8 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Caller = string(dAtA[iNdEx:postIndex])
+			s := string(dAtA[iNdEx:postIndex])
+			m.Caller = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1981,7 +1982,8 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Caller = stringValue
+			s := stringValue
+			m.Caller = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
