@@ -2,7 +2,7 @@
 select pg_advisory_xact_lock(x'726f776c6f636b'::bigint);
 
 -- Release 0.1.0 has the same two functions, and replaces them without taking its turn. So they are only made if they are missing,
--- and a change to either needs a new name.
+-- and a change to either needs a new name. If it makes them meanwhile, those will do.
 do $missing$ begin
 if to_regprocedure('rowlock_fence(bigint, bigint, boolean)') is null then
     -- rowlock_fence returns the fence that a row is to have. A read may raise it, and a write must find its own.
@@ -25,35 +25,79 @@ if to_regprocedure('rowlock_all(bigint, bigint)') is null then
         end if;
     end $$;
 end if;
+exception when unique_violation or duplicate_function then null;
 end $missing$;
+
+-- rowlock_need_guard fails unless every row that a statement on top can change has a guard that fires. A view stands for the
+-- table that its fence comes from, unless a trigger does its work: the fence would then be checked before the row is locked.
+create or replace function rowlock_need_guard(top regclass) returns void language plpgsql as $$
+declare
+    bare regclass;
+begin
+    with recursive tree(id) as (
+        select top::oid
+        union
+        select below.id from tree, lateral (
+            select inhrelid from pg_inherits where inhparent = tree.id
+            union all
+            select refobjid from pg_rewrite
+                join pg_depend on classid = 'pg_rewrite'::regclass and objid = pg_rewrite.oid and refclassid = 'pg_class'::regclass
+                join pg_attribute on attrelid = refobjid and attnum = refobjsubid and attname = 'fence'
+                where ev_class = tree.id and ev_type = '1'
+        ) as below(id)
+    )
+    select id into bare from tree where case (select relkind from pg_class where oid = id)
+        when 'p' then false
+        when 'v' then exists (select from pg_trigger where tgrelid = id and tgtype & 64 <> 0 and tgtype & 24 <> 0) -- INSTEAD OF UPDATE or DELETE
+        else (select count(*) = 0 from pg_trigger where tgrelid = id and starts_with(tgname, 'rowlock_guard_rows')
+            and tgenabled in ('A', case current_setting('session_replication_role') when 'replica' then 'R' else 'O' end::"char"))
+    end;
+    if found then
+        raise object_not_in_prerequisite_state using message = format('%s lacks the guard of this release, or it is disabled: call Install', bare),
+            hint = 'A view cannot be guarded if it has a trigger INSTEAD OF UPDATE or DELETE.';
+    end if;
+end $$;
 
 -- A statement of pgfence can set off others, by a trigger, a cascade or a function, and those have no fence. Nothing tells a trigger
 -- which statement has changed its row: a function runs at the same depth, and may write to the same table. So the guard adds each
 -- row to rowlock.unfenced, the statement takes off each of its own, and rowlock_close refuses the transaction if any is left.
--- An own row that no guard counts would hide one of the others, so its table must have the guard. rowlock.guarded is the last that had.
-create or replace function rowlock_own(n bigint, home oid) returns bigint language plpgsql as $$
+-- An own row that no guard counts would hide one of the others, so its table must have the guard.
+create or replace function rowlock_open(top regclass) returns void language plpgsql as $$
 begin
-    if current_setting('rowlock.guarded') <> home::text then
-        if not exists (select from pg_trigger where tgrelid = home and tgname = 'rowlock_guard_rows') then
-            raise object_not_in_prerequisite_state using message = format('table %s lacks the guard of this release: call Install', home::regclass);
-        end if;
-        perform set_config('rowlock.guarded', home::text, true);
-    end if;
+    perform rowlock_need_guard(top), set_config('rowlock.unfenced', '0', true),
+        set_config('rowlock.new_keys', '', true), set_config('rowlock.last_table', '', true);
+end $$;
+
+create or replace function rowlock_own(n bigint) returns bigint language plpgsql as $$
+begin
     perform set_config('rowlock.unfenced', (current_setting('rowlock.unfenced')::bigint - 1)::text, true);
     return n;
 end $$;
 
 -- It guards against a mistake, and not against malice: anyone can change the settings.
+--
 -- Release 0.1.0 replaces the function and the trigger named rowlock_guard whenever it installs a table, so nothing may rest on those.
+-- They count nothing, and let everything pass while rowlock.fenced is on. Triggers fire in the order of their names, so this release
+-- has it on only from rowlock_admit to rowlock_guard_statements, and a table that has none but the old guard stays shut.
 create or replace function rowlock_counting_guard() returns trigger language plpgsql as $$
 declare
     unfenced bigint := nullif(current_setting('rowlock.unfenced', true), '');
 begin
-    if current_setting('rowlock.fenced', true) is distinct from 'on' or unfenced is not null and tg_op = 'TRUNCATE' then
+    if unfenced is null and current_setting('rowlock.fenced', true) = 'on' then
+        null; -- a statement of release 0.1.0
+    elsif unfenced is null or tg_op = 'TRUNCATE' then
         raise object_not_in_prerequisite_state using message = format('%s on table %s has no fence', tg_op, tg_table_name),
             hint = 'Lock the rows in rowlock, and change them with package pgfence.';
-    elsif unfenced is not null and tg_level = 'ROW' then
-        perform set_config('rowlock.unfenced', (unfenced + 1)::text, true);
+    elsif tg_name = 'rowlock_admit' then
+        perform set_config('rowlock.fenced', 'on', true);
+    elsif tg_level = 'STATEMENT' then
+        perform set_config('rowlock.fenced', 'off', true), rowlock_need_guard(tg_relid);
+    else
+        -- A partition can have a guard of its own and those of the tables above. Only the first to fire counts the row.
+        if current_setting('rowlock.last_table') <> tg_relid::text or tg_name <= current_setting('rowlock.last_guard', true)::name then
+            perform set_config('rowlock.unfenced', (unfenced + 1)::text, true),
+                set_config('rowlock.last_table', tg_relid::text, true), set_config('rowlock.last_guard', tg_name, true);
+        end if;
     end if;
     return null;
 end $$;
@@ -76,18 +120,22 @@ end $$;
 
 -- rowlock_install guards a table and all that are below it. A trigger for each statement fires only for the table that the
 -- statement names, so the rows have one too. Partitions inherit that kind and no other, whenever they are made.
+-- They inherit its name too, so each partitioned table has another, or one that has been installed could not be attached.
 create or replace function rowlock_install(top regclass) returns void language plpgsql as $$
 declare
     guarded regclass;
     inherits_triggers boolean;
+    suffix text;
 begin
-    for guarded, inherits_triggers in
+    for guarded, inherits_triggers, suffix in
         with recursive tree(id) as (select top::oid union select inhrelid from pg_inherits join tree on inhparent = tree.id)
-        select id, relispartition from tree join pg_class on pg_class.oid = tree.id
+        select id, relispartition, case relkind when 'p' then '_' || id else '' end
+        from tree join pg_class on pg_class.oid = tree.id
     loop
+        execute format('create or replace trigger rowlock_admit before update or delete on %s execute function rowlock_counting_guard()', guarded);
         execute format('create or replace trigger rowlock_guard_statements before update or delete or truncate on %s execute function rowlock_counting_guard()', guarded);
         if not inherits_triggers then
-            execute format('create or replace trigger rowlock_guard_rows after update or delete on %s for each row execute function rowlock_counting_guard()', guarded);
+            execute format('create or replace trigger rowlock_guard_rows%s after update or delete on %s for each row execute function rowlock_counting_guard()', suffix, guarded);
         end if;
     end loop;
 end $$;

@@ -77,9 +77,11 @@ var functions string
 // in its partitions and the tables that inherit from it too. Calling it again is harmless, also from several processes at once.
 //
 // Call it again after adding a partition or a table that inherits. PostgreSQL gives a new partition the guard against
-// UPDATE and DELETE by itself, but not that against TRUNCATE, and it gives a table that inherits neither.
+// UPDATE and DELETE by itself, but not that against TRUNCATE. It gives a table that inherits neither,
+// and until then this package refuses the table above it too.
 //
 // After an upgrade from release 0.1.0, call it for every guarded table, also for those that only triggers or cascades change.
+// To use an updatable view, install the table that it shows.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
 	_, err := db.Exec(ctx, functions+fmt.Sprintf(`
 		alter table %[1]s add column if not exists fence bigint not null default 0;
@@ -112,8 +114,8 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 	}
 	var found []Row
 	var batch pgx.Batch
-	batch.Queue(openGuard)
-	batch.Queue(fmt.Sprintf(`with stamped as (update %[1]s set fence = rowlock_fence(fence, rowlock_mine, false) from %[2]s returning %[1]s.*, rowlock_own(rowlock_n, tableoid) as rowlock_n)
+	batch.Queue(openGuard, t.Name)
+	batch.Queue(fmt.Sprintf(`with stamped as (update %[1]s set fence = rowlock_fence(fence, rowlock_mine, false) from %[2]s returning %[1]s.*, rowlock_own(rowlock_n) as rowlock_n)
 		select %[3]s from stamped order by rowlock_n`, t.Name, s.rows(1), columns), s.ids, s.fences,
 	).Query(func(rows pgx.Rows) (err error) {
 		found, err = pgx.CollectRows(rows, scan)
@@ -146,8 +148,8 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 
 // change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) change(batch *pgx.Batch, sql string, args []any) {
-	batch.Queue(openGuard)
-	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n, tableoid), rowlock_id, %s as rowlock_key)
+	batch.Queue(openGuard, s.table.Name)
+	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n), rowlock_id, %s as rowlock_key)
 		select rowlock_all(count(*), $%d),
 			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
 		from changed`, sql, s.table.Key, len(args)+3),
@@ -157,7 +159,7 @@ func (s Stamp[ID]) change(batch *pgx.Batch, sql string, args []any) {
 
 // unstamp is the statement for rows whose key has changed. The old key's fence may be of another shard, and higher than any that the new key gets.
 func (s Stamp[ID]) unstamp() string {
-	return fmt.Sprintf("update %s set fence = 0 where %s = any($1::%s[]) returning rowlock_own(0, tableoid)", s.table.Name, s.table.Key, s.table.KeyType)
+	return fmt.Sprintf("update %s set fence = 0 where %s = any($1::%s[]) returning rowlock_own(0)", s.table.Name, s.table.Key, s.table.KeyType)
 }
 
 // rows joins the table to the ids and the fences, which are parameter number first and the next.
@@ -167,7 +169,7 @@ func (s Stamp[ID]) rows(first int) string {
 }
 
 const (
-	openGuard  = "select set_config('rowlock.fenced', 'on', true), set_config('rowlock.unfenced', '0', true), set_config('rowlock.new_keys', '', true), set_config('rowlock.guarded', '', true)"
+	openGuard  = "select rowlock_open($1::text::regclass)"
 	closeGuard = "select rowlock_close($1)"
 )
 

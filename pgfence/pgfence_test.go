@@ -16,7 +16,6 @@ import (
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
-	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -331,6 +330,68 @@ var scenes = map[string]func(bank){
 		defer cancel()
 		b.must(accounts.Install(ctx, b.db)) // if it waited for the other, it would fail when that commits
 	},
+	"the first Install succeeds though the last release's is making the same functions": func(b bank) {
+		var fence, all string
+		b.must(b.db.QueryRow(b.Context(), "select pg_get_functiondef('rowlock_fence'::regproc), pg_get_functiondef('rowlock_all'::regproc)").Scan(&fence, &all))
+		b.exec("drop function rowlock_fence, rowlock_all")
+		old, err := b.db.Begin(b.Context())
+		b.must(err)
+		defer old.Rollback(b.Context())
+		_, err = old.Exec(b.Context(), fence+";"+all)
+		b.must(err)
+		installed := make(chan error, 1)
+		go func() { installed <- accounts.Install(b.Context(), b.db) }()
+		for waits := false; !waits && len(installed) == 0; {
+			b.must(b.db.QueryRow(b.Context(), "select exists (select from pg_locks where not granted)").Scan(&waits))
+		}
+		b.must(errors.Join(old.Commit(b.Context()), <-installed))
+		b.must(b.write(8, b.read(1)))
+	},
+	"a guard that is disabled lets no trigger's change through": func(b bank) {
+		stamp, totals := b.read(1), b.addTotals()
+		for _, table := range []pgfence.Table[int64]{accounts, totals} {
+			b.must(totals.Install(b.Context(), b.db))
+			b.exec("alter table " + table.Name + " disable trigger rowlock_guard_rows")
+			if err := b.write(7, stamp); err == nil || !strings.Contains(err.Error(), "call Install") {
+				b.Errorf("%s: got %v, want to be told to install", table.Name, err)
+			}
+			b.must(table.Install(b.Context(), b.db))
+			b.wantRefused("a trigger", b.write(7, stamp))
+		}
+	},
+	"a view of a guarded table is as good as the table, unless a trigger does its work": func(b bank) {
+		b.exec("create view inner_view as select * from accounts; create view outer_view as select * from inner_view where id < 10")
+		defer b.exec("drop view inner_view cascade; drop function if exists instead")
+		view := accounts
+		view.Name = "outer_view"
+		read := func() (pgfence.Stamp[int64], error) {
+			_, stamp, err := pgfence.Read(b.Context(), b.db, view, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64])
+			return stamp, err
+		}
+		paused, err := read()
+		b.must(err)
+		later, err := read()
+		b.must(err)
+		b.wantStale(b.write(7, paused))
+		b.must(b.write(8, later))
+		b.wantBalances(8)
+
+		b.exec(`create function instead() returns trigger language plpgsql as 'begin update accounts set fence = new.fence where id = new.id; return new; end';
+			create trigger instead instead of update on inner_view for each row execute function instead()`)
+		if _, err := read(); err == nil {
+			b.Fatal("a row was stamped by a trigger, which checks no fence")
+		}
+	},
+	"a partition with several guards counts each row once": func(b bank) {
+		b.exec("create table parent (like accounts) partition by range (id); create table top (like accounts) partition by range (id)")
+		defer b.exec("drop table top; drop function meddle")
+		b.must(errors.Join(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db), pgfence.Table[int64]{Name: "top"}.Install(b.Context(), b.db)))
+		b.exec(`alter table parent attach partition accounts default; alter table top attach partition parent default;
+			create function meddle() returns bigint language sql as 'update accounts set balance = 120 where id = 4 returning 7'`)
+		b.must(b.write(8, b.read(1, 2, 3)))
+		b.wantRefused("a function", b.update("balance = meddle()", 1))
+		b.wantBalances(8, 8, 8, 40)
+	},
 	"several can install at once": func(b bank) {
 		errs := make([]error, 16)
 		var installs sync.WaitGroup
@@ -374,7 +435,6 @@ var scenes = map[string]func(bank){
 func TestFences(t *testing.T) { play(t, scenes) }
 
 func TestATriggerCannotChangeATableThatOnlyTheLastReleaseHasInstalled(t *testing.T) {
-	suite.KnownIssue(t)
 	play(t, map[string]func(bank){"by an update": func(b bank) {
 		stamp := b.read(1)
 		b.addTotals()
@@ -384,7 +444,6 @@ func TestATriggerCannotChangeATableThatOnlyTheLastReleaseHasInstalled(t *testing
 }
 
 func TestAnInstalledTableCanBeAttachedAsAPartition(t *testing.T) {
-	suite.KnownIssue(t)
 	play(t, map[string]func(bank){"to an installed one": func(b bank) {
 		b.exec("create table parent (like accounts) partition by range (id)")
 		b.must(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db))

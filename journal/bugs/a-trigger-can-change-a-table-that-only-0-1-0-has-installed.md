@@ -1,6 +1,6 @@
 # A trigger can change a table that only 0.1.0 has installed
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** That table has only the old guard, which counts no rows and lets everything pass during a statement of pgfence.
 
-**What a fix needs.** `Install` could give the new guard to every table that has the old one, but would need the right to alter them all, and would miss those that 0.1.0 installs later. No fix has been tried. To avoid the bug, call this release's `Install` for every guarded table.
+**Fix.** This release no longer opens the old guard for its whole statement. Triggers fire in the order of their names, so one of its own opens the old guard just before that fires, and another shuts it just after. A table that has only the old guard stays shut.
+
+**Cost.** One more trigger for each statement. A cascade into such a table is refused even if it reaches no row, until `Install` has been called for it.
 
 **Test.** `TestATriggerCannotChangeATableThatOnlyTheLastReleaseHasInstalled` in `pgfence/pgfence_test.go`.

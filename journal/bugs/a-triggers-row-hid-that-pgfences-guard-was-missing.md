@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** [The check for a missing guard](the-last-releases-install-weakened-pgfences-guard.md) looked for a count below zero. The uncounted own row and the trigger's row cancelled out.
 
-**Fix.** The package asks PostgreSQL's catalog whether the table that each of its rows is in has the guard. [The opposite case](a-trigger-can-change-a-table-that-only-0-1-0-has-installed.md) is open.
+**Fix.** The package asks PostgreSQL's catalog whether the table and all below it have the guard. [The opposite case](a-trigger-can-change-a-table-that-only-0-1-0-has-installed.md) has its own fix. The first form of this one [missed a disabled guard](pgfence-took-a-disabled-guard-for-a-guard.md) and [broke views](pgfence-failed-on-a-view.md).
 
-**Cost.** One look-up for each statement, and another whenever its next row is in another partition. That has not been measured.
+**Cost.** See those two.
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a table without this release's guard.

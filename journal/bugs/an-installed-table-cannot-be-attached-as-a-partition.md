@@ -1,6 +1,6 @@
 # A table that pgfence has installed cannot be attached as a partition
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** PostgreSQL copies the parent's row trigger to the partition under the same name.
 
-**What a fix needs.** A name for each table would leave the partition with two triggers, which would count each row twice. No fix has been tried. Dropping the table's `rowlock_guard_rows` in the transaction that attaches it should avoid the error.
+**Fix.** The row trigger of each partitioned table has a name of its own. A partition can then have several, and only the first to fire counts the row.
 
-**Test.** `TestAnInstalledTableCanBeAttachedAsAPartition` in `pgfence/pgfence_test.go`.
+**Cost.** Such a partition runs one more trigger for each row.
+
+**Test.** `TestAnInstalledTableCanBeAttachedAsAPartition` in `pgfence/pgfence_test.go`, and the scene of `TestFences` about a partition with several guards.

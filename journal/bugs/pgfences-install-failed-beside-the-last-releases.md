@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Both replaced `rowlock_fence` and `rowlock_all`, and 0.1.0 does not take the advisory lock.
 
-**Fix.** They are the same in both releases, so this one makes them only if they are missing. The very first `Install` of a database can still collide with one of 0.1.0, as two of 0.1.0 always can.
+**Fix.** They are the same in both releases, so this one makes them only if they are missing. If 0.1.0 makes them meanwhile, in the very first `Install` of a database, this release takes those. The `Install` of 0.1.0 can still fail then, as it can beside another of 0.1.0.
 
 **Cost.** A change to either function needs a new name.
 
-**Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about the functions that the last release is replacing.
+**Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about the functions that the last release is replacing, and the one about the first `Install`.
