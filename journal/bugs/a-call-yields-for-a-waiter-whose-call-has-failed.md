@@ -12,7 +12,7 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 With a question before every yield, `TestBystandersDoNotFeelALongWait` failed: each bystander waited a round trip more. But an answer also relates the client's clock to the owner's, and the two run at nearly the same rate (rule 21). So for a later call of that link the owner knows a time after which it must have left. If the holder had reported by then that it is stuck, the call is its own proof, and nobody is asked. That bound loses 2% of the time since the last answer, and when it no longer suffices the owner asks again.
 
-Behind the public API [the bug is still open](a-yield-for-a-call-that-its-caller-has-cancelled.md).
+Behind the public API [the node asks its caller in turn](a-yield-for-a-call-that-its-caller-has-cancelled.md). The bug is still open in HTTP/1 and behind a proxy, where it cannot.
 
 A waiter's call can still return between its client's word and the yield. [No system can know that](a-victim-of-a-call-that-had-returned.md).
 

@@ -98,7 +98,7 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 }
 
 // hadReturned reports whether an owner that asked could not have been told after some instant that w still waits.
-// Version 0.1.0 does not ask. And behind the public API, a call that has failed for its caller can go on.
+// Version 0.1.0 does not ask. And behind the public API in HTTP/1, which the traffic uses, a call that has failed for its caller can go on.
 func (c *Checker) hadReturned(w *call, by clock.Time) bool {
 	return !c.config.OldOwners && w.txn.via == "" && w.answer != nil && w.answer.At.Latest < by
 }

@@ -213,7 +213,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	case wire.Kind_BLOCKED_BY:
 		t.blockedBy(r)
 	case wire.Kind_DOES_IT_WAIT:
-		h.sayItWaits(t, r)
+		h.doesItWait(t, r)
 	case wire.Kind_WANTED:
 		h.wantedBy(t, r)
 	case wire.Kind_PROBED:

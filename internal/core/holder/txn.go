@@ -28,7 +28,10 @@ type Txn struct {
 	RelayedLease func() clock.Time
 	// RelayedAnswer returns until when the answer to a call was last kept from that process, which was not idle meanwhile.
 	RelayedAnswer func() clock.Time
-	Data          any // the caller's
+	// RelayedQuestion is told when an owner asks whether a call still waits, which only that process knows. It must not block.
+	// The answer is Holder.SayItWaits.
+	RelayedQuestion func(Question)
+	Data            any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
 	index     *index     // of those, once they are many

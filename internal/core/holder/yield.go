@@ -72,11 +72,34 @@ func (h *Holder) refuse(c *Call, s *shard, err error) {
 // Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
 func (t *Txn) Awaits() bool { return t.awaits != nil }
 
-// sayItWaits answers an owner that is about to tell a holder that t waits for it.
-func (h *Holder) sayItWaits(t *Txn, reply *wire.Reply) {
-	if r := t.request(reply.Id); r != nil && r.call != nil && r.waits() && !r.call.isFailing() {
+// A Question is from an owner that is about to tell a holder that a request waits for it.
+type Question struct {
+	About               Subject
+	holdersClock, asked int64
+}
+
+// A Subject is the same for a question and for the later ones that take its place.
+type Subject struct {
+	request uint64
+	holder  deadlock.TxnID
+}
+
+func (h *Holder) doesItWait(t *Txn, reply *wire.Reply) {
+	inquiry := reply.Inquiry
+	q := Question{Subject{reply.Id, deadlock.IDOf(inquiry.GetHolder())}, inquiry.GetHoldersClock(), inquiry.GetAsked()}
+	if t.RelayedQuestion != nil {
+		t.RelayedQuestion(q)
+	} else {
+		h.SayItWaits(t, q, h.now)
+	}
+}
+
+// SayItWaits answers q, unless its request has stopped waiting.
+func (h *Holder) SayItWaits(t *Txn, q Question, now clock.Time) {
+	h.now = now
+	if r := t.request(q.About.request); r != nil && r.call != nil && r.waits() && !r.call.isFailing() {
 		out := h.newRequest(wire.Op_IT_WAITS)
-		out.Id, out.Inquiry = r.id, reply.Inquiry
+		out.Id, out.Inquiry = r.id, &wire.Inquiry{Holder: q.About.holder.Wire(), HoldersClock: q.holdersClock, Asked: q.asked}
 		h.sendFor(r.branch, out)
 	}
 }

@@ -776,7 +776,7 @@ type Request struct {
 	Root *Root `protobuf:"bytes,60,opt,name=root,proto3" json:"root,omitempty"`
 	// PROGRESS: the part that its only call waits for. Any other that does not come before this is given back when it is wanted.
 	WaitsAt *Position `protobuf:"bytes,222,opt,name=waits_at,json=waitsAt,proto3" json:"waits_at,omitempty"`
-	// It has waited for the link's window, so its call may have returned before it was sent.
+	// It has waited for the link's window, or comes from a caller of the public API, so its call may have returned before it was sent.
 	KeptBack bool `protobuf:"varint,221,opt,name=kept_back,json=keptBack,proto3" json:"kept_back,omitempty"`
 	// IT_WAITS: repeats the inquiry.
 	Inquiry *Inquiry `protobuf:"bytes,220,opt,name=inquiry,proto3" json:"inquiry,omitempty"`

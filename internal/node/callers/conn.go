@@ -170,8 +170,9 @@ func (c *webConn) beginFrame() error {
 	length := frameLen(head)
 	stream := binary.BigEndian.Uint32(head[5:]) &^ (1 << 31)
 	c.frameLeft = frameHeadLen + length
-	if head[3] == pingFrame && head[4]&ackFlag != 0 {
-		c.pingAnswered() // the server sends none of its own, and ignores this
+	// The server sends no pings of its own, and ignores the answer. One that the node has asked for is no step of the caller's.
+	if head[3] == pingFrame && head[4]&ackFlag != 0 && c.pingAnswered() {
+		return c.err()
 	}
 	if head[3] == dataFrame {
 		c.bodiesSent.Add(int64(length))

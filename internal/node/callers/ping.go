@@ -42,16 +42,17 @@ func (c *webConn) ping() <-chan struct{} {
 	return p.next
 }
 
-func (c *webConn) pingAnswered() {
+func (c *webConn) pingAnswered() (wasOut bool) {
 	p := &c.pings
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.out != nil {
+	if wasOut = p.out != nil; wasOut {
 		close(p.out)
 		if p.out = nil; p.next != nil {
 			go c.Write(nil)
 		}
 	}
+	return wasOut
 }
 
 // takeDue reports whether a ping is to be written now.
@@ -124,6 +125,18 @@ func showsDelivery(r *http.Request) bool {
 
 // ShowsDelivery reports whether the node can learn that the answer to the charge's request has reached its caller.
 func (c *Charge) ShowsDelivery() bool { return c.showsDelivery }
+
+// Ping returns a channel that is closed once the server has taken in all that the caller has written on the charge's connection
+// by now. It returns nil without ShowsDelivery, or if the connection is closed.
+func (c *Charge) Ping() <-chan struct{} {
+	c.account.pool.mu.Lock()
+	conn := c.account.conn
+	c.account.pool.mu.Unlock()
+	if conn == nil || !c.showsDelivery {
+		return nil
+	}
+	return conn.ping()
+}
 
 // WhenDelivered has f called once the caller has read the answer to the charge's request, unless that takes until the instant given.
 // It is for the request's own goroutine, and needs ShowsDelivery.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/node/callers"
 )
 
 // Any request can arrive late or twice, and a rollback or an unlock frees locks. Three rules make that safe:
@@ -180,6 +181,7 @@ func (s *session) noteBegun(r rollback, complete bool) {
 // An openCall is a call for locks that has arrived and has not returned.
 type openCall struct {
 	cancelled  func() error
+	charge     *callers.Charge
 	tables     []rowlock.Table
 	savepoints int // that came before it
 	returned   chan struct{}
@@ -195,7 +197,7 @@ func (c *openCall) hasReturned() bool {
 }
 
 func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *openCall {
-	c := &openCall{cancelled: ctx.Err, returned: make(chan struct{})}
+	c := &openCall{cancelled: ctx.Err, charge: callers.ChargeOf(ctx), returned: make(chan struct{})}
 	for _, r := range requests {
 		c.tables = append(c.tables, r.Table)
 	}

@@ -37,6 +37,8 @@ type session struct {
 	knows     atomic.Bool  // that it is a victim
 	heldBack  atomic.Int64 // the clock.Time until which an answer was last held back
 
+	questions questions
+
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
 
@@ -82,6 +84,7 @@ func (s *session) relay(txn *rowlock.Txn) {
 	_, state := driver.Unwrap(txn)
 	state.RelayedLease = func() clock.Time { return clock.Time(s.keptUntil.Load()) }
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
+	state.RelayedQuestion = s.noteQuestion
 }
 
 // resume returns the session that a request names, and renews its lease.
