@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** When there is no room, the node counts the rest of the body without keeping it, so one that can never fit gets `RESOURCE_EXHAUSTED` however full the node is. If one that might fit has found no room for 3 s, the library aborts the transaction as before, but `run` fails with `limit` and does not begin again.
 
-**Cost.** The second kind still takes 3 s and ends its transaction, because a copy of it may yet be done. The node reads up to 1 MiB of a request that it will refuse.
+**Cost.** The second kind took 3 s and ended its transaction, because a copy of it might yet be done. That was [a bug of its own](a-long-unlock-at-a-crowded-node-ended-its-transaction.md). The node reads up to 1 MiB of a request that it will refuse.
 
 **Test.** `TestAnUnlockThatCanNeverFitIsRefusedByABusyNodeToo` in `internal/node/gateway/rollback_test.go`, and `TestTypeScriptDoesNotRunAgainForAnUnlockThatFoundNoRoom` in `internal/node/gateway/typescript_test.go`.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -25,6 +26,7 @@ const (
 	refusalCost   = 256 // for a rollback that must stay refused
 	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
 	keepAliveByteCost = 16
+	undecodedByteCost = 6 // an Unlock is kept as it came, and copied twice, in buffers that grow
 )
 
 // Serves reports whether a request is for the API itself, and not for its reflection or its health checks.
@@ -48,6 +50,8 @@ func chargeBody(next http.Handler) http.Handler {
 		body := &chargedBody{ReadCloser: r.Body, charge: callers.ChargeOf(r.Context()), byteCost: bodyByteCost, streams: !Serves(r)}
 		if r.URL.Path == pb.LocksKeepAliveProcedure {
 			body.byteCost = keepAliveByteCost
+		} else if r.URL.Path == pb.LocksUnlockProcedure {
+			body.byteCost = undecodedByteCost // and the rest later: see ifRoomToDecode
 		}
 		body.frees = r.URL.Path == pb.LocksUnlockProcedure || r.URL.Path == pb.LocksRollbackToProcedure
 		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), certs.Peer(r.TLS)}))
@@ -74,7 +78,7 @@ const (
 var errNeverFits = errors.New("the request is too long for this node's memory: unlock fewer keys at once, or give it more lock memory")
 
 func (b *chargedBody) neverFits() bool {
-	return int64(b.read)*b.byteCost > b.charge.RoomForOneRequest()
+	return int64(b.read)*bodyByteCost > b.charge.RoomForOneRequest()
 }
 
 // Read leaves the request with a turn, in which to decode and handle what has been read.
@@ -102,6 +106,29 @@ func (b *chargedBody) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// ifRoomToDecode reads the body of an Unlock, and has it served if its keys fit. Otherwise it goes to refuse, which leaves them out.
+// A refusal must hold for every copy, so it cannot be given without knowing what is refused.
+func ifRoomToDecode(serve, refuse http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(io.LimitReader(r.Body, 2*maxRequestBytes)) // the handlers have the exact limit
+		if r.Body = io.NopCloser(bytes.NewReader(body)); err == nil && len(body) > freeBytes {
+			err = callers.ChargeOf(r.Context()).Grow(int64(len(body)) * (bodyByteCost - undecodedByteCost))
+			if errors.Is(err, callers.ErrFull) {
+				refuse.ServeHTTP(w, r)
+				return
+			}
+		}
+		if err != nil {
+			r.Body = io.NopCloser(failedBody{err})
+		}
+		serve.ServeHTTP(w, r)
+	})
+}
+
+type failedBody struct{ err error }
+
+func (b failedBody) Read([]byte) (int, error) { return 0, b.err }
 
 // reserveWhileWaiting is for the time that a request waits for the owners. It ends the request's turn, and keeps it from being cut off
 // to make room. If that is refused, a call for locks fails. Any other carries on, for it may be what would end such calls.

@@ -63,7 +63,9 @@ func (g *Gateway) Mount(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
 	mount := func(path string, h http.Handler) { mux.Handle(path, chargeBody(h)) }
-	mount(pb.NewLocksHandler(service{g}, options))
+	path, locks := pb.NewLocksHandler(service{g}, options)
+	mount(path, locks)
+	mount(pb.LocksUnlockProcedure, ifRoomToDecode(locks, connect.NewUnaryHandlerSimple(pb.LocksUnlockProcedure, service{g}.refuseUnlock, options)))
 	mount(grpchealth.NewHandler(health(g.ready), options))
 	reflector := grpcreflect.NewStaticReflector(pb.LocksName, grpchealth.HealthV1ServiceName)
 	mount(grpcreflect.NewHandlerV1(reflector, options))

@@ -80,7 +80,10 @@ func locksAt(t testing.TB, addr string) pb.LocksClient {
 func sharedLocks(t testing.TB) pb.LocksClient { return locksAt(t, shared.Nodes()[0].HTTP) }
 
 // serve runs a gateway in this process, by default to the shared cluster, under TLS, with the least memory that a node gives its callers.
-func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClient) {
+func serve(t testing.TB, config gateway.Config, options ...connect.ClientOption) (*gateway.Gateway, pb.LocksClient) {
+	if options == nil {
+		options = append(options, connect.WithGRPC())
+	}
 	if config.Seeds == nil {
 		config.Seeds = shared.Seeds()
 	}
@@ -96,7 +99,7 @@ func serve(t testing.TB, config gateway.Config) (*gateway.Gateway, pb.LocksClien
 		front.Close(0)
 	})
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: certstest.Presenting(t, dir), ForceAttemptHTTP2: true}}
-	return g, pb.NewLocksClient(web, "https://"+l.Addr().String(), connect.WithGRPC())
+	return g, pb.NewLocksClient(web, "https://"+l.Addr().String(), options...)
 }
 
 // delayed returns the address of a proxy for the shared cluster's first node. It holds back what it has read until the instant

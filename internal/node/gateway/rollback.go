@@ -40,6 +40,9 @@ func (r rollback) digest() digest {
 	return sha256.Sum256(b)
 }
 
+// anyUnlock is the digest of all the unlocks that have the number and the attempt of r.
+func (r rollback) anyUnlock() digest { return sha256.Sum256(fmt.Appendln(nil, r.number, r.attempt)) }
+
 type refusals map[digest]error
 
 // rollbacks is what a session remembers of them.
@@ -79,7 +82,11 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	all, savepoints := s.rollbacks, s.savepoints
 	s.mu.Unlock()
 	if all.refused != nil { // only the holder of s.rolling writes to the map
-		if err := all.refused[r.digest()]; err != nil {
+		err := all.refused[r.digest()]
+		if err == nil && r.unlocks {
+			err = all.refused[r.anyUnlock()]
+		}
+		if err != nil {
 			return fmt.Errorf("%w (that was at an earlier copy of this request: to ask again, raise its attempt)", err)
 		}
 	}
@@ -98,7 +105,7 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 		err = s.rollBackPast(ctx, savepoints[r.savepoint-1], s.overtake(r))
 	}
 	if errors.Is(err, rowlock.ErrInvalid) {
-		return s.refuse(r, err)
+		return s.refuse(r, r.digest(), err)
 	}
 	s.noteBegun(r, err == nil) // one that has failed goes on in the background
 	return err
@@ -134,9 +141,23 @@ func (s *session) rollBackPast(ctx context.Context, to rowlock.Savepoint, overta
 	}
 }
 
+var errNoRoomForKeys = fmt.Errorf("%w for the keys of this unlock: raise its attempt, and unlock fewer at once, or later", callers.ErrFull)
+
+// refuseUnread refuses an unlock whose keys are not known, and so any that could be a copy of it.
+func (s *session) refuseUnread(r rollback) error {
+	s.rolling.Lock()
+	defer s.rolling.Unlock()
+	s.mu.Lock()
+	begun := s.rollbacks.begun
+	s.mu.Unlock()
+	if r.number <= begun {
+		return unsettled(errNoRoomForKeys)
+	}
+	return s.refuse(r, r.anyUnlock(), exhausted(errNoRoomForKeys))
+}
+
 // refuse makes a refusal hold for good, and returns what to tell the caller.
-func (s *session) refuse(r rollback, refusal error) error {
-	digest := r.digest()
+func (s *session) refuse(r rollback, digest digest, refusal error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	all := &s.rollbacks

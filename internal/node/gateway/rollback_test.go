@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"rowlock"
 	"rowlock/internal/node/gateway"
@@ -112,6 +113,80 @@ func TestAnUnlockThatCanNeverFitIsRefusedByABusyNodeToo(t *testing.T) {
 	txn := begin(t, locks, minute)
 	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: newTable(), Keys: slices.Repeat(keys(1), 200_000)}
 	wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeResourceExhausted)
+}
+
+// crowded returns a transaction that holds key 1 of a table since a savepoint, at a small node with many others open.
+func crowded(t *testing.T, locks pb.LocksClient, table uint64) (txn string, since uint32, leave func()) {
+	var crowd []string
+	for range 1500 {
+		crowd = append(crowd, begin(t, locks, minute))
+	}
+	txn = begin(t, locks, minute)
+	since = savepoint(t, locks, txn)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	return txn, since, func() {
+		for _, other := range crowd {
+			must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: other}))(t)
+		}
+	}
+}
+
+// nearlyTooLong is as many bytes as only fit in the smallest node while that is idle.
+const nearlyTooLong = 475 << 10
+
+// UNAVAILABLE would say that it may yet be done, which a caller can only settle by giving up its transaction.
+func TestAnUnlockThatFindsNoRoomIsRefusedForGood(t *testing.T) {
+	t.Parallel()
+	for name, encoding := range map[string]struct {
+		option   connect.ClientOption
+		keyBytes int
+	}{"gRPC": {connect.WithGRPC(), 1006}, "JSON": {connect.WithProtoJSON(), 1350}} {
+		t.Run(name, func(t *testing.T) {
+			_, locks := serve(t, gateway.Config{}, encoding.option)
+			c, table := native(t, shared), newTable()
+			txn, since, leave := crowded(t, locks, table)
+			long := slices.Repeat([]*pb.Key{{Bytes: make([]byte, 1000)}}, nearlyTooLong/encoding.keyBytes)
+			unlock := &pb.UnlockRequest{Txn: txn, Savepoint: since, Rollbacks: 1, Attempt: 5, Table: table, Keys: append(long, keys(1)...)}
+			wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeResourceExhausted)
+			leave()
+			wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeResourceExhausted)
+			if !held(t, c, table, 1) {
+				t.Fatal("the late copy has freed a key that the caller was told it still has")
+			}
+			unlock.Attempt++
+			must(locks.Unlock(soon(t), unlock))(t)
+			if held(t, c, table, 1) {
+				t.Fatal("a new attempt has not freed the key")
+			}
+		})
+	}
+}
+
+func TestTheRepeatOfAnUnlockThatWasDoneIsNotRefusedForLackOfRoom(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{})
+	txn := begin(t, locks, minute)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: newTable(),
+		Keys: slices.Repeat([]*pb.Key{{Bytes: make([]byte, 1000)}}, nearlyTooLong/1006)}
+	must(locks.Unlock(soon(t), unlock))(t)
+	crowded(t, locks, newTable())
+	wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeUnavailable)
+}
+
+// The node does not learn which request it was, so a copy that finds room is done. This one is long with a field that no node knows.
+func TestARollbackThatFindsNoRoomForItsBodyIsNotToldThatNothingWillChange(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{})
+	table := newTable()
+	txn, since, leave := crowded(t, locks, table)
+	rollback := &pb.RollbackToRequest{Txn: txn, Savepoint: since, Rollbacks: 1}
+	rollback.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, nearlyTooLong)))
+	wantCode(t, second(locks.RollbackTo(soon(t), rollback)), connect.CodeUnavailable)
+	leave()
+	must(locks.RollbackTo(soon(t), rollback))(t)
+	if held(t, native(t, shared), table, 1) {
+		t.Fatal("the repeat has not freed the key")
+	}
 }
 
 // A lagging link delivers what its owner says only after a wait.

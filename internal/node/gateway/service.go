@@ -215,6 +215,15 @@ func (g service) Unlock(ctx context.Context, r *pb.UnlockRequest) (*pb.UnlockRes
 	return &pb.UnlockResponse{}, status(err)
 }
 
+// refuseUnlock takes the place of Unlock when there is no room for the keys.
+func (g service) refuseUnlock(ctx context.Context, r *wire.UnlockHead) (*pb.UnlockResponse, error) {
+	s, err := g.resume(ctx, r.Txn)
+	if err == nil {
+		err = s.refuseUnread(rollback{number: r.Rollbacks, attempt: r.Attempt})
+	}
+	return nil, status(err)
+}
+
 func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.KeepAliveResponse, error) {
 	if max(len(r.Txns), len(r.Acknowledged)) > maxKeepAlive {
 		return nil, status(fmt.Errorf("%w: one KeepAlive takes at most %d transactions", rowlock.ErrInvalid, maxKeepAlive))

@@ -288,6 +288,24 @@ func TestTypeScriptGivesUpARollbackThatKeepsFailingAtANodeThatAnswers(t *testing
 	}
 }
 
+// A node of 0.1.0 forgets a refusal, and would still do the first copy if that came late.
+func TestTypeScriptAbortsATransactionIfTheRepeatOfItsUnlockIsRefused(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		const client = new Client([address]), outcomes = [];
+		for (const failures of [['invalid'], ['unavailable', 'invalid'], ['limit'], ['unavailable', 'limit']]) {
+		  const txn = await client.begin({ leaseMs: 60_000 }), since = await txn.savepoint();
+		  txn.connection.call = () => Promise.reject(new RowlockError(failures.shift(), 'made up'));
+		  outcomes.push(await txn.unlock(since, 1, [1]).catch((err) => err.kind) + (txn.signal.aborted ? ' and ended' : ''));
+		  delete txn.connection.call;
+		}
+		console.log(outcomes.join());`)
+	if got := nextLine(); got != "invalid,aborted and ended,limit,aborted and ended" {
+		t.Fatal(got)
+	}
+}
+
 func TestTypeScriptDoesNotRunAgainForAnUnlockThatFoundNoRoom(t *testing.T) {
 	t.Parallel()
 	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `

@@ -1424,7 +1424,7 @@ type UnlockRequest struct {
 	Table     uint64 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
 	Sharded   bool   `protobuf:"varint,5,opt,name=sharded,proto3" json:"sharded,omitempty"`
 	Keys      []*Key `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
-	// See RollbackToRequest.attempt.
+	// See RollbackToRequest.attempt. Raise it after RESOURCE_EXHAUSTED too, even if you then name other keys.
 	Attempt       uint32 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
