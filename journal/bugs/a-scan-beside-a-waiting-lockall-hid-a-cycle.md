@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** After two swaps within 2 s, the client treats the owner as one of 0.1.0 until 2 s have passed with no swap: it keeps the granted part, unless somebody waits for it and the transaction is on no cycle (`noteSwap` in `holder/span.go`). To keep the part only once a probe had found a cycle was tried first. A confirmation that fails at the owner never reaches the client, so that left some cycles standing.
 
-**Cost.** For that time [the part is held](a-scan-makes-a-waiting-lockall-hold-a-part.md), as it was throughout before the joint need. Since that was fixed, a scan causes no swaps, [unless the budget has been raised](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md).
+**Cost.** For that time [the part is held](a-scan-makes-a-waiting-lockall-hold-a-part.md), as it was throughout before the joint need. Since that was fixed, a scan causes no swaps.
 
 **Test.** `TestACycleThroughSuchRequestsEndsInTimeWhileTheirTransactionScans`, `TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain` and `TestDuringSuchAScanItHoldsUpNoCallThatWaits` in `lab/sim/world/replacement_test.go`.

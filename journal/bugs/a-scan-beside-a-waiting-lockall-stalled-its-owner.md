@@ -8,8 +8,9 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Each step of the scan brought a look at the waiting part. That held and let go of all the keys which it remembered, in one step.
 
-**Fix.** A part remembers at most 40,000 keys, which is all that can be held at once under the default limits. Beyond that the earlier fix is undone: the part keeps only the replacement, and forgets it when its transaction's locks there change. In the tester's case nobody is aborted now, and the slowest `TryLock` takes 0.4 s, as before that fix.
+**Fix.** A look [lends those keys to the holding](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) without copying or indexing them.
+The first fix was to remember at most 40,000 keys, and beyond that only the replacement. It brought the older bug back for such calls, and [a false victim](a-gap-that-would-be-left-open-made-a-victim.md).
 
-**Cost.** [The older bug is back](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) for such calls. It fails or delays calls for their keys, where this one aborted transactions on the whole node.
+**Cost.** None.
 
 **Test.** `TestAScanBesideAWaitingPartDoesNotGoThroughARaisedBudgetOfKeys` in `internal/core/locktable/policy_test.go`.

@@ -13,7 +13,7 @@ The holding has those keys only within that step, so one piece of code works out
 
 To keep the part only while a probe has found a cycle was tried before, and left cycles standing. To go on waiting for a need that may have gone would invent cycles.
 
-That is so for up to 40,000 keys. Beyond that, which takes a raised budget or limit, [the bug is still open](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md).
+Beyond 40,000 keys, which takes a raised budget or limit, that needed [a further fix](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md).
 
 The keys do not move with their shard, and are forgotten if lock memory is over 96% full. Each costs one swap, so the client keeps its guard against swaps that follow one another.
 `firm` in the simulator and `possiblyHeldDuring` in `lab/check` are as they were. They excuse nothing of this bug, only a part that is on a cycle during a short wait, which rule 2 allows.

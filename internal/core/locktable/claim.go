@@ -20,6 +20,7 @@ type piece struct {
 	span keyspace.Range // the range, or the bounds of the keys
 	mode keyspace.Mode
 	kind kind
+	lent bool // see lend
 }
 
 func keysPiece(keys []keyspace.Key, mode keyspace.Mode) piece {

@@ -166,6 +166,11 @@ func (o *outline) add(r keyspace.Range) {
 func (o *outline) addClaims() {
 	if o.most > 1 { // so that an ascending settlement's spans come out sorted
 		slices.SortFunc(o.claims, func(a, b *claim) int { return byLo(a.span, b.span) })
+		spans := 0
+		for _, c := range o.claims {
+			spans += max(c.len(), 1)
+		}
+		o.spans = slices.Grow(o.spans, spans) // to grow to millions by steps takes several times as long
 	}
 	for _, c := range o.claims {
 		if o.most == 1 || c.kind != exactKeys {
@@ -189,6 +194,7 @@ func (o *outline) addAsk(a *ask) {
 		o.add(keysPiece(a.keys, a.mode).span)
 		return
 	}
+	o.spans = slices.Grow(o.spans, len(a.keys))
 	for _, k := range a.keys {
 		o.add(only(k))
 	}

@@ -43,7 +43,8 @@ func (s *Shard) pass(c *call) {
 }
 
 // A Walk reads the edges of one transaction's waiting calls, a slice at a time, and the shard carries on in between.
-// Each edge stands at the instant that it is read. The zero Walk is about all the calls.
+// Each edge stands at the instant that it is read, but one to a gap that might be left open needs [Txn.EdgeTo] to confirm it.
+// The zero Walk is about all the calls.
 //
 // A call that conflicts with holders has hard edges to exactly those, but a holder is reported for just the first call
 // that it blocks: one edge is all that a cycle needs. An edge to a provisional grant is soft.
@@ -209,7 +210,7 @@ func (t *Txn) EdgeTo(blocker *Txn, id uint64) (Edge, bool) {
 			continue
 		}
 		if h := blocker.find(c.holding.table.id); h != nil {
-			if at, soft, found := h.conflict(c.need); found && !soft {
+			if at, soft, found := h.conflict(c.need); found && !soft && c.stillWaitsFor(h, false) {
 				return Edge{Call: c.id, Blocker: blocker, Stamp: c.stampOf(h, new(effort)), Table: h.table.id, Mode: c.mode, Keys: at}, true
 			}
 		}
@@ -243,7 +244,29 @@ func (t *Txn) EdgeToPart(blocker *Txn, id uint64) (e Edge, found bool) {
 			return stop
 		})
 	}
+	if found && !c.stillWaitsFor(h, true) {
+		return Edge{}, false
+	}
 	return e, found
+}
+
+// stillWaitsFor reports whether h, which is in the way of c as of its last look, would be so at a look now. If not, c is woken.
+// A replacement that keeps gaps prefers those that others hold, but a look for each of them who comes or goes would take too long.
+// So its need may be out of date, and is worked out afresh before anyone is made a victim for it.
+func (c *call) stillWaitsFor(h *holding, softToo bool) bool {
+	s, a := h.txn.shard, c.ask
+	if len(c.cover) == 0 || !s.config.Limits(h.table.id).KeepGaps {
+		return true
+	}
+	defer s.reconcile()
+	a.waited = c.question != answered
+	if _, soft, found := h.conflict(s.planJointly(c, &a).need); found && (softToo || !soft) {
+		return true
+	}
+	if s.outdate(c); s.config.Woken != nil {
+		s.config.Woken(c.holding.txn)
+	}
+	return false
 }
 
 // meeting returns a place where c meets the reservation of w.

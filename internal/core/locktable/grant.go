@@ -51,7 +51,7 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 			s.confine(h, &p.need[i], 0)
 		}
 	}
-	s.replanAfterGain(h, p)
+	s.replanAfterGain(h)
 	if !h.txn.holder {
 		h.takePermit()
 	}

@@ -122,7 +122,7 @@ func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
 	}
 	x, c := l.of(p.mode), pool.Get().(*claim)
 	c.holding, c.index, c.age, c.span, c.mode, c.kind = h, x, age, p.span, p.mode, p.kind
-	c.run = len(p.keys) >= minRun && x.runs.count(p.span, maxOverlap) < maxOverlap
+	c.run = p.lent || len(p.keys) >= minRun && x.runs.count(p.span, maxOverlap) < maxOverlap
 	if n := len(x.free); n > 0 {
 		c.id, x.free = x.free[n-1], x.free[:n-1]
 		x.claims[c.id] = c

@@ -24,7 +24,7 @@ func (w *world) locksIn(p piece) (locks mlocks) {
 
 func (w *world) reserved(c *call) (locks mlocks) {
 	for _, r := range c.reserved {
-		locks = append(locks, w.locksIn(piece{r.keys, r.span, r.mode, r.kind})...)
+		locks = append(locks, w.locksIn(piece{keys: r.keys, span: r.span, mode: r.mode, kind: r.kind})...)
 	}
 	return locks
 }

@@ -417,9 +417,67 @@ func TestAScanBesideAWaitingPartDoesNotGoThroughARaisedBudgetOfKeys(t *testing.T
 }
 
 func TestAPartWaitsThroughAScanUnderARaisedBudgetToo(t *testing.T) {
-	suite.KnownIssue(t)
 	r, scan := waitJointly(t)
 	if scan(); len(r.granted) > 0 {
 		t.Error("it has been granted, and its call still cannot return")
+	}
+}
+
+// Rule 13. The replacement would leave open the gap that was taken while the call waited.
+func TestAPartDoesNotWaitForAGapThatItsCallWouldLeaveOpen(t *testing.T) {
+	for _, each := range []int64{6_000, 60_000} {
+		r := newRig(t, int(each/6*10), 1<<30)
+		r.limits.KeepGaps = true
+		job, first := r.Begin(), r.open(Granted, keyspace.Int(15*each))
+		part := func(id uint64, from int64) Result {
+			return r.Lock(job, &Request{ID: id, Call: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(10, from, from+10*each-10), Provisional: true})
+		}
+		r.want(Granted, part(1, 0))
+		r.want(Waiting, part(2, 10*each))
+		r.WithdrawPart(job, 1, 2)
+		r.SetState(first, Long)
+		r.drain()
+		second := r.open(Granted, keyspace.Int(5*each+5))
+		r.finish(first)
+		if _, waits := job.EdgeTo(second, 2); waits || len(r.granted) != 1 {
+			t.Errorf("with %d keys in each part, it still waits", each)
+		}
+	}
+}
+
+// Each look goes through all that is remembered, so a look for each of hundreds of parts would hold up the owner.
+func TestManyLargePartsAreGivenBackWithoutALookForEach(t *testing.T) {
+	const parts, each = 100, 2_000
+	r := newRig(t, parts*each, 1<<30)
+	job, rival := r.Begin(), r.open(Granted, keyspace.Int(-5))
+	part := func(id uint64, keys ...keyspace.Key) Result {
+		return r.Lock(job, &Request{ID: id, Call: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keys, Provisional: true})
+	}
+	for i := range int64(parts) {
+		r.want(Granted, part(uint64(1+i), keysEvery(parts, i, parts*each-1)...))
+	}
+	r.want(Waiting, part(parts+1, keyspace.Int(-10)))
+	looks := 0
+	for id := range uint64(parts) {
+		if r.WithdrawPart(job, 1+id, parts+1); job.call(parts + 1).stale {
+			looks++
+		}
+		r.drain()
+	}
+	r.want(Granted, r.Lock(job, &Request{ID: 1000, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 7, 7), Level: 1}))
+	r.Rollback(job, 0)
+	if r.drain(); looks > fewRemembered/each || len(r.granted) > 0 || job.Entries(1) > 0 {
+		t.Fatalf("after %d looks, %d calls have been granted, and %d entries are retained", looks, len(r.granted), job.Entries(1))
+	}
+	// With two of their keys in a range the parts do not fit yet, and with three they do.
+	for hi, granted := range []int{0, 0, 1} {
+		r.want(Granted, r.Lock(job, &Request{ID: 1001, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(int64(hi))}}))
+		if r.drain(); len(r.granted) != granted {
+			t.Errorf("beside a range of %d keys, %d calls have been granted", hi+1, len(r.granted))
+		}
+	}
+	r.finish(rival)
+	if r.finish(job); r.memory.Used() != 0 {
+		t.Errorf("%d bytes are left", r.memory.Used())
 	}
 }

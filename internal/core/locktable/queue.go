@@ -57,6 +57,7 @@ type call struct {
 	leads         bool   // it is a writer that a holder of exact keys stops, so it can have companions
 	unreserved    bool   // see reserve
 	replaced      bool   // it has needed a replacement while it waited
+	keepsNeed     bool   // see WithdrawPart
 	accompanies   bool
 	wasStuck      bool // see givesWay and rank
 	side          side
@@ -335,10 +336,7 @@ func (s *Shard) replan(h *holding) {
 		return // they are all about to be withdrawn
 	}
 	for _, c := range h.txn.calls {
-		if c.holding == h {
-			if c.joint.isFixed() {
-				s.setJoint(c, nil)
-			}
+		if c.holding == h && !c.keepsNeed {
 			s.outdate(c)
 		}
 	}
@@ -346,7 +344,7 @@ func (s *Shard) replan(h *holding) {
 
 // replanAfterGain leaves alone the calls that wait for a holder of their keys and are still far from any limit.
 // Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
-func (s *Shard) replanAfterGain(h *holding, gained *plan) {
+func (s *Shard) replanAfterGain(h *holding) {
 	if h.txn.waiting == 0 || h.txn.ending {
 		return
 	}
@@ -354,9 +352,6 @@ func (s *Shard) replanAfterGain(h *holding, gained *plan) {
 	for _, c := range h.txn.calls {
 		if c.holding != h {
 			continue
-		}
-		if c.joint.isFixed() && !c.joint.standsAfter(gained) {
-			s.setJoint(c, nil)
 		}
 		onHolder, staysExact := c.behind == nil && !c.accompanies, !c.isRange && c.cover == nil && len(c.keys) <= room
 		if !onHolder || !staysExact {

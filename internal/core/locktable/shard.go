@@ -45,6 +45,8 @@ type Config struct {
 	Contested func(holder *Txn, id uint64, insists bool)
 	// Ask, unless nil, is told that a call now waits only for [Shard.Answer]. It must not re-enter the shard.
 	Ask func(t *Txn, call uint64)
+	// Woken, unless nil, is told that reading an edge of t has woken a call, so that Work must follow. It must not re-enter the shard.
+	Woken func(t *Txn)
 	// Now, unless nil, dates what ClosedGates reports. It decides nothing.
 	Now func() clock.Time
 }

@@ -11,26 +11,62 @@ import (
 // So it remembers their keys, and goes on waiting for the replacement that it would need if they were held. That is worked out at each look,
 // as any need is. It is granted only what it needs by itself, and the part that passes the budget again makes the replacement.
 //
-// A look goes through all those keys in one step, and under a raised budget they can be millions. So beyond mostRemembered it keeps none.
-// Its joint need is then fixed, and is forgotten on any change after which the call might need less.
+// The replacement cannot be worked out once and kept: it depends on what the transaction holds, and where gaps are kept on what others do.
+// Under a raised budget the keys can be millions, so a look neither copies them nor indexes them one by one: see lend.
 //
 // To forget a joint need is always safe, and costs one swap. So it does not move with its shard, and is forgotten when memory is short.
 
-// mostRemembered leaves room for all that can be held at once under the default limits.
-const mostRemembered = keyspace.NumModes * keyspace.DefaultBudget
+// fewRemembered is all that can be held at once under the default limits. So many can be gone through for each part that is given back.
+const fewRemembered = keyspace.NumModes * keyspace.DefaultBudget
 
 // A jointNeed is the replacement that a part needs together with others, which have been given back.
 type jointNeed struct {
-	keys  [keyspace.NumModes][]keyspace.Key // of those others, by mode; ascending
-	cover cover                             // as of the last look; empty if they made no difference then
-	need  []piece                           // likewise
-	over  bool                              // those keys did not fit beside what was held then
-
-	fixed  bool   // it has no keys, and is not worked out again
-	limits Limits // under which it was fixed
+	keys  [keyspace.NumModes]keyPile // of those others, by mode
+	cover cover                      // as of the last look; empty if they made no difference then
+	need  []piece                    // likewise
+	over  bool                       // those keys did not fit beside what was held then
+	tails int64                      // see tailBytes
 }
 
-func (j *jointNeed) isFixed() bool { return j != nil && j.fixed }
+// A keyPile is ascending lists of keys, each at most half as long as the one before. So a thousand parts are not each merged with all the others.
+// It is never changed in place.
+type keyPile [][]keyspace.Key
+
+func (p keyPile) with(keys []keyspace.Key) keyPile {
+	for ; len(p) > 0 && len(p[len(p)-1]) < max(2*len(keys), fewRemembered); p = p[:len(p)-1] {
+		keys = union(p[len(p)-1], keys)
+	}
+	return append(slices.Clip(p), keys)
+}
+
+// merged has at most one list.
+func (p keyPile) merged() keyPile {
+	if len(p) <= 1 {
+		return p
+	}
+	all := p[len(p)-1]
+	for _, keys := range slices.Backward(p[:len(p)-1]) {
+		all = union(keys, all)
+	}
+	return keyPile{all}
+}
+
+// union merges two ascending lists into a new one.
+func union(a, b []keyspace.Key) []keyspace.Key {
+	all := make([]keyspace.Key, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].Less(a[0]) {
+			a, b = b, a
+		} else if a[0] == b[0] {
+			b = b[1:]
+		}
+		all, a = append(all, a[0]), a[1:]
+	}
+	if all = append(append(all, a...), b...); len(all) < cap(all)/8*7 {
+		return slices.Clone(all)
+	}
+	return all
+}
 
 // WithdrawPart is Withdraw for a part of the same call as lead.
 func (s *Shard) WithdrawPart(t *Txn, part, lead uint64) {
@@ -39,77 +75,58 @@ func (s *Shard) WithdrawPart(t *Txn, part, lead uint64) {
 		s.Withdraw(t, part)
 		return
 	}
-	if i, found := t.findProvision(part); found && t.provisions[i].holding == c.holding && !c.joint.isFixed() {
-		s.remember(c, &t.provisions[i])
+	if i, found := t.findProvision(part); found && t.provisions[i].holding == c.holding {
+		// Keys that go from held to remembered leave the need as it is, and a look for each of many large parts would take too long.
+		remembered := s.remember(c, &t.provisions[i])
+		c.keepsNeed = remembered && c.joint.size() > fewRemembered
 	}
-	joint := c.joint
 	s.Withdraw(t, part)
-	s.setJoint(c, joint) // a fixed one has allowed for that loss
-	s.reconcile()
+	c.keepsNeed = false
 }
 
-// remember adds the keys of a part to the joint need of c, if that has one or needs a replacement now.
-func (s *Shard) remember(c *call, part *provision) {
-	if c.joint != nil {
-		// This part was granted in the room that those had left. With its keys too they would never fit, and c would be granted.
-		if j := s.renewJoint(c); j != nil && j.over {
-			return
-		}
-	}
-	all := c.joint.size()
-	for held := part.claims; held != nil; held = held.nextOfPart {
-		all += held.len()
-	}
-	if all > mostRemembered {
-		s.fixJoint(c)
-		return
-	}
-	if c.joint == nil && len(s.jointNeedOf(c).cover) == 0 {
-		return
+// remember adds the keys of a part to the joint need of c, if that has one or needs a replacement now, and reports whether it has.
+func (s *Shard) remember(c *call, part *provision) bool {
+	if c.joint != nil && c.joint.size() <= fewRemembered {
+		s.setJoint(c, s.renewJoint(c))
 	}
 	var joint jointNeed
 	if c.joint != nil {
 		joint = *c.joint
+	} else if len(s.jointNeedOf(c).cover) == 0 {
+		return false
 	}
-	var added [keyspace.NumModes][]keyspace.Key
+	if joint.over {
+		return false // This part was granted in the room that those had left. With its keys too they would never fit, and c would be granted.
+	}
+	var lengths [keyspace.NumModes]int
 	for held := part.claims; held != nil; held = held.nextOfPart {
-		added[held.mode.Index()] = held.appendKeys(added[held.mode.Index()])
+		lengths[held.mode.Index()] += held.len()
 	}
-	for i, keys := range added {
-		if len(keys) > 0 {
-			joint.keys[i] = slices.Clone(slices.Compact(sorted(append(keys, joint.keys[i]...))))
+	for i, n := range lengths {
+		if n > 0 {
+			keys := part.keysIn(keyspace.Modes[i], n)
+			joint.keys[i], joint.tails = joint.keys[i].with(keys), joint.tails+tailBytes(keys...)
 		}
 	}
 	fits := joint.size() <= keyspace.NumModes*s.config.Limits(c.holding.table.id).exact() // as any parts do that were held at once
-	if fits && s.admit(max(joint.cost()-c.joint.cost(), 0), 0) {
-		s.setJoint(c, &joint)
-	} else {
+	if !fits || !s.admit(max(joint.cost()-c.joint.cost(), 0), max(joint.size()-fewRemembered, 0)) {
 		s.setJoint(c, nil)
-	}
-}
-
-// fixJoint has c go on waiting for the replacement that it needs now, if any.
-func (s *Shard) fixJoint(c *call) {
-	var now jointNeed
-	if c.joint == nil {
-		now = s.jointNeedOf(c)
-	} else if j := s.renewJoint(c); j != nil {
-		now = *j
-	}
-	if len(now.cover) == 0 {
-		s.setJoint(c, nil)
-		return
-	}
-	s.setJoint(c, &jointNeed{cover: now.cover, need: now.need, fixed: true, limits: s.config.Limits(c.holding.table.id)})
-}
-
-// standsAfter reports whether a grant to its transaction leaves j needed, which is fixed. A range may make room under the budget,
-// and keys in the other writing mode may have that mode coarsened instead.
-func (j *jointNeed) standsAfter(p *plan) bool {
-	if len(p.cut.cover) > 0 || !onlyKeys(p.need) {
 		return false
 	}
-	return !p.need[0].mode.Writes() || j.cover.replaces(p.need[0].mode)
+	s.setJoint(c, &joint)
+	return true
+}
+
+// keysIn returns the n keys that a part holds in a mode, ascending.
+func (p *provision) keysIn(mode keyspace.Mode, n int) []keyspace.Key {
+	keys := make([]keyspace.Key, n)
+	for held := p.claims; held != nil; held = held.nextOfPart { // the latest first
+		if held.mode == mode {
+			n -= held.len()
+			held.appendKeys(keys[:n])
+		}
+	}
+	return slices.Compact(sorted(keys))
 }
 
 func (s *Shard) setJoint(c *call, j *jointNeed) {
@@ -132,58 +149,76 @@ func (s *Shard) planJointly(c *call, a *ask) *plan {
 	if c.joint == nil {
 		return s.plan(c.holding, a)
 	}
-	if !c.joint.fixed {
-		s.setJoint(c, s.renewJoint(c))
-	} else if c.joint.limits != s.config.Limits(c.holding.table.id) {
-		s.setJoint(c, nil)
-	}
+	s.setJoint(c, s.renewJoint(c))
 	p := s.plan(c.holding, a)
 	switch {
 	case c.joint == nil:
 	case len(p.cut.cover) == 0 && len(p.need) > 0:
 		p.need = append(p.need, c.joint.need...)
-	case c.joint.fixed:
-		s.setJoint(c, nil)
 	default:
-		s.setJoint(c, &jointNeed{keys: c.joint.keys})
+		s.setJoint(c, &jointNeed{keys: c.joint.keys, over: c.joint.over, tails: c.joint.tails})
 	}
 	return p
 }
 
 // renewJoint plans c while its holding has the keys that were given back. It has them only within this step, and nobody else is looked at.
-// If they no longer fit by themselves, their own parts will make the replacement, which c may lie outside.
+// If they no longer fit by themselves, the replacement still covers c (rule 7), for c is granted before they are asked for again.
 func (s *Shard) renewJoint(c *call) *jointNeed {
-	h, j := c.holding, jointNeed{}
-	var pieces []piece
-	for i, keys := range c.joint.keys {
-		if len(keys) > 0 {
-			pieces = append(pieces, keysPiece(keys, keyspace.Modes[i]))
-		}
-	}
-	if !s.admit(cost(pieces), 0) {
+	h := c.holding
+	if !s.admit((claimBytes+spanBytes)*int64(keyspace.NumModes+c.joint.size()/maxClaim), 0) {
 		return nil
 	}
-	had, claims := *h, len(h.claims)
-	clear(h.open[:])
-	for _, p := range pieces {
-		keys, fresh := s.sift(h, &ask{mode: p.mode, level: c.level}, p.keys)
-		h.tally.addKeys(p.mode, len(keys), fresh)
-		s.holdKeys(h, keys, p.mode, origin{level: c.level})
+	had, claims, keys := *h, len(h.claims), c.joint.keys
+	for i := range keys {
+		if keys[i] = keys[i].merged(); len(keys[i]) > 0 {
+			s.lend(h, keys[i][0], &ask{mode: keyspace.Modes[i], level: c.level})
+		}
 	}
-	if j.over = !h.tally.fits(s.config.Limits(h.table.id)); !j.over {
-		j = s.jointNeedOf(c)
-	}
+	j := s.jointNeedOf(c)
+	j.over = !h.tally.fits(s.config.Limits(h.table.id))
 	h.bounds = had.bounds
 	for len(h.claims) > claims {
-		s.letGo(h, h.claims[len(h.claims)-1].value)
+		lent := h.claims[len(h.claims)-1].value
+		s.letGo(h, lent)
+		s.dropped = pop(s.dropped)
+		s.freeClaim(lent)
 	}
-	h.open, h.tally, h.topLevel, j.keys = had.open, had.tally, had.topLevel, c.joint.keys
+	h.tally, h.topLevel, j.keys, j.tails = had.tally, had.topLevel, keys, c.joint.tails
 	return &j
+}
+
+// lend gives h those of the ascending keys that a lacks, for this step. Its claims share them, and are runs however many others overlap.
+func (s *Shard) lend(h *holding, keys []keyspace.Key, a *ask) {
+	var pieces []piece
+	for chunk := range slices.Chunk(keys, maxClaim) {
+		has, fresh := s.alreadyHeld(h, a, chunk)
+		if has != nil {
+			var lacking []keyspace.Key
+			for i, key := range has {
+				if key&hasEnough == 0 {
+					lacking = append(lacking, chunk[i])
+				}
+			}
+			chunk = lacking
+		}
+		if h.tally.addKeys(a.mode, len(chunk), fresh); len(chunk) > 0 {
+			pieces = append(pieces, keysPiece(chunk, a.mode))
+		}
+	}
+	for _, p := range pieces {
+		p.lent = true
+		c := s.hold(h, &p, origin{level: a.level})
+		c.keys = p.keys
+		s.indexKeys(c, 0)
+		h.resize(len(p.keys))
+	}
 }
 
 func (j *jointNeed) size() (keys int) {
 	for i := 0; j != nil && i < len(j.keys); i++ {
-		keys += len(j.keys[i])
+		for _, list := range j.keys[i] {
+			keys += len(list)
+		}
 	}
 	return keys
 }
@@ -192,9 +227,11 @@ func (j *jointNeed) cost() int64 {
 	if j == nil {
 		return 0
 	}
-	bytes := pieceBytes * int64(3+cap(j.need)+j.cover.size())
-	for _, keys := range j.keys {
-		bytes += keyBytes*int64(cap(keys)) + tailBytes(keys...)
+	bytes := pieceBytes*int64(3+cap(j.need)+j.cover.size()) + j.tails
+	for _, pile := range j.keys {
+		for _, list := range pile {
+			bytes += keyBytes * int64(1+cap(list))
+		}
 	}
 	return bytes
 }

@@ -48,6 +48,9 @@ func (o *Owner) breakPairs(rec *record) {
 			continue
 		}
 		back, found := other.locks.EdgeTo(rec.locks, 0)
+		if found {
+			_, found = rec.locks.EdgeTo(other.locks, there.Call) // a walk may show a gap that would be left open
+		}
 		switch p := (pair{rec, other, there, back}); {
 		case !found:
 		case deadlock.Weaker(other.member(), self):

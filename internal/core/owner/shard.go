@@ -88,6 +88,7 @@ func (o *Owner) tableConfig() locktable.Config {
 	return locktable.Config{
 		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Bounds: o.config.Bounds, Done: o.waitEnded,
 		Queuing: o.queuingChanged, Wanted: o.wanted, Contested: o.contested, Ask: o.askWhichKept, Now: func() clock.Time { return o.now },
+		Woken:  func(t *locktable.Txn) { o.schedule(recordOf(t).shard) },
 		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
 	}
 }

@@ -425,6 +425,33 @@ func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
 	}
 }
 
+// Rule 13. The job is granted once the first holder has gone, whatever the second does: it leaves open the gap that the second has taken.
+func TestTheHolderOfAGapThatWouldBeLeftOpenIsOnNoCycle(t *testing.T) {
+	const table = 3
+	for _, elsewhere := range []int{table, 4} {
+		d := newBed(1, time.Millisecond)
+		d.etcd.shards[table].owner.node.Owner.Of(table).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 20, KeepGaps: true} })
+		job, first, second := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+		d.take(job, elsewhere, 0)
+		d.take(job, table, 10, 20, 30, 40, 50, 60, 70, 80, 90)
+		d.take(first, table, 100)
+		var keys []keyspace.Key
+		for key := range int64(20) {
+			keys = append(keys, keyspace.Int(100+10*key))
+		}
+		call, outcome := new(holder.Call), errors.New("it has not returned")
+		job.start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { outcome = err })
+		d.run(500 * time.Millisecond)
+		d.take(second, table, 255)
+		second.lock(elsewhere, keyspace.Exclusive, 0, ignore)
+		d.run(3 * time.Second)
+		first.release()
+		if d.run(100 * time.Millisecond); outcome != nil || second.lost() {
+			t.Errorf("with its other key in table %d, the job is told: %v, and the holder of the gap: %v", elsewhere, outcome, second.Cause())
+		}
+	}
+}
+
 // Rules 2 and 4, through a rolling restart. It waits for one holder all the time.
 func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
 	const table = 3
