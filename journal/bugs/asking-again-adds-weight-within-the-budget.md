@@ -13,7 +13,7 @@ There were two twins. A key that had been named inside a range counted again whe
 Those 8 KiB are admitted as a short transaction's growth is. The other hashes are admitted as so many exact keys would be. If they are refused, the estimate itself becomes the weight: it is off by about 3%, but asking again cannot change it.
 Keys are noted when they are really absorbed, and an upgrade is looked up in the sketch.
 
-Three cases remain: [after a failed call](asking-again-adds-weight-after-a-failed-call.md), [under a raised budget](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md), and [with no memory at all](asking-again-adds-weight-with-memory-full.md).
+Two more cases were fixed later: [after a failed call](asking-again-adds-weight-after-a-failed-call.md) and [under a raised budget](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md). One remains, [with memory full](asking-again-adds-weight-with-memory-full.md).
 
 **Cost.** Up to 40 bytes of lock memory for each key within the budget that is named inside a range, which is 360 KB at the default. A settlement that has coarsened pays nothing more. The snapshot has three new fields. A node of 0.1.0 ignores the whole sketch, so keys can count once more after a move through one.
 

@@ -59,7 +59,8 @@ type claim struct {
 	part    uint64 // the id of its grant, if that was provisional
 	count   *count // see counted.go
 
-	nextOfPart *claim // see provision.claims
+	nextOfPart *claim   // see provision.claims
+	absorbedBy *holding // in whose backlog it is: see absorbed.go
 
 	level   uint32
 	lapses  uint32 // its holding's, when edges to it became hard: see stamp.go

@@ -58,7 +58,7 @@ func (t *Txn) Waits(yield func(Wait)) {
 		}
 		w := Wait{Call: c.id, Table: c.holding.table.id, Mode: c.mode, Keys: int64(len(c.keys)), Bounds: c.span, IsRange: c.isRange, Gap: c.gap, Outside: c.side == outside}
 		if len(c.folded) > 0 {
-			w.Keys += c.locked + c.inRange
+			w.Keys += c.locked + c.inRange + int64(len(c.named.keys))
 		}
 		if len(c.cover) > 0 {
 			w.Bounds, w.Replacement = c.cover.bounds(), true

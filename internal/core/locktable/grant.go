@@ -8,6 +8,7 @@ import (
 
 // grant carries out a plan that nothing stands in the way of.
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
+	s.noteNamed(h, a, p)
 	s.noteUpgradesInRange(h, a, p)
 	p.locked += h.sketch.count(a.inRange)
 	o, absorbs := origin{level: a.level, part: a.part}, 0

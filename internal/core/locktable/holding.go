@@ -118,6 +118,9 @@ func (s *Shard) freeHolding(h *holding) {
 		s.drop(c.value)
 	}
 	s.unmerged.remove(&h.unmergedSlot)
+	if h.sketch != nil {
+		s.endBacklog(h.sketch, 0)
+	}
 	s.uncount(h)
 	s.leaveGate(h)
 	s.leaveTable(h.table)

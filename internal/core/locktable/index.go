@@ -89,19 +89,27 @@ func (x *index) oldest(k keyspace.Key, f filter) *claim {
 	return oldest
 }
 
-// A filter says which claims a search is about. Dropped ones never pass.
+// A filter says which claims a search is about. Dropped ones pass only if it is about a backlog.
 type filter struct {
-	from    uint64 // only claims no older than this
-	before  uint64 // and older than this
-	holding *holding
-	own     bool // only the claims of holding; otherwise all but those
+	from     uint64 // only claims no older than this
+	before   uint64 // and older than this
+	holding  *holding
+	own      bool // only the claims of holding; otherwise all but those
+	absorbed bool // only those in its backlog
 }
 
 func others(h *holding) filter { return filter{before: math.MaxUint64, holding: h} }
 
 func own(h *holding) filter { return filter{before: math.MaxUint64, holding: h, own: true} }
 
+func absorbedBy(h *holding) filter {
+	return filter{before: math.MaxUint64, holding: h, own: true, absorbed: true}
+}
+
 func (f filter) passes(c *claim) bool {
+	if f.absorbed {
+		return c.absorbedBy == f.holding
+	}
 	return c.holding != nil && (c.holding == f.holding) == f.own && f.from <= c.age && c.age < f.before
 }
 

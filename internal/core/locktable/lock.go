@@ -141,15 +141,16 @@ func (s *Shard) stage(c *call, part []keyspace.Key) Result {
 		return h.result(Invalid)
 	}
 	c.parts, c.last = c.parts+1, part[len(part)-1]
+	had := c.bytes - c.named.cost() // those are admitted as they are named, and no call is refused for them
 	part, _ = s.sift(h, &c.ask, part)
 	before := cap(c.keys)
 	c.keys = append(c.keys, part...)
-	bytes := max(c.bytes, stagedBytes) + keyBytes*int64(cap(c.keys)-before) + tailBytes(part...)
+	bytes := max(had, stagedBytes) + keyBytes*int64(cap(c.keys)-before) + tailBytes(part...)
 
 	limits := s.config.Limits(h.table.id)
 	if c.mustFold(h.table.id, limits) {
 		s.fold(h, &c.ask, limits)
-		bytes = c.cost() - callBytes + stagedBytes
+		bytes = c.cost() - c.named.cost() - callBytes + stagedBytes
 	} else if from, to := within(c.keys, h.bounds); len(c.keys)-(to-from) > limits.exact() {
 		// Keys within the holding's bounds may yet prove to be upgrades, or fall into a replacement.
 		s.withdraw(c)
@@ -164,13 +165,13 @@ func (s *Shard) stage(c *call, part []keyspace.Key) Result {
 		}
 		s.foldAbsorbed(h, &a, p.cut.cover)
 		c.ask = a
-		bytes = c.cost() - callBytes + stagedBytes
+		bytes = c.cost() - c.named.cost() - callBytes + stagedBytes
 	}
-	if bytes > c.bytes && !s.admitStaged(c, bytes-c.bytes) {
+	if bytes > had && !s.admitStaged(c, bytes-had) {
 		s.withdraw(c)
 		return h.result(OverMemory)
 	}
-	s.resize(c, c.size(), bytes)
+	s.resize(c, c.size(), bytes+c.named.cost())
 	return h.result(Staged)
 }
 
@@ -273,7 +274,7 @@ func (s *Shard) admitGrant(h *holding, p *plan) bool {
 
 func (s *Shard) admitWait(h *holding, a *ask, p *plan) bool {
 	if a.mustFold(h.table.id, s.config.Limits(h.table.id)) {
-		a = &ask{}
+		a = &ask{named: a.named}
 	}
 	entries := h.txn.entries + a.size() + 2*len(h.txn.calls)
 	if p.tally.entries() < h.tally.entries() {

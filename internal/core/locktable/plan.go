@@ -12,10 +12,11 @@ type ask struct {
 	keys    []keyspace.Key
 	folded  []keyspace.Range // in place of keys that were too many to stay exact; see fold and foldAbsorbed
 	span    keyspace.Range
-	locked  int64  // how many keys were folded
-	inRange int64  // and how many lay in a range already held: see sketch.go
-	part    uint64 // its id, if it is to be granted provisionally
-	call    uint64 // as in Request
+	locked  int64     // how many keys were folded
+	inRange int64     // and how many lay in a range already held: see sketch.go
+	named   namedKeys // and those of them that inRange does not count yet
+	part    uint64    // its id, if it is to be granted provisionally
+	call    uint64    // as in Request
 	level   uint32
 	mode    keyspace.Mode
 	isRange bool

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"weak"
 
@@ -233,15 +234,19 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	if len(lost) == 0 && p.revocable {
 		return
 	}
+	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
+	// unless it has let go of them or folded them into a range.
+	uncounts := p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.passive })
 	for _, c := range lost {
 		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 		}
-		s.uncountAndLetGo(h, c)
+		keys := c.keysInRanges()
+		if s.uncountAndLetGo(h, c); !uncounts {
+			s.noteLeftInRange(h, keys, math.MaxUint32)
+		}
 	}
-	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
-	// unless it has let go of them or folded them into a range.
-	if p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.passive }) {
+	if uncounts {
 		freed := min(int64(before-h.tally.entries()), p.locked)
 		h.locked, t.locked = h.locked-freed, t.locked-freed
 	}

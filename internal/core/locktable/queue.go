@@ -443,7 +443,7 @@ func (s *Shard) enqueue(c *call) {
 func (a *ask) size() int { return len(a.keys) + 2*len(a.folded) }
 
 func (a *ask) cost() int64 {
-	bytes := callBytes + keyBytes*int64(cap(a.keys)+2*cap(a.folded)) + tailBytes(a.keys...)
+	bytes := callBytes + keyBytes*int64(cap(a.keys)+2*cap(a.folded)) + tailBytes(a.keys...) + a.named.cost()
 	if a.isRange {
 		bytes += tailBytes(a.span.Lo, a.span.Hi)
 	}

@@ -71,6 +71,7 @@ type Shard struct {
 	unordered     slotSet[*index]
 	unmerged      slotSet[*holding] // see mergeKept
 	settling      slotSet[*Txn]     // see KeepBelow
+	absorbing     slotSet[*holding] // those with a backlog: see absorbed.go
 	insisting     []insistence      // the first is the one that Work goes on with
 
 	clock    uint64 // orders calls and claims

@@ -21,6 +21,9 @@ type sketch struct {
 	counted int64               // how many of its keys have added to the weight
 	overlap int                 // at most so many of them are held exact too
 	form    sketchForm
+
+	backlog []absorbedClaim // see absorbed.go
+	slot    slot            // in Shard.absorbing
 }
 
 type sketchForm uint8
@@ -49,6 +52,8 @@ func (k *sketch) isWhole() bool { return k != nil && k.form == whole }
 
 // hashOf mixes again, since the keys of a sharded table that lie in one shard have some of their hash in common.
 func hashOf(key keyspace.Key) uint64 { return keyspace.Mix(key.Hash()) }
+
+func (k *sketch) isCapping() bool { return k != nil && k.form == capping }
 
 func (k *sketch) has(hash uint64) bool {
 	_, found := slices.BinarySearch(k.hashes, hash)
@@ -86,9 +91,9 @@ func (k *sketch) count(named int64) int64 {
 	return named
 }
 
-// addToSketch reports false if there is no memory for key. beside is what else h retains.
-func (s *Shard) addToSketch(h *holding, key keyspace.Key, beside *tally) (added bool) {
-	k, hash := h.sketch, hashOf(key)
+// addToSketch reports false if there is no memory for a key's hash. beside is what else h retains.
+func (s *Shard) addToSketch(h *holding, hash uint64, beside *tally) (added bool) {
+	k := h.sketch
 	if k == nil || len(k.hashes) < sketchSize {
 		return s.addToSmallSketch(h, hash)
 	}
@@ -168,13 +173,48 @@ func (s *Shard) boundSketch(h *holding) {
 	}
 }
 
-// noteInRange follows when a has named a key that h has only in a range. With no memory even for a short transaction,
-// it is taken to be new.
+// namedKeys are keys inside a range that a call has named, and that are not in the sketch. That knows how many of its keys have counted,
+// and not which. So they go in only with the grant: had the call failed, asking again for others would make up their weight.
+type namedKeys struct {
+	keys  []keyspace.Key
+	tails int64
+}
+
+func (n *namedKeys) cost() int64 { return keyBytes*int64(cap(n.keys)) + n.tails }
+
+// noteInRange follows when a has named a key that h has only in a range. Beyond the budget, or if memory is short, it goes into the sketch at once.
 func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
-	if s.addToSketch(h, key, &h.tally) {
-		a.inRange++
-	} else {
+	k, n := h.sketch, &a.named
+	mayBeNew := k == nil || k.form != capping && !k.has(hashOf(key))
+	if mayBeNew && len(n.keys) < s.config.Limits(h.table.id).Budget && s.admit(2*keyBytes+tailBytes(key), h.txn.entries+len(n.keys)) {
+		n.keys, n.tails = append(n.keys, key), n.tails+tailBytes(key)
+	} else if !s.addNamed(h, a, key) {
 		a.locked++
+	}
+}
+
+// addNamed reports false if there is no memory for key even as a short transaction's. It must then be taken to be new.
+func (s *Shard) addNamed(h *holding, a *ask, key keyspace.Key) (added bool) {
+	if h.inBacklog(key) {
+		return true
+	}
+	if added = s.addToSketch(h, hashOf(key), &h.tally); added {
+		a.inRange++
+	}
+	return added
+}
+
+// noteNamed must come before p is carried out. A key that another call has come to hold exact meanwhile has counted as such.
+func (s *Shard) noteNamed(h *holding, a *ask, p *plan) {
+	keys := slices.Compact(sorted(a.named.keys))
+	has, _ := s.alreadyHeld(h, a, keys)
+	for i, key := range keys {
+		if has != nil && has[i].exact() != 0 {
+			continue
+		}
+		if !s.addNamed(h, a, key) {
+			p.locked++
+		}
 	}
 }
 
@@ -185,7 +225,7 @@ func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
 	}
 	var known []keyspace.Key
 	for _, key := range p.keys {
-		if h.sketch.has(hashOf(key)) {
+		if h.sketch.has(hashOf(key)) || h.inBacklog(key) {
 			known = append(known, key)
 		}
 	}
@@ -194,35 +234,16 @@ func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
 	h.sketch.overlap += fresh.all()
 }
 
-// noteAbsorbed must come before a range takes the place of claims, and leaves h with that tally. Their keys have been counted.
-// Under a raised budget they can be millions, too many for one step. Those that it leaves out may count once more.
-func (s *Shard) noteAbsorbed(h *holding, x *cut, lost []*claim, after *tally) {
-	before, left := h.sketch.distinct(), keyspace.DefaultBudget
-	beside := *after
-	if h.tally.twice {
-		beside.keys = keyCount{} // they may be these very keys, so that is left to boundSketch
-	}
-	for _, c := range lost {
-		all := x.takes(c, c.span)
-		for i := 0; i < c.len() && left > 0; i++ {
-			if key := c.key(i); all || x.takes(c, only(key)) {
-				s.addToSketch(h, key, &beside)
-				left--
-			}
-		}
-	}
-	if k := h.sketch; k != nil {
-		k.counted += k.distinct() - before
-		if h.tally.twice {
-			k.overlap += keyspace.DefaultBudget - left // a stronger record of each may stay
-		}
-	}
-}
-
 func (k *sketch) save(saved *savedHolding) {
 	if k != nil {
 		saved.Sketch, saved.Sketched, saved.SketchForm, saved.SketchOverlap = k.hashes, k.counted, k.form, k.overlap
 		saved.SketchRest = slices.Sorted(maps.Keys(k.rest))
+		for _, b := range k.backlog {
+			saved.SketchBacklog = b.appendHashes(saved.SketchBacklog, b.left)
+			if b.twice {
+				saved.SketchOverlap += b.left
+			}
+		}
 	}
 }
 
@@ -242,11 +263,11 @@ func (s *Shard) restoreSketch(h *holding, saved savedHolding) error {
 	k := h.sketch
 	k.hashes, k.counted, k.form, k.overlap = append(k.hashes, hashes...), saved.Sketched, saved.SketchForm, saved.SketchOverlap
 	if len(rest) > 0 && !s.admit(restBytes*int64(len(rest)), 0) {
-		k.form = estimating
-		return nil
+		k.form, rest = estimating, nil
 	}
 	for _, hash := range rest {
 		s.addToRest(k, hash)
 	}
+	s.addCounted(h, saved.SketchBacklog, &h.tally, false)
 	return nil
 }

@@ -108,9 +108,8 @@ func TestThousandsOfKeysInsideARangeCountOnceThoughMemoryIsNearlyFull(t *testing
 	}
 }
 
-// Rule 14 under a raised budget. One step notes only 10,000 of the keys that a range absorbs.
+// Rule 14 under a raised budget. One step notes only some 10,000 of the keys that a range absorbs.
 func TestAllTheKeysThatARangeAbsorbsUnderARaisedBudgetCountOnce(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 100_000, 1<<30)
 	job := r.open(Granted, rowsFrom(0, 30_000)...)
 	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
@@ -143,9 +142,17 @@ func weighWithMemoryFull(t *testing.T) (once, again int64) {
 }
 
 // Rules 1 and 14.
-func TestAskingAgainAddsNoWeightAfterACallHasFailed(t *testing.T) {
+func TestAskingAgainAddsNoWeightAfterACallHasFailed(t *testing.T) { askAgainAfterAFailure(t, 0) }
+
+// Rules 1 and 14. The call that fails has no room to keep its keys apart.
+func TestAskingAgainAddsNoWeightAfterACallHasFailedThoughMemoryIsShort(t *testing.T) {
 	suite.KnownIssue(t)
+	askAgainAfterAFailure(t, 90)
+}
+
+func askAgainAfterAFailure(t *testing.T, percentFull int64) {
 	r := newRig(t, 10_000, 1<<30)
+	r.memory.Reserve(r.memory.Limit() / 100 * percentFull)
 	r.open(Granted, keyspace.Int(1<<41))
 	job := r.Begin()
 	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
@@ -153,5 +160,89 @@ func TestAskingAgainAddsNoWeightAfterACallHasFailed(t *testing.T) {
 	r.want(Conflict, r.tryLock(job, keyspace.Exclusive, append(rowsFrom(5000, 2000), keyspace.Int(1<<41))...))
 	if again := r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked; again != once {
 		t.Errorf("asking again has taken the weight from %d to %d", once, again)
+	}
+}
+
+// Work has yet to note most of what the range has absorbed. It takes some of each claim, whose keys are in runs or indexed one by one.
+func TestKeysThatARangeHasJustAbsorbedCountOnce(t *testing.T) {
+	const keys = 24_000
+	for _, batches := range []int64{1, 40} {
+		for _, meanwhile := range []string{"asks", "upgrades", "moves", "ends"} {
+			r := newRig(t, keys+10, 1<<30)
+			job := r.Begin()
+			for i := range batches {
+				r.want(Granted, r.lock(job, keyspace.Shared, keysEvery(batches, i, keys-1)...))
+			}
+			r.want(Granted, r.lockRange(job, keyspace.Shared, 100, 1<<40))
+			mode := keyspace.Shared
+			switch meanwhile {
+			case "upgrades":
+				mode = keyspace.Exclusive
+			case "moves":
+				job = r.move()[0]
+			}
+			for i := 0; i < 2 && meanwhile != "ends"; i++ {
+				if got := r.lock(job, mode, rowsFrom(0, keys+1)...).Locked; got != keys+3 {
+					t.Errorf("in %d batches, if it %s, %d keys and a range weigh %d", batches, meanwhile, keys+1, got)
+				}
+				r.drain()
+			}
+			if r.finish(job); r.memory.Used() != 0 {
+				t.Errorf("if it %s, %d bytes are left", meanwhile, r.memory.Used())
+			}
+		}
+	}
+}
+
+// Rules 1 and 14. The range holds those keys all the time.
+func TestAskingAgainAddsNoWeightAfterAnUpgradeHasBeenGivenBack(t *testing.T) {
+	keys := rowsFrom(0, 2000)
+	for how, giveBack := range map[string]func(*rig, *Txn){
+		"a rollback": func(r *rig, job *Txn) { r.Rollback(job, 0) },
+		"an unlock":  func(r *rig, job *Txn) { r.Unlock(job, 1, keys, 0) },
+		"a failure":  func(r *rig, job *Txn) { r.Revoke(job, 100) },
+		"a failure beside another call": func(r *rig, job *Txn) {
+			r.want(Waiting, r.lock(job, keyspace.Exclusive, keyspace.Int(-1)))
+			r.Revoke(job, 100)
+		},
+	} {
+		for _, again := range []keyspace.Mode{keyspace.Shared, keyspace.Exclusive} {
+			r := newRig(t, 10_000, 1<<30)
+			r.open(Granted, keyspace.Int(-1))
+			job := r.Begin()
+			r.want(Granted, r.lockRange(job, keyspace.Shared, 0, 1<<40))
+			r.want(Granted, r.Lock(job, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keys, Level: 1, Revocable: true}))
+			giveBack(r, job)
+			if got := r.lock(job, again, keys...).Locked; got != 2002 {
+				t.Errorf("after %s, 2,000 keys that are asked for %v and a range weigh %d", how, again, got)
+			}
+		}
+	}
+}
+
+// Rule 14. The keys that a call names inside a range count when it is granted, unless other calls have had them counted meanwhile.
+func TestTheKeysThatAWaitingCallNamesInsideARangeCountOnce(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		r := newRig(t, 10_000, 1<<30)
+		rival, job := r.open(Granted, keyspace.Int(-1)), r.Begin()
+		r.want(Granted, r.lockRange(job, keyspace.Shared, 0, 1<<40))
+		res, _ := r.lockInParts(job, keyspace.Shared, rowsFrom(-1, 5001))
+		r.want(Waiting, res)
+		r.want(Granted, r.lock(job, keyspace.Shared, rowsFrom(0, 1000)...))
+		r.want(Granted, r.lock(job, keyspace.Exclusive, rowsFrom(1000, 1000)...))
+		if got := r.lock(job, keyspace.Shared, rowsFrom(0, 2000)...).Locked; got != 2002 {
+			t.Errorf("while the call waits, 2,000 keys and a range weigh %d", got)
+		}
+		if moves {
+			txns := r.move()
+			rival, job = txns[0], txns[1]
+		}
+		r.finish(rival)
+		if got := r.lock(job, keyspace.Shared, keyspace.Int(0)).Locked; got != 5003 {
+			t.Errorf("with a move: %t, 5,001 keys and a range weigh %d", moves, got)
+		}
+		if r.finish(job); r.memory.Used() != 0 {
+			t.Errorf("%d bytes are left", r.memory.Used())
+		}
 	}
 }

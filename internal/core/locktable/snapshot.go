@@ -37,6 +37,7 @@ type savedHolding struct {
 	Claims []savedClaim
 
 	Sketch, SketchRest []uint64
+	SketchBacklog      []uint64
 	Sketched           int64
 	SketchOverlap      int
 	SketchForm         sketchForm
@@ -73,7 +74,8 @@ type savedCall struct {
 	LongHolder          TxnID
 	Keys, Ranges        []byte // the ends of its range, and then of the folded ones
 	Stops               []byte
-	Locked, InRange     int64 // the first includes the second
+	Locked, InRange     int64  // the first includes the second
+	Named               []byte // keys that the second includes, and that are not in the sketch
 	Provisional         bool
 	Revocable           bool
 	Call                savedCallNumber
@@ -271,10 +273,11 @@ func except(keys, some []keyspace.Key) []keyspace.Key {
 }
 
 func (c *call) save() savedCall {
+	inRange := c.inRange + int64(len(c.named.keys))
 	saved := savedCall{
 		Txn: int(c.holding.txn.slot) - 1, ID: c.id, Table: c.holding.table.id, Mode: c.mode, Level: c.level,
-		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked + c.inRange, InRange: c.inRange, Provisional: c.isPart(), Revocable: c.revocable,
-		Call:  savedCallNumber(c.ask.call + 1),
+		Shrunk: c.shrunk, IsRange: c.isRange, Passes: c.passes, Locked: c.locked + inRange, InRange: inRange, Provisional: c.isPart(), Revocable: c.revocable,
+		Call: savedCallNumber(c.ask.call + 1), Named: keyspace.Pack(nil, sorted(slices.Clone(c.named.keys))),
 		Stops: keyspace.Pack(nil, c.stops), Aside: c.passive, Outside: c.side == outside,
 		Passed: c.passed, LaterRanges: c.laterRanges, PassedOutside: c.passedOutside, LongHolders: c.longHolders, LongHolder: c.cause.holder,
 		Keys: keyspace.Pack(nil, c.keys), Ranges: packRanges(append([]keyspace.Range{only(c.span.Lo)}, c.folded...)...),
@@ -484,8 +487,10 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	r.Revocable, r.Call = saved.Revocable, saved.Call.call()
 	a := r.ask()
 	a.folded, a.locked, a.inRange = ranges[1:], saved.Locked-saved.InRange, saved.InRange
+	a.named.keys, err = keyspace.Unpack(nil, saved.Named)
+	a.named.tails, a.inRange = tailBytes(a.named.keys...), a.inRange-int64(len(a.named.keys))
 	a.waited = true
-	if !r.valid() {
+	if err != nil || !r.valid() {
 		return errSnapshot
 	}
 	if canCoarsen := a.mode.Writes() && !a.isRange && !saved.Table.IsSharded(); len(a.folded) > 0 && !canCoarsen {

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -40,7 +41,9 @@ func (s *Shard) rollBack(h *holding, level uint32, effort int) int {
 				h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 				effort -= c.len()
 			}
-			effort -= s.uncountAndLetGo(h, c)
+			keys := c.keysInRanges()
+			effort -= s.uncountAndLetGo(h, c) + len(keys)
+			s.noteLeftInRange(h, keys, level)
 		} else {
 			h.topLevel = max(h.topLevel, c.level) // a rollback to an earlier level may have been left unfinished
 		}
@@ -100,6 +103,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 		return false
 	}
 	before := s.notExact(h, keys)
+	var unlocked []keyspace.Key
 	slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(a.claim.slot, b.claim.slot) })
 	for len(records) > 0 {
 		c, gone := records[0].claim, s.scratch.keys[:0]
@@ -107,6 +111,9 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 			gone = append(gone, records[0].key)
 		}
 		lost := keysPiece(sorted(gone), c.mode)
+		if h.remembersKeysInRanges() {
+			unlocked = append(unlocked, gone...)
+		}
 		if h.noteUnlock(&lost, keys); len(gone) == c.len() {
 			s.letGo(h, c)
 		} else {
@@ -114,6 +121,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 		}
 	}
 	s.recountKeys(h, keys, before)
+	s.noteLeftInRange(h, sorted(unlocked), math.MaxUint32)
 	s.noteLoss(h)
 	s.reconcile()
 	return true

@@ -17,9 +17,10 @@ func (s *Shard) Work() (more bool) {
 	s.order(effort)
 	s.mergeKept(effort)
 	s.keepFurther()
+	s.noteBacklog()
 	s.insistFurther()
 	s.reconcile()
-	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.settling)+len(s.insisting) > 0
+	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.settling)+len(s.insisting)+len(s.absorbing) > 0
 }
 
 // WorkUrgently may take the place of Work after a step, if Work is to follow anyway. It only looks at calls, unless memory is short.
@@ -70,7 +71,9 @@ func (x *index) keyEffort() int {
 func (s *Shard) drop(c *claim) {
 	s.wakeAll(&c.parked)
 	c.holding, c.call = nil, nil
-	s.dropped = append(s.dropped, c)
+	if c.absorbedBy == nil {
+		s.dropped = append(s.dropped, c)
+	}
 }
 
 // dropAtOnce is drop for a claim of a few keys on which nobody is parked. It leaves nothing to Work.
