@@ -209,6 +209,9 @@ func (s *Shard) keepSpare(t *Txn) {
 
 // try is the first look at a call.
 func (s *Shard) try(h *holding, a *ask, r *Request) Result {
+	if r.NoWait {
+		s.renewReservations(h, a)
+	}
 	p := s.plan(h, a)
 	if p.limit != 0 {
 		return h.refuse(p)
@@ -319,6 +322,7 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 		return nil, Result{Status: OverMemory, Locked: t.locked}
 	}
 	s.noteRequest(t, r)
+	s.renewReservations(h, &ask{keys: req.Keys, mode: r.Mode})
 	if r.Passive {
 		return s.pick(h, r, limit, true), h.result(Granted)
 	}

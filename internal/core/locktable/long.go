@@ -139,7 +139,7 @@ func (c *call) noteCause(o obstacle) (changed bool) {
 // dueScope returns where c, which has just been parked on o, may reserve.
 func (c *call) dueScope(o obstacle) scope {
 	if c.question == late {
-		return scope{confined: true, stuck: true, empty: true}
+		return nowhere
 	}
 	rangeDecides := o.scope.confined && !o.instead     // rule 6 comes first
 	reservesAll := c.outOfPatience() && !o.scope.empty // rule 7 has ended

@@ -18,6 +18,9 @@ type scope struct {
 	seal keyspace.Mode
 }
 
+// nowhere is the scope of a call that stands aside.
+var nowhere = scope{confined: true, stuck: true, empty: true}
+
 func (w *scope) sealed() bool { return w.seal != 0 }
 
 // clip returns what may be reserved of pieces inside w.

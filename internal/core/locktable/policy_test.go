@@ -303,8 +303,46 @@ func TestAFailedCallLeavesNothingInAReplacementThatHasWaited(t *testing.T) {
 	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Revocable: true}))
 	r.finish(rival)
 	r.Revoke(txn, 100)
-	r.drain()
 	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1000)))
+}
+
+// Work has yet to look at the replacement, as on a busy owner. It still reserves what it does need, and is granted in the end.
+func TestKeysThatWereRolledBackFailNoCallThroughAWaitingReplacement(t *testing.T) {
+	for _, skips := range []bool{false, true} {
+		r := newRig(t, 3, 1<<20)
+		txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
+		r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(2, 1, 7)...))
+		r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Level: 1}))
+		r.drain()
+		r.Rollback(txn, 0)
+		if skips {
+			if picked, _ := r.LockAvailable(r.Begin(), &Request{ID: 1, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(996, 4, 1000)}, 2); !slices.Equal(picked, []int{1}) {
+				t.Errorf("of a key in a gap and the one that was rolled back, it has picked %v", picked)
+			}
+		} else {
+			r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1000)))
+		}
+		r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(4)))
+		if r.finish(rival); len(r.granted) != 1 {
+			t.Error("the replacement has not been granted")
+		}
+	}
+}
+
+func TestNorDoTheyThroughManyReplacements(t *testing.T) {
+	const calls = 10
+	r := newRig(t, 3, 1<<20)
+	txn, rival := r.Begin(), r.open(Granted, keyspace.Int(2))
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Level: 1}))
+	for range calls {
+		r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(2, 1, 7)...))
+	}
+	r.drain()
+	r.Rollback(txn, 0)
+	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1000)))
+	if r.finish(rival); len(r.granted) != calls {
+		t.Errorf("%d calls have been granted", len(r.granted))
+	}
 }
 
 func TestAReplacementThatHasWaitedCoversJustTheCallsThatItsClientNames(t *testing.T) {

@@ -105,6 +105,54 @@ func (s *Shard) look(c *call) {
 	s.config.Done(h.txn, c.id, r)
 }
 
+// renewReservations comes before a call that does not wait is planned. A replacement in its way may still reach to keys that have been
+// given back, because Work has yet to look at it. A call that waits would be woken by that look, but this one would fail (rule 2).
+// So the first few such are parked afresh, and any others reserve nothing until that look. All stay due.
+func (s *Shard) renewReservations(h *holding, a *ask) {
+	left := 4 // each takes as long as a look
+	p := piece{span: a.span, mode: a.mode, kind: explicitRange}
+	if len(a.keys) > 0 {
+		p.span = keysPiece(a.keys, a.mode).span
+	}
+	var outdated []*call
+	indexes := h.table.reserved.against(a.mode)
+	for i := range indexes {
+		indexes[i].ranges.meet(p, others(h), func(r *claim, _ keyspace.Range) step {
+			if r.call.stale && r.kind == coarseRange {
+				outdated = append(outdated, r.call)
+			}
+			return next
+		})
+	}
+	for _, c := range outdated {
+		switch {
+		case !c.stale || c.scope.empty: // it had several ranges in the way
+		case left > 0:
+			left--
+			s.parkAfresh(c)
+		default:
+			s.reserve(c, nowhere, c.band)
+		}
+	}
+}
+
+// parkAfresh is a look that neither grants nor fails c, and leaves it due for one that may.
+func (s *Shard) parkAfresh(c *call) {
+	a := c.ask
+	a.waited = c.question != answered
+	p := s.planJointly(c, &a)
+	if p.limit != 0 || len(p.need) == 0 || !s.admitGrowth(c, p, true) {
+		s.reserve(c, nowhere, c.band)
+		return
+	}
+	o := c.obstacle(p.need)
+	if o.claim != nil {
+		c.question = unasked
+	}
+	s.park(c, &a, p, o)
+	s.wake(c)
+}
+
 func (c *call) obstacleUnlessPassive(need []piece) obstacle {
 	if c.passive {
 		return obstacle{}
