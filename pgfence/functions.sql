@@ -28,6 +28,21 @@ end if;
 exception when unique_violation or duplicate_function then null;
 end $missing$;
 
+-- rowlock_changed fails unless a write has changed all its rows. A row that it has not changed, and that still has its fence,
+-- shows no lost lock, and the next attempt would end in the same way. count_skipped sees what has committed while the write waited.
+create or replace function rowlock_changed(changed bigint[], ids anyarray, fences bigint[], count_skipped text) returns void language plpgsql as $$
+declare
+    skipped bigint := 0;
+begin
+    if cardinality(changed) < cardinality(ids) then
+        execute count_skipped into skipped using ids, fences, changed;
+    end if;
+    perform rowlock_all(cardinality(changed) + skipped, coalesce(cardinality(ids), 0));
+    if skipped > 0 then
+        raise object_not_in_prerequisite_state using message = format('a trigger or a policy has skipped %s of %s rows', skipped, cardinality(ids));
+    end if;
+end $$;
+
 -- rowlock_need_guard fails unless every row that a statement on top can change has a guard that fires. A view stands for the
 -- table that its fence comes from, unless a trigger does its work: the fence would then be checked before the row is locked.
 create or replace function rowlock_need_guard(top regclass) returns void language plpgsql as $$

@@ -23,7 +23,7 @@
 // # The mistakes that it prevents
 //
 //   - Checking the fence only on the write. A reads and is paused. B locks and reads. A's write passes, because B has
-//     written nothing yet, and B then overwrites it. So [Read] stamps the row in the statement that reads it.
+//     written nothing yet, and B then overwrites it. So [Read] stamps the row before it reads it.
 //   - Writing with another fence than the row was read under, such as that of a later call, or [rowlock.Grant.Fence] on
 //     a sharded table. A write needs a [Stamp], which remembers each row's own.
 //   - Letting a write succeed for some of its rows. If any row has been stamped again or deleted, the statement fails,
@@ -112,18 +112,12 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 			return nil, Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
 		}
 	}
-	var found []Row
-	var batch pgx.Batch
-	batch.Queue(openGuard, t.Name)
-	batch.Queue(fmt.Sprintf(`with stamped as (update %[1]s set fence = rowlock_fence(fence, rowlock_mine, false) from %[2]s returning %[1]s.*, rowlock_own(rowlock_n) as rowlock_n)
-		select %[3]s from stamped order by rowlock_n`, t.Name, s.rows(1), columns), s.ids, s.fences,
-	).Query(func(rows pgx.Rows) (err error) {
-		found, err = pgx.CollectRows(rows, scan)
-		return err
-	})
-	batch.Queue(closeGuard, s.unstamp())
-	// Nothing is returned before Close, which is when the stamps have committed.
-	if err := db.SendBatch(ctx, &batch).Close(); err != nil {
+	found, err := read(ctx, db, s, columns, scan)
+	if err == nil && len(found) != len(ids) {
+		// The stamping may have waited for an earlier holder that was replacing a row, and could not see the new one.
+		found, err = read(ctx, db, s, columns, scan)
+	}
+	if err != nil {
 		return nil, Stamp[ID]{}, err
 	} else if len(found) != len(ids) {
 		return nil, Stamp[ID]{}, fmt.Errorf("%w: %s has %d of the %d asked for", ErrNoRow, t.Name, len(found), len(ids))
@@ -131,14 +125,32 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 	return found, s, nil
 }
 
+// read has a statement of its own for the columns. The stamping may wait for an earlier holder's commit, and sees no other row of that.
+func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, scan pgx.RowToFunc[Row]) (found []Row, err error) {
+	var batch pgx.Batch
+	batch.Queue(openGuard, s.table.Name)
+	batch.Queue(fmt.Sprintf(`with stamped as (update %s set fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, false) from %s returning rowlock_own(rowlock_n))
+		select count(*) from stamped`, s.table.Name, s.rows(1)), s.ids, s.fences)
+	batch.Queue(fmt.Sprintf(`with stamped as (select %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine)
+		select %[3]s from stamped order by rowlock_n`, s.table.Name, s.rows(1), columns), s.ids, s.fences,
+	).Query(func(rows pgx.Rows) (err error) {
+		found, err = pgx.CollectRows(rows, scan)
+		return err
+	})
+	batch.Queue(closeGuard, s.unstamp())
+	err = db.SendBatch(ctx, &batch).Close() // which is when the stamps have committed
+	return found, err
+}
+
 // Update queues an update of all the rows. set is a SET clause with args as its parameters, and in it rowlock_n is a
 // row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
 //
 // A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
+// It fails with another error if a trigger or a policy skips a row, even one that would not have changed.
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
-	s.change(batch, fmt.Sprintf("update %s set %s, fence = rowlock_fence(fence, rowlock_mine, true) from %s", s.table.Name, set, s.rows(len(args)+1)), args)
+	s.change(batch, fmt.Sprintf("update %s set %s, fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, true) from %s", s.table.Name, set, s.rows(len(args)+1)), args)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -148,12 +160,13 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 
 // change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) change(batch *pgx.Batch, sql string, args []any) {
+	skipped := fmt.Sprintf("select count(*) from %s, %s and fence = rowlock_mine and rowlock_n <> all($3)", s.table.Name, s.rows(1))
 	batch.Queue(openGuard, s.table.Name)
-	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n), rowlock_id, %s as rowlock_key)
-		select rowlock_all(count(*), $%d),
+	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n) as rowlock_n, rowlock_id, %s as rowlock_key)
+		select rowlock_changed(coalesce(array_agg(rowlock_n), '{}'), %s, $%d::bigint[], $%d),
 			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
-		from changed`, sql, s.table.Key, len(args)+3),
-		append(slices.Clip(args), s.ids, s.fences, len(s.ids))...)
+		from changed`, sql, s.table.Key, s.keys(len(args)+1), len(args)+2, len(args)+3),
+		append(slices.Clip(args), s.ids, s.fences, skipped)...)
 	batch.Queue(closeGuard, s.unstamp())
 }
 
@@ -164,8 +177,13 @@ func (s Stamp[ID]) unstamp() string {
 
 // rows joins the table to the ids and the fences, which are parameter number first and the next.
 func (s Stamp[ID]) rows(first int) string {
-	return fmt.Sprintf("unnest($%d::%s[], $%d::bigint[]) with ordinality as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where %s = rowlock_id",
-		first, s.table.KeyType, first+1, s.table.Key)
+	return fmt.Sprintf("unnest(%s, $%d::bigint[]) with ordinality as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where %s = rowlock_id",
+		s.keys(first), first+1, s.table.Key)
+}
+
+// keys gives a parameter its type without a cast. One to varchar(8) or numeric(9) would cut or round an id into another row's.
+func (s Stamp[ID]) keys(n int) string {
+	return fmt.Sprintf("coalesce($%d, null::%s[])", n, s.table.KeyType)
 }
 
 const (

@@ -106,6 +106,21 @@ func (b bank) wantRefused(what string, err error) {
 	}
 }
 
+// behind sends a batch in a transaction, which commits when f has come to wait for it.
+func (b bank) behind(batch *pgx.Batch, f func() error) error {
+	first, err := b.db.Begin(b.Context())
+	b.must(err)
+	defer first.Rollback(b.Context())
+	b.must(first.SendBatch(b.Context(), batch).Close())
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	for waits := false; !waits && len(done) == 0; {
+		b.must(b.db.QueryRow(b.Context(), "select exists (select from pg_locks where not granted)").Scan(&waits))
+	}
+	b.must(first.Commit(b.Context()))
+	return <-done
+}
+
 // wantBalances checks the first accounts.
 func (b bank) wantBalances(want ...int64) {
 	b.Helper()
@@ -334,17 +349,10 @@ var scenes = map[string]func(bank){
 		var fence, all string
 		b.must(b.db.QueryRow(b.Context(), "select pg_get_functiondef('rowlock_fence'::regproc), pg_get_functiondef('rowlock_all'::regproc)").Scan(&fence, &all))
 		b.exec("drop function rowlock_fence, rowlock_all")
-		old, err := b.db.Begin(b.Context())
-		b.must(err)
-		defer old.Rollback(b.Context())
-		_, err = old.Exec(b.Context(), fence+";"+all)
-		b.must(err)
-		installed := make(chan error, 1)
-		go func() { installed <- accounts.Install(b.Context(), b.db) }()
-		for waits := false; !waits && len(installed) == 0; {
-			b.must(b.db.QueryRow(b.Context(), "select exists (select from pg_locks where not granted)").Scan(&waits))
-		}
-		b.must(errors.Join(old.Commit(b.Context()), <-installed))
+		var old pgx.Batch
+		old.Queue(fence)
+		old.Queue(all)
+		b.must(b.behind(&old, func() error { return accounts.Install(b.Context(), b.db) }))
 		b.must(b.write(8, b.read(1)))
 	},
 	"a guard that is disabled lets no trigger's change through": func(b bank) {
@@ -391,6 +399,65 @@ var scenes = map[string]func(bank){
 		b.must(b.write(8, b.read(1, 2, 3)))
 		b.wantRefused("a function", b.update("balance = meddle()", 1))
 		b.wantBalances(8, 8, 8, 40)
+	},
+	"an id that is too long for its column is not taken for another": func(b bank) {
+		for _, keyType := range []string{"varchar(3)", "char(3)"} {
+			codes := pgfence.Table[string]{Name: "codes", Key: "id", KeyType: keyType, LockKey: func(id string) rowlock.Key { return rowlock.Int(int64(len(id))) }}
+			b.exec("drop table if exists codes; create table codes (id " + keyType + " primary key); insert into codes values ('abc')")
+			b.must(codes.Install(b.Context(), b.db))
+			if _, _, err := pgfence.Read(b.Context(), b.db, codes, b.grant(4), []string{"abcd"}, "id", pgx.RowTo[string]); !errors.Is(err, pgfence.ErrNoRow) {
+				b.Errorf("%s: got %v, want no row", keyType, err)
+			}
+			_, stamp, err := pgfence.Read(b.Context(), b.db, codes, b.grant(3), []string{"abc"}, "id", pgx.RowTo[string])
+			b.must(err)
+			var batch pgx.Batch
+			stamp.Update(&batch, "id = 'xyz'")
+			b.must(b.db.SendBatch(b.Context(), &batch).Close())
+		}
+	},
+	"a row that was inserted again is refused though its fence is null": func(b bank) {
+		b.exec("alter table accounts alter fence drop not null, alter fence drop default")
+		paused := b.read(1)
+		b.must(b.delete(b.read(1)))
+		b.exec("insert into accounts values (1, 5)")
+		b.wantStale(b.write(7, paused))
+		b.wantStale(b.delete(paused))
+		b.must(b.write(8, b.read(1)))
+	},
+	"a read that waits for an earlier holder's commit sees all of it": func(b bank) {
+		for i, replaces := range []bool{false, true} {
+			var batch pgx.Batch
+			if replaces {
+				b.read(1).Delete(&batch)
+				batch.Queue("insert into accounts values (1, 7)")
+			} else {
+				b.read(1).Update(&batch, "balance = 7")
+			}
+			batch.Queue("insert into accounts values ($1, 0)", 100+i)
+			var found []int64
+			b.must(b.behind(&batch, func() (err error) {
+				found, _, err = pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "(select max(id) from accounts)", pgx.RowTo[int64])
+				return err
+			}))
+			if found[0] != int64(100+i) {
+				b.Errorf("the highest id is said to be %d", found[0])
+			}
+		}
+	},
+	"a row that a trigger skips is no lost lock, and one that goes while the write waits is": func(b bank) {
+		b.exec("create trigger skip before update on accounts for each row execute function suppress_redundant_updates_trigger()")
+		grant := b.grant(1)
+		for range 2 {
+			_, _, err := pgfence.Read(b.Context(), b.db, accounts, grant, []int64{1}, "balance", pgx.RowTo[int64])
+			b.must(err)
+		}
+		paused := b.read(1, 2)
+		if err := b.write(10, paused); err == nil || pgfence.Stale(err) {
+			b.Errorf("got %v, want an error that Run does not retry", err)
+		}
+		var batch pgx.Batch
+		paused.Delete(&batch)
+		b.wantStale(b.behind(&batch, func() error { return b.write(7, paused) }))
 	},
 	"several can install at once": func(b bank) {
 		errs := make([]error, 16)
