@@ -190,12 +190,24 @@ func TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed(t *testing.T) {
 
 // Only a node that is no coordinator has the new one as a seed.
 func TestInitHearsOfAHealthyOwnerThatHasItsNodeAsASeed(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	t.Parallel()
 	c := start(t, local.Config{Shards: 2})
 	seed := c.newProcess()
 	c.newProcess().run("--cluster", c.ClusterName(), "--join", c.addr(0)+","+seed.addr).awaitReady(2)
 	c.awaitAnswers(seed.run("--cluster", c.ClusterName()).addr)
+	localtest.WantMistake(t, "init "+seed.addr, "already belongs to the cluster")
+}
+
+// The new node has been given another etcd, and has no seeds.
+func TestInitHearsOfAHealthyNodeOfAnotherExternalEtcd(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := cluster{TB: t}
+	seed, live := c.newProcess(), c.newProcess()
+	live.run("--cluster", "ledger", "--etcd", etcdtest.Start(t), "--join", seed.addr)
+	c.command("init", "--shards", "1", live.addr)
+	live.awaitReady(1)
+	c.awaitAnswers(seed.run("--cluster", "ledger", "--etcd", etcdtest.Start(t)).addr)
 	localtest.WantMistake(t, "init "+seed.addr, "already belongs to the cluster")
 }
 

@@ -185,7 +185,7 @@ func (n *node) run(ctx context.Context) error {
 		}
 		n.supervisor.Run(ctx)
 	})
-	n.tasks.Go(func() { n.greeter.CallSeeds(ctx, n.hearsEtcd) })
+	n.tasks.Go(func() { n.greeter.CallSeeds(ctx, n.hasQuorum, n.lease.Hears) })
 	if err := n.discover(ctx); err != nil {
 		return err
 	}

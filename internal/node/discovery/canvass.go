@@ -148,6 +148,7 @@ func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
 		rests.putOff()
 	}
 	if disk := g.Supervisor.Disk(); h.Disk.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(h.Disk.Checkpoint) {
+		g.itsSeeds.Store(&h.Seeds)
 		g.noNews.Store(int64(clock.Now()))
 	} else {
 		g.noNews.Store(0)

@@ -37,16 +37,31 @@ func (c *callers) list() []string {
 // listenFor has room for two calls of CallSeeds, each after a round that a silent seed has held up.
 const listenFor = 2 * (coordinator.CallAfter + greetWithin)
 
-// CallSeeds is rule 5, until ctx ends. hasQuorum may take until the quorum is lost to say that there was one.
-func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool) {
+// CallSeeds is rule 5, until ctx ends. grants reports whether the node at an address answers this one's requests for a lease.
+// That a seed answered the last call, or owns a shard in the map, would not do: it may have come back empty since.
+func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grants func(addr string) bool) {
 	for ctx.Err() == nil {
-		// Coordinators are called anyway, and one that answers calls the seeds for everyone.
-		if !hasQuorum() && !g.HearsCoordinator() {
-			coordinators := g.coordinators()
-			g.compare(ctx, slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool { return slices.Contains(coordinators, addr) }))
+		calledAnyway := g.seedsOfCoordinator()
+		if !hasQuorum() {
+			calledAnyway = slices.Concat(calledAnyway, g.coordinators()) // by rule 3
+		}
+		unseen := slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool {
+			return addr == g.Self.Addr || grants(addr) || slices.Contains(calledAnyway, addr)
+		})
+		if len(unseen) > 0 {
+			g.compare(ctx, unseen)
 		}
 		clock.Sleep(ctx, coordinator.CallAfter)
 	}
+}
+
+// seedsOfCoordinator returns those of a coordinator that has just answered a call. It calls them for everyone,
+// so that hundreds of nodes without a quorum do not take the time that the coordinators need to start.
+func (g *Greeter) seedsOfCoordinator() []string {
+	if !g.HearsCoordinator() {
+		return nil
+	}
+	return *g.itsSeeds.Load()
 }
 
 // AwaitCallers returns once the nodes that gave these answers have heard from those that have them as seeds, and reports whether it had to wait.

@@ -56,6 +56,14 @@ func (r *Renewer) remove(from string, l *link) {
 	}
 }
 
+// Hears reports whether the coordinator at addr is connected, and keeps up with this node's requests.
+func (r *Renewer) Hears(addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l := r.links[addr]
+	return l != nil && len(l.unanswered) < maxUnanswered
+}
+
 // sendAll is called under the mutex, and never waits.
 func (r *Renewer) sendAll(request *wire.LeaseRequest, in *placement.Incarnation) {
 	for _, l := range r.links {

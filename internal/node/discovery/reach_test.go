@@ -1,0 +1,68 @@
+package discovery
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"rowlock/internal/cluster/coordinator"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
+)
+
+// A callLog counts the calls to each address. All answer as a coordinator that has one seed.
+type callLog struct {
+	mu    sync.Mutex
+	calls map[string]int
+}
+
+func (l *callLog) RoundTrip(r *http.Request) (*http.Response, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls[r.URL.Host]++
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"seeds": ["common:1"]}`))}, nil
+}
+
+// Any of them may have come back empty, and must hear of the cluster before "rowlock init" founds another there.
+func TestASeedIsCalledUnlessItGrantsTheLeaseOrACoordinatorCallsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		quorum   bool
+		grantors []string
+		want     []string
+	}{
+		"a healthy cluster":                     {true, []string{"n0:1", "n1:1"}, []string{"common:1", "own:1"}},
+		"a coordinator that has fallen silent":  {true, []string{"n0:1"}, []string{"common:1", "n1:1", "own:1"}},
+		"coordinators that answer with no etcd": {false, nil, []string{"n0:1", "n1:1", "own:1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := &callLog{calls: map[string]int{}}
+			disk := membership.Disk{Checkpoint: record.Checkpoint{Coordinators: record.Coordinators{Nodes: []record.Node{{Addr: "n0:1"}, {Addr: "n1:1"}}}}}
+			g := &Greeter{Seeds: []string{"n0:1", "n1:1", "common:1", "own:1"}, Peers: api.Client{HTTP: &http.Client{Transport: log}},
+				Draining: func() bool { return false }, Supervisor: coordinator.New(coordinator.Config{Disk: disk})}
+			hasQuorum := func() bool { return test.quorum }
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				go g.CallCoordinators(ctx, hasQuorum)
+				g.CallSeeds(ctx, hasQuorum, func(addr string) bool { return slices.Contains(test.grantors, addr) })
+			})
+			maps.DeleteFunc(log.calls, func(_ string, n int) bool { return n == 1 }) // before a coordinator had answered
+			if got := slices.Sorted(maps.Keys(log.calls)); !slices.Equal(got, test.want) {
+				t.Errorf("it kept calling %v, want %v", got, test.want)
+			}
+			for addr, n := range log.calls {
+				if n < 10 || n > 12 {
+					t.Errorf("%s was called %d times in 10 s", addr, n)
+				}
+			}
+		})
+	}
+}
