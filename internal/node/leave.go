@@ -155,7 +155,8 @@ func stays(h api.Hello) bool { return !h.Leaving }
 // that node may be only just starting. So it is given a second to open its port, and then for as long as it answers, time to join.
 func (n *node) awaitOtherNode(ctx context.Context, in *placement.Incarnation) error {
 	canTakeOver := func(m record.Member) bool {
-		return m.Addr != n.self.Addr && !m.Draining && (m.Capacity > 0 || n.cfg.Capacity == 0)
+		willing := !m.Draining || n.stopping.Load() && !m.Leaving
+		return m.Addr != n.self.Addr && willing && (m.Capacity > 0 || n.cfg.Capacity == 0)
 	}
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		read, cancel := context.WithTimeout(ctx, placement.QuorumLasts)

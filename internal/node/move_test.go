@@ -367,7 +367,6 @@ func TestAStallOfEtcdDuringAMoveAbortsNobody(t *testing.T) {
 }
 
 func TestAStoppingNodeHandsOverToADrainedOneIfThereIsNoOther(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1, Args: func(i int) []string { return []string{"--capacity", itoa(min(i, 1))} }})
 	c.must(c.admin.Drain(t.Context(), c.addr(2), api.Drain{}))

@@ -1,6 +1,6 @@
 # A stopping node hands nothing over if the only other owner is drained
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** A drained node refuses every planned move, but the controller falls back on it for shards that have no owner.
 
-**Fix.** Not tried. It could take a stopping node's shards in the same case. Until then, undo the drain first.
+**Fix.** If no fit node has capacity and is not drained, the controller plans a stopping node's moves to the drained ones. A drained node accepts an offer if the member list says that the shard's owner is stopping.
 
-**Test.** `TestAStoppingNodeHandsOverToADrainedOneIfThereIsNoOther` in `internal/node/move_test.go`.
+**Cost.** A drained node can get shards a few seconds sooner than it did. If the other node of a hasty rolling restart has not joined yet, a shard moves twice. A drained node of 0.1.0 still refuses.
+
+**Test.** `TestAStoppingNodeHandsOverToADrainedOneIfThereIsNoOther` in `internal/node/move_test.go`. `TestADrainedNodeIsOfferedOnlyAStoppingNodesShardThatNoOtherCouldTake` in `internal/cluster/controller/controller_test.go` has the limits.

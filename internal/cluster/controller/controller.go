@@ -12,6 +12,7 @@
 //     Nodes that have not yet failed to take that shard are tried first.
 //  5. A node that is stopping waits only seconds. So its shards' earlier failures are forgotten, and the pause
 //     grows only once every receiver has been tried.
+//  6. If no other node could take them, the shards of a node that is stopping go to one that is only drained.
 //
 // For example, a node dies and returns:
 //

@@ -78,6 +78,26 @@ func TestAStoppingNodesShardIsOfferedToEveryNodeInTime(t *testing.T) {
 	}
 }
 
+func TestADrainedNodeIsOfferedOnlyAStoppingNodesShardThatNoOtherCouldTake(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*scene)
+		offered bool
+	}{
+		"the third has no capacity":     {func(s *scene) { s.members[2].Capacity = 0 }, true},
+		"the third is unfit":            {func(s *scene) { s.fit[2], s.fitNodes = false, 2 }, true},
+		"the third only fails its move": {func(*scene) {}, false},
+		"the owner is only draining":    {func(s *scene) { s.members[2].Capacity, s.members[0].Leaving = 0, false }, false},
+		"both are stopping":             {func(s *scene) { s.members[2].Capacity, s.members[1].Leaving = 0, true }, false},
+	} {
+		s := newScene(3)
+		s.members[0].Draining, s.members[0].Leaving, s.members[1].Draining = true, true, true
+		test.change(s)
+		if proposed := s.run(patience); slices.Contains(proposed, "n1") != test.offered {
+			t.Errorf("when %s, the shard is offered to %v", name, proposed)
+		}
+	}
+}
+
 func TestOnlyALaterShardOrAMapThatIsBehindHoldsMovesBack(t *testing.T) {
 	list := placement.MemberList{Version: 10}
 	for _, c := range []struct {

@@ -70,6 +70,9 @@ func (c *controller) place(r round) []placement.Change {
 		}
 		moves = balance.Place(nodes, shards)
 	}
+	if len(moves) == 0 {
+		moves = placeOnDrained(r, nodes, shards)
+	}
 	// An unfit node's shards will soon be orphans, and those fill the emptiest nodes without any move.
 	if len(moves) == 0 && r.fitNodes == len(nodes) && r.now.Sub(c.membersChanged) > joinWait {
 		moves = balance.ByCount(nodes, shards)
@@ -94,6 +97,18 @@ func (c *controller) place(r round) []placement.Change {
 		go c.log.Info("placing shards", "empty", orphans, "planned_moves", len(moves)-orphans) // a failover waits for no disk
 	}
 	return changes
+}
+
+// placeOnDrained is rule 6. Once their node had stopped, those shards would go there anyway, and without their locks.
+func placeOnDrained(r round, nodes []balance.Node, shards []balance.Shard) []balance.Move {
+	nodes = slices.Clone(nodes)
+	for i, m := range r.members {
+		if r.fit[i] && !m.Draining && m.Capacity > 0 {
+			return nil
+		}
+		nodes[i].Leaving = m.Leaving
+	}
+	return balance.Place(nodes, shards)
 }
 
 // raise is for a node that turns up after old folders have started etcd, and remembers higher epochs than they did.

@@ -29,7 +29,7 @@ type Config struct {
 
 	// AwaitSaved returns nil once a majority of the coordinators have the checkpoint on disk.
 	AwaitSaved func(context.Context, record.Checkpoint) error
-	// A node that is draining takes no shard. One that is stopping also cannot keep any.
+	// A node that is draining takes a shard only from one that is stopping. That one takes none, and cannot keep any.
 	Draining, Stopping func() bool
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,6 +116,20 @@ func (a *Agent) checkConnected(ctx context.Context) error {
 	return a.In.Check(ctx)
 }
 
+// checkWilling lets a drained node take a shard only from one that is stopping. The controller plans that if there is no other.
+func (a *Agent) checkWilling(ctx context.Context, shard int) error {
+	if !a.Draining() {
+		return nil
+	}
+	m, _ := a.latest()
+	list, err := placement.ReadMemberList(ctx, a.In.Store())
+	ownerStops := slices.ContainsFunc(list.Members, func(o record.Member) bool { return o.ID == m.Shards[shard].Owner.ID && o.Leaving })
+	if err == nil && (a.Stopping() || !ownerStops) {
+		return errors.New("this node is draining")
+	}
+	return err
+}
+
 // Receive is the receiver's half. With no snapshot, it answers an offer.
 func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot []byte) error {
 	unlock, err := a.lock(ctx, shard)
@@ -134,8 +149,8 @@ func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot [
 		}
 	}
 	if snapshot == nil {
-		if a.Draining() {
-			return errors.New("this node is draining")
+		if err := a.checkWilling(ctx, shard); err != nil {
+			return err
 		}
 		return a.checkConnected(ctx)
 	}
