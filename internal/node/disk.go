@@ -95,13 +95,25 @@ func (n *node) save(d membership.Disk) error {
 	n.stopPromising(n.supervisor.Disk(), d)
 	n.setEtcdMembers(d)
 	if old := n.id(); old != "" && old != d.Cluster.ID {
-		n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", old, "new", d.Cluster.ID)
-		n.restart(errRecovered)
+		n.unsaved.Store(nil)
+		n.joinSuccessor(d)
 	}
 	if !n.backupUsed {
 		return nil
 	}
 	return dropBackup(n.cfg.Dir)
+}
+
+// followUnsaved is for a recovery that the folder cannot take. An owner needs no disk, and if the process ends
+// before saveCheckpoints has succeeded, the next is like any node that was away during the recovery.
+func (n *node) followUnsaved(d membership.Disk) {
+	n.unsaved.Store(&savedDisk{Disk: d, Earlier: stillNeeded(n.savedEarlier, n.supervisor.Disk().Checkpoint, d.Checkpoint)})
+	n.joinSuccessor(d)
+}
+
+func (n *node) joinSuccessor(d membership.Disk) {
+	n.log.Warn("an operator has recovered the cluster: dropping every shard, and joining its successor", "old", n.id(), "new", d.Cluster.ID)
+	n.restart(errRecovered)
 }
 
 // setEtcdMembers tells the store where etcd is.

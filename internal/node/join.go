@@ -268,8 +268,9 @@ func (n *node) saveCheckpoints(in *placement.Incarnation) {
 	for ctx := in.Context(); ctx.Err() == nil; {
 		m, changed := in.View.Map()
 		err := n.supervisor.Learn(m.Checkpoint(in.Cluster()))
-		if err == nil && n.supervisor.Disk().Cluster.Group != in.Cluster().Group {
+		if disk := n.supervisor.Disk(); err == nil && (disk.Cluster.Group != in.Cluster().Group || !disk.CaughtUp) {
 			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
+			// Or the folder could not be written when the node joined, and may still have the cluster from before a recovery.
 			_, err = n.supervisor.Refresh(ctx)
 		}
 		if err == nil {

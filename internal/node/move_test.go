@@ -404,7 +404,6 @@ func TestACoordinatorWhoseDiskStallsStillStops(t *testing.T) {
 }
 
 func TestAnOwnerThatCannotWriteFollowsARecovery(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
 	c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(c.Nodes()[3].Dir, "node.json.new"), 0o700) == nil })
@@ -412,6 +411,24 @@ func TestAnOwnerThatCannotWriteFollowsARecovery(t *testing.T) {
 	c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(0)); return err == nil && !s.Quorum })
 	c.command("recover", c.addr(0), "--stopped", "n1,n2")
 	c.eventually("n3 has joined the new cluster", func() bool { s, err := c.admin.Status(t.Context(), c.addr(3)); return err == nil && s.Quorum })
+}
+
+// It is away during the recovery, and so first hears of a raft group that has already begun.
+func TestAnOwnerThatCouldNotSaveARecoveryServesAndSavesItOnceItCan(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 2, Args: func(i int) []string { return []string{"--capacity", itoa(i / 3)} }})
+	fences := c.fences(2)
+	c.kill(1, 2, 3)
+	file := filepath.Join(c.Nodes()[3].Dir, "node.json")
+	c.must(errors.Join(os.RemoveAll(file+".new"), os.Mkdir(file+".new", 0o700)))
+	c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(0)); return err == nil && !s.Quorum })
+	c.command("recover", c.addr(0), "--stopped", "n1,n2")
+	c.start(3)
+	id := c.status().Cluster
+	c.fencesRose(fences)
+	c.must(os.Remove(file + ".new"))
+	c.eventually("its folder has the new cluster", func() bool { saved, _ := os.ReadFile(file); return strings.Contains(string(saved), id) })
 }
 
 func TestLocksListsEveryHolderWhileShardsMove(t *testing.T) {

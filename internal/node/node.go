@@ -65,6 +65,8 @@ type node struct {
 	backupUsed bool // its cluster was founded from the backup in its folder; only save touches this
 
 	savedEarlier []record.Checkpoint // savedDisk.Earlier; only for save, and within Supervisor.WithDisk
+	// unsaved is what the process's next node starts from, since the folder could not take it: see followUnsaved.
+	unsaved *atomic.Pointer[savedDisk]
 
 	server  atomic.Pointer[server.Server] // nil until the cluster is known
 	agent   atomic.Pointer[shards.Agent]  // the latest incarnation's; nil before the first
@@ -96,9 +98,10 @@ func Run(ctx context.Context, cfg Config) error {
 	go func() {
 		var earlier []record.Checkpoint
 		var drained atomic.Bool
+		var unsaved atomic.Pointer[savedDisk]
 		err := errRecovered
 		for errors.Is(err, errRecovered) {
-			earlier, err = runOnce(ctx, cfg, earlier, &drained, func() { time.AfterFunc(closeWithin, overdue.Send) })
+			earlier, err = runOnce(ctx, cfg, earlier, &drained, &unsaved, func() { time.AfterFunc(closeWithin, overdue.Send) })
 		}
 		ended <- err
 	}()
@@ -120,17 +123,22 @@ const closeWithin = 10 * time.Second
 
 // runOnce runs a node for as long as its cluster keeps its ID.
 // It takes and returns node.earlier: a node that has missed a recovery may have settings that the successor lacks.
-func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drained *atomic.Bool, handedOver func()) ([]record.Checkpoint, error) {
+func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drained *atomic.Bool, unsaved *atomic.Pointer[savedDisk],
+	handedOver func()) ([]record.Checkpoint, error) {
 	saved, err := readDisk(cfg)
 	if err != nil {
 		return nil, err
+	}
+	if successor := unsaved.Swap(nil); successor != nil {
+		saved = *successor
 	}
 	disk := saved.Disk
 	backup, err := readBackup(cfg.Dir, disk.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier, drained: drained}
+	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier, drained: drained,
+		unsaved: unsaved}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}
@@ -142,7 +150,8 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
 		Started: clock.Now(), Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
-		Store: n.store, Disk: disk, Save: n.save, Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
+		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved,
+		Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
 	n.epochs.sawOnDisk(disk.Checkpoint, saved.Earlier)
 	n.earlier = append(slices.Concat(earlier, saved.Earlier), disk.Checkpoint)

@@ -1,6 +1,6 @@
 # An owner whose disk is full does not follow a recovery
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** By reading, a node takes a new ID only once it has saved it, and `State.Hear` ignores what it could not save if that is of another ID.
 
-**Fix.** Not tried. The node serves nothing meanwhile.
+**Fix.** A node that cannot save a successor starts again in the same process with that checkpoint in memory, unless it is a coordinator of either cluster, whose folder could still start the old one. It tries every second to write it. If the process ends first, the next is like any node that was away during the recovery. `rowlock recover` still fails if a coordinator that it asks, old or new, cannot write.
 
-**Test.** `TestAnOwnerThatCannotWriteFollowsARecovery` in `internal/node/move_test.go`.
+**Cost.** None.
+
+**Test.** `TestAnOwnerThatCannotWriteFollowsARecovery` in `internal/node/move_test.go`. `TestAnOwnerThatCouldNotSaveARecoveryServesAndSavesItOnceItCan` stands beside it.
