@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"time"
 
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
@@ -85,7 +86,7 @@ func (n *node) save(d membership.Disk) error {
 		n.backupUsed = d.Cluster.ID != ""
 	}
 	earlier := stillNeeded(n.savedEarlier, n.supervisor.Disk().Checkpoint, d.Checkpoint)
-	if err := folder.Write(filepath.Join(n.cfg.Dir, diskFile), savedDisk{d, n.cfg.Certs != "", earlier}); err != nil {
+	if err := n.write(savedDisk{d, n.cfg.Certs != "", earlier}); err != nil {
 		if d.Cluster.ID == n.id() {
 			n.setEtcdMembers(d) // an owner needs no disk to follow the coordinators when they move
 		}
@@ -102,6 +103,30 @@ func (n *node) save(d membership.Disk) error {
 		return nil
 	}
 	return dropBackup(n.cfg.Dir)
+}
+
+// stalledAfter is how long a write may hold up a node that is stopping. That is a very slow disk's sync, and a small part of closeWithin.
+const stalledAfter = 2 * time.Second
+
+var errStalled = errors.New("a write has stalled, and the node is stopping")
+
+// write gives up on a stalled disk once the node is stopping, and from then on takes it for a full one. All that learns from other nodes
+// waits for a write, and so would the hand-over. One that was given up may still take effect, as after a crash, so none may follow it.
+func (n *node) write(d savedDisk) error {
+	if n.diskStalled {
+		return errStalled
+	}
+	done := make(chan error, 1)
+	go func() { done <- folder.Write(filepath.Join(n.cfg.Dir, diskFile), d) }()
+	for !n.diskStalled {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(stalledAfter):
+			n.diskStalled = n.stopping.Load()
+		}
+	}
+	return errStalled
 }
 
 // followUnsaved is for a recovery that the folder cannot take. An owner needs no disk, and if the process ends

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -394,7 +396,6 @@ func TestAShardIsNotMovedToAnEpochThatCannotBeOpened(t *testing.T) {
 
 // To open a named pipe for writing waits for a reader, as a write waits for a stalled disk.
 func TestACoordinatorWhoseDiskStallsStillStops(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
 	c.awaitEven()
@@ -429,6 +430,50 @@ func TestAnOwnerThatCouldNotSaveARecoveryServesAndSavesItOnceItCan(t *testing.T)
 	c.fencesRose(fences)
 	c.must(os.Remove(file + ".new"))
 	c.eventually("its folder has the new cluster", func() bool { saved, _ := os.ReadFile(file); return strings.Contains(string(saved), id) })
+}
+
+// A deafConn passes nothing on once it has been told so.
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); err != nil || !c.deaf.Load() {
+			return n, err
+		}
+	}
+}
+
+func TestAMoveWaitsForAKillThatIsNearlyDone(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 1})
+	var deaf atomic.Bool
+	client, err := rowlock.Dial(t.Context(), c.Seeds(), rowlock.WithLease(time.Minute), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return deafConn{conn, &deaf}, err
+	}))
+	c.must(err)
+	defer client.Close()
+	txn, _ := c.hold(client, 0)
+	from := index(c.owner(0, 0).Node)
+	has := func(i int) bool {
+		has, err := c.admin.KillHere(t.Context(), c.addr(i), api.Kill{Txn: txn.ID().String()})
+		c.must(err)
+		return has
+	}
+	deaf.Store(true)
+	defer deaf.Store(false)
+	if !has(from) {
+		t.Fatal("there was nothing to kill")
+	}
+	time.Sleep(3 * time.Second)
+	c.must(c.admin.Drain(t.Context(), c.addr(from), api.Drain{}))
+	if has(1 - from) {
+		t.Error("the killed transaction has moved, and its time has begun again")
+	}
 }
 
 func TestLocksListsEveryHolderWhileShardsMove(t *testing.T) {

@@ -50,19 +50,20 @@ import (
 var errRecovered = errors.New("its cluster has been recovered under a new ID")
 
 type node struct {
-	cfg        Config
-	self       record.Node
-	log        *slog.Logger
-	network    *network
-	callers    *callers.Frontend
-	store      *store.Store
-	supervisor *coordinator.Supervisor
-	greeter    *discovery.Greeter
-	lease      *renewal.Renewer
-	sweeper    *sweeper.Sweeper
-	tasks      sync.WaitGroup
-	restart    context.CancelCauseFunc
-	backupUsed bool // its cluster was founded from the backup in its folder; only save touches this
+	cfg         Config
+	self        record.Node
+	log         *slog.Logger
+	network     *network
+	callers     *callers.Frontend
+	store       *store.Store
+	supervisor  *coordinator.Supervisor
+	greeter     *discovery.Greeter
+	lease       *renewal.Renewer
+	sweeper     *sweeper.Sweeper
+	tasks       sync.WaitGroup
+	restart     context.CancelCauseFunc
+	backupUsed  bool // its cluster was founded from the backup in its folder; only save touches this
+	diskStalled bool // a write has been given up; likewise
 
 	savedEarlier []record.Checkpoint // savedDisk.Earlier; only for save, and within Supervisor.WithDisk
 	// unsaved is what the process's next node starts from, since the folder could not take it: see followUnsaved.

@@ -1,6 +1,6 @@
 # A coordinator whose disk stalls does not end on SIGTERM
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** By reading, it asks the other coordinators whether it may stop, and to save what they say it waits for a mutex that the stalled write holds. That wait has no limit.
 
-**Fix.** Not tried. A second signal ends it, and so does the unit's timeout.
+**Fix.** A node that is stopping gives up a write of its checkpoint that has taken 2 s, and begins no other. From then on it acts as one whose disk is full. That also frees its other parts, which would have held it up for 10 s after the hand-over.
+
+**Cost.** A node that stops with a very slow disk may leave an older checkpoint behind, as a crash would. It has told nobody that it had saved the newer one.
 
 **Test.** `TestACoordinatorWhoseDiskStallsStillStops` in `internal/node/move_test.go`.

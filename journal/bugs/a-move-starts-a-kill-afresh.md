@@ -1,6 +1,6 @@
 # A move of the shard starts `rowlock kill` afresh
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** A kill is not part of a shard's snapshot. The new owner hears of it from the command's next round, and gives the client its whole time again.
 
-**Fix.** Not tried. The snapshot could say how long ago the kill was. The new owner must still wait out any trust that it has itself given that client, so this would shorten the delay and not end it.
+**Fix.** The snapshot says how old a kill is, how long it has left, and whether the client knows. The new owner goes on from there, and still waits 2 s for any lease that it has itself given a client that does not know. That would pass the 5 s for a late move. So a shard is not frozen while it has a kill that its client has ignored for 2 s, which is done about 2 s later.
 
-**Test.** `TestAKillTakesNoLongerThoughItsShardMoves` in `internal/core/owner/kill_test.go`.
+**Cost.** Such a move waits for that, at most 3 s, and the shard serves meanwhile. The time for which a shard is frozen is still added to a kill. A record in a snapshot has a new field, which 0.1.0 drops, so a kill still starts afresh in a move to or from that release.
+
+**Test.** `TestAKillTakesNoLongerThoughItsShardMoves` in `internal/core/owner/kill_test.go`. `TestAKillEndsInTimeAndAfterAllTrustWheneverItsShardMoves` stands beside it, and `TestAMoveWaitsForAKillThatIsNearlyDone` is in `internal/node/move_test.go`.

@@ -108,15 +108,62 @@ func (o *Owner) killKnown(c *client, txn uint64) {
 
 // ignoresKill reports whether c must be given no lease.
 func (o *Owner) ignoresKill(c *client) bool {
-	return slices.ContainsFunc(o.killed, func(k killing) bool {
-		return k.id.Client == c.id && !k.known && o.now.Sub(k.since) >= killPatience
-	})
+	return slices.ContainsFunc(o.killed, func(k killing) bool { return k.id.Client == c.id && k.isIgnored(o.now) })
+}
+
+func (k killing) isIgnored(now clock.Time) bool { return !k.known && now.Sub(k.since) >= killPatience }
+
+// LongestKillWait is for how long FinishesKill stays true for one kill.
+const LongestKillWait = longestKill - killPatience
+
+// FinishesKill reports whether a shard has locks that are about to go by a kill. A move should wait for that,
+// since the next owner would first have to wait out the leases that it has itself given their client.
+func (o *Owner) FinishesKill(number int, now clock.Time) bool {
+	o.begin(now)
+	s := o.shard(number)
+	return o.serves(s) && slices.ContainsFunc(o.killed, func(k killing) bool { return k.isIgnored(now) && o.find(k.id, s) != nil })
+}
+
+func (o *Owner) saveKill(rec *record) *wire.Killing {
+	k := o.killing(rec.id())
+	if k == nil {
+		return nil
+	}
+	return &wire.Killing{Reason: k.reason, AgeNs: int64(o.now.Sub(k.since)), LeftNs: int64(cmp.Or(rec.killDue, k.due).Sub(o.now)), Known: k.known}
+}
+
+type stagedKill struct {
+	id deadlock.TxnID
+	*wire.Killing
+}
+
+// resumeKills goes on from where a shard's last owner was. The transaction's other locks here keep their own time.
+func (o *Owner) resumeKills(s *shard) {
+	for _, saved := range s.kills {
+		rec := o.find(saved.id, s)
+		if rec == nil {
+			continue
+		}
+		if o.killing(saved.id) == nil {
+			o.killed = append(o.killed, o.newKilling(saved.id, saved.Reason))
+		}
+		due := o.now.Add(stretch(max(0, saved.LeftNs)))
+		if k := o.killing(saved.id); !saved.Known {
+			k.since = min(k.since, o.now.Add(-time.Duration(saved.AgeNs)))
+			// Every lease that its client has from this node now covers the shard too.
+			lastLease := max(o.now, k.since.Add(killPatience))
+			due = max(due, lastLease.Add(wire.MaxTrust+reapGrace))
+		}
+		rec.killDue, o.nextKill = cmp.Or(rec.killDue, due), o.now
+	}
+	s.kills = nil
 }
 
 // deferKills is for locks that arrive with a shard, which their client may trust on the last owner's word.
 func (o *Owner) deferKills(s *shard) {
 	for i := range o.killed {
-		if k := &o.killed[i]; !k.known && o.find(k.id, s) != nil {
+		k := &o.killed[i]
+		if rec := o.find(k.id, s); !k.known && rec != nil && rec.killDue == 0 {
 			k.due = max(k.due, o.now.Add(stretch(int64(wire.MaxTrust))+reapGrace))
 		}
 	}

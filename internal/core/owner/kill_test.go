@@ -9,7 +9,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // A killScene has one transaction with a lock, which was killed at time 0. Its client never releases it.
@@ -122,7 +121,6 @@ func TestAKillWaitsOutTheLeaseThatAShardsLastOwnerGave(t *testing.T) {
 
 // The client is paused. The command tells the shard's new owner at its next round.
 func TestAKillTakesNoLongerThoughItsShardMoves(t *testing.T) {
-	suite.KnownIssue(t)
 	old, next := serving(t, time.Hour), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
 	s := newKillScene(t, old)
 	s.runUntil(2500*time.Millisecond, 0)
@@ -137,6 +135,37 @@ func TestAKillTakesNoLongerThoughItsShardMoves(t *testing.T) {
 	s.runUntil(5*time.Second, 0)
 	if s.holds() {
 		t.Fatalf("it still has its lock after %v", s.elapsed)
+	}
+}
+
+// The client has a lease from the next owner too, and nobody tells that owner of the kill. The move waits as package shards has it wait.
+func TestAKillEndsInTimeAndAfterAllTrustWheneverItsShardMoves(t *testing.T) {
+	for _, knows := range []bool{false, true} {
+		for planned := time.Duration(0); planned < 5*time.Second; planned += 100 * time.Millisecond {
+			s, known := newKillScene(t, serving(t, time.Hour)), uint64(0)
+			if knows {
+				known = s.id.Seq
+			}
+			for s.runUntil(planned, known); s.FinishesKill(0, at(s.elapsed)); {
+				s.runUntil(s.elapsed+time.Millisecond, known)
+			}
+			if !s.holds() {
+				continue
+			}
+			now, next := at(s.elapsed), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
+			next.SetLease(at(time.Hour), now)
+			s.link, s.in = connect(next, 1, now)
+			s.trusted = max(s.trusted, now.Add(time.Duration(s.in.last().LeaseNs)))
+			snapshot, _ := s.Freeze(0, now)
+			if err := next.Stage(snapshot, now); err != nil || next.Open(0, 2, true, now) != nil {
+				t.Fatal("the move failed", err)
+			}
+			s.Owner = next
+			s.runUntil(5*time.Second, 0)
+			if tooSoon := !knows && at(s.elapsed) <= s.trusted; s.holds() || tooSoon {
+				t.Fatalf("with a move at %v, after %v: knows %v, holds %v, trusted for another %v", planned, s.elapsed, knows, s.holds(), s.trusted.Sub(at(s.elapsed)))
+			}
+		}
 	}
 }
 

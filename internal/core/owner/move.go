@@ -119,7 +119,7 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
-		SilenceNs: int64(o.silence(rec.client)),
+		SilenceNs: int64(o.silence(rec.client)), Killing: o.saveKill(rec),
 	}
 	rec.passing.save(saved, o.now)
 	for i := range rec.waiting {
@@ -192,6 +192,9 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, call
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks
 	rec.timesLetGo = saved.LetGo
+	if saved.Killing != nil {
+		s.kills = append(s.kills, stagedKill{id, saved.Killing})
+	}
 	rec.passing.restore(saved, o.now)
 	o.chargePicks(rec)
 	o.rationArrival(rec, c, caller, scarce)
@@ -217,6 +220,7 @@ func (o *Owner) resumeLeases(s *shard) {
 		c.expires, c.heard = max(c.expires, o.now.Add(left.lease)), max(c.heard, o.now.Add(-left.silence))
 	}
 	s.leasesLeft, o.nextReap = nil, o.now
+	o.resumeKills(s)
 	o.deferKills(s)
 }
 

@@ -27,7 +27,7 @@ type record struct {
 	fans     bool // when its edges were last read for a probe, it had several
 
 	began, lastCall, notified clock.Time
-	killDue                   clock.Time // unless 0, when it goes: its client has said that it knows of a kill
+	killDue                   clock.Time // unless 0, when it goes: its client has said that it knows of a kill, or it was killed before it moved here
 
 	idle idleness
 	// The call at which it has been told that it is a victim, or 0; and the generation of the link that carried the verdict.

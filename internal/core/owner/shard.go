@@ -20,6 +20,7 @@ type shard struct {
 	fence   int64
 
 	leasesLeft map[*client]leaseLeft // only while it is staged
+	kills      []stagedKill          // likewise
 
 	locks   *locktable.Shard
 	records []*record

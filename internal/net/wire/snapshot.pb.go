@@ -132,7 +132,9 @@ type Record struct {
 	// The cycles to which those two apply, as in Sighting.members. With none, or with a 0, they apply to all.
 	PassedOverIn []uint64 `protobuf:"fixed64,33,rep,packed,name=passed_over_in,json=passedOverIn,proto3" json:"passed_over_in,omitempty"`
 	// Whose client it is, in the first record of each client, if that caller has drawn on a ration. Version 0.1.0 drops it.
-	Caller        *string `protobuf:"bytes,50,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
+	Caller *string `protobuf:"bytes,50,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
+	// Set if an operator has killed it. Version 0.1.0 drops it, and begins again when it is next told.
+	Killing       *Killing `protobuf:"bytes,60,opt,name=killing,proto3" json:"killing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,83 @@ func (x *Record) GetCaller() string {
 	return ""
 }
 
+func (x *Record) GetKilling() *Killing {
+	if x != nil {
+		return x.Killing
+	}
+	return nil
+}
+
+type Killing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	AgeNs  int64                  `protobuf:"varint,2,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	// How long until its locks would have gone.
+	LeftNs int64 `protobuf:"varint,3,opt,name=left_ns,json=leftNs,proto3" json:"left_ns,omitempty"`
+	// Its client has said that it knows.
+	Known         bool `protobuf:"varint,4,opt,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Killing) Reset() {
+	*x = Killing{}
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Killing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Killing) ProtoMessage() {}
+
+func (x *Killing) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Killing.ProtoReflect.Descriptor instead.
+func (*Killing) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Killing) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Killing) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
+func (x *Killing) GetLeftNs() int64 {
+	if x != nil {
+		return x.LeftNs
+	}
+	return 0
+}
+
+func (x *Killing) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
 type WaitingCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -283,7 +362,7 @@ type WaitingCall struct {
 
 func (x *WaitingCall) Reset() {
 	*x = WaitingCall{}
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +374,7 @@ func (x *WaitingCall) String() string {
 func (*WaitingCall) ProtoMessage() {}
 
 func (x *WaitingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +387,7 @@ func (x *WaitingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingCall.ProtoReflect.Descriptor instead.
 func (*WaitingCall) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WaitingCall) GetId() uint64 {
@@ -343,7 +422,7 @@ type Picks struct {
 
 func (x *Picks) Reset() {
 	*x = Picks{}
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +434,7 @@ func (x *Picks) String() string {
 func (*Picks) ProtoMessage() {}
 
 func (x *Picks) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +447,7 @@ func (x *Picks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Picks.ProtoReflect.Descriptor instead.
 func (*Picks) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Picks) GetId() uint64 {
@@ -397,7 +476,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xfc\x03\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xad\x04\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -417,8 +496,14 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\voutranks_ns\x18  \x01(\x03R\n" +
 	"outranksNs\x12$\n" +
 	"\x0epassed_over_in\x18! \x03(\x06R\fpassedOverIn\x12\x1b\n" +
-	"\x06caller\x182 \x01(\tH\x00R\x06caller\x88\x01\x01B\t\n" +
-	"\a_caller\"J\n" +
+	"\x06caller\x182 \x01(\tH\x00R\x06caller\x88\x01\x01\x12/\n" +
+	"\akilling\x18< \x01(\v2\x15.rowlock.wire.KillingR\akillingB\t\n" +
+	"\a_caller\"g\n" +
+	"\aKilling\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x15\n" +
+	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x17\n" +
+	"\aleft_ns\x18\x03 \x01(\x03R\x06leftNs\x12\x14\n" +
+	"\x05known\x18\x04 \x01(\bR\x05known\"J\n" +
 	"\vWaitingCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x15\n" +
@@ -439,24 +524,26 @@ func file_rowlock_wire_snapshot_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_snapshot_proto_rawDescData
 }
 
-var file_rowlock_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_rowlock_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_rowlock_wire_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),    // 0: rowlock.wire.Snapshot
 	(*Record)(nil),      // 1: rowlock.wire.Record
-	(*WaitingCall)(nil), // 2: rowlock.wire.WaitingCall
-	(*Picks)(nil),       // 3: rowlock.wire.Picks
-	(*TxnID)(nil),       // 4: rowlock.wire.TxnID
+	(*Killing)(nil),     // 2: rowlock.wire.Killing
+	(*WaitingCall)(nil), // 3: rowlock.wire.WaitingCall
+	(*Picks)(nil),       // 4: rowlock.wire.Picks
+	(*TxnID)(nil),       // 5: rowlock.wire.TxnID
 }
 var file_rowlock_wire_snapshot_proto_depIdxs = []int32{
 	1, // 0: rowlock.wire.Snapshot.records:type_name -> rowlock.wire.Record
-	4, // 1: rowlock.wire.Record.id:type_name -> rowlock.wire.TxnID
-	2, // 2: rowlock.wire.Record.waiting:type_name -> rowlock.wire.WaitingCall
-	3, // 3: rowlock.wire.Record.picks:type_name -> rowlock.wire.Picks
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: rowlock.wire.Record.id:type_name -> rowlock.wire.TxnID
+	3, // 2: rowlock.wire.Record.waiting:type_name -> rowlock.wire.WaitingCall
+	4, // 3: rowlock.wire.Record.picks:type_name -> rowlock.wire.Picks
+	2, // 4: rowlock.wire.Record.killing:type_name -> rowlock.wire.Killing
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_snapshot_proto_init() }
@@ -472,7 +559,7 @@ func file_rowlock_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_snapshot_proto_rawDesc), len(file_rowlock_wire_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -179,6 +179,12 @@ func (s *Server) Freeze(shard int, vouch bool) (_ []byte, err error) {
 	return snapshot.MarshalVT()
 }
 
+// FinishesKill is owner.Owner.FinishesKill.
+func (s *Server) FinishesKill(shard int) (does bool) {
+	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { does = o.FinishesKill(shard, now) })
+	return does
+}
+
 // Worn is owner.Owner.Worn.
 func (s *Server) Worn() (shards []int) {
 	s.Look(func(o *owner.Owner, _ clock.Time) { shards = append(shards, o.Worn()...) })

@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/renewal"
 )
 
@@ -37,6 +39,7 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	case <-a.ctx.Done():
 		return a.ctx.Err()
 	}
+	a.awaitKills(shard)
 	memory := a.memoryOf(shard)
 	if err := a.offer(shard, s, memory); err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
@@ -58,6 +61,15 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	}
 	a.Moves.note(time.Since(began))
 	return nil
+}
+
+// awaitKills lets the kills finish that a move would prolong. It has a limit, or one kill after another could keep a node from stopping.
+func (a *Agent) awaitKills(shard int) {
+	ctx, cancel := context.WithTimeout(a.ctx, owner.LongestKillWait)
+	defer cancel()
+	for ctx.Err() == nil && a.Server.FinishesKill(shard) {
+		clock.Sleep(ctx, retryAfter)
+	}
 }
 
 func (a *Agent) memoryOf(shard int) int64 {
