@@ -188,6 +188,31 @@ func TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed(t *testing.T) {
 	})
 }
 
+// Only the owner has the cluster, and the new node does not know of it. It is paused to make sure that "rowlock recover" comes first.
+func TestRecoverStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Shards: 1})
+	c.setBudget("7", 70)
+	seed, owner := c.newProcess(), c.newProcess()
+	owner.run("--cluster", c.ClusterName(), "--join", c.addr(0)+","+seed.addr).awaitReady(2)
+	fence := c.fenceAt(owner.addr)
+	c.kill(0)
+	owner.await("it has lost its quorum", func(s api.Status) bool { return !s.Quorum })
+
+	c.must(owner.cmd.Process.Signal(syscall.SIGSTOP))
+	c.awaitAnswers(seed.run("--cluster", c.ClusterName()).addr)
+	defer time.AfterFunc(300*time.Millisecond, func() { owner.cmd.Process.Signal(syscall.SIGCONT) }).Stop()
+	c.command("recover", seed.addr, "--stopped", "n0")
+	seed.awaitReady(2)
+	if tables, err := c.admin.Tables(t.Context(), seed.addr); err != nil || tables.Of("7").Budget != 70 {
+		t.Errorf("the settings are %v: %v", tables, err)
+	}
+	if next := c.fenceAt(seed.addr); next <= fence {
+		t.Errorf("the fence went from %#x to %#x", fence, next)
+	}
+}
+
 // Only a node that is no coordinator has the new one as a seed.
 func TestInitHearsOfAHealthyOwnerThatHasItsNodeAsASeed(t *testing.T) {
 	t.Parallel()

@@ -381,10 +381,16 @@ func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
 	if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)}); err == nil {
 		t.Error("a setting was acknowledged")
 	}
-	// The shard moves until its new owner will not open it.
+	// The shard changes hands until its new owner will not open it. No planned move goes past the margin, but a failover does.
 	for client, serves := c.dial(), true; serves && c.owner(0, 0).Epoch < record.EpochMargin+10; {
-		owner := c.addr(index(c.owner(0, 0).Node))
-		c.must(errors.Join(c.admin.Drain(t.Context(), owner, api.Drain{}), c.admin.Drain(t.Context(), owner, api.Drain{Undo: true})))
+		before := c.owner(0, 0)
+		if i := index(before.Node); before.Epoch < record.EpochMargin {
+			c.must(errors.Join(c.admin.Drain(t.Context(), c.addr(i), api.Drain{}), c.admin.Drain(t.Context(), c.addr(i), api.Drain{Undo: true})))
+		} else {
+			c.must(c.Signal(i, syscall.SIGSTOP))
+			c.eventually("the shard has failed over", func() bool { return c.owner((i+1)%3, 0).Epoch > before.Epoch })
+			c.must(c.Signal(i, syscall.SIGCONT))
+		}
 		txn := client.Begin(rowlock.WithLockTimeout(5 * time.Second))
 		grant, err := txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2))
 		serves = err == nil

@@ -379,7 +379,7 @@ func TestAStoppingNodeHandsOverToADrainedOneIfThereIsNoOther(t *testing.T) {
 
 // Two disks of three take no writes, so no epoch beyond the margin may be opened.
 func TestAShardIsNotMovedToAnEpochThatCannotBeOpened(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 1})
 	wantKept := c.holdEverywhere(1)
@@ -400,7 +400,11 @@ func TestACoordinatorWhoseDiskStallsStillStops(t *testing.T) {
 	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
 	c.awaitEven()
 	c.eventually("a pipe is in the file's way", func() bool { return syscall.Mkfifo(filepath.Join(c.Nodes()[1].Dir, "node.json.new"), 0o600) == nil })
-	defer c.kill(1)
+	defer func() {
+		if c.Running(1) {
+			c.kill(1)
+		}
+	}()
 	c.term(1)
 }
 

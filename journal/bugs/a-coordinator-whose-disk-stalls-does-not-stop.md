@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** A node that stops with a very slow disk may leave an older checkpoint behind, as a crash would. It has told nobody that it had saved the newer one.
 
-**Test.** `TestACoordinatorWhoseDiskStallsStillStops` in `internal/node/move_test.go`.
+**Test.** `TestACoordinatorWhoseDiskStallsStillStops` in `internal/node/move_test.go`. Its clean-up used to fail if the node had ended, and now kills only one that still runs.

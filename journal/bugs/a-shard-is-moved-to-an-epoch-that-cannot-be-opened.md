@@ -1,6 +1,6 @@
 # While the coordinators' disks stall, a shard's 101st move aborts its holders
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** No epoch is opened that is more than 100 above one that a majority has saved. A move does not ask first, so the receiver waits with the shard frozen until its clients' leases run out.
 
-**Fix.** Not tried. Both sides could call `raiseLimit` during the offer, as `renewEpoch` does. `TestNothingThatAMajorityHasNotSavedIsReliedOn` reaches the limit by just such moves, and would need another way.
+**Fix.** Both sides make sure during the offer that they may open the next epoch, and the move is off if that takes more than 0.5 s. The sender must too, since it opens that epoch if the move fails. `TestNothingThatAMajorityHasNotSavedIsReliedOn` used to pass the limit by planned moves, and now does so by failovers.
+
+**Cost.** At the limit a drain fails, and a node that is stopped still aborts its transactions. The question to the coordinators, once in 50 epochs, now comes before the freeze.
 
 **Test.** `TestAShardIsNotMovedToAnEpochThatCannotBeOpened` in `internal/node/move_test.go`.

@@ -8,6 +8,10 @@ Ids: none (found later). State: open.
 
 **Cause.** The owner checks etcd before it freezes a shard. If the swap of the record then waits, the shard stays frozen and its clients' leases are not renewed. The owner cannot serve it again, since the swap may yet take effect.
 
-**Fix.** Not tried. The old owner would have to vouch for the locks until it knows the outcome, while the new one may already have opened the shard.
+**Fix.** None. Three designs were worked through on paper, and none was built.
+
+- *The old owner vouches until it knows the outcome,* as it does for a heavy shard until the receiver has answered. That is unsafe. etcd may have applied the swap and stalled only for the sender. The receiver then opens the shard at once, since an inherited lease waits for nothing. It reaps a client that it does not hear, while the old owner goes on renewing that client's trust. The key is held twice.
+- *The swap comes first, and the freeze after it.* The record would then name a receiver that does not have the state. It must wait for that, and be told to give up if the sender dies. That is a new state of a shard's record, which 0.1.0 would open empty.
+- *The old owner vouches for as long as the receiver allows.* The receiver would promise, again and again, that it has not opened the shard, and will reap nobody until a stated time. This looks safe, and is the one to try. It is a new lease between two nodes, which needs a new version of the protocol, a proof, and a model in the simulator. A mistake in it grants a key twice, whereas this bug only aborts transactions, and tells them so.
 
 **Test.** `TestAStallOfEtcdDuringAMoveAbortsNobody` in `internal/node/move_test.go`.

@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** `init` and `recover` take up to 3 s longer just after a node has started. Greetings have a new field, which 0.1.0 neither sends nor reads. A node that is paused or cut off for those 3 s is still out of reach, as the guarantees say.
 
-**Test.** `TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed` in `internal/node/founding_test.go`.
+**Test.** `TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed` and `TestRecoverStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed` in `internal/node/founding_test.go`.

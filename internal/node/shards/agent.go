@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"sync"
@@ -70,7 +71,7 @@ const (
 func New(cfg Config) *Agent {
 	shards := cfg.In.Cluster().Shards
 	a := &Agent{Config: cfg, ctx: cfg.In.Context(), slots: make([]slot, shards), moving: make(chan struct{}, MovesAtOnce),
-		published: &placement.Map{Shards: make([]record.Shard, shards)}}
+		published: &placement.Map{Shards: make([]record.Shard, shards)}, limit: epochLimit{raising: make(chan struct{}, 1)}}
 	for i := range a.slots {
 		a.slots[i].mutex = make(chan struct{}, 1)
 	}
@@ -215,7 +216,7 @@ func (a *Agent) open(shard int, s record.Shard) error {
 	if covered := a.awaitLease(shard, s, inherit); !covered {
 		return nil
 	}
-	if err := a.raiseLimit(s.Epoch); err != nil {
+	if err := a.raiseLimit(a.ctx, s.Epoch); err != nil {
 		return err
 	}
 	if !inherit { // or the owner before has seen to it
@@ -257,24 +258,35 @@ func (a *Agent) awaitLease(shard int, s record.Shard, inherited bool) (covered b
 
 // An epochLimit is the highest epoch that an incarnation may open: one that no later raft group can use again.
 type epochLimit struct {
-	mu      sync.Mutex
-	highest uint64
+	highest atomic.Uint64
+	raising chan struct{} // a token while the coordinators are asked
+}
+
+func (l *epochLimit) allows(epoch uint64) bool {
+	return epoch <= max(l.highest.Load(), record.EpochMargin)
 }
 
 // raiseLimit returns nil once the limit is at least epoch, which is in the agent's map or next. It asks the coordinators once in half a margin.
-func (a *Agent) raiseLimit(epoch uint64) error {
-	a.limit.mu.Lock()
-	defer a.limit.mu.Unlock()
-	if epoch <= max(a.limit.highest, record.EpochMargin) {
+func (a *Agent) raiseLimit(ctx context.Context, epoch uint64) error {
+	if a.limit.allows(epoch) {
+		return nil
+	}
+	select {
+	case a.limit.raising <- struct{}{}:
+		defer func() { <-a.limit.raising }()
+	case <-ctx.Done():
+		return fmt.Errorf("the coordinators have not saved enough for epoch %d: %w", epoch, ctx.Err())
+	}
+	if a.limit.allows(epoch) {
 		return nil
 	}
 	m, _ := a.In.View.Map()
 	// An epoch from a while ago will do, and as a rule the disks have had that for long.
 	c := record.Checkpoint{Cluster: a.In.Cluster(), Coordinators: m.Coordinators, Epoch: epoch - record.EpochMargin/2}
-	if err := a.AwaitSaved(a.ctx, c); err != nil {
+	if err := a.AwaitSaved(ctx, c); err != nil {
 		return err
 	}
-	a.limit.highest = c.Epoch + record.EpochMargin
+	a.limit.highest.Store(c.Epoch + record.EpochMargin)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func (a *Agent) renewEpoch(shard int) error {
 	if !due {
 		return nil
 	}
-	if err := a.raiseLimit(s.Epoch + 1); err != nil { // or the shard could wait for that between its two epochs
+	if err := a.raiseLimit(a.ctx, s.Epoch+1); err != nil { // or the shard could wait for that between its two epochs
 		return err
 	}
 	return a.apply(placement.HandOver(shard, s, s.Owner))

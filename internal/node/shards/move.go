@@ -86,7 +86,7 @@ func (a *Agent) offer(shard int, s record.Shard, memory int64) error {
 	if memory > maxMovable && !a.Stopping() {
 		return fmt.Errorf("its calls would wait for too long while its %d MiB of locks moved", memory>>20)
 	}
-	if err := a.checkConnected(a.ctx); err != nil {
+	if err := a.checkAbleToOpen(a.ctx, s.Epoch+1); err != nil {
 		return err
 	}
 	return a.send(shard, s, nil, stageWithin)
@@ -118,13 +118,17 @@ func (a *Agent) send(shard int, s record.Shard, snapshot []byte, within time.Dur
 	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, snapshot)
 }
 
-// checkConnected returns nil if the node has a lease, and a call to etcd that is made now is answered soon. Both sides of a move need that.
-func (a *Agent) checkConnected(ctx context.Context) error {
+// checkAbleToOpen returns nil if the node has a lease, may open that epoch, and a call to etcd that is made now is answered soon.
+// Both sides of a move need that, since the sender opens the next epoch if the move fails.
+func (a *Agent) checkAbleToOpen(ctx context.Context, epoch uint64) error {
 	if !a.Lease.InTouch() {
 		return renewal.ErrNoLease
 	}
 	ctx, cancel := context.WithTimeout(ctx, stageWithin)
 	defer cancel()
+	if err := a.raiseLimit(ctx, epoch); err != nil {
+		return err
+	}
 	return a.In.Check(ctx)
 }
 
@@ -164,7 +168,7 @@ func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot [
 		if err := a.checkWilling(ctx, shard); err != nil {
 			return err
 		}
-		return a.checkConnected(ctx)
+		return a.checkAbleToOpen(ctx, epoch+1)
 	}
 	a.drop(shard)
 	if err := a.Server.Stage(snapshot); err != nil {
