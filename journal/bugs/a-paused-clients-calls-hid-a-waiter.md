@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
-**Fix.** The owner looks at both ends of each key's queue, and then at all the calls in between. Beyond 512 for each holder, an owner looks at up to 65,536 in 100 ms. [That bound can still hide a waiter](a-waiter-among-very-many-paused-calls.md).
+**Fix.** The owner looks at both ends of each key's queue, and then at all the calls in between. Beyond 512 for each holder, an owner looks at up to 65,536 in 100 ms. [That bound still hid a waiter](a-waiter-among-very-many-paused-calls.md).
 
 **Cost.** Those looks, and only while an answer is overdue. The first question still goes to the newest waiter, so if that one is paused the yield comes 100 ms later than in 0.1.0.
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"rowlock/lab/suite"
 )
 
 var seeds = flag.Int("seeds", 300, "how many seeds to try")
@@ -89,15 +88,17 @@ func TestEveryPromiseHoldsWhenCallsStepAside(t *testing.T) {
 	}
 }
 
-// Any change to the core can give a seed another course, so these may pass by chance.
+// Any change to the core can give a seed another course, so the cause that each of these has shown also has a test of its own.
 func TestAShortPauseOfAnOwnerMakesNoCallUnavailable(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	sweep(t, 5040100889, 1)
 }
 
 func TestNoSeedHasAVictimOfACallThatHadReturned(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	sweep(t, 1000920200, 1)
+}
+
+func TestACallOnOneCreditDoesNotHideItsWaitInSixtyFourShards(t *testing.T) {
+	sweep(t, 8040025745, 1)
 }
 
 func TestASeedRepeatsItself(t *testing.T) {

@@ -10,8 +10,8 @@
 // The one hard part is the lease. A client takes the lease on any reply to cover every shard that the link has announced,
 // but an owner can vouch only for its own, and reaps a client that it has not heard from. So:
 //
-//  1. Every 20 ms that a link is in use, and whenever it is sent RENEW, all its owners are renewed by the same request.
-//     Each first announces the changes to its shards, and then says what it would promise.
+//  1. Every 20 ms that a link is in use, whenever it is sent RENEW, and while it has next to no lease, all its owners are renewed
+//     by the same request. Each first announces the changes to its shards, and then says what it would promise.
 //  2. Until the next such round, every reply carries the least of those promises, whichever owner it comes from.
 //  3. An owner is added to every link before it is given its first shard, and starts with the client's lease as it stands.
 //

@@ -125,7 +125,9 @@ func (l *Link) noteRenewal(r *wire.Request, now clock.Time) {
 }
 
 func (l *Link) roundIsDue(r *wire.Request, now clock.Time) bool {
-	return r.Op == wire.Op_RENEW || time.Duration(r.Sent-l.roundSent) >= roundEvery || now.Sub(l.roundAt) >= roundEvery
+	// A promise that would not last until the next round may date from a lapse of the node's own lease, which has been renewed since.
+	isSpent := l.promise.Load().Lease < roundEvery
+	return r.Op == wire.Op_RENEW || isSpent || time.Duration(r.Sent-l.roundSent) >= roundEvery || now.Sub(l.roundAt) >= roundEvery
 }
 
 func (l *Link) round(r *wire.Request, began clock.Time) {

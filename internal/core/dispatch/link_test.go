@@ -165,3 +165,18 @@ func TestOneOwnerCanStopTheLeaseOfTheWholeLink(t *testing.T) {
 		}
 	}
 }
+
+// The client has connected while the node's own lease had lapsed, as after a pause.
+func TestAReplyHasALeaseAsSoonAsTheNodeHasRenewedItsOwn(t *testing.T) {
+	r := newRig(t, 2)
+	r.now = r.now.Add(time.Hour)
+	r.pass(0)
+	r.pass(time.Second)
+	r.connect()
+	r.pass(time.Millisecond)
+	for _, o := range r.owners {
+		o.SetLease(r.now.Add(time.Hour), r.now)
+	}
+	r.lock(1)
+	r.wantLocksToOutlastTrust(1)
+}

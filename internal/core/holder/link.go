@@ -71,11 +71,12 @@ func (l *Link) distance() time.Duration { return max(l.slowness, l.roundTrip) }
 
 // way is how long a round trip is, as a reply arrives. A route that has grown slow by degrees never fell silent, and so was never
 // measured. The reply itself shows it, unless it has waited at an owner that is overloaded.
+// The time that connecting took does not count, since the dial may have sat out a pause.
 func (l *Link) way(now clock.Time) time.Duration {
 	if l.overloaded {
-		return l.distance()
+		return l.roundTrip
 	}
-	return max(l.distance(), now.Sub(l.echo))
+	return max(l.roundTrip, now.Sub(l.echo))
 }
 
 func (l *Link) silent(now clock.Time) bool {

@@ -136,3 +136,15 @@ func (s *shard) turnsAway(t *Txn, now clock.Time) bool {
 	c := &s.link.credit
 	return s.backlog.line.Len()*len(c.backlogs) > backlogPerCredit*c.limit
 }
+
+// letInBlocker follows the word that someone waits for t. Its calls in credit queues may close a cycle, and credit that is short for
+// another reason than overload can keep them there until giveUpAfter. On a slow route that would leave the search too little time.
+func (h *Holder) letInBlocker(t *Txn) {
+	for _, br := range t.branches {
+		if s := br.shard; br.somePutOff && len(br.requests) > 0 && s.answers(h.now) && !s.link.overloaded {
+			if r := br.requests[0]; !br.asked && h.now.Sub(r.since) >= holdersPatience {
+				h.letIn(br)
+			}
+		}
+	}
+}

@@ -50,6 +50,7 @@ func (h *Holder) member(t *Txn) *wire.Member {
 
 // notified handles an owner's word that t blocks someone.
 func (h *Holder) notified(t *Txn, fresh bool) {
+	h.letInBlocker(t)
 	switch self := h.member(t); {
 	case self == nil:
 	case fresh:
@@ -89,6 +90,7 @@ func (h *Holder) startProbes(gap time.Duration) {
 }
 
 func (h *Holder) relayProbe(t *Txn, p *wire.Probe) {
+	h.letInBlocker(t)
 	self := h.member(t)
 	if self == nil || p == nil {
 		return

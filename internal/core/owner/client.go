@@ -68,6 +68,7 @@ type client struct {
 	heard       clock.Time // when its lease was last renewed, here or where a shard of its locks came from
 	missedRoll  bool       // it has not been heard since a sweep gave up waiting for it
 	lateAt      clock.Time // when a sweep last waited in vain for its answer
+	inquired    clock.Time // when it was first asked whether a call waits since it was last heard, or 0
 	itsClock    clock.Remote
 	credit      *credit // of its latest link
 	tally       *tally
@@ -131,6 +132,7 @@ func (o *Owner) renew(l *Link, r *wire.Request) {
 	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
 	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(l.lease-l.client.lease)), false
+	l.client.inquired = 0
 	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)
 }
 
@@ -154,6 +156,7 @@ func (o *Owner) Disconnect(l *Link) {
 		return
 	}
 	l.client.link = nil
+	o.departures.add(l.client.id, l.client.heard, o.now)
 	if t := l.client.tally; l.Footprint > 0 && t.records.Load() == 0 {
 		o.freeRoom(t, o.config.Memory)
 	}

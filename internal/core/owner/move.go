@@ -217,7 +217,7 @@ type leaseLeft struct{ lease, silence time.Duration }
 // resumeLeases is for a shard that opens with its locks. Their clients may trust them on the last owner's word.
 func (o *Owner) resumeLeases(s *shard) {
 	for c, left := range s.leasesLeft { // in any order
-		c.expires, c.heard = max(c.expires, o.now.Add(left.lease)), max(c.heard, o.now.Add(-left.silence))
+		c.expires, c.heard = max(c.expires, o.now.Add(left.lease)), max(c.heard, o.now.Add(-left.silence), o.departures.heard(c.id))
 	}
 	s.leasesLeft, o.nextReap = nil, o.now
 	o.resumeKills(s)

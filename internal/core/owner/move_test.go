@@ -164,3 +164,32 @@ func TestAMoveDoesNotForgetWhetherAnObstacleHasLetGo(t *testing.T) {
 		}
 	}
 }
+
+// Rule 13: only a silent client's call is taken to wait unasked. The shard is frozen after a second without a word from the client,
+// which then speaks to the next owner, and goes. Thousands of others may have done so too.
+func TestAClientIsNotSilentWhereItWasHeardJustBeforeItsShardCame(t *testing.T) {
+	for _, others := range []int{0, 2 * mostDepartures} {
+		from := serving(t, time.Hour)
+		l, _ := connect(from, 1, at(0))
+		from.Receive(l, lockKey(1, 1), at(0))
+		snapshot, err := from.Freeze(0, at(time.Second))
+		if err != nil {
+			t.Fatal(err)
+		}
+		const spoke, opened = 2 * time.Second, 2*time.Second + 2*wire.Round
+		to := New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 24)})
+		to.SetLease(at(time.Hour), at(0))
+		for id := range uint64(others) {
+			to.departures.add(id, at(spoke-time.Millisecond), at(spoke))
+		}
+		l, _ = connect(to, 1, at(spoke))
+		to.Disconnect(l)
+		to.Tick(at(spoke + wire.Round))
+		if err := to.Stage(snapshot, at(opened)); err != nil || to.Open(0, 2, true, at(opened)) != nil {
+			t.Fatal("the move failed", err)
+		}
+		if silence := to.silence(to.clientList[0]); silence != opened-spoke {
+			t.Errorf("after %d others, a client that was heard %v ago has been silent for %v", others, opened-spoke, silence)
+		}
+	}
+}

@@ -71,6 +71,7 @@ type Owner struct {
 	yields         []Yield // the most recent
 	arriving       arrival
 	seeking        seeking
+	livePass       livePass
 
 	tasks      []*task // in the order of their turns
 	announcing announcing
@@ -134,6 +135,7 @@ func New(config Config) *Owner {
 	}
 	o.announcing.changed = make([]uint32, config.Shards)
 	o.announcing.slice, o.reaping.slice, o.lister.slice = o.announceSlice, o.reapSlice, o.listSlice
+	o.livePass.slice = o.livePassSlice
 	o.timers.prev, o.timers.next = &o.timers, &o.timers
 	return o
 }

@@ -33,6 +33,8 @@ type shard struct {
 	calls   uint64
 
 	hasYielders bool // a transaction that may yield has been here
+
+	soughtAt clock.Time // when one of its holders last needed a livePass
 }
 
 // staged reports whether s has come from elsewhere and is not yet open. Some transactions in its lock table may have no record yet.

@@ -14,7 +14,8 @@ type Shared struct {
 	// For searches and confirmations, for each round of blocking notices, and for telling calls again what they wait for.
 	probes, blockingNotices, notices deadlock.Allowance
 
-	rations rations
+	rations    rations
+	departures departures
 
 	mu      sync.Mutex
 	tallies map[uint64]*tally // by client

@@ -45,6 +45,10 @@ type asking struct {
 	since  clock.Time // the first question, or 0
 	waiter deadlock.TxnID
 	call   uint64 // with waiter: the latest question, or 0 if the holder's state has changed since
+
+	// For a livePass: how many more clients it may ask, and the last one that it has.
+	spare      int
+	lastClient uint64
 }
 
 func (a *asking) isOverdue(now clock.Time) bool {
@@ -99,7 +103,11 @@ func (o *Owner) remindWanted(rec *record) {
 			o.askWaiter(rec, w)
 			asked = append(asked, c)
 		}
-		if seen++; !overdue || len(asked) == mostAsked || seen >= mostSeen && !o.seeking.allowsOneMore(o.now) {
+		if !overdue || len(asked) == mostAsked {
+			return
+		}
+		if seen++; seen >= mostSeen && !o.seeking.allowsOneMore(o.now) {
+			o.seekAmongTheLive(rec)
 			return
 		}
 	}
@@ -112,7 +120,7 @@ func (o *Owner) askWaiter(rec *record, w locktable.Waiter) {
 		o.tellWanted(rec, describeStop(waiter, rec.id(), w.At), nil)
 		return
 	}
-	rec.asking = asking{cmp.Or(rec.asking.since, o.now), waiter.id(), w.Call}
+	rec.asking.since, rec.asking.waiter, rec.asking.call = cmp.Or(rec.asking.since, o.now), waiter.id(), w.Call
 	if rec.locks.State() == locktable.Yielding && rec.timer.next == nil {
 		o.restartTimer(rec) // if no answer comes, it is long to those who wait for it
 	}
@@ -123,6 +131,7 @@ func (o *Owner) askWaiter(rec *record, w locktable.Waiter) {
 	reply.Txn, reply.Id, reply.Shard = waiter.txn, w.Call, uint32(rec.shard.number)
 	reply.Inquiry = &wire.Inquiry{Holder: rec.id().Wire(), HoldersClock: rec.client.link.echo, Asked: int64(o.now)}
 	waiter.inquiries++
+	waiter.client.inquired = cmp.Or(waiter.client.inquired, o.now)
 	o.send(l, reply)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -187,5 +188,34 @@ func TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain(t *testing.T) {
 	o.run(5 * time.Second)
 	if granted > back+600*time.Millisecond {
 		t.Errorf("the holder was granted %v after the shard was back", granted-back)
+	}
+}
+
+// Rule 12. The owner is not overloaded: the route is slow, and others have asked first for the one call of credit.
+func TestACycleEndsInTimeThoughItsClosingCallWaitsForCreditOnASlowRoute(t *testing.T) {
+	o, c := newNarrow(holder.DefaultLease)
+	a, b := o.begin(c), o.begin(c)
+	o.take(b, o.slow, 1)
+	var holders []*txn
+	for key := range 20 {
+		holders = append(holders, o.begin(c))
+		o.take(holders[key], o.other, 2+key)
+	}
+	o.take(a, o.other, 1)
+	for _, table := range []int{o.slow, o.other} {
+		o.slowRoute(c, table, 200*time.Millisecond, Forever)
+	}
+	b.lock(o.other, keyspace.Exclusive, 1, ignore)
+	o.run(time.Second)
+	for key, x := range holders {
+		x.lock(o.slow, keyspace.Exclusive, 2+key, ignore)
+	}
+	a.lock(o.slow, keyspace.Exclusive, 1, ignore)
+	closed := o.Now
+	for !a.lost() && !b.lost() && o.Now < closed+time.Minute {
+		o.Step()
+	}
+	if t.Logf("the cycle stood for %v", o.Now-closed); o.Now-closed > wire.CycleBound {
+		t.Fail()
 	}
 }

@@ -648,8 +648,45 @@ func TestNoNumberOfPausedCallsHidesTheFrontOfAQueue(t *testing.T) {
 }
 
 func TestNoNumberOfPausedCallsHidesAReaderAmongThem(t *testing.T) {
-	suite.KnownIssue(t)
 	wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.KeyShare, 1, 70_000)
+}
+
+// Together they use up the looks that their owner has for the waiters of all holders, and the reader is far from both ends of each queue.
+func TestPausedCallsHideNoReaderFromManyStuckHolders(t *testing.T) {
+	const holders, paused = 200, 600
+	d := newBed(1, time.Millisecond)
+	tables, client := d.apart(2), d.AddClient(time.Minute)
+	d.run(time.Second)
+	d.take(d.begin(d.Clients[0]), tables[0], 1)
+	var stuck []*txn
+	for key := range holders {
+		x := d.begin(d.Clients[1])
+		x.MayYield, stuck = true, append(stuck, x)
+		d.take(x, tables[1], key)
+	}
+	queue := func(c *Client, calls int) {
+		for range calls {
+			call := new(holder.Call)
+			d.begin(c).start(call, call.SetLock(64, keyspace.Table(tables[1]), keyspace.KeyShare, false, consecutive(0, holders)), ignore)
+			d.run(100 * time.Microsecond)
+		}
+		d.run(200 * time.Millisecond)
+	}
+	queue(client, paused)
+	queue(d.Clients[2], 1)
+	queue(client, paused)
+	d.Pause(&client.Process, 10*time.Second)
+	yields := 0
+	for _, x := range stuck {
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
+			if errors.Is(err, holder.ErrYield) {
+				yields++
+			}
+		})
+	}
+	if d.run(time.Second); yields != holders {
+		t.Errorf("%d of %d have yielded", yields, holders)
+	}
 }
 
 func wantYieldAmongPausedCalls(t *testing.T, d *bed, mode keyspace.Mode, ahead, behind int) {
