@@ -23,6 +23,8 @@ const (
 	// rollPatience is how long a sweep waits for answers. One that comes later serves a later sweep.
 	// A live client is heard within that time, however far away it is.
 	rollPatience = wire.RenewEvery
+	// A client is silent up to wire.RenewEvery + silentAfter after it has stopped hearing. Two such waits take half of what is left of rule 12.
+	briefRollPatience = (wire.CycleBound - wire.RenewEvery - silentAfter) / 4
 	// A verdict in a silent member's place counts for so long after the victim's edge was checked.
 	standInFor = deadlock.SweepPatience
 	// protectedFor covers that, and the time between the two members' checks.
@@ -178,7 +180,7 @@ func (o *Owner) needsRollCall(j *SweepJob, was *wire.Sighting, w *waitingCall) b
 // No sweep waits for an overloaded link. In a flood there always is one, and every other cycle would wait with it.
 func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited, known bool) {
 	c, w, roll := rec.client, rec.waitingCall(was.Hop.Call), o.firstRoll(j, was)
-	over, inTouch := o.now.Sub(j.began) >= rollPatience || c.credit.overloaded(o.now), o.now.Sub(w.link.heard) < rollPatience
+	over, inTouch := o.now.Sub(j.began) >= c.rollPatience() || c.credit.overloaded(o.now), o.now.Sub(w.link.heard) < rollPatience
 	switch {
 	case w.answered >= roll, over && inTouch && was.OfVictim && o.mayTellUnasked(c):
 		return true, true
@@ -191,6 +193,15 @@ func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited
 		c.lateAt = o.now
 	}
 	return false, true
+}
+
+// rollPatience is shorter under a longer lease. Such a client that has stopped hearing is found by every sweep until it is silent.
+// A cycle whose own member has just turned silent would wait for it twice, in the sweep under way and in the next, and has no time for that.
+func (c *client) rollPatience() time.Duration {
+	if c.outlastsSilence() {
+		return briefRollPatience
+	}
+	return rollPatience
 }
 
 // mayTellUnasked reports whether a verdict may go to a client that has not answered its roll call. It may be heard and not hear,

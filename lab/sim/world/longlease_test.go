@@ -748,3 +748,40 @@ func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
 		t.Error("after three leases, a call for a free key still waits")
 	}
 }
+
+// In each ring of two the weaker stops hearing as it closes. Sweeps find the younger rings too, and get no answer from those.
+func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testing.T) {
+	for seed := range uint64(8) {
+		d := newBed(1+seed, time.Millisecond)
+		tables, rings := d.apart(2), make([][2]*txn, 12)
+		for i := range rings {
+			rings[i] = [2]*txn{d.begin(d.AddClient(30 * time.Second)), d.begin(d.Clients[1])}
+			d.run(d.Between(100*time.Millisecond, 300*time.Millisecond))
+			a, b := rings[i][0], rings[i][1]
+			d.take(a, tables[0], 10*i)
+			d.take(a, tables[1], 10*i+9)
+			d.take(b, tables[1], 10*i, 10*i+1, 10*i+2)
+			a.lock(tables[1], keyspace.Exclusive, 10*i, ignore)
+		}
+		d.Nodes[0].sweepEagerly()
+		var slowest time.Duration
+		for i, ring := range rings {
+			d.run(d.Between(0, 400*time.Millisecond))
+			for _, n := range d.Nodes {
+				d.Deafen(n.Host, ring[0].client.Host, 20*time.Second)
+			}
+			closed := d.Now
+			ring[1].lock(tables[0], keyspace.Exclusive, 10*i, func(error) {
+				slowest = max(slowest, d.Now-closed)
+				ring[1].release()
+			})
+		}
+		d.run(wire.CycleBound)
+		if t.Logf("seed %d: the slowest stood for %v", 1+seed, slowest); slowest > wire.CycleBound {
+			t.Fail()
+		}
+		if i := slices.IndexFunc(rings, func(ring [2]*txn) bool { return !errors.Is(ring[1].Cause(), deadlock.Err) }); i >= 0 {
+			t.Errorf("seed %d: in ring %d the one that can be told has ended with: %v", 1+seed, i, rings[i][1].Cause())
+		}
+	}
+}
