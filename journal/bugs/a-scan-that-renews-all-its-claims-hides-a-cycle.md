@@ -9,8 +9,10 @@ Ids: none (found later). State: open.
 
 **Cause.** Lapses are counted for a transaction, and not for an edge. A stamp has the least count among the claims in the way. If each of those gives way to a newer one after a lapse that concerned somebody else, the stamp changes though the edge stood. A confirmation fails if that happens during it, and it takes as long as the slowest member's round trips.
 
-**Fix.** Only the cursor whose rows nobody wants by key has been mended. The rest has not been attempted. A range cannot simply take over the count of the one that it absorbs: an edge that had lapsed could come back at its new flank with the old stamp, and a victim be chosen for no cycle. What is left to try is to keep a count for each edge while a confirmation is under way.
+**Fix.** A waiting call now remembers two of its edges that have been read, each with the stamp that it showed, and shows that stamp for as long as the edge is known to have stood (`locktable/sighting.go`). Whenever a holder lets go of something, the calls that want it and remember that holder look at their edges again in the same step. An edge that a confirmation or a sweep checks takes the place of another. That mends all the cases above.
 
-**Cost.** None.
+It is still open where one step has no time for that look: over 4,096 calls wait for the rows that are given back, or those that remember the holder have that many keys between them. The edges to that holder are then forgotten, which is safe, and have the stamps that they had before this fix. The look cannot be put off to a later slice, since the holder could be back in the way by then, and a victim be chosen for no cycle. It would take a list, for each holder, of just the edges that are suspected of being on a cycle.
 
-**Test.** `TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable` and `TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant` in `internal/core/locktable/queue_test.go`.
+**Cost.** 32 bytes in each waiting call and 8 in each holding. An `Unlock` or a rollback by a holder whose edges are remembered looks at up to 4,096 waiting calls or their keys.
+
+**Test.** `TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable`, `TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant` and `TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors` in `internal/core/locktable/queue_test.go`, where `TestAnEdgeHasAnotherStampWhenACursorHasLeftItsRangeBehindThousandsOfWaiters` guards the fix itself. `TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor` shows what is open.

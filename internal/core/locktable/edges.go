@@ -138,7 +138,7 @@ func (w *Walk) readCall(s *Shard, e *effort, edges []Edge) []Edge {
 			*seen = mark
 			edge := Edge{Call: c.id, Blocker: blocker, Soft: soft, Table: c.holding.table.id, Mode: c.mode, Keys: at}
 			if !soft {
-				edge.Stamp = c.stampOf(blocker.find(edge.Table), e)
+				edge.Stamp = c.sight(blocker.find(edge.Table), false, e)
 			}
 			edges = append(edges, edge)
 		}
@@ -211,7 +211,7 @@ func (t *Txn) EdgeTo(blocker *Txn, id uint64) (Edge, bool) {
 		}
 		if h := blocker.find(c.holding.table.id); h != nil {
 			if at, soft, found := h.conflict(c.need); found && !soft && c.stillWaitsFor(h, false) {
-				return Edge{Call: c.id, Blocker: blocker, Stamp: c.stampOf(h, new(effort)), Table: h.table.id, Mode: c.mode, Keys: at}, true
+				return Edge{Call: c.id, Blocker: blocker, Stamp: c.sight(h, true, new(effort)), Table: h.table.id, Mode: c.mode, Keys: at}, true
 			}
 		}
 	}

@@ -45,11 +45,12 @@ type holding struct {
 	tally        tally
 	records      int // the entries of all claims
 	locked       int64
-	sketch       *sketch // of the keys in its ranges
-	lapses       uint32  // its transaction's, at the last one here: see stamp.go
-	topLevel     uint32  // no claim is of a later one, but for the first few:
-	unexamined   int     // those that a rollback has yet to come to
-	unmerged     int     // likewise for mergeKept
+	sketch       *sketch  // of the keys in its ranges
+	sighted      *sighted // nil unless some call may remember an edge to it
+	lapses       uint32   // its transaction's, at the last one here: see stamp.go
+	topLevel     uint32   // no claim is of a later one, but for the first few:
+	unexamined   int      // those that a rollback has yet to come to
+	unmerged     int      // likewise for mergeKept
 	unmergedSlot slot
 	gate         *gate // its table's, or the hotspot's
 	permit       permit
@@ -117,6 +118,7 @@ func (s *Shard) freeHolding(h *holding) {
 	for _, c := range h.claims {
 		s.drop(c.value)
 	}
+	h.forgetSightings()
 	s.unmerged.remove(&h.unmergedSlot)
 	if h.sketch != nil {
 		s.endBacklog(h.sketch, 0)

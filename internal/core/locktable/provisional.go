@@ -246,6 +246,7 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 			s.noteLeftInRange(h, keys, math.MaxUint32)
 		}
 	}
+	s.settleDoubts(h)
 	if uncounts {
 		freed := min(int64(before-h.tally.entries()), p.locked)
 		h.locked, t.locked = h.locked-freed, t.locked-freed

@@ -33,6 +33,8 @@ type call struct {
 	reserved []*claim
 	inTail   *claim // unless nil, it stands in a tail, and this is in table.inTails
 
+	sightings sightings
+
 	link       link
 	behind     *call // the call that it is parked on, if it is not parked on a held claim
 	followers  line  // the calls that are parked on it
@@ -294,6 +296,7 @@ func (s *Shard) keep(c *call, a *ask) {
 // want does that for what it needs too.
 func (s *Shard) want(c *call, a *ask, p *plan) {
 	c.need = append([]piece{}, p.need...)
+	c.reviewSightings()
 	s.keep(c, a)
 	if len(p.keys) > 0 && len(p.cut.cover) == 0 {
 		c.need[0].keys = c.keys

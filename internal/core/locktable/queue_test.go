@@ -575,14 +575,68 @@ func TestAnEdgeHasAnotherStampWhenACursorHasLeftItsRangeMeanwhile(t *testing.T) 
 }
 
 func TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant(t *testing.T) {
-	suite.KnownIssue(t)
 	if stamps := cursorStamps(t, func(r *rig, _ *Txn, row int64) { r.lockAs(true, 1, row) }); len(stamps) != 1 {
 		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
 	}
 }
 
-func TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable(t *testing.T) {
+func TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor(t *testing.T) {
 	suite.KnownIssue(t)
+	stamps := cursorStamps(t, func(r *rig, _ *Txn, row int64) {
+		for range mostDoubtEffort {
+			r.lockAs(true, 1, row)
+		}
+	})
+	if len(stamps) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+// There is no time to find the call for the range among those for the rows.
+func TestAnEdgeHasAnotherStampWhenACursorHasLeftItsRangeBehindThousandsOfWaiters(t *testing.T) {
+	stamps := cursorStamps(t, func(r *rig, job *Txn, row int64) {
+		for range mostDoubtEffort {
+			r.lockAs(true, 1, row)
+		}
+		r.takeRow(job, -1-row)
+		r.Unlock(job, 1, keysEvery(1, row, row+1), 0)
+		r.takeRow(job, row+1)
+	})
+	if len(stamps) != 10 {
+		t.Errorf("the stamps of an edge that lapsed ten times are %v", stamps)
+	}
+}
+
+// Its call has more blockers that scan than it can remember, and a walk comes to this one last.
+func TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors(t *testing.T) {
+	const jobs = 5
+	r := newRig(t, 100, 1<<30)
+	var cursors []*Txn
+	for i := range int64(jobs) {
+		cursors = append(cursors, r.Begin())
+		r.takeRow(cursors[i], 100*i)
+	}
+	waiter := r.Begin()
+	r.want(Waiting, r.lockRange(waiter, keyspace.Shared, 0, 1000))
+	var stamps []uint32
+	for step := range int64(5) {
+		for i, job := range cursors {
+			row := 100*int64(i) + step
+			r.takeRow(job, row+1)
+			r.lockAs(true, 1, row)
+			r.Unlock(job, 1, keysEvery(1, row, row), 0)
+			r.drain()
+		}
+		r.edgesOfEachCall(waiter, func(Edge) {})
+		e, _ := waiter.EdgeTo(cursors[jobs-1], 0)
+		stamps = append(stamps, e.Stamp)
+	}
+	if stamps = slices.Compact(stamps); len(stamps) != 1 {
+		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)
+	}
+}
+
+func TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable(t *testing.T) {
 	r, row := newRig(t, 3, 1<<30), []keyspace.Key{keyspace.Int(-5)}
 	job := r.open(Granted, keysEvery(1, 1, 4)...)
 	waiter := r.open(Waiting, keyspace.Int(2))

@@ -87,6 +87,8 @@ type Shard struct {
 		call call
 		has  []possession
 		keys []keyspace.Key
+
+		doubts doubts
 	}
 }
 
@@ -222,6 +224,7 @@ func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
 		case len(h.claims) > 0:
 			s.letGo(h, h.claims[len(h.claims)-1].value)
 			t.changeAllStamps()
+			h.forgetSightings()
 		default:
 			delete(t.byTable, h.table.id)
 			t.holdings = pop(t.holdings)

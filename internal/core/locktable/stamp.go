@@ -9,7 +9,7 @@ import (
 )
 
 // A stamp must change if its edge lapses and comes back. It should not change otherwise, or a transaction that kept giving back
-// other keys would fail every confirmation of a cycle that it is on. Nothing is kept for each edge, since a row can have thousands.
+// other keys would fail every confirmation of a cycle that it is on. Little is kept for each edge (sighting.go), since a row can have thousands.
 //
 // A transaction counts its lapses: the times that it has let go of something that anyone waited for. A claim notes that count, as of the last
 // lapse in its table, when edges to it become hard: when it is made, or when its part is kept or pinned. It takes no keys after the next lapse there.
@@ -32,8 +32,9 @@ type formerCover struct {
 // the older they are, so the longer an edge has stood, the more rarely its stamp changes for that.
 const maxFormerCovers = 8
 
-// noteLapse must come before h lets go of p.
+// noteLapse must come before h lets go of p, and settleDoubts after.
 func (h *holding) noteLapse(p *piece) {
+	h.doubtSightings(p)
 	if h.table.waiters > 0 && !h.table.wanted.conflicts(p, others(h), func(*claim, keyspace.Range) step { return stop }) {
 		h.txn.countLapse()
 		h.lapses = h.txn.lapses
@@ -46,6 +47,7 @@ func (h *holding) noteLapse(p *piece) {
 func (h *holding) noteUnlock(p *piece, all []keyspace.Key) {
 	const mostWaiters = 64
 	seen := 0
+	h.doubtSightings(p)
 	if h.table.waiters > 0 && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
 		if seen++; seen <= mostWaiters && w.call.isRange && h.staysInTheWay(&w.call.ask, all) {
 			return next
@@ -204,10 +206,15 @@ func (w *witness) look(h *holding, p piece, e *effort) {
 	})
 }
 
-// stampOf returns the stamp of the hard edge from c to h.
+// hasSteadyStamp reports whether neither c nor h has done anything yet that could change the stamp of an edge between them.
+func (c *call) hasSteadyStamp(h *holding) bool {
+	return len(c.former) == 0 && h.lapses <= h.txn.leastStamp
+}
+
+// stampOf returns the stamp of the hard edge from c to h, unless an earlier one is remembered: see sighting.go.
 func (c *call) stampOf(h *holding, e *effort) uint32 {
 	t := h.txn
-	if len(c.former) == 0 && h.lapses <= t.leastStamp {
+	if c.hasSteadyStamp(h) {
 		return c.stamp(0, t.leastStamp)
 	}
 	var best witness

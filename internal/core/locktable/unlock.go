@@ -48,6 +48,7 @@ func (s *Shard) rollBack(h *holding, level uint32, effort int) int {
 			h.topLevel = max(h.topLevel, c.level) // a rollback to an earlier level may have been left unfinished
 		}
 	}
+	s.settleDoubts(h)
 	if h.records < before {
 		s.noteLoss(h)
 	}
@@ -120,6 +121,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 			s.thin(c, lost.keys)
 		}
 	}
+	s.settleDoubts(h)
 	s.recountKeys(h, keys, before)
 	s.noteLeftInRange(h, sorted(unlocked), math.MaxUint32)
 	s.noteLoss(h)

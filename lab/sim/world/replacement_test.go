@@ -12,7 +12,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -385,7 +384,6 @@ func cycleBesideSwaps(t *testing.T, oldOwner bool) {
 // The job's replacement leaves one gap open, and prefers the lowest that another holds. Wherever that is, the other member is in its way.
 // The cycle closes half a round trip after that one has asked.
 func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
-	suite.KnownIssue(t)
 	for _, visited := range []bool{false, true} {
 		d := newBed(1, time.Millisecond)
 		d.etcd.shards[3].owner.node.Owner.Of(3).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 6, KeepGaps: true} })

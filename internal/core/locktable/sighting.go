@@ -1,0 +1,110 @@
+package locktable
+
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// The stamps of stamp.go change needlessly if a holder renews all its claims in the way after a lapse that concerned somebody else,
+// or if a replacement changes its shape. So a call also remembers a few edges that have been read, each with the stamp that it showed,
+// and shows that one for as long as the edge is known to have stood ever since. That is a stamp which the edge has had without a lapse
+// in between, so it too differs from all that came before a lapse or come after one.
+//
+// A hard edge can lapse in just two ways, and after each the edges that it may concern are looked at again, within the same step:
+//
+//  1. The holder lets go of something that the call needs: see doubtSightings.
+//  2. The call's need changes: see reviewSightings.
+//
+// What there is no time to look at is forgotten, which is always safe.
+
+// A sightedEdge has stood since it showed a stamp.
+type sightedEdge struct {
+	holder *sighted
+	stamp  uint32
+}
+
+// A sighted stands for a holding in all the sightings of it, so that they can be forgotten at once. Holdings are reused, also by other shards.
+type sighted struct{ holding *holding }
+
+func (s sightedEdge) stands() bool { return s.holder != nil && s.holder.holding != nil }
+
+// sightings are a call's. There is room for one on a suspected cycle, and one that has only been read.
+type sightings [2]sightedEdge
+
+func (h *holding) forgetSightings() {
+	if h.sighted != nil {
+		h.sighted.holding, h.sighted = nil, nil
+	}
+}
+
+// sight returns the stamp of the hard edge from c to h. An edge that is suspected of being on a cycle takes the place of another if need be.
+func (c *call) sight(h *holding, suspected bool, e *effort) uint32 {
+	at := slices.IndexFunc(c.sightings[:], func(s sightedEdge) bool { return s.stands() && s.holder == h.sighted })
+	if at < 0 {
+		stamp := c.stampOf(h, e)
+		at = slices.IndexFunc(c.sightings[:], func(s sightedEdge) bool { return !s.stands() })
+		if c.hasSteadyStamp(h) || c.inTail != nil || at < 0 && !suspected { // no lapse is noted for a call in a tail
+			return stamp
+		}
+		if at < 0 {
+			at = len(c.sightings) - 1
+		}
+		if h.sighted == nil {
+			h.sighted = &sighted{h}
+		}
+		c.sightings[at] = sightedEdge{h.sighted, stamp}
+	}
+	if suspected {
+		c.sightings[0], c.sightings[at], at = c.sightings[at], c.sightings[0], 0
+	}
+	return c.sightings[at].stamp
+}
+
+// doubts are the calls whose sightings are to be reviewed when a holder has let go, and what it takes to find and review them.
+type doubts struct {
+	calls  []*call
+	effort int
+}
+
+// mostDoubtEffort lets a scan give back a row that thousands wait for.
+const mostDoubtEffort = 16 * DefaultSlice
+
+// doubtSightings must come before h lets go of p, and settleDoubts must follow before h gains anything.
+func (h *holding) doubtSightings(p *piece) {
+	d := &h.txn.shard.scratch.doubts
+	if h.sighted != nil && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
+		d.effort++
+		if slices.ContainsFunc(w.call.sightings[:], func(s sightedEdge) bool { return s.holder == h.sighted }) {
+			d.calls, d.effort = append(d.calls, w.call), d.effort+w.call.entries
+		}
+		if d.effort > mostDoubtEffort {
+			return stop
+		}
+		return next
+	}) {
+		h.forgetSightings()
+	}
+}
+
+// settleDoubts has nothing to do if doubtSightings has run out of time.
+func (s *Shard) settleDoubts(h *holding) {
+	d := &s.scratch.doubts
+	for i := 0; i < len(d.calls) && h.sighted != nil; i++ {
+		d.calls[i].reviewSightings()
+	}
+	clear(d.calls)
+	*d = doubts{calls: d.calls[:0]}
+}
+
+// reviewSightings forgets those whose edges have lapsed. It must follow every change to the need of c.
+func (c *call) reviewSightings() {
+	for i, s := range c.sightings {
+		if !s.stands() {
+			continue
+		}
+		if _, soft, found := s.holder.holding.conflict(c.need); !found || soft {
+			c.sightings[i] = sightedEdge{}
+		}
+	}
+}
