@@ -15,4 +15,4 @@ It is still open where one step has no time for that look: over 4,096 calls wait
 
 **Cost.** 32 bytes in each waiting call and 8 in each holding. An `Unlock` or a rollback by a holder whose edges are remembered looks at up to 4,096 waiting calls or their keys.
 
-**Test.** `TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable`, `TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant` and `TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors` in `internal/core/locktable/queue_test.go`, where `TestAnEdgeHasAnotherStampWhenACursorHasLeftItsRangeBehindThousandsOfWaiters` guards the fix itself. `TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor` shows what is open.
+**Test.** `TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable`, `TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant` and `TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors` in `internal/core/locktable/queue_test.go`, where `TestAnEdgeThatIsRememberedHasAnotherStampAfterEachLapse` guards the fix itself. `TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor` shows what is open.

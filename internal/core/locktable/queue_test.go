@@ -592,18 +592,56 @@ func TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor(t *testing.T) {
 	}
 }
 
-// There is no time to find the call for the range among those for the rows.
-func TestAnEdgeHasAnotherStampWhenACursorHasLeftItsRangeBehindThousandsOfWaiters(t *testing.T) {
-	stamps := cursorStamps(t, func(r *rig, job *Txn, row int64) {
-		for range mostDoubtEffort {
-			r.lockAs(true, 1, row)
+// The holder is out of the way only for a moment, in which nobody reads the edge. The waiter may have another blocker all the while.
+func TestAnEdgeThatIsRememberedHasAnotherStampAfterEachLapse(t *testing.T) {
+	key := keysEvery(1, 50, 50)
+	lock := func(r *rig, txn *Txn, keys []keyspace.Key) uint64 {
+		r.calls++
+		r.want(Granted, r.Lock(txn, &Request{ID: r.calls, Table: 1, Mode: keyspace.Exclusive, Keys: keys, Level: 1, Holder: true, Revocable: true}))
+		return r.calls
+	}
+	for name, letGo := range map[string]func(r *rig, job *Txn, grant uint64){
+		"a rollback":   func(r *rig, job *Txn, _ uint64) { r.Rollback(job, 0) },
+		"an unlock":    func(r *rig, job *Txn, _ uint64) { r.Unlock(job, 1, key, 0) },
+		"a revocation": func(r *rig, job *Txn, grant uint64) { r.Revoke(job, grant) },
+	} {
+		for _, crowd := range []int{0, mostDoubtEffort} { // which leaves no time to find the waiter
+			r := newRig(t, 100, 1<<30)
+			job, waiter := r.Begin(), r.Begin()
+			grant := lock(r, job, key)
+			for range crowd {
+				r.want(Waiting, r.lock(r.Begin(), keyspace.KeyShare, key...))
+			}
+			r.want(Waiting, r.lockRange(waiter, keyspace.Exclusive, 0, 100))
+			var stamps []uint32
+			for range 4 {
+				e, _ := waiter.EdgeTo(job, 0)
+				stamps = append(stamps, e.Stamp)
+				letGo(r, job, grant)
+				grant = lock(r, job, key)
+			}
+			if len(slices.Compact(slices.Clone(stamps))) != 4 {
+				t.Errorf("with %s and %d others, the stamps are %v", name, crowd, stamps)
+			}
 		}
-		r.takeRow(job, -1-row)
-		r.Unlock(job, 1, keysEvery(1, row, row+1), 0)
-		r.takeRow(job, row+1)
-	})
-	if len(stamps) != 10 {
-		t.Errorf("the stamps of an edge that lapsed ten times are %v", stamps)
+	}
+
+	r := newRig(t, 3, 1<<30)
+	r.limits.ExactLimit = 100
+	r.open(Granted, keyspace.Int(2))
+	job, waiter := r.open(Granted, key...), r.Begin()
+	r.want(Waiting, r.lock(waiter, keyspace.Exclusive, keysEvery(1, 1, 4)...))
+	var stamps []uint32
+	for range 4 {
+		r.Keep(waiter, lock(r, waiter, keysEvery(1, 60, 60)))
+		r.drain()
+		e, _ := waiter.EdgeTo(job, 0)
+		stamps = append(stamps, e.Stamp)
+		r.Rollback(waiter, 0)
+		r.drain()
+	}
+	if len(slices.Compact(slices.Clone(stamps))) != 4 {
+		t.Errorf("with a replacement that shrinks, the stamps are %v", stamps)
 	}
 }
 
