@@ -605,7 +605,7 @@ func TestAnEdgeThatIsRememberedHasAnotherStampAfterEachLapse(t *testing.T) {
 		"an unlock":    func(r *rig, job *Txn, _ uint64) { r.Unlock(job, 1, key, 0) },
 		"a revocation": func(r *rig, job *Txn, grant uint64) { r.Revoke(job, grant) },
 	} {
-		for _, crowd := range []int{0, mostDoubtEffort} { // which leaves no time to find the waiter
+		for _, crowd := range []int{0, 2 * mostDoubtEffort} { // which leaves no time to find the waiter
 			r := newRig(t, 100, 1<<30)
 			job, waiter := r.Begin(), r.Begin()
 			grant := lock(r, job, key)
