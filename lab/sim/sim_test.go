@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-
 )
 
 var seeds = flag.Int("seeds", 300, "how many seeds to try")
