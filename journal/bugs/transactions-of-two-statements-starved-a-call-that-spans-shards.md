@@ -1,6 +1,6 @@
 # Transactions of two statements starved a call that spans shards
 
-Ids: none (found later). State: fixed, but for [two cases](a-call-that-spans-shards-can-still-starve.md).
+Ids: none (found later). State: fixed. [Two further cases](a-call-that-spans-shards-can-still-starve.md) have their own file.
 
 **Found by** a tester of the running system.
 

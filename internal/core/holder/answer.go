@@ -149,6 +149,9 @@ func (h *Holder) forgetAnswers(r *request) {
 
 func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 	c, p := r.call, r.part
+	if r.former != 0 && reply.Status != wire.Status_STAGED {
+		h.withdrawFormer(r)
+	}
 	switch {
 	case r.granted:
 	case reply.Status == wire.Status_OK:
@@ -161,7 +164,7 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 			return
 		}
 		if reply.InsisterHasGone {
-			p.inPlaceOf = 0
+			p.inPlaceOf, c.vainSteps = 0, c.vainSteps+1
 		}
 		if whole := h.granted(r, reply); whole {
 			h.proceed(c)
@@ -170,6 +173,9 @@ func (h *Holder) lockAnswered(r *request, reply *wire.Reply) {
 		if p.next+1 < p.to {
 			p.next++
 			h.transmit(r)
+		}
+		if p.next+1 == p.to {
+			h.withdrawFormer(r)
 		}
 	case reply.Status == wire.Status_DEADLOCK:
 		if victim := h.isTimely(r.branch.shard.link, reply) && h.judged(c, reply.Probe); !victim {

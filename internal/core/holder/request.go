@@ -11,26 +11,28 @@ import (
 
 // A request is something that a branch's shard has yet to answer. It can outlive the call that made it.
 type request struct {
-	branch    *branch
-	call      *Call // nil if nobody waits for the answer
-	part      *part // of that call, if it asks for locks
-	op        wire.Op
-	id        uint64
-	level     uint32
-	since     clock.Time // when it last left, or else when it was made
-	leftAlone bool       // as its transaction's only request, so no QUEUED is owed for it
-	sent      bool
-	putOff    bool  // it waits for credit
-	alone     bool  // it is the first that its transaction has asked, in its only call
-	opensCall bool  // it is the first that its call has out
-	passive   bool  // see span.go
-	granted   bool  // provisionally, on the present connection
-	repeated  bool  // it has been sent again, and may have been granted the first time
-	hurried   bool  // it has been sent again after a verdict, and all its chunks pass a burst: see waiting.go
-	givenUp   bool  // it is being withdrawn, and its grant can no longer win the race
-	locked    int64 // the weight that it showed
-	tooSlow   uint8 // how many of its answers in a row have taken longer than their leases
-	reserve   tally // keys of a sharded table that it may yet be granted
+	branch       *branch
+	call         *Call // nil if nobody waits for the answer
+	part         *part // of that call, if it asks for locks
+	op           wire.Op
+	id           uint64
+	level        uint32
+	since        clock.Time // when it last left, or else when it was made
+	leftAlone    bool       // as its transaction's only request, so no QUEUED is owed for it
+	sent         bool
+	putOff       bool   // it waits for credit
+	alone        bool   // it is the first that its transaction has asked, in its only call
+	opensCall    bool   // it is the first that its call has out
+	passive      bool   // see span.go
+	granted      bool   // provisionally, on the present connection
+	repeated     bool   // it has been sent again, and may have been granted the first time
+	hurried      bool   // it has been sent again after a verdict, and all its chunks pass a burst: see waiting.go
+	givenUp      bool   // it is being withdrawn, and its grant can no longer win the race
+	locked       int64  // the weight that it showed
+	tooSlow      uint8  // how many of its answers in a row have taken longer than their leases
+	awaitsChunks bool   // its withdrawal is left to the request whose former it is
+	former       uint64 // unless 0, the id of the grant that it is to replace, whose withdrawal has not left
+	reserve      tally  // keys of a sharded table that it may yet be granted
 
 	keys []byte // packed: those of a COUNT, or of an UNLOCK, whose table is that of reserve
 }
@@ -284,7 +286,9 @@ func (r *request) describeKeys(out *wire.Request) {
 	out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
 	out.Part, out.More = uint32(p.next-p.from), p.next+1 < p.to
 	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
-	out.InPlaceOf = p.inPlaceOf
+	if !out.More {
+		out.InPlaceOf = p.inPlaceOf
+	}
 	out.Revocable = !c.spans || c.op == wire.Op_LOCK_AVAILABLE
 	if c.spans || c.op == wire.Op_LOCK_AVAILABLE {
 		out.Call = c.serial
@@ -386,7 +390,10 @@ func (h *Holder) withdraw(r *request) {
 		r.setGranted(false)
 		r.op = wire.Op_WITHDRAW
 		r.countWithdrawal(+1)
-		h.transmit(r)
+		h.withdrawFormer(r)
+		if !r.awaitsChunks {
+			h.transmit(r)
+		}
 	}
 }
 

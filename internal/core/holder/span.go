@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
@@ -39,6 +40,7 @@ type span struct {
 	longWaits, deepWaits  int
 	rangeWaits            int // for ranges that were asked for
 	gaveWay               int
+	vainSteps, vainRuns   int        // see giveWay
 	heededIn              uint64     // the epoch of the owner that said so
 	swapped               bool       // a lead that needed a replacement has been granted
 	swaps                 int        // how often
@@ -319,25 +321,49 @@ func (h *Holder) giveWay(c *Call, r *request) {
 	if h.config.StepsAsideAtOnce {
 		c.gaveWay = max(c.gaveWay, maxGiveWays+1)
 	}
-	if p := r.part; c.gaveWay > maxGiveWays && c.canStepAside(p) {
+	// Two calls can go on stepping aside for parts that the other has just withdrawn. Each run of that may be twice as long as the last,
+	// since it also happens by chance, and to give back all parts at fixed intervals would starve a call among many.
+	if c.vainSteps > (len(c.parts)+maxGiveWays)<<c.vainRuns {
+		c.vainSteps, c.vainRuns = 0, c.vainRuns+1
+		h.giveWayWholly(c, r)
+	} else if p := r.part; c.gaveWay > maxGiveWays && c.canStepAside(p) {
 		h.stepAside(c, p)
 	} else {
 		h.giveWayWholly(c, r)
 	}
 }
 
-// canStepAside leaves out a part of several chunks, which cannot be asked for in one step.
+// The cycle stands while the chunks of a part that steps aside are sent again, each in a round trip of its own. A full one takes
+// about a millisecond however short the route.
+const longestStepAside, chunkTime = wire.CycleBound / 8, time.Millisecond
+
+// canStepAside leaves out a part of several chunks that has coarsened, since its range stays.
 func (c *Call) canStepAside(p *part) bool {
-	return !c.leadOnly && !c.swapped && p.from+1 == p.to && p.request.branch.shard.bound
+	s, more := p.request.branch.shard, time.Duration(p.to-p.from-1)
+	if c.leadOnly || c.swapped || !s.bound {
+		return false
+	}
+	return more == 0 || len(p.answer.ranges) == 0 && more*(s.link.distance()+chunkTime) <= longestStepAside
 }
 
 // stepAside asks for p again, and then gives back its grant. The owner takes the two as one: see locktable.StepAside.
 func (h *Holder) stepAside(c *Call, p *part) {
 	old := p.request
-	p.inPlaceOf, p.contended = old.id, false
+	p.inPlaceOf, p.contended, c.txn.steppedAside = old.id, false, true
 	h.askPart(c, p, false) // a shard that is bound refuses nothing
 	h.letIn(old.branch)
+	if p.from+1 < p.to {
+		old.awaitsChunks, p.request.former = true, old.id
+	}
 	h.withdrawPart(c, old)
+}
+
+// withdrawFormer sends the withdrawal that has waited for the last chunk of r. It must also follow if that will never leave.
+func (h *Holder) withdrawFormer(r *request) {
+	if i, found := r.branch.findRequest(r.former); found {
+		h.transmit(r.branch.requests[i])
+	}
+	r.former = 0
 }
 
 func (p *part) stepsAside() bool { return p.inPlaceOf != 0 }
@@ -381,8 +407,9 @@ func (h *Holder) tellKept(t *Txn) {
 
 // tellKeptEarly is for a transaction that may be about to wait. If its client fails, no owner can ask whether a provisional grant
 // is kept, so a cycle through that grant would stand until the lease ends. The default lease ends in time.
+// Nor does an owner ask for the sake of a passive part, once t has stepped aside there.
 func (h *Holder) tellKeptEarly(t *Txn) {
-	if h.config.Lease > DefaultLease {
+	if h.config.Lease > DefaultLease || t.steppedAside {
 		h.tellKept(t)
 	}
 }

@@ -71,6 +71,7 @@ type Txn struct {
 
 	watched      bool
 	changed      bool // it gained a lock or a call while another call was out, which can close a cycle
+	steppedAside bool // see tellKeptEarly
 	failedBeside bool // a call has failed beside those that are out, and may have left a range of which their owners know nothing
 	tracker      *deadlock.Tracker
 	inLine       bool // it is in Holder.probeLine

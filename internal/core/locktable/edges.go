@@ -119,7 +119,7 @@ func (w *Walk) beginCall(t *Txn) {
 }
 
 func (c *call) needsTheSame(o *call) bool {
-	return c.holding == o.holding && slices.EqualFunc(c.need, o.need, samePiece)
+	return c.holding == o.holding && (c.passive || !o.passive) && slices.EqualFunc(c.need, o.need, samePiece)
 }
 
 // readCall searches for the holders in the way of w.ahead. If there is none, it moves on to the call ahead of that one.

@@ -236,7 +236,8 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	}
 	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
 	// unless it has let go of them or folded them into a range.
-	uncounts := p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, func(c *call) bool { return c.holding == h && !c.passive })
+	hasMetThem := func(c *call) bool { return c.holding == h && !c.passive && (c.age != 0 || len(c.folded) > 0) }
+	uncounts := p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, hasMetThem)
 	for _, c := range lost {
 		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
@@ -311,11 +312,18 @@ func (s *Shard) StepAside(t *Txn, id uint64) Turn {
 	defer s.Ration(s.rationed)
 	s.Ration(false) // the call is another's
 	s.takeBack(t, id)
-	if !waits {
+	if !waits || c.passive {
 		return Turn{age: age, Needless: true}
 	}
 	s.look(c)
 	return Turn{age: age, behind: weak.Make(c)}
+}
+
+// noteInsister prefers a call that can be granted to a passive one.
+func (p *provision) noteInsister(c *call) {
+	if w := p.insister.Value(); !c.passive || w == nil || w.holding == nil {
+		p.insister = weak.Make(c)
+	}
 }
 
 // A Turn is what a part keeps when it steps aside. The zero value is that of any other request.
@@ -323,7 +331,7 @@ type Turn struct {
 	age    uint64
 	behind weak.Pointer[call]
 
-	Needless bool // the call that insisted had ended
+	Needless bool // the call that insisted had ended, or is passive
 }
 
 // passerAhead returns the call for which c has stepped aside, while that waits for another holder. Readers share their keys,
@@ -368,7 +376,7 @@ func (s *Shard) goOnInsisting(in *insistence, e effort) (over bool) {
 	c, last := in.call, (*claim)(nil)
 	over = c.holding == nil || in.search.run(&c.holding.table.held, c.need, &e, func(held *claim, _ keyspace.Range) {
 		if held != last && held.holding != c.holding && held.soft() {
-			held.provision().insister = weak.Make(c)
+			held.provision().noteInsister(c)
 			s.config.Contested(held.holding.txn, held.part, true)
 		}
 		last = held

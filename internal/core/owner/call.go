@@ -60,7 +60,7 @@ func (o *Owner) call(l *Link, s *shard, rec *record, r *wire.Request) {
 	if r.InPlaceOf != 0 {
 		turn := s.locks.StepAside(rec.locks, r.InPlaceOf)
 		req, _ = o.parse(s, r) // likewise
-		req.Turn = turn
+		req.Turn, rec.steppedAside = turn, true
 	}
 	switch r.Op {
 	case wire.Op_COUNT:

@@ -37,21 +37,22 @@ type record struct {
 	weight weight
 	ending *task // set while it is being released, if that takes several steps
 
-	holds      bool // it has been granted something
-	mayYield   bool
-	letGo      bool            // its latest wait ended while its shard had a wake queue
-	settlement bool            // it has locked settlementKeys
-	said       locktable.State // by its client, last
-	root       deadlock.Root   // by its word too: where the chain ends in which it is stuck, unless that is itself
-	timer      timer
-	reported   reading // its latest PROGRESS left before this; and it has been granted nothing since
-	asking     asking
-	wantedBy   *wire.Wait // whom its client was told of, since its state last changed
-	heldUp     *wire.Wait // whom its client was last told of, until it answers with YIELD
-	watches    []watch    // of those that have yielded to it
-	places     *places    // where they did; nil until one is named
-	timesLetGo uint32     // by a rollback or an unlock
-	inquiries  uint32     // how many DOES_IT_WAIT it may yet answer
+	holds        bool // it has been granted something
+	mayYield     bool
+	steppedAside bool
+	letGo        bool            // its latest wait ended while its shard had a wake queue
+	settlement   bool            // it has locked settlementKeys
+	said         locktable.State // by its client, last
+	root         deadlock.Root   // by its word too: where the chain ends in which it is stuck, unless that is itself
+	timer        timer
+	reported     reading // its latest PROGRESS left before this; and it has been granted nothing since
+	asking       asking
+	wantedBy     *wire.Wait // whom its client was told of, since its state last changed
+	heldUp       *wire.Wait // whom its client was last told of, until it answers with YIELD
+	watches      []watch    // of those that have yielded to it
+	places       *places    // where they did; nil until one is named
+	timesLetGo   uint32     // by a rollback or an unlock
+	inquiries    uint32     // how many DOES_IT_WAIT it may yet answer
 
 	waiting      []waitingCall // by id
 	picks        []*wire.Picks

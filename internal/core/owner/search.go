@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"time"
 
 	"rowlock/internal/clock"
@@ -98,8 +100,16 @@ func (o *Owner) shortcut(rec *record, p *wire.Probe) (_ locktable.Edge, closes b
 
 // readEdges takes one step of a walk. It returns scratch space that is valid until the next call.
 func (o *Owner) readEdges(rec *record, walk *locktable.Walk) []locktable.Edge {
-	o.edges = walk.Step(rec.locks, o.edges[:0])
+	o.edges = slices.DeleteFunc(walk.Step(rec.locks, o.edges[:0]), func(e locktable.Edge) bool {
+		return e.Soft && o.stepsAsideInTime(recordOf(e.Blocker)) && rec.waitingCall(e.Call).passive
+	})
 	return o.edges
+}
+
+// stepsAsideInTime reports whether a passive part need have no edge to the provisional grants of rec. It could not be granted if rec
+// stepped aside, and will have the edge when it can. If the call of rec returns first, its client says so before it waits again.
+func (o *Owner) stepsAsideInTime(rec *record) bool {
+	return rec.steppedAside && rec.client != nil && !o.isNearlySilent(rec.client)
 }
 
 // readEdgesForProbes is readEdges at the expense of the allowance. A slice that finds few edges can still have been a whole one.

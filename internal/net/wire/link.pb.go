@@ -1341,7 +1341,7 @@ type Reply struct {
 	Next bool `protobuf:"varint,83,opt,name=next,proto3" json:"next,omitempty"`
 	// CONTESTED: that wait is on a cycle. The client must give the part back, or else say that it is kept.
 	Insists bool `protobuf:"varint,81,opt,name=insists,proto3" json:"insists,omitempty"`
-	// OK, for a request with in_place_of: the call that had insisted waits no more.
+	// OK, for a request with in_place_of: the call that had insisted waits no more, or is passive.
 	InsisterHasGone bool `protobuf:"varint,260,opt,name=insister_has_gone,json=insisterHasGone,proto3" json:"insister_has_gone,omitempty"`
 	// WITHDRAWN: a revocable grant came first, and stands unless the client withdraws that too.
 	Stands bool `protobuf:"varint,84,opt,name=stands,proto3" json:"stands,omitempty"`

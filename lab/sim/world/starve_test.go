@@ -398,16 +398,84 @@ func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *te
 }
 
 func TestNorDoesItIfTheirStatementsSpanShardsToo(t *testing.T) {
-	suite.KnownIssue(t)
 	if err := (twoSteps{workers: 100, rows: 100_000, keys: 3, table: inSharded}).among(newBed(1, time.Millisecond), lockSharded); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestNorDoesItIfAPartHasThousandsOfKeys(t *testing.T) {
-	suite.KnownIssue(t)
 	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}
 	if err := w.among(newBed(1, time.Millisecond), lockInTwoTables(2000)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestNorDoesItIfThoseKeysTakeLongToSend(t *testing.T) {
+	suite.KnownIssue(t)
+	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: time.Second}
+	if err := w.among(newBed(1, 50*time.Millisecond), lockInTwoTables(9500)); err != nil {
+		t.Error(err)
+	}
+}
+
+// steppingAside has a job ask for so many keys of table 3 and one of table 4. The holder of that one then asks for the job's first key, and releases.
+func (d *bed) steppingAside(keys int, then func(error)) (job *txn, call *holder.Call) {
+	d.StepsAsideAtOnce = true
+	client := d.AddClient(holder.DefaultLease)
+	d.run(100 * time.Millisecond)
+	job, call, worker := d.begin(client), new(holder.Call), d.begin(d.Clients[1])
+	d.take(worker, 4, 0)
+	job.start(call, call.SetLockAll(64, []holder.Request{
+		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(0, keys)}, {Table: 4, Mode: keyspace.Exclusive, Keys: consecutive(0, 1)},
+	}), then)
+	d.run(30 * time.Millisecond)
+	worker.lock(3, keyspace.Exclusive, 0, func(error) { d.After(time.Millisecond, worker.release) })
+	return job, call
+}
+
+func TestAPartOfThousandsOfKeysThatStepsAsideCountsOnce(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	job, _ := d.steppingAside(5000, ignore)
+	if d.run(time.Second); job.Locked() != 5001 {
+		t.Errorf("5001 keys weigh %d", job.Locked())
+	}
+}
+
+func TestItLeavesNothingWheneverItsCallIsWithdrawnOrItsConnectionBreaks(t *testing.T) {
+	for after := time.Duration(0); after < 25*time.Millisecond; after += 1400 * time.Microsecond {
+		for _, breaks := range []bool{false, true} {
+			d, waits, outcome := newBed(1, time.Millisecond), true, error(nil)
+			job, call := d.steppingAside(5000, func(err error) { waits, outcome = false, err })
+			if breaks {
+				d.After(after, func() { d.sever(job.client) })
+			} else {
+				job.client.After(after, func() { job.client.Holder.Withdraw(call, job.client.Clock()) })
+			}
+			d.run(time.Second)
+			if entries := d.entries(job, 3); waits || outcome == nil && entries != 5000 || outcome != nil && (breaks || entries != 0) {
+				t.Errorf("after %v, with a break %t: it waits %t, has returned %v and has %d entries", after, breaks, waits, outcome, entries)
+			}
+		}
+	}
+}
+
+// A passive part has no edge to the provisional grants of one that steps aside. It must have one when they have been kept.
+func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.T) {
+	for _, wordIsLost := range []bool{false, true} {
+		d := newBed(1, time.Millisecond)
+		idle, other, call, key := d.begin(d.Clients[2]), d.begin(d.Clients[3]), new(holder.Call), consecutive(0, 1)
+		d.take(idle, 2, 0)
+		d.take(other, 5, 0)
+		job, _ := d.steppingAside(1, ignore)
+		d.run(100 * time.Millisecond)
+		other.start(call, call.SetLockAll(64, []holder.Request{{Table: 2, Mode: keyspace.Exclusive, Keys: key}, {Table: 3, Mode: keyspace.Exclusive, Keys: key}}), ignore)
+		if wordIsLost {
+			d.Partition(job.client.Host, d.etcd.shards[3].owner.node.Host, 50*time.Millisecond)
+			d.After(30*time.Millisecond, func() { d.sever(job.client) })
+		}
+		job.lock(5, keyspace.Exclusive, 0, ignore)
+		if d.run(2 * time.Second); job.lost() == other.lost() {
+			t.Errorf("with the word lost %t, the job is a victim %t, and the other %t", wordIsLost, job.lost(), other.lost())
+		}
 	}
 }
