@@ -1,6 +1,6 @@
 # Long transactions that enter by `TryLock`, and end now and then, still keep a gate shut
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** This is what is left of [the gate that was shut for good](long-transactions-shut-a-gate-for-good.md). By reading, each holder that ends makes the jam seem to drain, and its successor is not kept out. That leaves the one call in 5 s, whose clock starts again whenever nobody is outside.
 
-**Fix.** Not tried. The gate could keep the time of its last admission while nobody is outside. That would not shorten the waits of many newcomers.
+**Fix.** The end of a holder that came in by `TryLock` no longer counts as draining. And the clock of 5 s stands still while nobody is outside, and goes on with the next call.
 
-**Test.** `TestSoItDoesThoughThatCallerIsImpatient` in `internal/core/locktable/convoy_test.go` shows the clock. The long waits have no test.
+**Cost.** Newcomers still wait until the holders' present waits have ended. On the tester's load, where one takes 3 to 5 s, the longest wait was 4 to 12 s in six runs, and the impatient caller got in at its first or second try in four of four.
+
+**Test.** `TestSoItDoesThoughThatCallerIsImpatient` in `internal/core/locktable/convoy_test.go`, and `TestNorDoThoseThatEnterByTryLockAndEndNowAndThen` in `lab/sim/world/gate_test.go`.

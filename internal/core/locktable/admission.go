@@ -25,6 +25,7 @@ import (
 //
 // All that assumes that those who get through their deep waits will finish. Long transactions only go on to their next statement.
 // So once calls have been outside for a second in which no such holder has finished, each that gets through a wait ceases to count.
+// The end of one that came in by TryLock shows no draining, for no gate keeps its successor out.
 // And whatever keeps a gate shut, its oldest call is let in after five seconds in which nobody was.
 //
 // A gate that nobody leaves is opened by the owner's clock: see tick. A jam among a few keys gets a gate of its own
@@ -54,7 +55,7 @@ type gate struct {
 	rest, rested int // ticks between two trials, and since the last
 
 	undrained int32 // ticks with deep waits since a holder that had been in one finished, up to drainTicks
-	shut      int32 // ticks since a call was let in
+	shut      int32 // ticks with calls outside since one was let in
 }
 
 type gateBounds struct {
@@ -171,7 +172,7 @@ func (s *Shard) uncount(h *holding) {
 	if g.permits >= g.few {
 		g.rest = 0
 	}
-	if h.wasDeep {
+	if h.wasDeep && !h.wentRound {
 		g.undrained = 0
 	}
 	s.letInTo(h.table)
@@ -246,7 +247,7 @@ func (c *call) countOutside(n int) {
 		s.closed.add(g, &g.slot)
 	} else {
 		s.closed.remove(&g.slot)
-		g.closedTicks, g.shut = 0, 0
+		g.closedTicks = 0
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
-
-	"rowlock/lab/suite"
 )
 
 // A transaction that is tried again and again, and joins a chain of waiters each time, is no jam.
@@ -61,7 +59,6 @@ func TestAJamThatNeverChangesStillLetsTheOldestIn(t *testing.T) {
 
 // The caller gives up after three seconds, and tries again.
 func TestSoItDoesThoughThatCallerIsImpatient(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 10, 1<<30)
 	r.jam()
 	for range 10 {

@@ -57,6 +57,7 @@ type holding struct {
 	leftOut      bool  // a replacement may have been planned around a grant that is not kept: see coarsen
 	counted      State // as it counts in its table: Long for not at all
 	wasDeep      bool  // it has been in a deep wait
+	wentRound    bool  // its first call could not wait, and so was not kept out
 	lingers      bool  // it has outlasted a jam, and counts no more: see admission.go
 }
 

@@ -219,6 +219,9 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	if r.Passive {
 		return s.tryPassive(h, a, p, r.ID)
 	}
+	if len(h.claims) == 0 {
+		h.wentRound = r.NoWait
+	}
 	if !r.NoWait && !h.txn.holder {
 		h.permit = noPermit
 		if h.table.standsBy(0) {
