@@ -106,13 +106,7 @@ func TestAShardMovesQuicklyThoughWaitingCallsNameAKeyOfThousandsOfParts(t *testi
 	for id := uint64(calls + 1); id <= 2*calls; id++ {
 		r.want(Waiting, r.Lock(txn, &Request{ID: id, Table: 1, Mode: keyspace.Exclusive, Keys: intKeys([]int{0, 1}), Revocable: true}))
 	}
-	took := time.Hour
-	for i := 0; i < 5 && took > 500*time.Millisecond; i++ { // a busy machine can delay any one
-		began := time.Now()
-		r.move()
-		took = min(took, time.Since(began))
-	}
-	if took > 500*time.Millisecond {
+	if took := busyFor(func() { r.move() }); took > 500*time.Millisecond {
 		t.Errorf("it took %v", took)
 	}
 }
