@@ -19,6 +19,7 @@ const (
 type pulse struct {
 	host   int32
 	lease  time.Duration // 0 unless it said
+	ticked clock.Time    // its last sign of life
 	until  clock.Time    // when its next tick was due, or it ended
 	dead   bool
 	lapsed clock.Time // by when every owner must have ended its lease, as of the last search; else never
@@ -30,7 +31,7 @@ type pulses map[int]*pulse
 func (ps pulses) note(e *history.Event) {
 	switch p := ps[e.Source]; {
 	case e.Kind == history.Tick && e.Host != 0:
-		ps[e.Source] = &pulse{host: e.Host, lease: e.Lease, until: e.At.Latest.Add(history.TickEvery), lapsed: never}
+		ps[e.Source] = &pulse{host: e.Host, lease: e.Lease, ticked: e.At.Earliest, until: e.At.Latest.Add(history.TickEvery), lapsed: never}
 	case e.Kind == history.End && e.Outcome != history.OK:
 		delete(ps, e.Source) // it may have run on
 	case e.Kind == history.End && p != nil:
@@ -46,21 +47,32 @@ func (c *Checker) leaseOf(p *pulse) time.Duration {
 	return cmp.Or(c.config.Lease, defaultLease)
 }
 
-// mayBeSilent reports whether an owner can have kept t's locks during p though it had not heard its client for the default lease (rule 14).
-// That takes a death or faults that outlast a harmless break, and a longer lease or else a move, during which a lease does not run.
-func (c *Checker) mayBeSilent(t *txn, p period) bool {
+// mayBeSilent reports whether an owner can have kept t's locks during p, and by a given time, though it had not heard its client for the
+// default lease (rule 14). That takes a longer lease, and a death or faults that have by then outlasted a harmless break.
+//
+// A move stretches any lease, which is the known issue of TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove. A history
+// does not show moves, and a node's fault can cause them. But the client itself must then have failed for that long.
+func (c *Checker) mayBeSilent(t *txn, p period, by clock.Time) bool {
 	pulse := c.pulses[t.source]
-	p.from = p.from.Add(-defaultLease)
-	dead := pulse != nil && pulse.dead
-	own, nodes, lasted := dead, false, c.config.Stalls
+	p = period{p.from.Add(-defaultLease), min(p.to, by)}
+	var own, nodes time.Duration
+	if pulse != nil && pulse.dead && pulse.ticked <= p.to {
+		own = p.to.Sub(pulse.ticked) + onset
+	}
 	for _, s := range c.stalls {
-		if (s.host == 0 || s.host == t.host) && s.overlaps(p) {
-			own, nodes = own || s.host != 0, nodes || s.host == 0
-			lasted += min(s.to, p.to, c.now).Sub(s.from) + onset
+		switch lasted := min(s.to, p.to, c.now).Sub(s.from) + onset; {
+		case !s.overlaps(p):
+		case s.host == 0:
+			nodes += lasted
+		case s.host == t.host:
+			own += lasted
 		}
 	}
-	long := c.leaseOf(pulse) > defaultLease
-	return (dead || lasted > harmlessBreak) && (long && (own || nodes) || own && (nodes || c.config.Moves))
+	outlasts := func(faults time.Duration) bool { return faults > 0 && faults+c.config.Stalls > harmlessBreak }
+	if c.leaseOf(pulse) > defaultLease {
+		return outlasts(own + nodes)
+	}
+	return outlasts(own) && (nodes > 0 || c.config.Moves)
 }
 
 // silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.

@@ -62,7 +62,7 @@ func (c *Checker) isPossible(victim *txn, waits [][2]history.TxnID, unlisted int
 			return false
 		}
 		var span period
-		t, span = c.waitFor(t, w[1])
+		t, span = c.waitFor(t, w[1], by)
 		if t == nil {
 			return false
 		}
@@ -73,23 +73,24 @@ func (c *Checker) isPossible(victim *txn, waits [][2]history.TxnID, unlisted int
 }
 
 // waitFor returns the transaction of that name if t may have waited for it, and from when to when.
-func (c *Checker) waitFor(t *txn, id history.TxnID) (holder *txn, span period) {
+func (c *Checker) waitFor(t *txn, id history.TxnID, by clock.Time) (holder *txn, span period) {
 	span = period{never, 0}
 	for _, k := range t.waits {
 		for b := range k.blockers {
 			if b.txn.id == id && k.queues() {
-				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(c.possiblyOut(k).to, b.txn.gone))}
+				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(c.possiblyOut(k, by).to, b.txn.gone))}
 			}
 		}
 	}
 	return holder, span
 }
 
-// possiblyOut is when k may have been on a victim's cycle. By rule 13 that ends when it returns, though its owner may hear of that later.
+// possiblyOut is when k may have been on the cycle of a victim that was told by a given time.
+// By rule 13 that ends when it returns, though its owner may hear of that later.
 // A silent client is not asked, an owner of version 0.1.0 does not ask, and a caller of the public API is not its transaction's client.
-func (c *Checker) possiblyOut(k *call) period {
+func (c *Checker) possiblyOut(k *call, by clock.Time) period {
 	p := k.possiblyWaiting()
-	if k.answer != nil && k.answer.At.Latest < p.to && !c.config.OldOwners && k.txn.via == "" && !c.mayBeSilent(k.txn, p) {
+	if k.answer != nil && k.answer.At.Latest < p.to && !c.config.OldOwners && k.txn.via == "" && !c.mayBeSilent(k.txn, p, by) {
 		p.to = k.answer.At.Latest
 	}
 	return p
@@ -102,7 +103,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if (holding == nil || c.possiblyHeldDuring(holding, k) || c.mayBeStranded(holding, k)) && k.search != search && c.possiblyOut(k).overlaps(wait) && k.firstBlocker() != nil {
+			if (holding == nil || c.possiblyHeldDuring(holding, k) || c.mayBeStranded(holding, k, wait.to)) && k.search != search && c.possiblyOut(k, wait.to).overlaps(wait) && k.firstBlocker() != nil {
 				k.search, ring = search, append(ring, k)
 			}
 		}
@@ -120,7 +121,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 				visit(b.txn, b)
 			default:
 				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool {
-					return c.possiblyHeldDuring(b, k) || !k.isOnlyCall() && c.mayBeStranded(b, k) // rule 2
+					return c.possiblyHeldDuring(b, k) || !k.isOnlyCall() && c.mayBeStranded(b, k, wait.to) // rule 2
 				})
 			}
 			first = cmp.Or(first, b.txn)
@@ -154,9 +155,10 @@ func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
 }
 
 // mayBeStranded reports whether cl may be a part of k's own call, which a silent client cannot give back.
-func (c *Checker) mayBeStranded(cl *claim, k *call) bool {
+// That is the known issue of TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent.
+func (c *Checker) mayBeStranded(cl *claim, k *call, by clock.Time) bool {
 	isPart := cl.call == k && k.table.id.IsSharded() || cl.call != k && k.joined() && cl.together == k.together
-	return isPart && cl.kind != reach && c.mayBeSilent(k.txn, k.possiblyWaiting())
+	return isPart && cl.kind != reach && c.mayBeSilent(k.txn, k.possiblyWaiting(), by)
 }
 
 // isOnlyCall reports whether k's transaction has made no other call.

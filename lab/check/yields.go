@@ -105,12 +105,19 @@ func (c *Checker) hadReturned(w *call, by clock.Time) bool {
 
 // wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.
 func (c *Checker) wasStuck(k *call, wait period) bool {
-	named, away := k.answer.Terms.Obstacle, c.config.Moves || c.faultNear(wait, outage)
+	// A shard can be away for a client only through a move, a node's fault, or a fault of that client's own.
+	away := func(t *txn) bool {
+		felt := func(s stall) bool {
+			return (s.host == 0 || t.host == 0 || s.host == t.host) && s.overlaps(period{wait.from.Add(-outage), wait.to})
+		}
+		return c.config.Moves || slices.ContainsFunc(c.stalls, felt)
+	}
+	named := k.answer.Terms.Obstacle
 	if named == (history.TxnID{}) {
-		return away || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
+		return away(k.txn) || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
 	}
 	long := func(t *txn) bool {
-		return away || wait.to.Sub(t.began) >= longAfter ||
+		return away(t) || wait.to.Sub(t.began) >= longAfter ||
 			slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.entries > h.table.Budget })
 	}
 	obstacle := c.seekBehind(k.requests(), func(t *txn) bool { return t.id == named })
