@@ -264,6 +264,11 @@ func (r *run) ClientStepped(c *world.Client) {
 			t.refusedAt = r.Now
 		}
 	}
+	for _, t := range r.open {
+		if t.firstKey == 0 && t.Locked() > t.Carried {
+			t.firstKey = r.Now
+		}
+	}
 	r.checkBeliefs()
 }
 

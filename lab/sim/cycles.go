@@ -49,7 +49,7 @@ func (r *run) findEdges() {
 				h.txn.involved = r.version + 1
 				h.txn.noteBlocks(w.ask, shard)
 				h.txn.inWay[h.table] |= h.all & w.need.all
-				soft := !h.firm().conflicts(w.need)
+				soft := !v.firm(h).conflicts(w.need)
 				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
 					edges, fresh = append(edges, edge{w.ask, h.txn, shard, old[i].since, soft}), fresh || soft != old[i].soft
 				} else if i := slices.IndexFunc(w.ask.earlier, func(e edge) bool { return e.holder == h.txn }); i >= 0 {
@@ -68,7 +68,8 @@ func (r *run) findEdges() {
 	}
 }
 
-// isHard reports whether e can end only with a victim. A silent client cannot give a part back (rule 2).
+// isHard reports whether e can end only with a victim. A silent client cannot give a part back (rule 2). That its call may still
+// be waiting then is the known issue of TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent.
 func (r *run) isHard(e edge) bool { return !e.soft || e.holder.isOutOfReach(e.shard, r.Now) }
 
 func (t *txn) isOutOfReach(shard int, at time.Duration) bool {
@@ -99,7 +100,8 @@ func (r *run) noteSilent(n *world.Node) {
 			continue
 		}
 		silent := func(t *txn) bool {
-			return r.Now-t.client.Spoke[n] >= holder.DefaultLease && r.disturbed(r.Now-holder.DefaultLease, t.hosts)
+			unheard := r.Now-t.client.Spoke[n] >= holder.DefaultLease && r.disturbed(r.Now-holder.DefaultLease, t.hosts)
+			return unheard && (t.client.Lease > holder.DefaultLease || r.movedTo(n, max(t.began, t.client.Spoke[n])))
 		}
 		for _, w := range v.waits {
 			if t := w.ask.txn; silent(t) {
@@ -120,10 +122,16 @@ func (r *run) noteSilent(n *world.Node) {
 	}
 }
 
+// movedTo reports whether n has taken part in a move since then. That can stretch any lease, and so make a client silent that rule 14
+// does not: see the known issue of TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove.
+func (r *run) movedTo(n *world.Node, since time.Duration) bool {
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Moving && f.A&n.Host != 0 && f.To >= since })
+}
+
 // passedOverFor is how long after a member's silence a verdict can still be given in its place: 0.8 s by rule 14, and the two steps of that sweep.
 const passedOverFor = 4 * deadlock.SweepPatience
 
-// wasSilent reports whether t may have been passed over at the given time, or since.
+// wasSilent reports whether t may have been passed over at the given time, or since: see TestTheWeakerIsTheVictimThoughItsClientIsSilent.
 func (t *txn) wasSilent(at time.Duration) bool {
 	return t.silentAt != 0 && t.silentAt >= at-passedOverFor
 }
@@ -241,19 +249,19 @@ func (t *txn) noteSearch(p *wire.Probe) {
 // isWeakestAt reports whether a has been on a cycle of which its transaction, at the given weight, is the weakest.
 func (a *ask) isWeakestAt(weight int64) bool {
 	v := a.txn
-	stronger := func(e edge) bool {
-		t := e.ask.txn
-		if t != v && t.wasSilent(a.failedAt) && v.firstWait <= t.silentAt { // otherwise the cycle has closed since it was back
-			return true
-		}
-		// Rule 2 spares a silent client's transaction that has nothing but parts, also where it is heard.
-		if t != v && !e.ask.followsAGrant() && slices.ContainsFunc(a.cycles, func(k *knot) bool { return k.entersByStrandedPart(t, a.failedAt) }) {
-			return true
-		}
-		return e.ask == a || t != v && cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
+	outranks := func(t *txn) bool {
+		passedOver := t.wasSilent(a.failedAt) && v.firstWait <= t.silentAt // otherwise the cycle has closed since it was back
+		return passedOver || cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
+	}
+	// A weaker member is spared only on a cycle that comes to it by a stranded part, and only while it has no key (rule 14).
+	// That is the known issue of TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart.
+	stronger := func(k *knot, e edge) bool {
+		from, to := e.ask.txn, e.holder
+		leaves := e.ask == a || from != v && (outranks(from) || e.ask.showsNoKey(a.failedAt) && k.entersByStrandedPart(from, a.failedAt))
+		return leaves && (to == v || outranks(to) || e.soft && to.isOutOfReach(e.shard, a.failedAt))
 	}
 	for _, k := range a.cycles {
-		for _, edges := range knots(where(k.edges, stronger)) {
+		for _, edges := range knots(where(k.edges, func(e edge) bool { return stronger(k, e) })) {
 			if slices.ContainsFunc(edges, func(e edge) bool { return e.ask == a }) {
 				return true
 			}
@@ -262,9 +270,10 @@ func (a *ask) isWeakestAt(weight int64) bool {
 	return false
 }
 
-// followsAGrant reports whether a's transaction had been granted a key for good when it asked, so that a's owner knows of that.
-func (a *ask) followsAGrant() bool {
-	return !slices.ContainsFunc(a.calls, func(c *call) bool { return c.locked <= a.txn.Carried })
+// showsNoKey reports whether a's transaction had been granted no key when it asked, nor when a sweep began that can have ended at the given time.
+func (a *ask) showsNoKey(at time.Duration) bool {
+	t := a.txn
+	return slices.ContainsFunc(a.calls, func(c *call) bool { return c.locked <= t.Carried }) && (t.firstKey == 0 || t.firstKey >= at-2*deadlock.SweepPatience)
 }
 
 // entersByStrandedPart reports whether all the edges to t in k are soft, and one is at an owner that did not hear t's client.
@@ -376,14 +385,14 @@ func (r *run) auditKnots(edges []edge) {
 				since, hosts = max(since, e.since), hosts|e.ask.txn.hosts
 			}
 			canBeTold := func(e edge) bool { return !e.ask.txn.wasSilent(since) || e.ask.txn.client.Lease <= holder.DefaultLease }
-			faults, stalls := r.disturbance(since, hosts)
+			faults, stalls := r.delay(since, hosts)
 			bound := cycleBound
 			if faults == 0 {
 				r.counts.LongestCycle = max(r.counts.LongestCycle, r.Now-since)
 			} else if faults > 1 || !slices.ContainsFunc(k, canBeTold) {
 				bound += stalls + time.Duration(faults)*aftermath
 			}
-			bound = max(bound, cycleBound+r.stallOfTheDead(since, hosts))
+			bound = max(bound, cycleBound+r.stallOfTheDead(k, since))
 			if r.Now-since > max(bound, r.lapTime(k, since, hosts)) {
 				r.fail(Broken, "%v", k)
 			}
@@ -393,13 +402,18 @@ func (r *run) auditKnots(edges []edge) {
 	}
 }
 
-// stallOfTheDead is how long after since a connection stayed stalled whose client died before it could replace it.
-// What that delivers late renews the lease, and rule 12 adds the stall to its bound.
-func (r *run) stallOfTheDead(since time.Duration, among world.Hosts) (longest time.Duration) {
-	for _, f := range r.Faults {
-		died := func(o *world.Fault) bool { return o.Kind == world.Crash && o.A == f.A && o.From < f.To }
-		if f.Kind == world.Stall && f.Among(among) && slices.ContainsFunc(r.Faults, died) {
-			longest = max(longest, f.Held-max(since, f.From))
+// stallOfTheDead is how long after since a stalled connection delivered the last requests of a member's client that had died before it
+// could replace it. Those renew its lease, which is the known issue of TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate.
+func (r *run) stallOfTheDead(cycle []edge, since time.Duration) (longest time.Duration) {
+	for _, e := range cycle {
+		n := r.views[e.shard].node
+		for _, c := range []*world.Client{e.ask.txn.client, e.holder.client} {
+			for _, f := range r.Faults {
+				died := func(o *world.Fault) bool { return o.Kind == world.Crash && o.A == c.Host && o.From < f.To }
+				if f.Kind == world.Stall && f.A == c.Host && n != nil && f.B == n.Host && c.Spoke[n] >= f.Held && slices.ContainsFunc(r.Faults, died) {
+					longest = max(longest, f.Held-max(since, f.From))
+				}
+			}
 		}
 	}
 	return longest

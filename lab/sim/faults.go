@@ -151,17 +151,24 @@ func (r *run) kill() {
 // aftermath is how long a fault may still be felt once it is over, while connections are made again.
 const aftermath = 300 * time.Millisecond
 
-// disturbance returns how many faults have come between the given hosts since then, and how long they kept them apart.
-func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
+// delay returns how many faults have come between the given hosts since then, and how long they kept them apart.
+func (r *run) delay(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
 	for _, f := range r.Faults {
-		if !felt(f, since, among) {
-			continue
+		if felt(f, since, among) {
+			faults, total = faults+1, total+min(f.To, r.Now)-f.From+4*f.Extra
 		}
-		faults++
-		total += min(f.To, r.Now) - f.From + 4*f.Extra
-		if f.Kind == world.Crash || f.Kind == world.Failover {
-			total += world.Forever // a crash loses state however short it is
-		}
+	}
+	return faults, total
+}
+
+// disturbance is delay for what has to be kept. A crash loses state however short it is.
+func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
+	faults, total = r.delay(since, among)
+	loses := func(f *world.Fault) bool {
+		return (f.Kind == world.Crash || f.Kind == world.Failover) && felt(f, since, among)
+	}
+	if slices.ContainsFunc(r.Faults, loses) {
+		total += world.Forever
 	}
 	return faults, total
 }

@@ -93,6 +93,7 @@ type standing struct {
 	spared       bool                     // it may have: it has outlived one, perhaps for a call that had ended
 	refusedAt    time.Duration            // when it last has
 	countedAt    [maxTables]time.Duration // when its client last asked an owner to count its keys there
+	firstKey     time.Duration            // when its client first heard that it was granted one for good
 	firstWait    time.Duration            // when a call of it first waited at an owner
 	silentAt     time.Duration            // when an owner where it waited had last not heard its client for the default lease
 	outOfReachAt map[int]time.Duration    // the same, for each shard where it held something
