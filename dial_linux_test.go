@@ -113,11 +113,20 @@ func TestClientsBehindAProxyDoNotStormAPausedOwner(t *testing.T) {
 
 // The kernel cannot be asked about a connection that a dialer has wrapped.
 func TestClientsWithWrappedConnectionsDoNotStormAPausedOwner(t *testing.T) {
-	wrapped := func(addr string) (net.Conn, error) {
-		conn, err := net.Dial("tcp", addr)
-		return struct{ net.Conn }{conn}, err
-	}
 	if dials := dialsDuringAPause(t, wrapped); dials > 40 {
+		t.Errorf("ten clients dialled %d times", dials)
+	}
+}
+
+func wrapped(addr string) (net.Conn, error) {
+	conn, err := net.Dial("tcp", addr)
+	return struct{ net.Conn }{conn}, err
+}
+
+// Hundreds of such clients on a thin path would keep the owner from their renewals when it was back. With bare connections these make none.
+func TestClientsWithWrappedConnectionsDialAPausedOwnerAtMostOnce(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	if dials := dialsDuringAPause(t, wrapped); dials > 10 {
 		t.Errorf("ten clients dialled %d times", dials)
 	}
 }

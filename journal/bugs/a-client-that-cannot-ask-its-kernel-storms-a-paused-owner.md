@@ -25,4 +25,4 @@ The last rule would leave only 70 ms of the lease after some breaks of just unde
 
 **Cost.** If the accepted attempt leads nowhere, as through a proxy during a break, the next comes up to 0.4 s later.
 
-**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` and `TestAWrappedConnectionIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` in `internal/client/driver/dial_test.go`.
+**Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` and `TestAWrappedConnectionIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` in `internal/client/driver/dial_test.go`. `TestClientsWithWrappedConnectionsDialAPausedOwnerAtMostOnce` shows what is open: ten clients dial 30 times.

@@ -14,6 +14,6 @@ Two kinds of such cycles still stand: [one of nothing but stranded parts](a-cycl
 
 To take the part back instead would need no victim. But it would rest mutual exclusion on one owner's word to another that the call has not returned, and would not help when it has.
 
-**Cost.** Such a cycle costs a transaction a retry. The sweep's messages have three more fields, and a request has one, which only a retry sets. A sweep that 0.1.0 leads leaves the cycle standing as before. So can an owner of 0.1.0 under a new leader: with one such owner and clients of 0.1.0, 5 of 34 cycles stood.
+**Cost.** Such a cycle [costs a transaction a retry](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md), and that [may be the stronger](a-member-with-only-a-stranded-part-is-spared.md). The sweep's messages have three more fields, and a request has one, which only a retry sets. A sweep that 0.1.0 leads leaves the cycle standing as before. So can an owner of 0.1.0 under a new leader: with one such owner and clients of 0.1.0, 5 of 34 cycles stood.
 
-**Test.** `TestACycleThroughASilentClientsPartEndsInTime` and `TestACycleThroughAPartThatIsKeptUnheardEndsInTime` in `lab/sim/world/longlease_test.go`. The first had to be mended: its client had no link to the second owner yet, so the part that was to wait never left, and there was no cycle. It now checks that the part waits. The three tests after those show that rule 2 still holds, and that the cycle ends all the same. `TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere` shows that a member with a key has its true rank.
+**Test.** `TestACycleThroughASilentClientsPartEndsInTime` and `TestACycleThroughAPartThatIsKeptUnheardEndsInTime` in `lab/sim/world/longlease_test.go`. The first had to be mended: its client had no link to the second owner yet, so the part that was to wait never left, and there was no cycle. It now checks that the part waits, and its first form is a test of [the bug that is open](a-cycle-through-a-part-that-was-given-back-is-not-seen.md). The three tests after those show that rule 2 still holds, and that the cycle ends all the same. `TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere` shows that a member with a key has its true rank.

@@ -12,4 +12,4 @@ Ids: d14. State: open, and shown impossible.
 
 **Cost.** None.
 
-**Test.** None, since no system could pass one. `BenchmarkRingsOnALossyNetwork` measures it.
+**Test.** `TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother` in `lab/sim/world/tangle_test.go` shows it for stalls. `BenchmarkRingsOnALossyNetwork` measures it under loss.

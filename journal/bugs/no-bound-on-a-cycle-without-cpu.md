@@ -12,4 +12,4 @@ Ids: d15. State: open, and shown impossible.
 
 **Cost.** None.
 
-**Test.** None, since no system could pass one. `BenchmarkSweep` measures it.
+**Test.** `TestATangleIsBrokenInTimeWhereCPUIsShort` in `lab/sim/world/tangle_test.go` shows it in simulated time. Two clients that need 0.1 ms for each message get through a tangle of 500 in time. In one of 800 the last victim comes after 3.1 s, and 518 members are aborted for other causes or still wait after 10 s. A better protocol could pass that test, though not one of every size. `BenchmarkSweep` measures real processes.

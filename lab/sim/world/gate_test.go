@@ -49,3 +49,55 @@ func TestLongTransactionsThatQueueElsewhereDoNotShutATable(t *testing.T) {
 		t.Errorf("%d newcomers still wait, and the others have waited for up to %v", out, longest)
 	}
 }
+
+// Each of 500 workers claims a row of its own by TryLock, as in a job queue. It ends after ten such statements on average, and begins again.
+func TestNorDoThoseThatEnterByTryLockAndEndNowAndThen(t *testing.T) {
+	const theirOwn, hot = 3, 4
+	d := newBed(1, time.Millisecond)
+	var work func(row int)
+	work = func(row int) {
+		long := d.begin(d.anyClient())
+		var start uint32
+		var lock func(nth int)
+		lock = func(nth int) {
+			switch end := new(holder.Call); {
+			case nth < 3:
+				long.lock(hot, keyspace.Exclusive, 4*nth+d.Rand.IntN(4), func(err error) { d.After(5*time.Millisecond, func() { lock(must(nth+1, err)) }) })
+			case d.OneIn(10):
+				end.SetRelease()
+				long.start(end, nil, func(err error) { work(must(row, err)) })
+			default:
+				end.SetRollback(start)
+				long.start(end, nil, func(err error) { lock(must(0, err)) })
+			}
+		}
+		claim := new(holder.Call)
+		long.start(claim, claim.SetLock(64, theirOwn, keyspace.Exclusive, true, consecutive(row, 1)), func(err error) {
+			start = long.Savepoint()
+			lock(must(0, err))
+		})
+	}
+	for row := range 500 {
+		work(row)
+	}
+	d.run(2 * time.Second)
+	// For 20 s, five newcomers a second want a row that nobody has named. Each has over twice the time in which a gate lets its oldest call in.
+	const patience = 12 * time.Second
+	late := 0
+	for row := range 100 {
+		newcomer, granted := d.begin(d.anyClient()), false
+		newcomer.lock(theirOwn, keyspace.Exclusive, 1000+row, func(err error) {
+			granted = must(true, err)
+			newcomer.release()
+		})
+		d.After(patience, func() {
+			if !granted {
+				late++
+			}
+		})
+		d.run(200 * time.Millisecond)
+	}
+	if d.run(patience); late > 0 {
+		t.Errorf("%d of 100 newcomers waited for over %v", late, patience)
+	}
+}

@@ -143,6 +143,81 @@ func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 	}
 }
 
+// Rule 14 passes a member over only if its client has a longer lease than the default.
+func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	dead := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	tables, weaker, stronger := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
+	stronger.Priority = 1
+	d.take(weaker, tables[0], 1)
+	d.take(stronger, tables[1], 1)
+	weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+
+	d.Crash(&dead.Process, false)
+	for i := range 2 {
+		for _, shard := range tables {
+			d.MoveHeavy(time.Millisecond, shard, d.Nodes[4+i], func(_, _ *Node) {})
+		}
+		d.run(20 * time.Millisecond)
+	}
+	outcome := errors.New("it has not returned")
+	stronger.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	if d.run(wire.CycleBound); outcome != nil {
+		t.Errorf("the stronger's call: %v", outcome)
+	}
+}
+
+// Rule 12 for a dead client. Its last renewals are held up on their way, and arrive a second after its death.
+func TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	dead := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	tables, a, b := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1)
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+
+	for _, k := range d.conns {
+		if k.client == dead {
+			k.up.held = d.Now + wire.RenewEvery + time.Second
+		}
+	}
+	d.run(wire.RenewEvery + holder.TickEvery)
+	d.Crash(&dead.Process, true)
+	closed, ended := d.Now, false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	for !ended && d.Now < closed+time.Minute {
+		d.Step()
+	}
+	if stood := d.Now - closed; stood > wire.CycleBound {
+		t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
+	}
+}
+
+// The choice that rule 14 makes for a silent member, seen from the side that loses by it.
+func TestTheWeakerIsTheVictimThoughItsClientIsSilent(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, weaker, stronger := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
+	stronger.Priority = 1
+	d.take(weaker, tables[0], 1)
+	d.take(stronger, tables[1], 1)
+	weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+	d.Pause(&patient.Process, 3*time.Second)
+	stronger.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	if d.run(5 * time.Second); stronger.Cause() != nil {
+		t.Errorf("the stronger has ended with: %v", stronger.Cause())
+	}
+}
+
 // Rule 14: the victim is a member that can be told. The silent one is the weaker, keeps its locks, and is granted when it is back.
 func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
 	for _, scene := range []string{"two shards", "one shard", "a key of a LockAll", "a node is down", "cut off where it waits"} {
@@ -491,6 +566,36 @@ func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
 	}
 }
 
+// The client has no link to the second owner yet, so it dies before the part that would wait there has left.
+func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
+	d.take(b, tables[1], 1)
+	lockBoth(a, tables[0], tables[1], 1, ignore)
+	d.run(750 * time.Microsecond)
+	d.Crash(&patient.Process, true)
+	ended := false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	if d.run(wire.CycleBound); !ended {
+		t.Error("the cycle still stands")
+	}
+}
+
+// A waiting call holds none of its keys (rule 2), so the other waits for no holder. It should get the key, and be no victim.
+func TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newStrandedPart(t)
+	s.Pause(&s.silent.client.Process, 2500*time.Millisecond)
+	outcome := errors.New("it has not returned")
+	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	if s.run(wire.CycleBound); outcome != nil {
+		t.Errorf("the other's call: %v", outcome)
+	}
+}
+
 // The LockAll has returned, but one of its owners is cut off from the client before it hears of that. The next call waits at another.
 func TestACycleThroughAPartThatIsKeptUnheardEndsInTime(t *testing.T) {
 	d := newBed(1, time.Millisecond)
@@ -581,6 +686,35 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
 	b.lock(tables[0], keyspace.Exclusive, 7, ignore)
 	if d.run(wire.CycleBound); b.Cause() != nil || !errors.Is(a.Cause(), deadlock.Err) {
 		t.Errorf("the stronger has ended with %v, and the weaker with %v", b.Cause(), a.Cause())
+	}
+}
+
+// It is heard where it waits, and has made two calls, so rule 2 does not protect it.
+func TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart(t *testing.T) {
+	suite.KnownIssue(t)
+	closeCycleThroughAStrandedPart(t, func(*bed, *txn, int) {})
+}
+
+// Rule 14 spares only a member that has not yet been granted a key.
+func TestSoItIsIfItWasGrantedAKeyWhileItWaited(t *testing.T) {
+	closeCycleThroughAStrandedPart(t, func(d *bed, weaker *txn, table int) { d.take(weaker, table, 1) })
+}
+
+// The weaker has nothing but a part when it begins to wait. Then it may use another table, before the stronger asks for that part.
+func closeCycleThroughAStrandedPart(t *testing.T, meanwhile func(d *bed, weaker *txn, table int)) {
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, weaker, stronger := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+	stronger.Priority = 1
+	d.take(stronger, tables[1], 1)
+	strand(d, tables[0], tables[2], weaker)
+	weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(10 * time.Millisecond)
+	meanwhile(d, weaker, tables[2])
+	stronger.lock(tables[0], keyspace.Exclusive, 7, ignore)
+	if d.run(wire.CycleBound); stronger.Cause() != nil || !errors.Is(weaker.Cause(), deadlock.Err) {
+		t.Errorf("the stronger has ended with %v, and the weaker with %v", stronger.Cause(), weaker.Cause())
 	}
 }
 

@@ -66,6 +66,41 @@ func TestATangleCostsSlowClientsNoLease(t *testing.T) {
 	}
 }
 
+func TestATangleIsBrokenInTimeWhereCPUIsShort(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.Clients = d.Clients[:2]
+	for _, c := range d.Clients {
+		c.Cost = 100 * time.Microsecond
+	}
+	if _, left, last := d.tangle(800); left > 0 || last > 2*time.Second {
+		t.Errorf("%d were aborted or still wait, and the last victim came after %v", left, last)
+	}
+}
+
+// The closing call is held up for 0.9 s, then the other member's answers, and then the first's again. No stall costs a lease.
+func TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother(t *testing.T) {
+	suite.KnownIssue(t)
+	const stall = 900 * time.Millisecond
+	d := newBed(1, time.Millisecond)
+	tables, pair := d.apart(2), []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}
+	for i, x := range pair {
+		d.take(x, tables[i], 1)
+	}
+	for i := range 3 {
+		host := pair[i%2].client.Host
+		d.After(time.Duration(i)*(stall-100*time.Millisecond), func() { d.Partition(host, ^host, stall) })
+	}
+	d.run(time.Millisecond)
+	closed, stood := d.Now, Forever
+	for i, x := range pair {
+		x.lock(tables[1-i], keyspace.Exclusive, 1, func(error) { stood = min(stood, d.Now-closed) })
+	}
+	if d.run(5 * time.Second); stood > 2*time.Second {
+		t.Errorf("it stood for %v, and its members have ended with %v and %v", stood, pair[0].Cause(), pair[1].Cause())
+	}
+}
+
 // separateNodes cuts every node off from the others, so that no sweep sees a whole cycle. Leases and links go on.
 func (d *bed) separateNodes() {
 	const nodes = Etcd<<17 - 2
