@@ -49,7 +49,7 @@ func (r *run) findEdges() {
 				h.txn.involved = r.version + 1
 				h.txn.noteBlocks(w.ask, shard)
 				h.txn.inWay[h.table] |= h.all & w.need.all
-				soft := !v.firm(h).conflicts(w.need)
+				soft := !h.firm().conflicts(w.need)
 				if i := slices.IndexFunc(old, func(e edge) bool { return e.ask == w.ask && e.holder == h.txn }); i >= 0 {
 					edges, fresh = append(edges, edge{w.ask, h.txn, shard, old[i].since, soft}), fresh || soft != old[i].soft
 				} else if i := slices.IndexFunc(w.ask.earlier, func(e edge) bool { return e.holder == h.txn }); i >= 0 {
@@ -101,7 +101,8 @@ func (r *run) noteSilent(n *world.Node) {
 		}
 		silent := func(t *txn) bool {
 			unheard := r.Now-t.client.Spoke[n] >= holder.DefaultLease && r.disturbed(r.Now-holder.DefaultLease, t.hosts)
-			return unheard && (t.client.Lease > holder.DefaultLease || r.movedTo(n, max(t.began, t.client.Spoke[n])))
+			stretchedSince := max(t.began, t.client.Spoke[n]) - wire.MaxTrust // what a move has allowed for outlasts later renewals
+			return unheard && (t.client.Lease > holder.DefaultLease || r.movedTo(n, stretchedSince))
 		}
 		for _, w := range v.waits {
 			if t := w.ask.txn; silent(t) {

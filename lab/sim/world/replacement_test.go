@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -474,5 +475,29 @@ func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
 	idle.release()
 	if d.run(time.Second); !granted {
 		t.Error("it has not been granted")
+	}
+}
+
+// The LockAll reads a row and coarsens in one table, after a short wait for a gap. It then waits in another, for a transaction that wants that row.
+func TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement(t *testing.T) {
+	suite.KnownIssue(t)
+	const row, gap = 1, 15_000
+	d := newBed(1, time.Millisecond)
+	tables := []int{3, 3 + 64} // in one shard, where the cycle is seen before the wait is known to be long
+	a, b, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	d.take(b, tables[1], 1)
+	d.take(inGap, tables[0], gap)
+	all := new(holder.Call)
+	a.start(all, all.SetLockAll(64, []holder.Request{
+		{Table: keyspace.Table(tables[0]), Mode: keyspace.Shared, Keys: consecutive(row, 1)},
+		{Table: keyspace.Table(tables[0]), Mode: keyspace.Exclusive, Keys: append(consecutive(100, 10_000), keyspace.Int(gap+1))},
+		{Table: keyspace.Table(tables[1]), Mode: keyspace.Exclusive, Keys: consecutive(1, 1)},
+	}), ignore)
+	d.run(20 * time.Millisecond)
+	inGap.release()
+	d.run(10 * time.Millisecond)
+	b.lock(tables[0], keyspace.Exclusive, row, ignore)
+	if d.run(2 * time.Second); a.Cause() != nil || b.Cause() != nil {
+		t.Errorf("the LockAll's transaction has ended with %v, and the other with %v", a.Cause(), b.Cause())
 	}
 }
