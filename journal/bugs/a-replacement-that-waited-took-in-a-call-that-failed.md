@@ -17,7 +17,7 @@ To leave those grants out without asking was tried before, and missed calls that
 
 `lab/check` now lets a replacement that waited leave out a call that returned after that wait had ended, and no other plain call. It takes that wait to have lasted at least until the release of a key that was certainly in the way, whatever the owner says. The simulator lets a call wait for such an answer only while a fault separates the two.
 
-**Cost.** One more round trip for a replacement that has waited beside a concurrent call in its table. `Grant.Waited` does not include it. While its client is paused or cut off, the replacement is not granted, and others may take its gaps.
+**Cost.** One more round trip for a replacement that has waited beside a concurrent call in its table. `Grant.Waited` does not include it. While its client is paused or cut off, the replacement is not granted, and others may take its gaps. That is [an open bug](a-replacement-whose-way-is-clear-waits-for-its-client.md).
 There is one new reply and one new field. A client of 0.1.0 has no revocable grants and is never asked, and an owner of 0.1.0 never asks.
 
 **Test.** `TestAReplacementThatHasWaitedLeavesOutACallThatFails` and `TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer` in `lab/sim/world/withdraw_test.go`.

@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** So that a slow route would not starve it, a replacement gave up its reservation for a late answer only three times. Those behind it wait for no holder, so they are never stuck. The simulator excused every call in that table while a fault delayed the answer.
 
-**Fix.** It always gives up its reservation in the end: the fourth time after 0.4 s, and then after twice as long each time, up to 12.8 s. Its patience soon passes the round trip of a route that is only slow. The simulator now excuses just the replacement itself, and gives the others only that much more time.
+**Fix.** It always gives up its reservation in the end: the fourth time after 0.4 s, and then after twice as long each time, up to 12.8 s. Its patience soon passes the round trip of a route that is only slow. The simulator now excuses just the replacement itself, and gives only those who queue behind it that much more time. What remains is [an open bug](a-replacement-whose-way-is-clear-waits-for-its-client.md).
 
 To keep the reservation and count as long was weighed. Those who yielded would then wait for a transaction that holds nothing in their way, until it ended, even if that call failed.
 

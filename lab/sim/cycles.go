@@ -452,15 +452,10 @@ func (r *run) auditQueues() {
 			blocked := func(e edge) bool {
 				return e.shard == shard && e.ask.table == w.ask.table && !e.ask.passive && !e.ask.outside
 			}
-			if !v.served() || w.ask.passive || w.outside || r.faultDelaysAnswer(w) || slices.ContainsFunc(r.graph.edges, blocked) {
+			if !v.served() || w.ask.passive || w.outside || r.faultDelaysAnswer(&v, w) || slices.ContainsFunc(r.graph.edges, blocked) {
 				continue
 			}
-			patience := 2 * auditEvery
-			for _, o := range v.waits {
-				if o.ask.table == w.ask.table && r.faultDelaysAnswer(o) {
-					patience += o.ask.standsAsideWithin()
-				}
-			}
+			patience := 2*auditEvery + r.heldUpByQuestion(&v, w)
 			if idle == nil {
 				idle = map[*ask]time.Duration{}
 			}
@@ -482,7 +477,25 @@ func (a *ask) standsAsideWithin() time.Duration {
 }
 
 // faultDelaysAnswer reports whether w is a replacement that would be granted if its owner and its client could talk.
-func (r *run) faultDelaysAnswer(w wait) bool {
-	t := w.ask.txn
-	return w.asks && (t.client.Dead || r.disturbed(r.Now-spanBound, t.hosts) || r.stalled(t.client, r.Now))
+// That it waits is a known issue: see TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient.
+func (r *run) faultDelaysAnswer(v *view, w wait) bool {
+	c := w.ask.txn.client
+	return w.asks && (c.Dead || r.disturbed(r.Now, c.Host|v.node.Host) || r.stalled(c, r.Now))
+}
+
+// heldUpByQuestion is how long w can queue behind such replacements, itself or through other calls. Any other call has no excuse.
+func (r *run) heldUpByQuestion(v *view, w wait) (patience time.Duration) {
+	ahead := []wait{w}
+	for i := 0; i < len(ahead); i++ {
+		for _, o := range v.waits {
+			inWay := o.ask.table == w.ask.table && o.ask.txn != ahead[i].ask.txn && !o.ask.passive && o.need.conflicts(ahead[i].need)
+			if !inWay || slices.Contains(ahead, o) {
+				continue
+			}
+			if ahead = append(ahead, o); r.faultDelaysAnswer(v, o) {
+				patience += o.ask.standsAsideWithin()
+			}
+		}
+	}
+	return patience
 }

@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // timeOut ends the context of c after d, as Driver.DoWithin does.
@@ -549,6 +550,31 @@ func TestNorDoesItAfterThreeLateAnswers(t *testing.T) {
 			}
 			d.run(time.Second)
 		}
+	}
+}
+
+// Rule 4. No other transaction holds or awaits anything, and the client could hear the grant.
+func TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient(t *testing.T) {
+	suite.KnownIssue(t)
+	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
+	d := newBed(1, ms)
+	d.slowFailovers()
+	x, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	owner := d.etcd.shards[table].owner.node
+	d.take(rival, table, 1)
+	x.lockEach(table, 0, budget)
+	d.run(50 * ms)
+	d.Deafen(owner.Host, x.client.Host, 10*ms) // so that the other call's grant is on its way when the cut begins
+	x.lock(table, keyspace.Exclusive, 1_000_000, ignore)
+	d.run(5 * ms)
+	d.Deafen(x.client.Host, owner.Host, 600*ms)
+	d.run(200 * ms)
+	rival.release()
+	d.run(300 * ms)
+	granted := false
+	owner.Owner.Of(table).Txns(table, func(_ deadlock.TxnID, locks *locktable.Txn) { granted = granted || locks.Holds(table, keyspace.Int(1)) })
+	if !granted {
+		t.Error("it still waits")
 	}
 }
 

@@ -1,0 +1,24 @@
+# A replacement whose way is clear waits for its own client
+
+Ids: none (found later). State: open.
+
+**Found by** the review.
+
+**How it showed.** The simulator had an excuse for it, which came with [the fix that caused it](a-replacement-that-waited-took-in-a-call-that-failed.md). A replacement's last holder releases while its owner cannot hear its client, and another call of its transaction has just been granted in that table. Nobody holds or awaits its keys, yet it waits until the two can talk (rule 4).
+Calls for keys in its range queue behind it, and do not yield (rule 22). That lasts 0.1 s, and [up to 12.8 s after many late answers](after-three-late-answers-a-replacement-held-others-up.md). Had it been granted, they would wait until its transaction ends.
+
+**Cause.** The owner must know whether the other call has returned, and only the client can say.
+
+**Fix.** No owner can grant it for good without that word. Take two runs that the owner cannot tell apart, since it hears nothing in either. In one the other call has returned, and rule 7 wants the range to cover its key. In the other that call fails, and rule 2 wants the range not to. No one range does both.
+
+- To grant the narrow range once the answer is late was tried. It then left out a call that had returned 0.2 s before the wait ended.
+- To grant the wide one is the older bug, which is worse: it blocks keys until `Release`, where this one delays a call while a fault lasts.
+- To stand aside after 0.1 s every time would spare the others, but starve the replacement over any route slower than that.
+
+What is left to try is to grant the narrow range for good, and the wide one as a part of the other call's revocable grant. That needs a range for each such call within the bound on retained entries, and they must be joined as they are kept. It would not help where the bound has no room for them.
+
+The simulator excuses the replacement only while its answer is awaited and a fault lies between its client and that very owner. It gives more time only to calls that queue behind it. It used to excuse a fault at any of the transaction's owners, for a second longer, and every call in the table.
+
+**Cost.** None.
+
+**Test.** `TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient` in `lab/sim/world/withdraw_test.go`.
