@@ -19,9 +19,10 @@ Nobody else wants anything. Both calls fit, in either order, if the range is wid
 
 The bound is one of the four promises, so it comes first. Of the other rules, the one that is given up costs least: a range is wider than it need be, where the others would fail a call or hold it up.
 
-The argument needs both endpoints to be in use. A transaction that has no range yet, and just one unsettled call, as in the test, could be given a coarsened range that goes if that call fails.
-That was weighed and not built. No snapshot can say that a coarsened range is revocable, S's caller must not be shown it, and it would not help a second such call.
+Nor would it help to remember the old ends beside the bound. Let F have two exclusive keys, and S ask for more shared keys between them than the limit allows. If F has returned, S must be granted, with a range over F's keys that absorbs its own (rule 9). If F then fails, S's keys must stay held, and cannot be exact.
 
-**Cost.** None.
+One case is fixed: the range is a single one, and takes the place of nothing but F's keys. It then becomes a claim of F's grant, and goes if F fails (`soleGrant` in `locktable/revocable.go`). A later call that relies on it has records of its own, or makes it final. A node of 0.1.0 takes it for final.
 
-**Test.** `TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing` in `internal/core/locktable/policy_test.go`.
+**Cost.** Until its owner hears that F has returned, such a range absorbs no other call's keys.
+
+**Test.** `TestAFailedCallLeavesNothingThoughAnotherFitsOnlyInItsRange` in `internal/core/locktable/policy_test.go` shows the bug. `TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing` and `TestTheRangeOfSuchACallStaysIfAnyoneReliesOnIt` there are for the case that is fixed.

@@ -31,8 +31,12 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	if gained := s.shareAll(h, a, repeats); !gained && len(p.keys) == 0 && !p.addRange && len(p.cut.cover) == 0 {
 		return h.granted(absorbs)
 	}
+	sole := p.soleGrant(a)
 	for _, r := range p.cut.cover {
-		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{})
+		s.holdRanges(h, p, r.ranges, piece{mode: r.mode, kind: coarseRange}, origin{part: sole})
+	}
+	if sole != 0 {
+		h.noteRevocable(h.claims[len(h.claims)-1].value)
 	}
 	if p.addRange {
 		s.holdRanges(h, p, []keyspace.Range{a.span}, piece{mode: a.mode, kind: explicitRange}, o)
@@ -76,7 +80,7 @@ func (s *Shard) holdRanges(h *holding, p *plan, ranges []keyspace.Range, like pi
 		if i < 0 || c.kind != coarseRange || like.kind != coarseRange {
 			return false
 		}
-		if ranges[i] == c.span {
+		if ranges[i] == c.span && !c.provisional() {
 			made[i] = c // unchanged, so it stays
 		}
 		return made[i] == c

@@ -268,13 +268,49 @@ func TestAReplacementTellsTheCallsOfPartsApart(t *testing.T) {
 
 // A call that may yet fail has filled the limit. A shared key has room only if the keys of that call are coarsened.
 func TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 3, 1<<20)
 	txn := r.Begin()
 	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(10, 10, 30), Revocable: true}))
 	r.want(Granted, r.lock(txn, keyspace.Shared, keyspace.Int(1)))
 	r.Revoke(txn, 100)
 	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(20)))
+}
+
+// The range goes only if the call fails, and only as long as no other call relies on it.
+func TestTheRangeOfSuchACallStaysIfAnyoneReliesOnIt(t *testing.T) {
+	for _, moves := range []bool{false, true} {
+		for _, then := range []string{"fails", "returns", "is relied on"} {
+			r := newRig(t, 3, 1<<20)
+			txn := r.Begin()
+			r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(10, 10, 30), Level: 1, Revocable: true}))
+			r.want(Granted, r.lock(txn, keyspace.Shared, keysEvery(1, 1, 3)...))
+			if moves {
+				txn = r.move()[0]
+			}
+			switch then {
+			case "returns":
+				r.Keep(txn, 100)
+				r.Rollback(txn, 0)
+			case "is relied on":
+				r.want(Granted, r.lock(txn, keyspace.Shared, keyspace.Int(15)))
+			}
+			r.Revoke(txn, 100)
+			if held := txn.Holds(1, keyspace.Int(15)); held != (then != "fails") || !txn.Holds(1, keyspace.Int(1)) {
+				t.Errorf("with a move: %t, if the call %s, a key in its range is held: %t", moves, then, held)
+			}
+		}
+	}
+}
+
+// The second call fits only because a range over the keys of the first absorbs its own.
+func TestAFailedCallLeavesNothingThoughAnotherFitsOnlyInItsRange(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 3, 1<<20)
+	txn := r.Begin()
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(990, 10, 1000), Revocable: true}))
+	r.want(Granted, r.lock(txn, keyspace.Shared, keysEvery(1, 20, 25)...))
+	r.Revoke(txn, 100)
+	r.want(Granted, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1000)))
 }
 
 // A replacement that left out all those calls would free no room. Each further call would make another, and look at every claim for it.

@@ -15,6 +15,7 @@ import (
 //   - Edges to it are hard, and it is never contested. Its call has most likely returned.
 //   - [Shard.Withdraw] leaves it, since a grant that wins that race is the caller's (rule 5).
 //   - A range absorbs the locks inside it only when it is kept. One that has no room beside them is final.
+//   - A replacement that takes the place of nothing but its keys becomes a claim of the grant.
 
 // Revocable reports whether t has a revocable grant with that id.
 func (t *Txn) Revocable(id uint64) bool {
@@ -26,6 +27,22 @@ func (t *Txn) Revocable(id uint64) bool {
 func (c *claim) revocable() bool {
 	p := c.provision()
 	return c.count != nil || p != nil && p.revocable
+}
+
+// soleGrant returns the revocable grant of another call that p replaces with one range, if that range takes in nothing else; or 0.
+// Nothing but that grant relies on the range, so it can go if the call fails.
+func (p *plan) soleGrant(a *ask) (id uint64) {
+	staysExact := !a.isRange && len(a.folded) == 0 && len(p.keys) == len(a.keys)
+	if p.cut.cover.size() != 1 || !staysExact || len(p.lost) == 0 {
+		return 0
+	}
+	others, first := a.others(), p.lost[0]
+	others.waited = false
+	isUnsettled := first.count == nil && first.revocable() && len(first.provision().shares) == 0 && others.has(first)
+	if !isUnsettled || slices.ContainsFunc(p.lost, func(c *claim) bool { return c.kind != exactKeys || c.part != first.part }) {
+		return 0
+	}
+	return first.part
 }
 
 // Revoke frees what a call has been granted, unless that has been kept. A replacement that it caused stays.
@@ -90,6 +107,7 @@ func (s *Shard) Picked(t *Txn, r *Request, limit int) (positions []uint32) {
 			positions = append(positions, uint32(i))
 		}
 	}
+	positions = positions[:min(len(positions), limit)] // its keys may have become a range
 	positions = append(positions, anyway[:min(len(anyway), max(limit-len(positions), 0))]...)
 	slices.Sort(positions)
 	return positions
