@@ -729,3 +729,58 @@ func TestOfTwoRecoveriesAtOnceOnlyOneTakesEffect(t *testing.T) {
 	}
 	c.fencesRose(fences)
 }
+
+// stallDisk makes the next write of a folder wait: to open a named pipe for writing waits for a reader.
+func (c cluster) stallDisk(dir string) {
+	c.eventually("a pipe is in the file's way", func() bool { return syscall.Mkfifo(filepath.Join(dir, "node.json.new"), 0o600) == nil })
+}
+
+// The write of the first recovery can end at any time, and n1 would then start that cluster.
+func TestNoRecoveryIsMadeBesideOneThatHasFailedAndMayYetTakeEffect(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.kill(0)
+	for _, i := range []int{1, 2} {
+		c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(i)); return err == nil && !s.Quorum })
+	}
+	c.stallDisk(c.Nodes()[1].Dir)
+	onto := func(i int, stopped ...string) (api.Founded, error) {
+		return c.admin.Recover(t.Context(), c.addr(2), api.Recover{Coordinators: []string{c.addr(i)}, Stopped: stopped, SkipEpochs: 1000})
+	}
+	c.eventually("n1 is writing the first recovery", func() bool {
+		_, err := onto(1, "n0")
+		return err != nil && strings.Contains(err.Error(), "n1 did not take")
+	})
+	wantRefusal := func(text string) {
+		c.eventually("the second recovery is refused with "+text, func() bool {
+			_, err := onto(2, "n0")
+			if err == nil {
+				t.Fatal("the cluster was recovered again")
+			}
+			return strings.Contains(err.Error(), text)
+		})
+	}
+	wantRefusal("still writing")
+	c.kill(1)
+	wantRefusal("an earlier recovery")
+	var founded api.Founded
+	c.eventually("it goes through once n1 is given up", func() bool { founded, _ = onto(2, "n0", "n1"); return founded.Cluster != "" })
+	if founded.Epoch < 2000 {
+		t.Errorf("it begins at epoch %d, which n1 may have used", founded.Epoch)
+	}
+}
+
+// The second command reaches a node whose name comes first, and so would hand nothing to the one that stalls.
+func TestNorIsAClusterFoundedBesideAnInitThatMayYetTakeEffect(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := cluster{TB: t}
+	stalled, other := c.newProcess(), c.newProcess()
+	c.awaitAnswers(stalled.run("--cluster", "ledger", "--name", "n1").addr)
+	c.stallDisk(stalled.dir)
+	go c.admin.Init(t.Context(), stalled.addr, api.Init{Coordinators: []string{stalled.addr}, Shards: 1, Closed: true})
+	c.eventually("it is writing", func() bool { h, _ := c.admin.Hello(t.Context(), stalled.addr, api.Greeting{}); return h.Adopting != "" })
+	c.awaitAnswers(other.run("--cluster", "ledger", "--name", "n0", "--join", stalled.addr).addr)
+	localtest.WantMistake(t, "init "+other.addr, "still writing")
+}

@@ -37,6 +37,7 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/folder"
+	"rowlock/internal/node/bootstrap"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/discovery"
 	"rowlock/internal/node/gateway"
@@ -58,6 +59,7 @@ type node struct {
 	store       *store.Store
 	supervisor  *coordinator.Supervisor
 	greeter     *discovery.Greeter
+	reservation bootstrap.Reservation
 	lease       *renewal.Renewer
 	sweeper     *sweeper.Sweeper
 	tasks       sync.WaitGroup
@@ -149,7 +151,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
-		Started: clock.Now(), Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store}
+		Started: clock.Now(), Draining: n.draining, Underway: n.reservation.Underway, Backup: backup, Map: n.lastMap, Etcd: n.store}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved,
 		Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})

@@ -26,7 +26,7 @@ const (
 
 // routes is the whole admin interface. Package api has its messages and a client, and package access says who may use what.
 func (n *node) routes() *http.ServeMux {
-	commands := bootstrap.Commands{Greeter: n.greeter, Floor: n.floor.Load, Reservation: new(bootstrap.Reservation), Log: n.log,
+	commands := bootstrap.Commands{Greeter: n.greeter, Floor: n.floor.Load, Reservation: &n.reservation, Log: n.log,
 		Store: n.store, Shards: n.cfg.Shards, Defaults: n.cfg.Defaults}
 	inspector := inspect.New(inspect.Config{Self: n.self, Server: n.server.Load, Incarnation: n.incarnation, Peers: n.network.peers, Log: n.log,
 		Checkpoint: func() record.Checkpoint { return n.supervisor.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum})

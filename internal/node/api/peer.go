@@ -35,6 +35,17 @@ type Hello struct {
 	Empty bool `json:"empty,omitempty"`
 	// ListensMs is how much longer the nodes that have it as a seed may need to greet it, since it has only just started.
 	ListensMs int64 `json:"listens_ms,omitempty"`
+	// Adopting is the ID of a cluster whose first checkpoint it is still writing. The command that sent that may have given up long ago.
+	Adopting string `json:"adopting,omitempty"`
+	// Reserved are the recoveries to which it has given its word. Any of them may have reached its coordinators, though it seemed to fail.
+	Reserved []Recovery `json:"reserved,omitempty"`
+}
+
+// A Recovery is the cluster that one "rowlock recover" would found.
+type Recovery struct {
+	record.Cluster
+	Coordinators []record.Node `json:"first_coordinators,omitempty"`
+	Epoch        uint64        `json:"first_epoch,omitempty"`
 }
 
 // Latest returns all that the node knows of its cluster.
@@ -59,7 +70,7 @@ func (c Client) Adopt(ctx context.Context, addr string, first record.Checkpoint)
 }
 
 // Reserve asks the node at addr to help no recovery but the one that would found next, for a few seconds.
-func (c Client) Reserve(ctx context.Context, addr string, next record.Cluster) error {
+func (c Client) Reserve(ctx context.Context, addr string, next Recovery) error {
 	c.Cluster = nil
 	_, err := post[struct{}](ctx, c, addr, "/v1/reserve", next)
 	return err

@@ -15,6 +15,8 @@
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
 //     With an external etcd, the first checkpoint is written there, and the nodes find it.
 //  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
+//  6. A command that has failed may still take effect, when a disk that had stalled ends its write. So no cluster is founded or recovered beside
+//     a node that is writing another. Each coordinator of an earlier recovery must give its word to the next, or be given up as in rule 3.
 package bootstrap
 
 import (
@@ -93,11 +95,18 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	if err := checkGivenUp(old, nodesOf(named), nodesOf(slices.Concat(reached, named)), r.Stopped); err != nil {
 		return api.Founded{}, api.Invalid(err)
 	}
+	earlier, err := c.checkUnfinished(ctx, latest.Cluster, slices.Concat(reached, named), r.Stopped)
+	if err != nil {
+		return api.Founded{}, api.Invalid(err)
+	}
+	latest.Epoch = max(latest.Epoch, earlier.epoch)
 	first, err := latest.Recovered(nodesOf(named), r.SkipEpochs, r.AboveFence)
 	if err != nil {
 		return api.Founded{}, api.Invalid(err)
 	}
-	if err := c.reserve(ctx, first.Cluster, old, nodesOf(slices.Concat(reached, named))); err != nil {
+	next := api.Recovery{Cluster: first.Cluster, Coordinators: first.Coordinators.Nodes, Epoch: first.Epoch}
+	needed := slices.Concat(next.Coordinators, earlier.answering, []record.Node{c.Self})
+	if err := c.reserve(ctx, next, old, nodesOf(reached), needed); err != nil {
 		return api.Founded{}, err
 	}
 	c.Log.Warn("recovering the cluster on an operator's word", "old", latest.Cluster.ID, "new", first.Cluster.ID, "stopped", r.Stopped)
@@ -203,7 +212,12 @@ func (c Commands) Adopt(ctx context.Context, first record.Checkpoint) error {
 	if first.Cluster.Name() != c.Cluster || c.External {
 		return api.Invalid(fmt.Errorf("%s %w", c.Self.Name, discovery.ErrOtherCluster))
 	}
-	if err := c.Supervisor.Init(first); err != nil {
+	end, err := c.Reservation.beginAdopt(first.Cluster.ID)
+	if err == nil {
+		err = c.Supervisor.Init(first)
+		end()
+	}
+	if err != nil {
 		return api.Invalid(err)
 	}
 	for {

@@ -109,6 +109,10 @@ func toFoundFrom(hellos []api.Hello) (*record.Backup, error) {
 		if id := h.Disk.Cluster.ID; id != "" {
 			return nil, fmt.Errorf("%s (%s) already belongs to the cluster %s, and a cluster is founded only once", h.Node.Name, h.Node.Addr, id)
 		}
+		if h.Adopting != "" {
+			return nil, fmt.Errorf("%s (%s) is still writing the cluster %s, and would start that: wait for its disk, or stop it and empty its folder",
+				h.Node.Name, h.Node.Addr, h.Adopting)
+		}
 		switch {
 		case h.Backup == nil:
 		case latest.Backup == nil || h.Backup.Origin().Covers(*latest.Backup):

@@ -23,32 +23,110 @@ const (
 	maxReserved = 9
 )
 
-// A Reservation is a node's word to one recovery that it will not help another. The zero value is free.
-// It is not saved, since it lasts for seconds, and a recovery has the word of several nodes.
+// A Reservation is a node's word to one recovery that it will not help another, with what it knows of earlier ones (rule 6).
+// The zero value is free. It is not saved, since a recovery has the word of several nodes.
 type Reservation struct {
-	mu    sync.Mutex
-	id    string
-	until clock.Time
+	mu       sync.Mutex
+	given    []api.Recovery // the present one is the last; an admin can add one in reservedFor, until a recovery succeeds
+	until    clock.Time
+	adopting []string // the ID in each Adopt that is still writing
+}
+
+// Underway is for the answer to a greeting.
+func (r *Reservation) Underway() (adopting string, reserved []api.Recovery) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.adopting...), slices.Clone(r.given)
+}
+
+func (r *Reservation) isFor(id string) bool {
+	return len(r.given) > 0 && r.given[len(r.given)-1].ID == id
+}
+
+// beginAdopt refuses a checkpoint that comes after this node has given its word to a later recovery.
+func (r *Reservation) beginAdopt(id string) (end func(), _ error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.isFor(id) && slices.ContainsFunc(r.given, func(g api.Recovery) bool { return g.ID == id }) {
+		return nil, errors.New("a later recovery has taken the place of this one")
+	}
+	r.adopting = append(r.adopting, id)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		i := slices.Index(r.adopting, id)
+		r.adopting = slices.Delete(r.adopting, i, i+1)
+	}, nil
 }
 
 // Reserve gives this node's word to the recovery that would found next.
-func (c Commands) Reserve(_ context.Context, next record.Cluster) (none struct{}, _ error) {
+func (c Commands) Reserve(_ context.Context, next api.Recovery) (none struct{}, _ error) {
 	r := c.Reservation
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if own := c.Supervisor.Disk().Cluster.ID; own != "" && !next.Replaces(own) {
+	switch own := c.Supervisor.Disk().Cluster.ID; {
+	case own != "" && !next.Replaces(own):
 		return none, api.Invalid(fmt.Errorf("%s now belongs to the cluster %s", c.Self.Name, own))
-	} else if r.id != next.ID && clock.Now() < r.until {
+	case r.isFor(next.ID):
+	case len(r.adopting) > 0:
+		return none, api.Invalid(fmt.Errorf("it is still writing the cluster %s, and would start that: wait for its disk, "+
+			"or stop it for good and name it with --stopped", r.adopting[0]))
+	case clock.Now() < r.until:
 		return none, api.Invalid(errors.New("another recovery is under way: look at the status in a few seconds"))
+	default:
+		r.given = append(r.given, next)
 	}
-	r.id, r.until = next.ID, clock.Now().Add(reservedFor)
+	r.until = clock.Now().Add(reservedFor)
 	return none, nil
+}
+
+// unfinished is what the earlier recoveries of a cluster may have left behind.
+type unfinished struct {
+	answering []record.Node // their coordinators that must be reserved
+	epoch     uint64        // the highest at which one of the others may have begun
+}
+
+// checkUnfinished is rule 6. hellos are the answers of the nodes in reach.
+func (c Commands) checkUnfinished(ctx context.Context, latest record.Cluster, hellos []api.Hello, stopped []string) (u unfinished, _ error) {
+	var nodes []record.Node
+	epochs := map[string]uint64{} // by address
+	for _, h := range hellos {
+		for _, earlier := range h.Reserved {
+			if earlier.ID == latest.ID || latest.Replaces(earlier.ID) {
+				continue
+			}
+			for _, n := range earlier.Coordinators {
+				if epochs[n.Addr] = max(epochs[n.Addr], earlier.Epoch); !record.Among(nodes, n.Addr) {
+					nodes = append(nodes, n)
+				}
+			}
+		}
+	}
+	for a := range c.Ask(ctx, record.Addrs(nodes)) {
+		if a.Err == nil && a.Name == c.Cluster {
+			u.answering = append(u.answering, a.Node)
+		}
+	}
+	for _, n := range nodes {
+		word := slices.IndexFunc(stopped, func(word string) bool { return word == n.Name || word == n.Addr })
+		if record.Among(u.answering, n.Addr) {
+			continue
+		} else if word < 0 {
+			return u, fmt.Errorf("%s does not answer, and an earlier recovery may have made it the coordinator of another cluster: "+
+				"make sure that it has stopped for good, and then name it with --stopped", n.Name)
+		} else if _, err := record.Named(nodes, stopped[word]); err != nil {
+			return u, err
+		}
+		u.epoch = max(u.epoch, epochs[n.Addr])
+	}
+	return u, nil
 }
 
 // reserve asks the nodes that have answered, in an order on which all commands agree. So of two that reach a node in common,
 // one is refused at the first such node, before it has changed anything, and the other goes through.
 // To hand out the checkpoint in that order would not do: the first node would start the new cluster before the old members had stopped.
-func (c Commands) reserve(ctx context.Context, next record.Cluster, old, answering []record.Node) error {
+// Those that are needed are asked even beyond maxReserved.
+func (c Commands) reserve(ctx context.Context, next api.Recovery, old, answering, needed []record.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, reserveWithin)
 	defer cancel()
 	rank := func(n record.Node) int {
@@ -57,10 +135,13 @@ func (c Commands) reserve(ctx context.Context, next record.Cluster, old, answeri
 		}
 		return 1
 	}
-	nodes := slices.Compact(slices.SortedFunc(slices.Values(answering), func(a, b record.Node) int {
+	nodes := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(answering, needed)), func(a, b record.Node) int {
 		return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Addr, b.Addr))
 	}))
-	for _, n := range nodes[:min(len(nodes), maxReserved)] {
+	for i, n := range nodes {
+		if i >= maxReserved && !record.Among(needed, n.Addr) {
+			continue
+		}
 		var err error
 		if n.Addr == c.Self.Addr {
 			_, err = c.Reserve(ctx, next)

@@ -47,7 +47,7 @@ func (in *informants) take() map[string]record.Checkpoint {
 // brief leaves out the tables, which may be megabytes. Nothing may be learnt from what is left.
 func brief(h api.Hello) api.Hello {
 	h.Disk.Checkpoint = h.Latest()
-	h.Disk.Tables, h.Disk.Changes, h.Seen, h.Heard, h.Plan, h.Backup = nil, nil, nil, nil, nil, nil
+	h.Disk.Tables, h.Disk.Changes, h.Seen, h.Heard, h.Plan, h.Backup, h.Reserved = nil, nil, nil, nil, nil, nil, nil
 	return h
 }
 

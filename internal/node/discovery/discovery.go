@@ -57,8 +57,9 @@ type Greeter struct {
 	Peers      api.Client
 	Etcd       *store.Store // which is left alone while no coordinator serves; it may be nil
 	Draining   func() bool
-	Backup     *record.Backup                          // what "rowlock restore" has left, or nil
-	Map        func() (record.Cluster, *placement.Map) // the node's last view of etcd; the map is nil if it has had none
+	Underway   func() (adopting string, reserved []api.Recovery) // as in api.Hello; it may be nil
+	Backup     *record.Backup                                    // what "rowlock restore" has left, or nil
+	Map        func() (record.Cluster, *placement.Map)           // the node's last view of etcd; the map is nil if it has had none
 
 	lastCaller atomic.Pointer[string]
 	noNews     atomic.Int64             // a clock.Time: see HearsCoordinator
@@ -73,7 +74,10 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	if from.Addr != "" && from.Name == g.Cluster {
 		g.lastCaller.Store(&from.Addr)
 	}
-	h = api.Hello{Name: g.Cluster, Leaving: g.Draining(), Report: g.Supervisor.Report()}
+	if g.Underway != nil {
+		h.Adopting, h.Reserved = g.Underway() // before the report, or a write could end between the two, and show in neither
+	}
+	h.Name, h.Leaving, h.Report = g.Cluster, g.Draining(), g.Supervisor.Report()
 	h.Empty = !h.Disk.CaughtUp
 	h.ListensMs = max(0, g.Started.Add(listenFor).Sub(clock.Now()).Milliseconds())
 	if h.Disk.Cluster.ID == "" {
