@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** With half a request on its connection, a dead caller's locks go about 0.2 s after its lease. A caller whose lease has run out, and which then holds back the body of its renewal for 100 ms though it is free to send it, loses its locks on a busy connection as it does on an idle one.
 
-**Test.** `TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection`, `TestHalfAKeepAliveIsGivenUpThoughOthersRequestsHaveBodies` and `TestAKeepAliveWhoseBodyHasNoWindowIsWaitedFor` in `internal/node/gateway/callers_test.go`.
+**Test.** `TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection`, `TestHalfAKeepAliveIsGivenUpThoughOthersRequestsHaveBodies` and `TestAKeepAliveWhoseBodyHasNoWindowIsWaitedFor` in `internal/node/gateway/callers_test.go`. The race has `TestABodyIsNotGivenUpInTheInstantInWhichTheNodeHasCaughtUp` in `internal/node/callers/backlog_test.go`.

@@ -249,6 +249,9 @@ func (c *webConn) awaitHandlers() {
 			return
 		} else if timedOut {
 			if charge := c.account.request(requestCost + maxHeaderBytes); charge != nil {
+				if c.starting.Load() == 0 {
+					charge.excuseLateness() // none is lost: they all wait for their first turn
+				}
 				c.lost = append(c.lost, charge)
 				c.unseen.Add(-1)
 			}

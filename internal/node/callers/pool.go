@@ -88,16 +88,17 @@ type caller struct {
 // An account is one connection's. It lasts as long as the transactions that were begun on that, so once it is closed
 // it refers to nothing large.
 type account struct {
-	pool    *pool
-	caller  *caller
-	from    net.Addr
-	own     Charge               // for the connection itself; it is reserved while any of its requests is
-	spooled Charge               // for what has been read ahead: see spool
-	charges map[*Charge]struct{} // those that end with the connection, own among them
-	sums    sums
-	waiting int      // requests that are reserved
-	queue   queue    // as in caller
-	conn    *webConn // nil once it is closed, and for all but HTTP
+	pool     *pool
+	caller   *caller
+	from     net.Addr
+	own      Charge               // for the connection itself; it is reserved while any of its requests is
+	spooled  Charge               // for what has been read ahead: see spool
+	charges  map[*Charge]struct{} // those that end with the connection, own among them
+	sums     sums
+	waiting  int          // requests that are reserved
+	queue    queue        // as in caller
+	renewals atomic.Int64 // how many KeepAlives have renewed a lease on it
+	conn     *webConn     // nil once it is closed, and for all but HTTP
 	// A link's, from its first message.
 	token      [wire.TokenLen]byte
 	generation uint64
@@ -114,6 +115,7 @@ type Charge struct {
 	since   clock.Time // since when it has been revocable
 
 	turnBegan clock.Time // 0 unless the request has a turn
+	excused   bool       // it waits for a turn, and that is not held against its connection: see excuse
 
 	unheard      atomic.Bool  // the request may yet renew a lease: see backlog
 	readingSince atomic.Int64 // the clock.Time since which its handler has waited for its body, or 0
@@ -289,6 +291,40 @@ func (c *Charge) unreserve() {
 	}
 }
 
+// Renewed notes that the charge's request was sent only to renew leases, and has.
+func (c *Charge) Renewed() { c.account.renewals.Add(1) }
+
+// excuse is for a request that has to wait for a turn, when it is the caller that waits for the node. Such requests move to the room
+// for calls, on the terms of a spool. A flood's wait for turns too, so beyond that they count against their caller.
+// But they still do not count against a connection that renews leases: its caller loses less with any other.
+func (c *Charge) excuse() (excused bool) {
+	a := c.account
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if c.kind != revocable {
+		return false
+	} else if a.mayQueue(c.bytes) {
+		c.set(c.bytes, calls)
+	}
+	c.excused = c.kind == calls || a.renewals.Load() > 0
+	return c.excused
+}
+
+// excuseLateness is excuse for the charge that stands for such a request, since the reader of its connection has not seen it begin.
+func (c *Charge) excuseLateness() {
+	c.account.pool.mu.Lock()
+	defer c.account.pool.mu.Unlock()
+	c.excused = c.account.renewals.Load() > 0
+}
+
+// endExcuse follows when the request has been given its turn.
+func (c *Charge) endExcuse(waited time.Duration) {
+	c.account.pool.mu.Lock()
+	defer c.account.pool.mu.Unlock()
+	c.set(c.bytes, revocable)
+	c.excused, c.since = false, c.since.Add(waited)
+}
+
 // Transaction reserves memory that outlives the request and its connection, until it is freed. It fails with ErrFull.
 func (c *Charge) Transaction(bytes int64) (*Charge, error) {
 	a := c.account
@@ -410,17 +446,27 @@ func (p *pool) makeRoom(spared *account) bool {
 }
 
 // worstFirst lists the connections that keep the node waiting, by how many bytes they have kept waiting for how long.
+// Of those that only wait for the node, the one that has renewed the most leases comes last.
 func (c *caller) worstFirst(now clock.Time) []*account {
-	owed := map[*account]float64{}
+	owed, renewals := map[*account]float64{}, map[*account]int64{}
 	for a := range c.accounts {
+		renewals[a] = a.renewals.Load()
+		leasesWait := renewals[a] > 0 && a.waitsForTurn()
 		for charge := range a.charges {
-			if charge.kind == revocable {
-				// The cap is for answers that are streamed, such as those of a watch on the node's health.
-				owed[a] += float64(charge.bytes) * min(now.Sub(charge.since), patience).Seconds()
+			if charge.kind != revocable {
+				continue
 			}
+			// The cap is for answers that are streamed, such as those of a watch on the node's health.
+			waited := min(now.Sub(charge.since), patience)
+			if charge.excused || charge == &a.own && leasesWait {
+				waited = 0
+			}
+			owed[a] += float64(charge.bytes) * waited.Seconds()
 		}
 	}
-	return slices.SortedFunc(maps.Keys(owed), func(a, b *account) int { return cmp.Compare(owed[b], owed[a]) })
+	return slices.SortedFunc(maps.Keys(owed), func(a, b *account) int {
+		return cmp.Or(cmp.Compare(owed[b], owed[a]), cmp.Compare(renewals[a], renewals[b]))
+	})
 }
 
 // closeUnused closes the connection that has had no need of its reservation for the longest, if there is any.

@@ -330,7 +330,6 @@ func TestAMessageIsReadWithinAFewTurnsOnOneCore(t *testing.T) {
 
 // The node is too slow for a caller, whose requests all wait for turns. A flood has the rest of the pool.
 func TestAFloodPaysBeforeACallerWhoseRequestsOnlyWaitForTurns(t *testing.T) {
-	suite.KnownIssue(t)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(1000, 1000)
 		b.turns = newTurns(2)
@@ -348,6 +347,47 @@ func TestAFloodPaysBeforeACallerWhoseRequestsOnlyWaitForTurns(t *testing.T) {
 		}
 		if slices.Contains(b.closed, "honest") {
 			t.Errorf("these were closed: %v", b.closed)
+		}
+	})
+}
+
+// The caller goes on opening connections, and a flood has taken its part of the room for calls. So somebody's memory has to go.
+func TestACallerThatTheNodeIsTooSlowForKeepsTheConnectionThatRenewsItsLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(1000, 1000)
+		b.turns = newTurns(2)
+		flood := b.connect("flood", "flood").request(400)
+		if err := flood.Reserve(); err != nil {
+			t.Fatal(err)
+		}
+		flood.TakeTurn()
+		ask := func(a *account) {
+			if charge := a.request(10); charge != nil {
+				go func() {
+					charge.TakeTurn()
+					charge.EndTurn()
+					charge.Free()
+				}()
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		leases := b.connect("honest", "leases")
+		leases.own.Renewed()
+		for range 16 {
+			ask(leases)
+		}
+		for range 100 {
+			if ask(b.connect("honest", "other")); b.used > b.size {
+				t.Errorf("%d bytes are charged", b.used)
+			}
+		}
+		if len(b.closed) == 0 || slices.Contains(b.closed, "leases") {
+			t.Errorf("these were closed: %v", b.closed)
+		}
+		flood.EndTurn()
+		flood.Free()
+		if synctest.Wait(); b.sums[calls] != 0 {
+			t.Errorf("%d bytes are left in the room for calls", b.sums[calls])
 		}
 	})
 }

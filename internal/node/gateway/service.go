@@ -11,6 +11,7 @@ import (
 	"rowlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -253,6 +254,9 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 			}
 		}
 		reply.Renewals[i] = renewal
+	}
+	if reasons < len(r.Txns) {
+		callers.ChargeOf(ctx).Renewed()
 	}
 	slices.Sort(r.Acknowledged)
 	for _, handle := range slices.Compact(r.Acknowledged) {
