@@ -183,7 +183,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 
 func (n *node) run(ctx context.Context) error {
 	routes := n.routes()
-	public := gateway.New(gateway.Config{Seeds: []string{n.self.Addr}, Options: n.clientOptions(), Ready: n.ready,
+	public := gateway.New(gateway.Config{Node: n.self.Name, Seeds: []string{n.self.Addr}, Options: n.clientOptions(), Ready: n.ready,
 		CutOff: func() bool { return n.lease.Left() == 0 }})
 	defer public.Close()
 	public.Mount(routes)

@@ -1,6 +1,6 @@
 # A broken connection to a balancer aborts TypeScript's open transactions
 
-Ids: none (found by reading). State: open.
+Ids: none (found by reading). State: fixed.
 
 **Found by** a reader of the code.
 
@@ -8,6 +8,8 @@ Ids: none (found by reading). State: open.
 
 **Cause.** gRPC opens the next connection by itself, and sends the waiting requests on it. If that reaches another node, the library cannot tell it from its own node after a restart.
 
-**What a fix needs.** The library would have to hold back every request after a break, and dial until a node knows its transactions. That has not been tried. To avoid the bug, give the client the nodes' own addresses, or have the balancer choose by the caller's address.
+**Fix.** Every answer of the public API names its node, in the header `Rowlock-Node`. A request that another node has answered has done nothing there, so the library repeats it on new connections until one leads to the right node. If a `Begin` reaches another node, new transactions get a connection of their own, and the old ones go on looking for theirs.
 
-**Test.** `TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection` in `internal/node/gateway/typescript_test.go`.
+**Cost.** One added header. The library finds its node only by trying, some thirty times in the default lease, so among dozens of nodes it may not in time. A `Begin` that reaches another node is released and repeated. A node of 0.1.0 gives no name, and with it the bug remains.
+
+**Test.** `TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection`, `TestTypeScriptRepeatsTheRequestsThatABalancerLeadsAstray` and `TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn` in `internal/node/gateway/typescript_test.go`.

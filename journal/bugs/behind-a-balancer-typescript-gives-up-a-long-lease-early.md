@@ -1,6 +1,6 @@
 # Behind a balancer, TypeScript gives up a long lease early
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** Once only other nodes have answered for 1.5 s, [the library takes its own to have restarted](typescript-believed-another-node-behind-a-balancer.md).
 
-**What a fix needs.** To wait for the lease instead would leave a client with a long lease stuck for all of it after a real restart, which `TestTypeScriptBelievesInTheEndThatItsNodeHasGone` forbids. Answers would have to name their node, or new transactions would have to use another connection than the old ones. Neither has been tried. To avoid the bug, give the client the nodes' own addresses.
+**Fix.** [Answers now name their node](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md). If its own node does not know a transaction, the library believes that at once. If only others answer, its own may be dead or only out of reach, and a transaction that has been granted a lock waits for its lease, as it would at the node's own address. The client is not stuck meanwhile: after 1.5 s new transactions begin on another connection, and those that have been granted nothing are aborted, so that `run` begins them again there.
 
-**Test.** `TestTypeScriptWaitsALongLeaseForItsNodeBehindABalancer` in `internal/node/gateway/typescript_test.go`.
+**Cost.** If a node is gone for good, or comes back under another name, its transactions with locks hear of that only at the end of their lease. Their trust ends as before. With a node of 0.1.0, which gives no name, the bug remains.
+
+**Test.** `TestTypeScriptWaitsALongLeaseForItsNodeBehindABalancer`, `TestTypeScriptDoesNotWaitALongLeaseForANodeThatHasRestarted` and `TestTypeScriptBelievesInTheEndThatItsNodeHasGone` in `internal/node/gateway/typescript_test.go`.

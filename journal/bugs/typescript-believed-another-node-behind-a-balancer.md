@@ -12,7 +12,7 @@ Ids: none (found later). State: fixed.
 
 A tester of the running system found two holes in that. Each try opened two connections, the first as a probe, and at a balancer that takes two nodes in turn the probe could use up every turn of the right one. Now there is no probe while other nodes answer. And the 1.5 s could be counted from an earlier silence. Now they begin anew with each.
 
-Two cases are still open: [a connection that is reset](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md), and [a silence of over 1.8 s under a longer lease](behind-a-balancer-typescript-gives-up-a-long-lease-early.md).
+The rule above now applies only to nodes of 0.1.0. Two cases stayed open until answers named their node: [a connection that is reset](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md), and [a silence of over 1.8 s under a longer lease](behind-a-balancer-typescript-gives-up-a-long-lease-early.md).
 
 **Cost.** If a node restarts and the old connection stays silent, its transactions hear of it 1.5 s later. Their trust ends as before. When a connection breaks outright, gRPC opens the next by itself, and if that reaches another node the open transactions are aborted, once.
 

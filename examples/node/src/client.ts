@@ -60,6 +60,7 @@ const releasePatienceMs = 250; // a failed attempt waits this long for its relea
 /** A client of one cluster. One is enough for a process. */
 export class Client {
   readonly #connections: Connection[];
+  readonly #replaced = new Set<Connection>(); // they take no new transactions, and stay for those that they have
   readonly #open = new Set<Txn>();
   readonly #cutOffSince = new Map<Connection, number>(); // of nodes that say so
   readonly #rounds = new Map<Connection, { sent: number; out: number }>(); // the latest KeepAlives
@@ -123,6 +124,11 @@ export class Client {
         const limits = { signals: [signal], impatient: true, movable: true };
         const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier, acknowledges: true }, limits);
         if (this.#closed) throw closed();
+        if (!connection.adopts(begun)) {
+          connection.disown(begun);
+          this.#replace(connection);
+          throw new Moved();
+        }
         const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
         this.#open.add(txn);
         if (!begun.cutOff) this.#cutOffSince.delete(connection);
@@ -152,6 +158,15 @@ export class Client {
     return false;
   }
 
+  // Its address leads to other nodes now. New transactions can begin there, while the old ones go on looking for their own.
+  #replace(connection: Connection): void {
+    const i = this.#connections.indexOf(connection);
+    if (i < 0 || this.#closed) return;
+    this.#connections[i] = connection.another();
+    this.#replaced.add(connection);
+    if (this.#current === connection) this.#current = this.#connections[i];
+  }
+
   /** Ends the transactions that are still open, and closes the connections. */
   async close(): Promise<void> {
     this.#closed = true;
@@ -159,7 +174,7 @@ export class Client {
     const open = [...this.#open];
     open.forEach((txn) => txn.hangUp(closed()));
     await Promise.allSettled(open.map((txn) => txn.release()));
-    this.#connections.forEach((connection) => connection.close());
+    [...this.#connections, ...this.#replaced].forEach((connection) => connection.close());
   }
 
   #leave(away: Connection): void {
@@ -169,7 +184,12 @@ export class Client {
   // One request to each node renews all its transactions, those that wait included.
   #keepAlive(): void {
     for (const txn of this.#open) if (txn.settled) this.#open.delete(txn);
-    for (const connection of this.#connections) {
+    for (const connection of this.#replaced) {
+      if (!connection.unused || this.#hasOpenAt(connection)) continue;
+      connection.close();
+      [this.#replaced, this.#rounds, this.#cutOffSince].forEach((all) => all.delete(connection));
+    }
+    for (const connection of [...this.#connections, ...this.#replaced]) {
       const txns = [...this.#open].filter((txn) => txn.connection === connection);
       const last = this.#rounds.get(connection);
       if (txns.length > crowd && last?.out && performance.now() - last.sent < crowdPatienceMs) continue;
@@ -194,6 +214,7 @@ export class Client {
       else if (sent - this.#cutOffSince.get(connection)! > patienceMs) txns.forEach((txn) => txn.stranded());
     } catch (err) {
       if (!(err instanceof Moved)) this.#leave(connection);
+      if (connection.lost) this.#replace(connection);
       txns.forEach((txn) => txn.unanswered());
     }
   }

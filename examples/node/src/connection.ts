@@ -27,6 +27,13 @@ export class Moved extends RowlockError {
   }
 }
 
+/** Another node than the one that was meant has answered. It does not know the transaction, so the request has done nothing. */
+class Astray extends RowlockError {
+  constructor() {
+    super('unavailable', 'another node has answered');
+  }
+}
+
 // After so long without an answer to any KeepAlive, each also tries a new channel. Once the default lease is over, few do.
 const silentAfterMs = 300;
 const eagerForMs = 1500;
@@ -39,8 +46,14 @@ const redialEveryMs = 1000;
  * 1. Each KeepAlive also tries a new channel. The first that reaches the same node takes all later requests.
  * 2. Movable requests that were out are repeated there by their callers, unless the old channel brings answers after all.
  * 3. Calls for locks stay, since a repeat could take more than it reports. They fail if their channel stays silent.
+ *
+ * Behind a balancer, any new connection of TCP may lead to another node. Answers name their node, so a request that has gone
+ * astray is repeated on new channels until one leads to the right node. A node of 0.1.0 gives no name: see knowsNone.
  */
 export class Connection {
+  #node?: string; // the one that answered the first Begin, or '' if that gave no name
+  #astraySince?: number; // since when only nodes of other names have answered
+  #redial?: Promise<void>;
   #channel: Channel;
   readonly #channels = new Set<Channel>(); // also those that are being tried, and those that have been left
   #closed = false;
@@ -56,18 +69,75 @@ export class Connection {
 
   /** Rejects with a RowlockError, or with the reason of a signal, which also withdraws the call. */
   call(method: string, request: Message, limits?: Limits): Promise<Message> {
-    return this.#channel.call(method, request, limits);
+    if (this.#closed) return Promise.reject(new RowlockError('aborted', `the connection to node ${this.address} has been closed`));
+    return method === 'Begin' ? this.#channel.call(method, request, limits) : this.#callItsNode(method, request, limits);
+  }
+
+  /** Reports whether an answer to Begin is from this connection's node. The first decides which that is. */
+  adopts({ node }: Message): boolean {
+    return (this.#node ??= node) === (node ?? this.#node);
+  }
+
+  /** Gives up a transaction that has begun at another node. If this does not reach that node, its lease runs out there. */
+  disown({ txn }: Message): void {
+    this.#channel.call('Release', { txn }, { impatient: true }).catch(() => {});
+  }
+
+  /** Whether for long only other nodes have answered. Its own may be dead, or only out of reach. */
+  get lost(): boolean {
+    return performance.now() - (this.#astraySince ?? Infinity) > patienceMs;
+  }
+
+  /** Whether it has had no request for long. One that is being repeated pauses only briefly. */
+  get unused(): boolean {
+    return !this.#redial && [...this.#channels].every((channel) => channel.unused);
+  }
+
+  /** Returns a new connection to the same address, which may come to have another node. */
+  another(): Connection {
+    return new Connection(this.address, this.credentials);
+  }
+
+  async #callItsNode(method: string, request: Message, limits: Limits = {}): Promise<Message> {
+    for (const began = performance.now(); ; ) {
+      const channel = this.#channel;
+      try {
+        return await this.#callOn(channel, method, request, limits);
+      } catch (err) {
+        if (!(err instanceof Astray)) throw err;
+        if (channel === this.#channel) await (this.#redial ??= this.#leaveAstray(channel));
+        if (this.#closed || (limits.impatient && performance.now() - began > patienceMs)) throw err;
+      }
+    }
+  }
+
+  async #callOn(channel: Channel, method: string, request: Message, limits: Limits): Promise<Message> {
+    try {
+      const reply = await channel.call(method, request, limits, this.#node);
+      this.#astraySince = undefined;
+      return reply;
+    } catch (err) {
+      if (err instanceof Astray) this.#astraySince ??= performance.now();
+      throw err;
+    }
+  }
+
+  // The pauses allow some thirty tries in the default lease, and after a few seconds two a second.
+  async #leaveAstray(channel: Channel): Promise<void> {
+    await sleep(Math.min(5 + (performance.now() - (this.#astraySince ?? performance.now())) / 8, 500));
+    this.#redial = undefined;
+    if (channel === this.#channel) this.#moveTo(this.#open());
   }
 
   async keepAlive(request: Message): Promise<Message> {
     const now = performance.now(), channel = this.#channel;
     if (this.#renewals++ === 0) {
       this.#silentSince = now;
-      this.#strangersSince = undefined; // they were of an earlier silence
+      this.#strangersSince = this.#astraySince = undefined; // they were of an earlier silence
     }
-    const attempts = [channel.call('KeepAlive', request, { impatient: true })];
+    const attempts = [this.#callItsNode('KeepAlive', request, { impatient: true })];
     const silentMs = now - this.#silentSince, eager = silentMs < eagerForMs || this.#strangersSince !== undefined;
-    if (silentMs > silentAfterMs && (eager || now - this.#redialled > redialEveryMs)) {
+    if (silentMs > silentAfterMs && !this.#redial && (eager || now - this.#redialled > redialEveryMs)) {
       this.#redialled = now;
       attempts.push(this.#keepAliveAnew(request, channel));
     }
@@ -77,7 +147,8 @@ export class Connection {
       this.#strangersSince = undefined;
       return reply;
     } catch (all) {
-      throw channel === this.#channel ? (all as AggregateError).errors[0] : new Moved();
+      const [first] = (all as AggregateError).errors;
+      throw channel === this.#channel || first instanceof Astray ? first : new Moved();
     } finally {
       this.#renewals--;
     }
@@ -89,15 +160,19 @@ export class Connection {
     if (began - this.#strangerAt > silentAfterMs) await reach(this.address);
     const fresh = this.#open();
     try {
-      const reply = await fresh.call('KeepAlive', request, { impatient: true });
+      const reply = await this.#callOn(fresh, 'KeepAlive', request, { impatient: true });
       const stillSilent = this.#channel === silent && this.#silentSince < began;
-      if (knowsNone(reply)) this.#strangerAt = performance.now();
+      const maybeAnother = !(this.#node && reply.node) && knowsNone(reply);
+      if (maybeAnother) this.#strangerAt = performance.now();
       // A balancer may have led to another node. Only if no try finds the right one for long has that been restarted.
-      if (knowsNone(reply) && !(stillSilent && performance.now() - (this.#strangersSince ??= performance.now()) > patienceMs)) {
+      if (maybeAnother && !(stillSilent && performance.now() - (this.#strangersSince ??= performance.now()) > patienceMs)) {
         throw new RowlockError('unavailable', 'another node has answered');
       }
       if (stillSilent) this.#moveTo(fresh);
       return reply;
+    } catch (err) {
+      if (err instanceof Astray) this.#strangerAt = performance.now();
+      throw err;
     } finally {
       if (this.#channel !== fresh) this.#drop(fresh);
     }
@@ -145,6 +220,7 @@ class Channel {
   readonly #stub: InstanceType<typeof Locks>;
   readonly #sockets = new Set<Socket>(); // gRPC would leave one open for ever, if its node is paused during the handshake
   readonly #calls = new Set<{ movable: boolean; fail(why: RowlockError): void }>(); // that are out
+  #usedAt = performance.now();
   #closed = false;
 
   constructor(address: string, credentials: grpc.ChannelCredentials) {
@@ -162,18 +238,28 @@ class Channel {
     if (this.#closed) socket.destroy();
   }
 
-  call(method: string, request: Message, { signals = [], impatient = false, movable = false }: Limits = {}): Promise<Message> {
+  get unused(): boolean {
+    return this.#calls.size === 0 && performance.now() - this.#usedAt > patienceMs;
+  }
+
+  /** The reply has the name of its node added. It fails with Astray if that is not the one that is meant, and both have names. */
+  call(method: string, request: Message, { signals = [], impatient = false, movable = false }: Limits = {}, meant = ''): Promise<Message> {
     return new Promise((resolve, reject) => {
+      let node = '';
       signals.forEach((signal) => signal?.throwIfAborted());
       const options = impatient ? { deadline: Date.now() + patienceMs } : {};
       const call = this.#stub[method](request, options, (err: grpc.ServiceError | null, reply: Message) => {
         signals.forEach((signal) => signal?.removeEventListener('abort', cancel));
         this.#calls.delete(out);
+        this.#usedAt = performance.now();
+        node ||= nodeIn(err?.metadata);
+        const astray = meant && node && node !== meant;
         if (!err) this.heardAt = performance.now();
-        if (!err) return resolve(reply);
+        if (!err && !astray) return resolve(Object.assign(reply, { node }));
         const ended = signals.find((signal) => signal?.aborted);
-        reject(ended ? ended.reason : errorFrom(err, impatient));
+        reject(ended ? ended.reason : astray ? new Astray() : errorFrom(err!, impatient));
       });
+      call.on('metadata', (headers: grpc.Metadata) => (node = nodeIn(headers)));
       const cancel = () => call.cancel();
       const out = { movable, fail: (why: RowlockError) => (reject(why), cancel()) };
       this.#calls.add(out);
@@ -207,6 +293,8 @@ class Channel {
     this.#sockets.forEach((socket) => socket.destroy());
   }
 }
+
+const nodeIn = (headers?: grpc.Metadata): string => String(headers?.get('rowlock-node')[0] ?? '');
 
 // Credentials are the only part of gRPC that is shown its sockets.
 function watched(credentials: grpc.ChannelCredentials, see: (socket: Socket) => void): grpc.ChannelCredentials {

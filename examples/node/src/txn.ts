@@ -51,6 +51,7 @@ export class Txn {
   #cancelled?: Set<string>; // tables in which a call has returned before the node had done with it
   #savepoints: Promise<unknown> = Promise.resolve(); // settles with the latest
   #refusals = 0; // of rollbacks. Each makes the next request a new attempt.
+  #granted = false; // any lock
   #trustedUntil = 0;
   #heardAt = performance.now();
   #rollbacks = Promise.resolve(0); // the number of the latest, once the node has done it
@@ -211,6 +212,7 @@ export class Txn {
     this.#locking.set(call, { tables, mayWait, holdsUpSavepoint: false });
     try {
       const reply = await call;
+      this.#granted = true;
       this.waitedMs += (reply.grants ?? [reply.grant]).reduce((longest: number, grant: Message) => Math.max(longest, grant.waitedMs), 0);
       return reply;
     } finally {
@@ -309,8 +311,9 @@ export class Txn {
     if (waitsForFirst && this.hasAlternative) this.hangUp(new RowlockError('unavailable', `node ${this.connection.address} is cut off from its cluster`));
   }
 
-  /** @internal A KeepAlive has failed. */
+  /** @internal A KeepAlive has failed. Locks are worth waiting a lease for. Without any, it is better to begin again at a node that answers. */
   unanswered(): void {
+    if (!this.#granted && this.connection.lost) this.hangUp(new RowlockError('aborted', `only other nodes than its own answer at ${this.connection.address}`));
     if (this.#leaseIsOver) this.hangUp(new RowlockError('aborted', `node ${this.connection.address} was silent for the lease of ${this.leaseMs} ms`));
   }
 

@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,6 +35,7 @@ const maxRequestBytes = 1 << 20
 
 // Config describes a Gateway.
 type Config struct {
+	Node    string // its name, which every answer bears in the header Rowlock-Node
 	Seeds   []string
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
@@ -42,6 +44,7 @@ type Config struct {
 
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
 type Gateway struct {
+	node     string
 	ready    func() error
 	cutOff   func() bool
 	sessions *registry
@@ -54,7 +57,7 @@ func New(config Config) *Gateway {
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }
 	}
-	return &Gateway{ready: config.Ready, cutOff: config.CutOff, sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf}}
+	return &Gateway{node: config.Node, ready: config.Ready, cutOff: config.CutOff, sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf}}
 }
 
 // Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.
@@ -62,7 +65,7 @@ func (g *Gateway) Mount(mux *http.ServeMux) {
 	// A compressed request could cost any amount, so none is taken.
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
-	mount := func(path string, h http.Handler) { mux.Handle(path, chargeBody(h)) }
+	mount := func(path string, h http.Handler) { mux.Handle(path, g.named(chargeBody(h))) }
 	path, locks := pb.NewLocksHandler(service{g}, options)
 	mount(path, locks)
 	mount(pb.LocksUnlockProcedure, ifRoomToDecode(locks, connect.NewUnaryHandlerSimple(pb.LocksUnlockProcedure, service{g}.refuseUnlock, options)))
@@ -70,6 +73,17 @@ func (g *Gateway) Mount(mux *http.ServeMux) {
 	reflector := grpcreflect.NewStaticReflector(pb.LocksName, grpchealth.HealthV1ServiceName)
 	mount(grpcreflect.NewHandlerV1(reflector, options))
 	mount(grpcreflect.NewHandlerV1Alpha(reflector, options))
+}
+
+// named lets a caller behind a balancer tell another node from its own after a restart. Neither knows its transactions.
+func (g *Gateway) named(next http.Handler) http.Handler {
+	name := url.QueryEscape(g.node)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if name != "" {
+			w.Header().Set("Rowlock-Node", name)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // Close aborts the open transactions, and releases them once their callers no longer trust them: within a second.

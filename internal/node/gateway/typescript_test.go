@@ -221,7 +221,6 @@ func TestTypeScriptForgetsTheOtherNodesThatAnsweredInAnEarlierSilence(t *testing
 }
 
 func TestTypeScriptWaitsALongLeaseForItsNodeBehindABalancer(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 1000)...), `
 		const txn = await client.begin({ leaseMs });
@@ -325,7 +324,6 @@ func TestTypeScriptDoesNotRunAgainForAnUnlockThatFoundNoRoom(t *testing.T) {
 }
 
 func TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	balanced(t, []int{0, 1, 1}, `
 		const txn = await client.begin({ leaseMs });
@@ -335,7 +333,59 @@ func TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection(t *testing.
 		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
 }
 
-// To the library, a node that has restarted looks like a balancer that never again leads to the right one.
+func TestTypeScriptRepeatsTheRequestsThatABalancerLeadsAstray(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0, 1, 1}, `
+		const txn = await client.begin({ leaseMs }), since = await txn.savepoint();
+		const calls = [() => lock(txn, 1), () => txn.unlock(since, table, [1]), () => lock(txn, 2), () => txn.release()];
+		for (const call of calls) {
+		  await txn.validate();
+		  sockets.forEach((socket) => socket.destroy());
+		  await sleep(20);
+		  await call().catch((err) => (err.kind === 'unavailable' ? call() : Promise.reject(err))); // on a busy machine it may meet the break itself
+		}
+		await client.run((other) => other.lock(table, 'EXCLUSIVE', [1, 2], { noWait: true }), { leaseMs });
+		console.log('ok');`)
+}
+
+func TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs }), own = nodes[0];
+		await lock(txn, 1);
+		nodes[0] = '`+shared.Nodes()[1].HTTP+`';
+		sockets.forEach((socket) => socket.destroy());
+		await client.run((other) => lock(other, 2), { leaseMs });
+		const later = await client.begin({ leaseMs });
+		await lock(later, 2);
+		await sleep(2000);
+		nodes[0] = own;
+		await Promise.all([txn.validate(), later.validate()]);
+		console.log('ok');`)
+}
+
+// The node has the name that it had, so there is no other to look for.
+func TestTypeScriptDoesNotWaitALongLeaseForANodeThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	g, mux := gateway.New(gateway.Config{Node: shared.Nodes()[0].Name, Seeds: shared.Seeds()}), http.NewServeMux()
+	g.Mount(mux)
+	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go front.Serve(l)
+	t.Cleanup(func() {
+		g.Close()
+		l.Close()
+		front.Close(0)
+	})
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs });
+		await lock(txn, 1);
+		nodes[0] = '`+l.Addr().String()+`';
+		freeze();
+		console.log(await txn.validate().then(() => 'it is valid', (err) => (err.kind === 'aborted' ? 'ok' : err.message)));`)
+}
+
+// The balancer never again leads to the right node, and the transaction has no lock that would be worth a wait.
 func TestTypeScriptBelievesInTheEndThatItsNodeHasGone(t *testing.T) {
 	t.Parallel()
 	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 1000)...), `
