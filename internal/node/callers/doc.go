@@ -23,7 +23,7 @@
 // for a caller, and for a connection, that already has much of it. So one caller may use nearly all, and yet another finds room.
 // If another's calls outgrow that, they are not refused but stay revocable. Requests that lie behind others on their connection are
 // taken out of its socket, and kept unparsed in the room for calls, so that the caller's library need not hold back its renewals.
-// Those that wait for a turn are kept there too, while they fit. If a caller must pay all the same, the connections on which its leases wait for the node go last.
+// Those that wait for a turn count against nobody while they would fit there. If a caller must pay all the same, the connections on which its leases wait for the node go last.
 //
 // To keep a transaction alive, or to release it, takes only a revocable charge, and an eighth of the pool cannot
 // be reserved. So there is always room for both, whatever anyone else does.

@@ -17,11 +17,12 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A kind says what a charge is for. All but the first are reservations.
+// A kind says what a charge is for. All but the first two are reservations.
 type kind int
 
 const (
 	revocable kind = iota
+	queued         // revocable too, but for a request that waits for a turn
 	transactions
 	calls
 	leases
@@ -115,7 +116,7 @@ type Charge struct {
 	since   clock.Time // since when it has been revocable
 
 	turnBegan clock.Time // 0 unless the request has a turn
-	excused   bool       // it waits for a turn, and that is not held against its connection: see excuse
+	excused   bool       // it waits for a turn, and that is not held against its connection: see beginQueueing
 
 	unheard      atomic.Bool  // the request may yet renew a lease: see backlog
 	readingSince atomic.Int64 // the clock.Time since which its handler has waited for its body, or 0
@@ -294,35 +295,34 @@ func (c *Charge) unreserve() {
 // Renewed notes that the charge's request was sent only to renew leases, and has.
 func (c *Charge) Renewed() { c.account.renewals.Add(1) }
 
-// excuse is for a request that has to wait for a turn, when it is the caller that waits for the node. Such requests move to the room
-// for calls, on the terms of a spool. A flood's wait for turns too, so beyond that they count against their caller.
-// But they still do not count against a connection that renews leases: its caller loses less with any other.
-func (c *Charge) excuse() (excused bool) {
-	a := c.account
-	a.pool.mu.Lock()
-	defer a.pool.mu.Unlock()
-	if c.kind != revocable {
-		return false
-	} else if a.mayQueue(c.bytes) {
-		c.set(c.bytes, calls)
+// beginQueueing is for a request that has to wait for a turn, when it is the caller that waits for the node. That counts less
+// against its caller (see blame), and not at all against a connection that renews leases: its caller loses less with any other.
+func (c *Charge) beginQueueing() {
+	c.account.pool.mu.Lock()
+	defer c.account.pool.mu.Unlock()
+	if c.kind == revocable {
+		c.set(c.bytes, queued)
+		c.excused = c.account.renewals.Load() > 0
 	}
-	c.excused = c.kind == calls || a.renewals.Load() > 0
-	return c.excused
 }
 
-// excuseLateness is excuse for the charge that stands for such a request, since the reader of its connection has not seen it begin.
+// endQueueing follows when the request has been given its turn.
+func (c *Charge) endQueueing(waited time.Duration) {
+	c.account.pool.mu.Lock()
+	defer c.account.pool.mu.Unlock()
+	if c.kind == queued {
+		c.set(c.bytes, revocable)
+	}
+	if c.excused {
+		c.excused, c.since = false, c.since.Add(waited)
+	}
+}
+
+// excuseLateness is for the charge that stands for such a request, since the reader of its connection has not seen it begin.
 func (c *Charge) excuseLateness() {
 	c.account.pool.mu.Lock()
 	defer c.account.pool.mu.Unlock()
 	c.excused = c.account.renewals.Load() > 0
-}
-
-// endExcuse follows when the request has been given its turn.
-func (c *Charge) endExcuse(waited time.Duration) {
-	c.account.pool.mu.Lock()
-	defer c.account.pool.mu.Unlock()
-	c.set(c.bytes, revocable)
-	c.excused, c.since = false, c.since.Add(waited)
 }
 
 // Transaction reserves memory that outlives the request and its connection, until it is freed. It fails with ErrFull.
@@ -425,24 +425,37 @@ func (p *pool) makeRoom(spared *account) bool {
 		return true
 	}
 	now, enough := clock.Now(), p.size-p.size/16
-	mostRevocable := func(a, b *caller) int { return cmp.Compare(b.sums[revocable], a.sums[revocable]) }
-	callers := slices.SortedFunc(maps.Values(p.callers), mostRevocable)
+	blame := p.blame()
+	callers := slices.SortedFunc(maps.Values(p.callers), func(a, b *caller) int { return cmp.Compare(blame(b), blame(a)) })
 	for i, c := range callers {
 		// The largest pays alone, until it has only half as much as the next.
 		floor := int64(0)
 		if i+1 < len(callers) {
-			floor = callers[i+1].sums[revocable] / 2
+			floor = blame(callers[i+1]) / 2
 		}
 		for _, a := range c.worstFirst(now) {
 			if p.used <= enough || a == spared {
 				return p.used <= p.size
-			} else if c.sums[revocable] <= floor {
+			} else if blame(c) <= floor {
 				break
 			}
 			a.closeLocked(evicted)
 		}
 	}
 	return p.used <= p.size
+}
+
+// blame returns how many revocable bytes count against a caller. Requests that wait for turns may borrow the room for calls that
+// nobody has reserved, in equal shares of which one is left over. They cannot all be spared, since a flood's wait for turns too.
+func (p *pool) blame() func(*caller) int64 {
+	shares := int64(1)
+	for _, c := range p.callers {
+		if c.sums[queued] > 0 {
+			shares++
+		}
+	}
+	share := max(0, p.size/8*ceilings[calls].eighths-p.sums[calls]) / shares
+	return func(c *caller) int64 { return c.sums[revocable] + max(0, c.sums[queued]-share) }
 }
 
 // worstFirst lists the connections that keep the node waiting, by how many bytes they have kept waiting for how long.
@@ -453,7 +466,7 @@ func (c *caller) worstFirst(now clock.Time) []*account {
 		renewals[a] = a.renewals.Load()
 		leasesWait := renewals[a] > 0 && a.waitsForTurn()
 		for charge := range a.charges {
-			if charge.kind != revocable {
+			if charge.kind != revocable && charge.kind != queued {
 				continue
 			}
 			// The cap is for answers that are streamed, such as those of a watch on the node's health.

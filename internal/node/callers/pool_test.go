@@ -370,6 +370,7 @@ func TestACallerThatTheNodeIsTooSlowForKeepsTheConnectionThatRenewsItsLeases(t *
 				}()
 			}
 			time.Sleep(10 * time.Millisecond)
+			synctest.Wait()
 		}
 		leases := b.connect("honest", "leases")
 		leases.own.Renewed()
@@ -386,8 +387,8 @@ func TestACallerThatTheNodeIsTooSlowForKeepsTheConnectionThatRenewsItsLeases(t *
 		}
 		flood.EndTurn()
 		flood.Free()
-		if synctest.Wait(); b.sums[calls] != 0 {
-			t.Errorf("%d bytes are left in the room for calls", b.sums[calls])
+		if synctest.Wait(); b.sums[queued] != 0 {
+			t.Errorf("%d bytes still count as queued", b.sums[queued])
 		}
 	})
 }

@@ -80,20 +80,14 @@ func (s *spool) fill(socket transport.Incoming, most int64) {
 	}
 }
 
-// mayQueue reports whether so many more bytes of requests that the node is too busy for fit in the room for calls.
-// They need not be there. So they close no connection, and a caller leaves as much of that room as it has.
-func (a *account) mayQueue(bytes int64) bool {
-	p := a.pool
-	return a.caller.sums[calls]+bytes <= p.size/8*ceilings[calls].eighths-p.sums[calls]-bytes
-}
-
-// chargeSpool changes what the connection pays for its spool, and reports whether that fits.
+// chargeSpool changes what the connection pays for its spool, and reports whether that fits. These are calls that wait for the node,
+// and share their room. But they need not be taken in. So they close no connection, and a caller leaves as much of that room as it has.
 func (a *account) chargeSpool(bytes int64) bool {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fits := a.mayQueue(bytes) && a.caller.sums[calls]+bytes <= p.size-p.used-bytes
-	if a.hangUp == nil || bytes > 0 && !fits {
+	left := min(p.size/8*ceilings[calls].eighths-p.sums[calls], p.size-p.used) - bytes
+	if a.hangUp == nil || bytes > 0 && a.caller.sums[calls]+bytes > left {
 		return false
 	}
 	a.spooled.set(a.spooled.bytes+bytes, calls)

@@ -82,10 +82,10 @@ func (c *Charge) TakeTurn() {
 		}
 		// The turn counts from when it was passed on, not from when this goroutine runs. On busy cores that is most of a short
 		// turn, and a flood of those would otherwise get dozens for each of an honest caller's.
-		queued, excused := clock.Now(), c.excuse()
-		if c.turnBegan = <-granted; excused {
-			c.endExcuse(clock.Now().Sub(queued))
-		}
+		began := clock.Now()
+		c.beginQueueing()
+		c.turnBegan = <-granted
+		c.endQueueing(clock.Now().Sub(began))
 	}
 	if t.oneCore && c.turnBegan.Sub(t.yielded) >= transport.YieldEvery {
 		paused := clock.Now()
