@@ -41,7 +41,6 @@ type holding struct {
 	awaited      slotSet[*claim]           // those of them on which calls may be parked
 	open         [keyspace.NumModes]*claim // by mode: the claim that the keys of small calls are added to
 	bounds       keyspace.Range            // around all claims, if there are any; perhaps wider
-	boundsBytes  int32                     // see chargeBounds
 	tally        tally
 	records      int // the entries of all claims
 	locked       int64
@@ -52,6 +51,7 @@ type holding struct {
 	unexamined   int      // those that a rollback has yet to come to
 	unmerged     int      // likewise for mergeKept
 	unmergedSlot slot
+	boundsBytes  int32 // see chargeBounds
 	gate         *gate // its table's, or the hotspot's
 	permit       permit
 	leftOut      bool  // a replacement may have been planned around a grant that is not kept: see coarsen
