@@ -13,6 +13,6 @@ Ids: none (found later). State: open.
 
 It is still open where one step has no time for that look: over 4,096 calls wait for the rows that are given back, or those that remember the holder have that many keys between them. The edges to that holder are then forgotten, which is safe, and have the stamps that they had before this fix. The look cannot be put off to a later slice, since the holder could be back in the way by then, and a victim be chosen for no cycle. It would take a list, for each holder, of just the edges that are suspected of being on a cycle.
 
-**Cost.** 32 bytes in each waiting call and 8 in each holding. An `Unlock` or a rollback by a holder whose edges are remembered looks at up to 4,096 waiting calls or their keys.
+**Cost.** 32 bytes in each waiting call, and an entry in a map for each holder to which an edge is remembered. Those entries are not charged to lock memory. An `Unlock` or a rollback by a holder whose edges are remembered looks at up to 4,096 waiting calls or their keys.
 
 **Test.** `TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable`, `TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant` and `TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors` in `internal/core/locktable/queue_test.go`, where `TestAnEdgeThatIsRememberedHasAnotherStampAfterEachLapse` guards the fix itself. `TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor` shows what is open.

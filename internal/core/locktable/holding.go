@@ -44,18 +44,18 @@ type holding struct {
 	tally        tally
 	records      int // the entries of all claims
 	locked       int64
-	sketch       *sketch  // of the keys in its ranges
-	sighted      *sighted // nil unless some call may remember an edge to it
-	lapses       uint32   // its transaction's, at the last one here: see stamp.go
-	topLevel     uint32   // no claim is of a later one, but for the first few:
-	unexamined   int      // those that a rollback has yet to come to
-	unmerged     int      // likewise for mergeKept
+	sketch       *sketch // of the keys in its ranges
+	lapses       uint32  // its transaction's, at the last one here: see stamp.go
+	topLevel     uint32  // no claim is of a later one, but for the first few:
+	unexamined   int     // those that a rollback has yet to come to
+	unmerged     int     // likewise for mergeKept
 	unmergedSlot slot
 	boundsBytes  int32 // see chargeBounds
 	gate         *gate // its table's, or the hotspot's
 	permit       permit
 	leftOut      bool  // a replacement may have been planned around a grant that is not kept: see coarsen
 	counted      State // as it counts in its table: Long for not at all
+	isSighted    bool  // it is in Shard.sighted
 	wasDeep      bool  // it has been in a deep wait
 	wentRound    bool  // its first call could not wait, and so was not kept out
 	lingers      bool  // it has outlasted a jam, and counts no more: see admission.go

@@ -82,6 +82,8 @@ type Shard struct {
 	used, charged int64 // bytes: in use, and taken from config.Memory
 	rationed      bool
 
+	sighted map[*holding]*sighted // those to which some call may remember an edge
+
 	scratch struct {
 		plan plan
 		call call

@@ -33,14 +33,34 @@ func (s sightedEdge) stands() bool { return s.holder != nil && s.holder.holding 
 type sightings [2]sightedEdge
 
 func (h *holding) forgetSightings() {
-	if h.sighted != nil {
-		h.sighted.holding, h.sighted = nil, nil
+	if h.isSighted {
+		s := h.txn.shard
+		s.sighted[h].holding, h.isSighted = nil, false
+		if delete(s.sighted, h); len(s.sighted) == 0 {
+			s.sighted = nil // a map never shrinks by itself
+		}
 	}
+}
+
+// asSighted is kept beside h, because few holdings need it, and each byte of theirs counts against the ration of short transactions.
+func (h *holding) asSighted() *sighted {
+	s := h.txn.shard
+	if s.sighted == nil {
+		s.sighted = map[*holding]*sighted{}
+	}
+	if !h.isSighted {
+		s.sighted[h], h.isSighted = &sighted{h}, true
+	}
+	return s.sighted[h]
+}
+
+func (all *sightings) indexOf(h *holding) int {
+	return slices.IndexFunc(all[:], func(s sightedEdge) bool { return s.holder != nil && s.holder.holding == h })
 }
 
 // sight returns the stamp of the hard edge from c to h. An edge that is suspected of being on a cycle takes the place of another if need be.
 func (c *call) sight(h *holding, suspected bool, e *effort) uint32 {
-	at := slices.IndexFunc(c.sightings[:], func(s sightedEdge) bool { return s.stands() && s.holder == h.sighted })
+	at := c.sightings.indexOf(h)
 	if at < 0 {
 		stamp := c.stampOf(h, e)
 		at = slices.IndexFunc(c.sightings[:], func(s sightedEdge) bool { return !s.stands() })
@@ -50,10 +70,7 @@ func (c *call) sight(h *holding, suspected bool, e *effort) uint32 {
 		if at < 0 {
 			at = len(c.sightings) - 1
 		}
-		if h.sighted == nil {
-			h.sighted = &sighted{h}
-		}
-		c.sightings[at] = sightedEdge{h.sighted, stamp}
+		c.sightings[at] = sightedEdge{h.asSighted(), stamp}
 	}
 	if suspected {
 		c.sightings[0], c.sightings[at], at = c.sightings[at], c.sightings[0], 0
@@ -73,9 +90,9 @@ const mostDoubtEffort = 16 * DefaultSlice
 // doubtSightings must come before h lets go of p, and settleDoubts must follow before h gains anything.
 func (h *holding) doubtSightings(p *piece) {
 	d := &h.txn.shard.scratch.doubts
-	if h.sighted != nil && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
+	if h.isSighted && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
 		d.effort++
-		if slices.ContainsFunc(w.call.sightings[:], func(s sightedEdge) bool { return s.holder == h.sighted }) {
+		if w.call.sightings.indexOf(h) >= 0 {
 			d.calls, d.effort = append(d.calls, w.call), d.effort+w.call.entries
 		}
 		if d.effort > mostDoubtEffort {
@@ -90,7 +107,7 @@ func (h *holding) doubtSightings(p *piece) {
 // settleDoubts has nothing to do if doubtSightings has run out of time.
 func (s *Shard) settleDoubts(h *holding) {
 	d := &s.scratch.doubts
-	for i := 0; i < len(d.calls) && h.sighted != nil; i++ {
+	for i := 0; i < len(d.calls) && h.isSighted; i++ {
 		d.calls[i].reviewSightings()
 	}
 	clear(d.calls)
