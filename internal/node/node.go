@@ -197,7 +197,7 @@ func (n *node) run(ctx context.Context) error {
 		}
 		n.supervisor.Run(ctx)
 	})
-	n.tasks.Go(func() { n.greeter.CallSeeds(ctx, n.hasQuorum, n.lease.Hears) })
+	n.tasks.Go(func() { n.greeter.CallSeeds(ctx, n.hasQuorum, n.lease.Links) })
 	if err := n.discover(ctx); err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@
 //     If that lasts, a node that is no coordinator leaves etcd alone, most of the time, until one of them says that it serves.
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
-//  5. Every node keeps calling its seeds, which may have come back empty, unless they grant its lease. A node that has just started does not yet know
-//     who has it as a seed, so a command that founds or recovers a cluster waits until it does (reach.go).
+//  5. Every node keeps calling its seeds, which may have come back empty, unless they grant its lease, or one that does calls them.
+//     A node that has just started does not yet know who has it as a seed, so a command that founds or recovers a cluster waits until it does (reach.go).
 package discovery
 
 import (

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -37,22 +38,48 @@ func (c *callers) list() []string {
 // listenFor has room for two calls of CallSeeds, each after a round that a silent seed has held up.
 const listenFor = 2 * (coordinator.CallAfter + greetWithin)
 
-// CallSeeds is rule 5, until ctx ends. grants reports whether the node at an address answers this one's requests for a lease.
+// CallSeeds is rule 5, until ctx ends. grantors numbers the connections of those that grant this node's lease, by address.
 // That a seed answered the last call, or owns a shard in the map, would not do: it may have come back empty since.
-func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grants func(addr string) bool) {
-	for ctx.Err() == nil {
-		calledAnyway := g.seedsOfCoordinator()
+func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grantors func() map[string]uint64) {
+	seedsOf := map[uint64][]string{} // by connection, which lasts no longer than the process that has those seeds
+	for ; ctx.Err() == nil; clock.Sleep(ctx, coordinator.CallAfter) {
+		links, calledAnyway := grantors(), g.seedsOfCoordinator()
 		if !hasQuorum() {
 			calledAnyway = slices.Concat(calledAnyway, g.coordinators()) // by rule 3
 		}
 		unseen := slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool {
-			return addr == g.Self.Addr || grants(addr) || slices.Contains(calledAnyway, addr)
+			return addr == g.Self.Addr || links[addr] != 0 || slices.Contains(calledAnyway, addr)
 		})
+		if grants := links[g.Self.Addr] != 0 || slices.Contains(g.coordinators(), g.Self.Addr); !grants {
+			unseen = g.leaveToGrantors(ctx, unseen, links, seedsOf)
+		}
 		if len(unseen) > 0 {
 			g.compare(ctx, unseen)
 		}
-		clock.Sleep(ctx, coordinator.CallAfter)
 	}
+}
+
+// leaveToGrantors takes out the seeds that a grantor has too, and so calls. Hundreds of nodes with the same --join would keep those busy.
+// It asks one grantor a round for its seeds, until it knows them all.
+func (g *Greeter) leaveToGrantors(ctx context.Context, seeds []string, links map[string]uint64, seedsOf map[uint64][]string) []string {
+	maps.DeleteFunc(seedsOf, func(link uint64, _ []string) bool { return !slices.Contains(slices.Collect(maps.Values(links)), link) })
+	without := func(theirs []string) {
+		seeds = slices.DeleteFunc(seeds, func(addr string) bool { return slices.Contains(theirs, addr) })
+	}
+	for _, theirs := range seedsOf {
+		without(theirs)
+	}
+	for addr, link := range links {
+		if _, known := seedsOf[link]; !known && len(seeds) > 0 {
+			said, _ := g.compare(ctx, []string{addr})
+			if h, answered := said[addr]; answered {
+				seedsOf[link] = h.Seeds
+				without(h.Seeds)
+			}
+			break
+		}
+	}
+	return seeds
 }
 
 // seedsOfCoordinator returns those of a coordinator that has just answered a call. It calls them for everyone,

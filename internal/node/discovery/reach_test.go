@@ -35,26 +35,27 @@ func (l *callLog) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestASeedIsCalledUnlessItGrantsTheLeaseOrACoordinatorCallsIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		quorum   bool
-		grantors []string
+		grantors map[string]uint64
 		want     []string
 	}{
-		"a healthy cluster":                     {true, []string{"n0:1", "n1:1"}, []string{"common:1", "own:1"}},
-		"a coordinator that has fallen silent":  {true, []string{"n0:1"}, []string{"common:1", "n1:1", "own:1"}},
+		"a healthy cluster":                     {true, map[string]uint64{"n0:1": 1, "n1:1": 2}, []string{"own:1"}},
+		"a coordinator that is not connected":   {true, map[string]uint64{"n0:1": 1}, []string{"n1:1", "own:1"}},
+		"a node that grants leases itself":      {true, map[string]uint64{"n0:1": 1, "n1:1": 2, "self:1": 3}, []string{"common:1", "own:1"}},
 		"coordinators that answer with no etcd": {false, nil, []string{"n0:1", "n1:1", "own:1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := &callLog{calls: map[string]int{}}
 			disk := membership.Disk{Checkpoint: record.Checkpoint{Coordinators: record.Coordinators{Nodes: []record.Node{{Addr: "n0:1"}, {Addr: "n1:1"}}}}}
-			g := &Greeter{Seeds: []string{"n0:1", "n1:1", "common:1", "own:1"}, Peers: api.Client{HTTP: &http.Client{Transport: log}},
+			g := &Greeter{Self: record.Node{Addr: "self:1"}, Seeds: []string{"n0:1", "n1:1", "common:1", "own:1"}, Peers: api.Client{HTTP: &http.Client{Transport: log}},
 				Draining: func() bool { return false }, Supervisor: coordinator.New(coordinator.Config{Disk: disk})}
 			hasQuorum := func() bool { return test.quorum }
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 				defer cancel()
 				go g.CallCoordinators(ctx, hasQuorum)
-				g.CallSeeds(ctx, hasQuorum, func(addr string) bool { return slices.Contains(test.grantors, addr) })
+				g.CallSeeds(ctx, hasQuorum, func() map[string]uint64 { return test.grantors })
 			})
-			maps.DeleteFunc(log.calls, func(_ string, n int) bool { return n == 1 }) // before a coordinator had answered
+			maps.DeleteFunc(log.calls, func(_ string, n int) bool { return n == 1 }) // to learn a coordinator's seeds, or before that
 			if got := slices.Sorted(maps.Keys(log.calls)); !slices.Equal(got, test.want) {
 				t.Errorf("it kept calling %v, want %v", got, test.want)
 			}

@@ -14,6 +14,7 @@ const maxUnanswered = 4
 // A link is the connection from one coordinator.
 type link struct {
 	*api.LeaseLink
+	number     uint64
 	next       chan *wire.LeaseRequest // the latest, until it is sent
 	unanswered chan struct{}           // a token for each request that has been sent
 }
@@ -24,7 +25,7 @@ func (r *Renewer) Serve(in *placement.Incarnation, from string, conn *api.LeaseL
 	ctx, hangUp := context.WithCancel(in.Context())
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	l := &link{conn, make(chan *wire.LeaseRequest, 1), make(chan struct{}, maxUnanswered)}
+	l := &link{conn, r.connections.Add(1), make(chan *wire.LeaseRequest, 1), make(chan struct{}, maxUnanswered)}
 	r.add(from, l)
 	defer r.remove(from, l)
 	go func() { l.write(ctx); hangUp() }()
@@ -56,12 +57,15 @@ func (r *Renewer) remove(from string, l *link) {
 	}
 }
 
-// Hears reports whether the coordinator at addr is connected, and keeps up with this node's requests.
-func (r *Renewer) Hears(addr string) bool {
+// Links returns the coordinators that are connected, by address. Each connection has a number of its own, above 0.
+func (r *Renewer) Links() map[string]uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	l := r.links[addr]
-	return l != nil && len(l.unanswered) < maxUnanswered
+	numbers := map[string]uint64{}
+	for from, l := range r.links {
+		numbers[from] = l.number
+	}
+	return numbers
 }
 
 // sendAll is called under the mutex, and never waits.

@@ -40,6 +40,8 @@ type Renewer struct {
 	wantsLong  atomic.Bool  // the lock server wants a long lease
 	serverTold atomic.Int64 // the clock.Time at which the lock server was last told of the lease
 
+	connections atomic.Uint64 // how many links there have been
+
 	mu        sync.Mutex
 	grantee   lease.Grantee
 	loads     map[uint32]float64
