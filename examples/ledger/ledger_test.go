@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"rowlock/examples/ledger/books"
 	"rowlock/examples/ledger/twophase"
 	"rowlock/lab/local/localtest"
@@ -123,5 +125,28 @@ func TestACommittedTransferIsNeverReportedAsRefused(t *testing.T) {
 	})
 	if repeat != nil {
 		t.Fatalf("a repeat that failed in its commit says %q", repeat)
+	}
+}
+
+func TestNothingCommitsAfterAFirstStatementThatCouldNotBePrepared(t *testing.T) {
+	t.Parallel()
+	ctx, sc := t.Context(), defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(ctx, sc, t.Output())
+	defer s.close()
+	check(t, err)
+
+	failed := s.servers.Do(ctx, "notes", 0, func(tx *twophase.Tx) error {
+		for _, sql := range []string{"select from nowhere", "create table notes ()"} {
+			var batch pgx.Batch
+			batch.Queue(sql)
+			_ = tx.Send(ctx, 0, &batch)
+		}
+		return errors.New("it gives up")
+	})
+	var committed bool
+	check(t, s.servers[0].QueryRow(ctx, "select to_regclass('notes') is not null").Scan(&committed))
+	if failed == nil || committed {
+		t.Fatalf("Do says %v, and the second statement has committed: %t", failed, committed)
 	}
 }

@@ -86,6 +86,9 @@ func (s Servers) attempt(ctx context.Context, work string, home int, f func(*Tx)
 	return err
 }
 
+// errNoPart follows a first batch that failed before its BEGIN had run. The next would commit by itself.
+var errNoPart = errors.New("an earlier statement on this server has failed, so the transaction cannot go on")
+
 // Send runs the statements in the transaction's part on a server.
 func (tx *Tx) Send(ctx context.Context, server int, batch *pgx.Batch) (err error) {
 	if tx.parts[server] == nil {
@@ -93,6 +96,8 @@ func (tx *Tx) Send(ctx context.Context, server int, batch *pgx.Batch) (err error
 			return err
 		}
 		batch = &pgx.Batch{QueuedQueries: append([]*pgx.QueuedQuery{{SQL: "begin"}}, batch.QueuedQueries...)}
+	} else if tx.parts[server].Conn().PgConn().TxStatus() == 'I' {
+		return errNoPart
 	}
 	return tx.parts[server].SendBatch(ctx, batch).Close()
 }
