@@ -167,13 +167,11 @@ export class Client {
     if (this.#current === connection) this.#current = this.#connections[i];
   }
 
-  /** Ends the transactions that are still open, and closes the connections. */
+  /** Ends the transactions that are still open, and closes the connections. They lose their locks, so their own `release` rejects. */
   async close(): Promise<void> {
     this.#closed = true;
     clearInterval(this.#timer);
-    const open = [...this.#open];
-    open.forEach((txn) => txn.hangUp(closed()));
-    await Promise.allSettled(open.map((txn) => txn.release()));
+    await Promise.allSettled([...this.#open].map((txn) => txn.takeAway(closed())));
     [...this.#connections, ...this.#replaced].forEach((connection) => connection.close());
   }
 

@@ -56,6 +56,7 @@ export class Txn {
   #heardAt = performance.now();
   #rollbacks = Promise.resolve(0); // the number of the latest, once the node has done it
   #released?: Promise<void>;
+  #takenAway?: RowlockError; // why its locks were released before its caller asked
   #releasing = false; // its caller waits for the answer, so its lease must last
 
   /** @internal */
@@ -156,6 +157,17 @@ export class Txn {
    * or if the node has not said within 3 s; releasing then goes on in the background. Calling it again is harmless.
    */
   release(): Promise<void> {
+    return this.#takenAway ? this.#releaseOnce().then(() => Promise.reject(this.#takenAway)) : this.#releaseOnce();
+  }
+
+  /** @internal Releases it for a client that closes. Its caller may still be at work, and must not be told that its locks lasted. */
+  takeAway(why: RowlockError): Promise<void> {
+    if (!this.#released) this.#takenAway = new RowlockError('aborted', why.message);
+    this.hangUp(why);
+    return this.#releaseOnce();
+  }
+
+  #releaseOnce(): Promise<void> {
     this.#ended.abort(new RowlockError('invalid', 'the transaction has been released'));
     this.#knows = 'acknowledged';
     return (this.#released ??= this.#release().finally(() => (this.#releasing = false)));

@@ -494,6 +494,21 @@ func TestTypeScriptTakesAGrantOfAnyLength(t *testing.T) {
 	}
 }
 
+func TestTypeScriptDoesNotReportSuccessForLocksThatCloseTookAway(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		const client = new Client([address]), leaseMs = 60_000, early = await client.begin({ leaseMs });
+		const failure = await client.run(async (txn) => {
+		  await txn.lock(table, 'EXCLUSIVE', [1]);
+		  await Promise.all([early.release(), client.close()]);
+		  return 'committed';
+		}, { leaseMs }).catch((err) => err);
+		console.log(failure.name, failure.result, failure.cause?.kind, await early.release().then(() => 'released'));`)
+	if got := nextLine(); got != "ReleaseError committed aborted released" {
+		t.Fatal(got)
+	}
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 
