@@ -220,6 +220,8 @@ class Channel {
   readonly #stub: InstanceType<typeof Locks>;
   readonly #sockets = new Set<Socket>(); // gRPC would leave one open for ever, if its node is paused during the handshake
   readonly #calls = new Set<{ movable: boolean; fail(why: RowlockError): void }>(); // that are out
+  // Keeps the process alive while a call is out. A socket cannot be relied on for that: with TLS, Node can miss a reset, and end no stream.
+  readonly #anchor = setInterval(() => {}, 2 ** 30).unref();
   #usedAt = performance.now();
   #closed = false;
 
@@ -251,6 +253,7 @@ class Channel {
       const call = this.#stub[method](request, options, (err: grpc.ServiceError | null, reply: Message) => {
         signals.forEach((signal) => signal?.removeEventListener('abort', cancel));
         this.#calls.delete(out);
+        if (this.#calls.size === 0) this.#anchor.unref();
         this.#usedAt = performance.now();
         node ||= nodeIn(err?.metadata);
         const astray = meant && node && node !== meant;
@@ -263,6 +266,7 @@ class Channel {
       const cancel = () => call.cancel();
       const out = { movable, fail: (why: RowlockError) => (reject(why), cancel()) };
       this.#calls.add(out);
+      this.#anchor.ref();
       signals.forEach((signal) => signal?.addEventListener('abort', cancel));
     });
   }
@@ -290,6 +294,8 @@ class Channel {
   close(): void {
     this.#closed = true;
     this.#stub.close();
+    clearInterval(this.#anchor);
+    for (const call of [...this.#calls]) call.fail(new RowlockError('unavailable', 'the connection has been closed'));
     this.#sockets.forEach((socket) => socket.destroy());
   }
 }

@@ -509,6 +509,18 @@ func TestTypeScriptDoesNotReportSuccessForLocksThatCloseTookAway(t *testing.T) {
 	}
 }
 
+// With TLS, Node can miss a reset. The connection is then silent, and its socket does not keep the process alive.
+func TestATypeScriptProcessLivesForAsLongAsACallIsOut(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		net.Socket.prototype.ref = net.Socket.prototype.unref;
+		const txn = await client.begin({ leaseMs });
+		freeze();
+		[balancer, ...sockets].forEach((handle) => handle.unref());
+		await txn.validate();
+		console.log('ok');`)
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 
