@@ -137,7 +137,7 @@ export class Client {
         txn.release().catch(() => {});
         lastResort ??= connection;
       } catch (err) {
-        if (!(err instanceof RowlockError) || err.kind !== 'unavailable') throw err;
+        if (!(err instanceof RowlockError) || err.kind !== 'unavailable' || err === signal?.reason) throw err;
         if (err instanceof Moved && !moved) {
           moved = true;
           continue;

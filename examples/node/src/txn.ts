@@ -191,7 +191,7 @@ export class Txn {
       try {
         return await this.#call(method, {}, signal);
       } catch (err) {
-        if (!(err instanceof Moved)) throw err;
+        if (!(err instanceof Moved) || this.#withdrawn(err, signal)) throw err;
       }
     }
   }
@@ -206,11 +206,17 @@ export class Txn {
       this.renewed(sent, reply);
       return reply;
     } catch (err) {
+      if (this.#withdrawn(err, signal)) throw err;
       if (err instanceof RowlockError && (err.kind === 'aborted' || err.kind === 'deadlock')) this.#learn(err);
       throw err;
     } finally {
       this.#calls--;
     }
+  }
+
+  // The reason of a caller's signal may be any error, such as another transaction's end. It is no answer of the node's.
+  #withdrawn(err: unknown, signal?: AbortSignal): boolean {
+    return [signal, this.whole].some((given) => given?.aborted && given.reason === err);
   }
 
   async #callForLocks(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
@@ -251,7 +257,7 @@ export class Txn {
       try {
         return await this.#insist(() => (copies++, this.#call(method, { ...request, attempt: this.#refusals })), { rebuffs: maxRebuffs });
       } catch (err) {
-        const refused = err instanceof RowlockError && (err.kind === 'invalid' || err.kind === 'limit');
+        const refused = err instanceof RowlockError && (err.kind === 'invalid' || err.kind === 'limit') && !this.#withdrawn(err);
         // The refusal of the only copy changed nothing. After any other failure nobody knows what the transaction holds:
         // a node of 0.1.0 would still do an earlier copy that came late.
         if (!refused || copies > 1) this.#ended.abort(new RowlockError('aborted', `its ${method} failed: ${err}`));
@@ -273,6 +279,7 @@ export class Txn {
       try {
         return void (await request());
       } catch (err) {
+        if (this.#withdrawn(err)) throw err;
         if (err instanceof Moved) continue; // the node may well answer: behind a backlog, the lease only seems to be over
         if (!(err instanceof RowlockError) || err.kind !== 'unavailable' || this.#leaseIsOver) throw err;
         if (this.#heardAt > heardAt && --rebuffs === 0) throw err;

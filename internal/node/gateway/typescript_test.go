@@ -521,6 +521,31 @@ func TestATypeScriptProcessLivesForAsLongAsACallIsOut(t *testing.T) {
 		console.log('ok');`)
 }
 
+func TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		import { RowlockError } from '../index.js';
+		import { Moved } from '../connection.js';
+		const client = new Client([address]), leaseMs = 60_000, txn = await client.begin({ leaseMs });
+		await (await client.begin({ leaseMs })).lock(table, 'EXCLUSIVE', [1]);
+		for (const reason of [new RowlockError('aborted', 'of another'), new RowlockError('deadlock', 'of another'), new Moved()]) {
+		  const other = new AbortController(), { signal } = other, call = txn.lock(table, 'EXCLUSIVE', [1], { signal });
+		  await sleep(10);
+		  other.abort(reason);
+		  await Promise.allSettled([call, txn.validate({ signal })]);
+		  await txn.validate();
+		}
+		const whole = new AbortController(), rolling = await client.begin({ leaseMs, signal: whole.signal });
+		const rollback = rolling.rollbackTo(await rolling.savepoint()).catch(() => {});
+		await null; // its request is out, so nobody knows what it holds
+		whole.abort(new RowlockError('invalid', 'another has been released'));
+		await rollback;
+		console.log(rolling.signal.reason?.kind);`)
+	if got := nextLine(); got != "aborted" {
+		t.Fatal("a rollback that was withdrawn counted as refused:", got)
+	}
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 
