@@ -129,7 +129,7 @@ export class Client {
           this.#replace(connection);
           throw new Moved();
         }
-        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, signal);
+        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, () => this.#hasOpenAt(connection), signal);
         this.#open.add(txn);
         if (!begun.cutOff) this.#cutOffSince.delete(connection);
         txn.hasAlternative = this.#connections.length > 1; // also at the last resort, since the others may be back soon
@@ -170,8 +170,8 @@ export class Client {
   /** Ends the transactions that are still open, and closes the connections. They lose their locks, so their own `release` rejects. */
   async close(): Promise<void> {
     this.#closed = true;
-    clearInterval(this.#timer);
     await Promise.allSettled([...this.#open].map((txn) => txn.takeAway(closed())));
+    clearInterval(this.#timer); // only now, since it is KeepAlives that take those releases off a silent channel
     [...this.#connections, ...this.#replaced].forEach((connection) => connection.close());
   }
 

@@ -60,6 +60,7 @@ export class Connection {
   #renewals = 0; // that are out
   #silentSince = 0;
   #redialled = 0;
+  #probing = false;
   #strangersSince?: number; // since when only nodes that do not know the transactions have answered
   #strangerAt = -Infinity; // when the latest did
 
@@ -180,7 +181,20 @@ export class Connection {
 
   /** Replaces a channel that has long left a request of that time unanswered. The new one may lead to another node, so no transaction may be open. */
   startAfresh(sent: number): void {
-    if (this.#channel.heardAt < sent && performance.now() - sent > silentAfterMs) this.#moveTo(this.#open());
+    if (this.#ignored(sent)) this.#moveTo(this.#open());
+  }
+
+  /** Is startAfresh for a request that nobody waits for, and which must keep no process alive. It leaves a channel to its KeepAlives. */
+  async startAfreshIfReachable(sent: number, hasRenewals: () => boolean): Promise<void> {
+    if (this.#probing || this.#closed || !this.#ignored(sent) || hasRenewals()) return;
+    this.#probing = true;
+    const reachable = await reach(this.address).then(() => true, () => false);
+    this.#probing = false;
+    if (reachable && !hasRenewals()) this.startAfresh(sent);
+  }
+
+  #ignored(sent: number): boolean {
+    return this.#channel.heardAt < sent && performance.now() - sent > silentAfterMs;
   }
 
   #moveTo(fresh: Channel): void {
@@ -237,6 +251,7 @@ class Channel {
 
   #own(socket: Socket): void {
     this.#sockets.add(socket.once('close', () => this.#sockets.delete(socket)));
+    socket.unref(); // a handshake with a paused node must not keep the process alive
     if (this.#closed) socket.destroy();
   }
 

@@ -64,6 +64,7 @@ export class Txn {
     /** @internal */ readonly connection: Connection,
     begun: Message,
     private readonly leaseMs: number,
+    private readonly hasRenewals: () => boolean, // whether its connection carries KeepAlives, for any transaction
     private readonly whole?: AbortSignal,
   ) {
     this.#handle = begun.txn;
@@ -180,9 +181,19 @@ export class Txn {
     return new Promise((resolve, reject) => {
       const giveUp = () => reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
       const timer = setTimeout(giveUp, 2 * patienceMs);
-      const request = () => this.connection.call('Release', { txn: this.#handle }, { impatient: true, movable: true });
-      this.#insist(request, { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
+      this.#insist(() => this.#askToRelease(), { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
     });
+  }
+
+  // In the background it gets no KeepAlives, which would keep the process alive. So nothing else may find that its channel is dead.
+  async #askToRelease(): Promise<void> {
+    const sent = performance.now();
+    try {
+      await this.connection.call('Release', { txn: this.#handle }, { impatient: true, movable: true });
+    } catch (err) {
+      void this.connection.startAfreshIfReachable(sent, this.hasRenewals);
+      throw err;
+    }
   }
 
   // Is for a request that neither takes nor frees a lock, and so can simply be repeated.

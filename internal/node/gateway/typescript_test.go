@@ -546,6 +546,30 @@ func TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer(t *testing.T) {
 	}
 }
 
+func TestATypeScriptReleaseInTheBackgroundLeavesADeadConnection(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs: 3_600_000 });
+		await lock(txn, 1);
+		freeze();
+		balancer.on('connection', freeze);
+		await txn.release().catch(() => {});
+		await sleep(200);
+		balancer.off('connection', freeze);
+		await new Client(nodes).run((rival) => lock(rival, 1), { leaseMs });
+		console.log('ok');`)
+}
+
+func TestTypeScriptsCloseReleasesThoughItsConnectionIsDead(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		await lock(await client.begin({ leaseMs: 3_600_000 }), 1);
+		freeze();
+		await client.close();
+		await new Client(nodes).run((rival) => lock(rival, 1), { leaseMs });
+		console.log('ok');`)
+}
+
 // A reliance is a stretch of time in which transfers.js took a lock to be its own.
 type reliance struct{ fence, from, until int64 }
 
