@@ -8,8 +8,10 @@ Ids: none (found later). State: open.
 
 **Cause.** A member that holds no key for good may have made just one call, and rule 2 then forbids that it be a victim. So `strandedRoles` in `deadlock/plan.go` spares it, and a cycle whose members are all spared is skipped. These have made two calls, but no owner knows that.
 
-**Fix.** None yet, and none was tried. To choose among the spared as they are could abort a transaction of one call. A request would have to say that its transaction has made an earlier call, and that word would have to survive a move.
+**Fix.** A request now says that its transaction has begun more than one call for locks (`several_calls`), and such a member has its true rank. The word comes again with the requests that are repeated after a move. A client or an owner of 0.1.0 behaves as before.
 
-**Cost.** None.
+It is still open if every member has made just one call. Rule 12 then demands a victim, and rule 2 forbids one, so no protocol can keep both as they are worded. Nor would a victim free anything: each member's part lies at an owner that cannot hear it. A client could fail such a call with `ErrUnavailable`, but it cannot tell this wait from one that will end, so that would also fail calls which a longer lease is meant to carry through a cut.
 
-**Test.** `TestACycleOfTwoStrandedPartsEndsInTime` in `lab/sim/world/longlease_test.go`.
+**Cost.** One field of the protocol, sent only by a transaction that has made several calls and been granted no key.
+
+**Test.** `TestACycleOfTwoStrandedPartsEndsInTime` in `lab/sim/world/longlease_test.go`, where `TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall` shows what is open.

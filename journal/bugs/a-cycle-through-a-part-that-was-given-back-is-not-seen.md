@@ -1,4 +1,4 @@
-# A cycle through a silent client's part is not seen if its LockAll has given back the other part
+# A cycle through a silent client's part is not seen if its other part never left
 
 Ids: none (found later). State: open.
 
@@ -8,8 +8,10 @@ Ids: none (found later). State: open.
 
 **Cause.** A later part that has to wait too is given back (`holder/span.go`), and stays as a passive part only if its transaction holds something else. So only the silent client knows that its call needs y. No owner has that edge, and no sweep sees a cycle. The same is so if the client fails before that part has left, as when it has no link to its owner yet.
 
-**Fix.** None yet, and none was tried. Every later part of a client with a longer lease could stay as a passive one. That changes how all such calls queue, and their edges would have to count only while the client is silent, or rule 2 would fail. A part that never left would need more: the first part would have to name the keys of the others.
+**Fix.** Under a longer lease than the default, every part that a waiting call is not asking for stays passive at its owner (`showsAllParts`), as it does for a transaction that holds something. Rule 2 still holds: all edges to such a transaction lead to its parts, and those are soft until its client is silent.
 
-**Cost.** None.
+It is still open if the other part never left. For that, the first part would have to name the keys of the others.
 
-**Test.** `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack` and `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft` in `lab/sim/world/longlease_test.go`.
+**Cost.** Under a longer lease, a first call that waits keeps a waiting request in each of its shards, and that takes lock memory. Its passive parts can close soft cycles, which cost probes and end with a part given back.
+
+**Test.** `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack` and `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft` in `lab/sim/world/longlease_test.go`. The second shows what is open.

@@ -254,11 +254,11 @@ func (a *ask) isWeakestAt(weight int64) bool {
 		passedOver := t.wasSilent(a.failedAt) && v.firstWait <= t.silentAt // otherwise the cycle has closed since it was back
 		return passedOver || cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
 	}
-	// A weaker member is spared only on a cycle that comes to it by a stranded part, and only while it has no key (rule 14).
+	// A weaker member is spared only on a cycle that comes to it by a stranded part, and only while it has one call and no key (rule 14).
 	// That is the known issue of TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart.
 	stronger := func(k *knot, e edge) bool {
 		from, to := e.ask.txn, e.holder
-		leaves := e.ask == a || from != v && (outranks(from) || e.ask.showsNoKey(a.failedAt) && k.entersByStrandedPart(from, a.failedAt))
+		leaves := e.ask == a || from != v && (outranks(from) || e.ask.showsNoKey(a.failedAt) && !e.ask.followsACall() && k.entersByStrandedPart(from, a.failedAt))
 		return leaves && (to == v || outranks(to) || e.soft && to.isOutOfReach(e.shard, a.failedAt))
 	}
 	for _, k := range a.cycles {
@@ -275,6 +275,17 @@ func (a *ask) isWeakestAt(weight int64) bool {
 func (a *ask) showsNoKey(at time.Duration) bool {
 	t := a.txn
 	return slices.ContainsFunc(a.calls, func(c *call) bool { return c.locked <= t.Carried }) && (t.firstKey == 0 || t.firstKey >= at-2*deadlock.SweepPatience)
+}
+
+// followsACall reports whether a's transaction had asked an owner for another call before, so that it was not of one call when it asked.
+func (a *ask) followsACall() bool {
+	for _, earlier := range a.txn.asks {
+		ofTheSame := slices.ContainsFunc(earlier.calls, func(c *call) bool { return slices.Contains(a.calls, c) })
+		if earlier.id < a.id && len(earlier.calls) > 0 && len(a.calls) > 0 && !ofTheSame {
+			return true
+		}
+	}
+	return false
 }
 
 // entersByStrandedPart reports whether all the edges to t in k are soft, and one is at an owner that did not hear t's client.

@@ -19,7 +19,7 @@ type vertex struct {
 	*wire.Member          // the heaviest that it was seen
 	calls        []waiter // whose edges lead from here
 	soft         bool
-	holds        bool // it has been granted a key for good
+	holds        bool // it has been granted a key for good, or has made several calls
 	stranded     bool // see strandedRoles
 }
 

@@ -88,7 +88,7 @@ func (h *Holder) reviewFirstCall(t *Txn) {
 
 // startLock sends a call for locks, unless it has to wait in the client first.
 func (h *Holder) startLock(c *Call) {
-	c.level, c.weight = c.txn.level, c.txn.Locked()
+	c.level, c.weight, c.txn.lockCalls = c.txn.level, c.txn.Locked(), min(c.txn.lockCalls+1, 2)
 	h.completeUnlocks(c)
 	h.tellKeptEarly(c.txn)
 	if waits := h.awaitObstacle(c); waits {

@@ -25,6 +25,7 @@ import (
 //     So after four times it steps aside instead. It keeps its other parts, and lets only calls that are on a cycle have that one.
 //  5. If the transaction holds anything else, it can be deadlocked at a part that it is not asking for just now.
 //     So such a part is passive at its owner, where it has its edges but reserves nothing and is never granted.
+//     So it is under a longer lease than the default. If that client fails, it keeps the parts that it is granted for longer than a cycle may stand.
 //  6. A transaction's first call comes to the gate of its first part's table. While it is kept outside there, it is lead-only.
 //
 // A provisional grant stays among its branch's requests, and is asked for again on a new connection like any other. So the
@@ -74,7 +75,7 @@ func (h *Holder) arrange(c *Call) bool {
 		if p.request != nil && p.request.passive == wanted {
 			h.giveBack(c, p)
 		}
-		if p.request == nil && (wanted || c.exposed && c.waits()) {
+		if p.request == nil && (wanted || h.showsAllParts(c) && c.waits()) {
 			if goesOn := h.askPart(c, p, !wanted); !goesOn {
 				return false
 			}
@@ -82,6 +83,9 @@ func (h *Holder) arrange(c *Call) bool {
 	}
 	return true
 }
+
+// showsAllParts is rule 5.
+func (h *Holder) showsAllParts(c *Call) bool { return c.exposed || h.config.Lease > DefaultLease }
 
 // wants reports whether c should hold or reserve p just now. If not, p is passive or not asked for at all (rule 5).
 func (c *Call) wants(p *part, pastLead bool) bool {

@@ -70,9 +70,10 @@ type Txn struct {
 	watching  *watching
 
 	watched      bool
-	changed      bool // it gained a lock or a call while another call was out, which can close a cycle
-	steppedAside bool // see tellKeptEarly
-	failedBeside bool // a call has failed beside those that are out, and may have left a range of which their owners know nothing
+	changed      bool  // it gained a lock or a call while another call was out, which can close a cycle
+	steppedAside bool  // see tellKeptEarly
+	failedBeside bool  // a call has failed beside those that are out, and may have left a range of which their owners know nothing
+	lockCalls    uint8 // how many calls for locks it has begun, up to two
 	tracker      *deadlock.Tracker
 	inLine       bool // it is in Holder.probeLine
 	missedProbes bool // one of its connections has been replaced since it last started a probe

@@ -46,6 +46,7 @@ func (h *Holder) weight(t *Txn) int64 {
 func (h *Holder) weigh(t *Txn, out *wire.Request) {
 	out.Weighed, out.Priority, out.Locked, out.Born = true, t.Priority, h.weight(t), t.Born
 	out.OnlyCarried = t.locked == 0 && t.Carried > 0
+	out.SeveralCalls = t.locked == 0 && t.lockCalls > 1 // a key for good says as much
 }
 
 // isTimely reports whether a verdict has come before its owner can have taken the client for silent, and chosen another member (rule 14).

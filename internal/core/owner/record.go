@@ -89,7 +89,7 @@ type waitingCall struct {
 // A weight is what ranks a transaction as a victim, as its client last showed it.
 type weight struct {
 	known                  bool
-	holds                  bool // it has been granted a key for good, in any shard
+	holds                  bool // it has been granted a key for good, in any shard, or has made several calls
 	priority, locked, born int64
 }
 
@@ -98,7 +98,7 @@ func (rec *record) weigh(r *wire.Request) {
 		return
 	}
 	// A shown weight never falls, but a request that shows it can have passed older ones in its client.
-	rec.weight = weight{true, rec.weight.holds || r.Locked > 0 && !r.OnlyCarried, r.Priority, max(rec.weight.locked, r.Locked), r.Born}
+	rec.weight = weight{true, rec.weight.holds || r.SeveralCalls || r.Locked > 0 && !r.OnlyCarried, r.Priority, max(rec.weight.locked, r.Locked), r.Born}
 	rec.listForSweeps()
 }
 

@@ -743,6 +743,8 @@ type Request struct {
 	Born     int64 `protobuf:"fixed64,29,opt,name=born,proto3" json:"born,omitempty"`
 	// All of locked is carried over from earlier attempts.
 	OnlyCarried bool `protobuf:"varint,230,opt,name=only_carried,json=onlyCarried,proto3" json:"only_carried,omitempty"`
+	// The transaction has begun more than one call for locks, so rule 2 does not spare it.
+	SeveralCalls bool `protobuf:"varint,231,opt,name=several_calls,json=severalCalls,proto3" json:"several_calls,omitempty"`
 	// The transaction holds locks in this shard.
 	Holds bool `protobuf:"varint,30,opt,name=holds,proto3" json:"holds,omitempty"`
 	// This is one part of a call that has several. WITHDRAW frees its grant, until a later request says that it is kept.
@@ -982,6 +984,13 @@ func (x *Request) GetBorn() int64 {
 func (x *Request) GetOnlyCarried() bool {
 	if x != nil {
 		return x.OnlyCarried
+	}
+	return false
+}
+
+func (x *Request) GetSeveralCalls() bool {
+	if x != nil {
+		return x.SeveralCalls
 	}
 	return false
 }
@@ -1994,7 +2003,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aInquiry\x12+\n" +
 	"\x06holder\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12#\n" +
 	"\rholders_clock\x18\x02 \x01(\x10R\fholdersClock\x12\x14\n" +
-	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xa4\v\n" +
+	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xca\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -2018,7 +2027,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bpriority\x18\x1b \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06locked\x18\x1c \x01(\x03R\x06locked\x12\x12\n" +
 	"\x04born\x18\x1d \x01(\x10R\x04born\x12\"\n" +
-	"\fonly_carried\x18\xe6\x01 \x01(\bR\vonlyCarried\x12\x14\n" +
+	"\fonly_carried\x18\xe6\x01 \x01(\bR\vonlyCarried\x12$\n" +
+	"\rseveral_calls\x18\xe7\x01 \x01(\bR\fseveralCalls\x12\x14\n" +
 	"\x05holds\x18\x1e \x01(\bR\x05holds\x12 \n" +
 	"\vprovisional\x18P \x01(\bR\vprovisional\x12\x18\n" +
 	"\apassive\x18Q \x01(\bR\apassive\x12\x12\n" +

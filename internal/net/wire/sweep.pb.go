@@ -200,7 +200,7 @@ type Waiter struct {
 	PerCycle bool `protobuf:"varint,9,opt,name=per_cycle,json=perCycle,proto3" json:"per_cycle,omitempty"`
 	// Its edges are to provisional grants that their clients cannot give back, since this owner does not hear them.
 	ToSilentParts bool `protobuf:"varint,10,opt,name=to_silent_parts,json=toSilentParts,proto3" json:"to_silent_parts,omitempty"`
-	// Its transaction has been granted a key for good.
+	// Its transaction has been granted a key for good, or has made several calls. Either way rule 2 does not spare it.
 	Holds         bool `protobuf:"varint,11,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -744,7 +744,6 @@ func strand(d *bed, table, busy int, x *txn) {
 
 // Each is heard where it waits, and has made two calls, so rule 2 protects neither.
 func TestACycleOfTwoStrandedPartsEndsInTime(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	clients := []*Client{d.AddClient(30 * time.Second), d.AddClient(30 * time.Second)}
 	d.run(time.Second)
@@ -760,9 +759,35 @@ func TestACycleOfTwoStrandedPartsEndsInTime(t *testing.T) {
 	}
 }
 
+// Each makes one call, for the same two keys, and is granted the one that is nearer. It is then cut off from that owner.
+func TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	clients := []*Client{d.AddClient(30 * time.Second), d.AddClient(30 * time.Second)}
+	d.run(time.Second)
+	tables, ended := d.apart(2), false
+	nodes := []*Node{d.etcd.shards[tables[0]].owner.node, d.etcd.shards[tables[1]].owner.node}
+	for _, c := range clients {
+		earlier := d.begin(c) // so that it has its links, and both parts leave at once
+		d.take(earlier, tables[0], 9)
+		d.take(earlier, tables[1], 9)
+		earlier.release()
+	}
+	for i, c := range clients {
+		d.Deafen(c.Host, nodes[1-i].Host, 20*time.Millisecond)
+		lockBoth(d.begin(c), tables[0], tables[1], 1, func(error) { ended = true })
+	}
+	d.run(10 * time.Millisecond)
+	for i, c := range clients {
+		d.Partition(c.Host, nodes[i].Host, 10*time.Second)
+	}
+	if d.run(wire.CycleBound); !ended {
+		t.Error("after 2 s both still wait")
+	}
+}
+
 // Both keys were taken, so the LockAll waits only for the first. That is granted unheard, and the holder of the second asks for it.
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
