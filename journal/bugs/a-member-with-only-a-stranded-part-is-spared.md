@@ -1,6 +1,6 @@
-# The weakest member is spared if it has nothing but a stranded part
+# The weakest member was spared if it had nothing but a stranded part, though it had made several calls
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a reader of the checkers, which excused it.
 
@@ -8,8 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** As for [a cycle of nothing but such parts](a-cycle-of-stranded-parts-has-no-victim.md): no owner knows whether a transaction without a key has made one call or several, so `strandedRoles` spares them all.
 
-**Fix.** None was tried. The word that would mend that bug would mend this one for a transaction of several calls. For one of a single call, the cycle should [have no victim at all](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md).
+**Fix.** The word that mended that bug mends this one for a transaction of several calls. One of a single call is still spared, as rule 2 demands, and its cycle should [have no victim at all](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md).
 
-**Cost.** None.
+**Cost.** None beyond that fix's.
 
-**Test.** `TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart` in `lab/sim/world/longlease_test.go`. `TestSoItIsIfItWasGrantedAKeyWhileItWaited` passes, and shows where the bug ends. The excuse is in the simulator's `isWeakestAt`.
+**Test.** `TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart` in `lab/sim/world/longlease_test.go`. The simulator's `isWeakestAt` now spares only a member of one call.

@@ -255,7 +255,6 @@ func (a *ask) isWeakestAt(weight int64) bool {
 		return passedOver || cmp.Or(cmp.Compare(t.Priority, v.Priority), cmp.Compare(t.Locked(), weight), cmp.Compare(v.Born, t.Born)) >= 0
 	}
 	// A weaker member is spared only on a cycle that comes to it by a stranded part, and only while it has one call and no key (rule 14).
-	// That is the known issue of TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart.
 	stronger := func(k *knot, e edge) bool {
 		from, to := e.ask.txn, e.holder
 		leaves := e.ask == a || from != v && (outranks(from) || e.ask.showsNoKey(a.failedAt) && !e.ask.followsACall() && k.entersByStrandedPart(from, a.failedAt))

@@ -691,7 +691,6 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
 
 // It is heard where it waits, and has made two calls, so rule 2 does not protect it.
 func TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart(t *testing.T) {
-	suite.KnownIssue(t)
 	closeCycleThroughAStrandedPart(t, func(*bed, *txn, int) {})
 }
 
