@@ -195,6 +195,24 @@ func TestACoordinatorThatIsGoneIsMovedWithOneCommand(t *testing.T) {
 	c.wantCoordinators("n1 n2 n3")
 }
 
+func TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.awaitEven()
+	c.stallDisk(c.Nodes()[3].Dir) // so the first move stays under way
+	go c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(3)})
+	c.eventually("the move has begun", func() bool {
+		s, _ := c.admin.Status(t.Context(), c.addr(1))
+		return s.Coordinators.Moving()
+	})
+	for _, from := range []string{"n2", "nobody"} {
+		localtest.WantMistake(t, "move-coordinator --addr "+c.addr(1)+" "+from+" "+c.addr(3), "n3 is still taking the place of n0")
+	}
+	for _, from := range []string{"n0", c.addr(0)} { // the same move, asked for again, waits
+		localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" "+from+" "+c.addr(3), "deadline exceeded")
+	}
+}
+
 // moveFromASilentCoordinator begins to move n0, whose machine has lost its power, to n3. It returns once n3 votes.
 func moveFromASilentCoordinator(t *testing.T) cluster {
 	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})

@@ -76,6 +76,13 @@ func (c Coordinators) Has(addr string) bool { return Among(c.Nodes, addr) }
 // Moving reports whether a move is under way.
 func (c Coordinators) Moving() bool { return c.Move != Move{} }
 
+// IsMoving reports whether to is taking the place of the coordinator with the given name or address.
+func (c Coordinators) IsMoving(from string, to Node) bool {
+	before := c.Before()
+	i, _ := Named(before, from)
+	return i >= 0 && c.Move == Move{From: before[i], To: to}
+}
+
 // All lists every node that may have a member of etcd.
 func (c Coordinators) All() []Node {
 	if c.Moving() {

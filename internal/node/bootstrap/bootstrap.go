@@ -243,14 +243,18 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator,
 	if id := c.Supervisor.Disk().Cluster.ID; hellos[0].Disk.Cluster.ID != id {
 		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s has not joined the cluster %s", to.Name, id))
 	}
-	for begun := false; ; begun = true {
+	var from record.Node // once the move has been seen, or asked for
+	for {
 		in, m, err := readMap(ctx)
 		if err != nil {
 			return record.Coordinators{}, err
 		}
-		switch list := m.Coordinators; {
-		case list.Move.To == to: // it is under way
-		case begun && list.Has(to.Addr):
+		list := m.Coordinators
+		fromHasLeft := from != record.Node{} && !record.Among(list.All(), from.Addr)
+		switch {
+		case list.IsMoving(r.From, to):
+			from = list.Move.From
+		case fromHasLeft && list.Has(to.Addr) && list.Move.To != to:
 			return list, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
 		default:
 			next, err := list.Begin(r.From, to)
@@ -263,6 +267,7 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator,
 			if err := placement.ChangeCoordinators(ctx, in.Store(), list, next); err != nil {
 				return list, err
 			}
+			from = next.Move.From
 		}
 		if err := clock.Sleep(ctx, pollEvery); err != nil {
 			return m.Coordinators, err
