@@ -36,7 +36,8 @@ It gets none back until it restarts, or until --undo. A coordinator stays one: s
 			} else if i < 0 {
 				return fmt.Errorf("the cluster has no node %q", args[0])
 			}
-			t.addr = s.Nodes[i].Addr
+			// A dead node is listed too, and its address may have gone to another cluster.
+			t.addr, t.Cluster = s.Nodes[i].Addr, func() string { return s.Cluster }
 		}
 		if err := t.Drain(ctx, t.addr, api.Drain{Undo: *undo}); err != nil {
 			return fmt.Errorf("the node at %s: %w", t.addr, err)

@@ -215,6 +215,16 @@ func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
 	}
 }
 
+func TestADrainByNameSparesAnotherClustersNodeAtThatAddress(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	c.kill(0)
+	other := c.processAt(c.addr(0)).run("--single")
+	other.awaitReady(1)
+	localtest.WantMistake(t, "drain --addr "+c.addr(1)+" n0", "this node belongs to the cluster")
+	localtest.WantMistake(t, "drain --undo --addr "+c.addr(1)+" n0", "this node belongs to the cluster")
+}
+
 func TestANodeWithAWrongSeedJoinsNoOtherCluster(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
