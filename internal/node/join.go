@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -80,21 +81,36 @@ const seldom = 5
 
 // rediscover asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
 // With an external etcd that has been emptied, it is how a new node hears that the cluster lives, and must not be founded again.
+// It is also how settings reach an owner that is alone in not reaching etcd.
 // Every node does so at once, so each asks only two others, and seldom.
 func (n *node) rediscover(ctx context.Context) {
 	for clock.Sleep(ctx, 3*searchEvery) == nil {
-		if n.hasQuorum() || n.greeter.HearsCoordinator() && rand.N(seldom) > 0 {
+		agent := n.agent.Load()
+		if agent != nil && agent.In.HasQuorum() {
+			agent.ForgetHeard()
 			continue
 		}
-		var addrs []string
-		if known := n.greeter.Known(); len(known) > 0 {
-			addrs = append(addrs, known[rand.N(len(known))])
+		if !n.greeter.HearsCoordinator() || rand.N(seldom) == 0 {
+			n.greetTwo(ctx)
 		}
-		if owners := n.owners(); len(owners) > 0 {
-			addrs = append(addrs, owners[rand.N(len(owners))])
+		if agent != nil {
+			agent.Hear(n.supervisor.Known().Checkpoint)
 		}
-		n.greeter.Greet(ctx, addrs)
 	}
+}
+
+func (n *node) greetTwo(ctx context.Context) {
+	var addrs, members []string
+	if known := n.greeter.Known(); len(known) > 0 {
+		addrs = append(addrs, known[rand.N(len(known))])
+	}
+	if _, m := n.lastMap(); m != nil { // beside an external etcd, the only owner may know none but those that grant its lease
+		members = slices.Concat(m.OwnerAddrs(), record.Addrs(m.Chosen.Nodes))
+	}
+	if len(members) > 0 {
+		addrs = append(addrs, members[rand.N(len(members))])
+	}
+	n.greeter.Greet(ctx, addrs)
 }
 
 // hasQuorum reports whether the node has an incarnation that etcd has lately answered.

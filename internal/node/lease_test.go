@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"io"
 	"net/http"
@@ -75,6 +76,54 @@ func TestWhileEtcdIsAwayEveryoneKeepsServingAndAFailoverWaits(t *testing.T) {
 		heal()
 	}
 	c.fencesRose(before)
+}
+
+func TestASettingReachesAnOwnerThatCannotReachEtcd(t *testing.T) {
+	suite.Long(t)
+	for _, kind := range []string{"embedded", "external"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			network, started := newProxies(t)
+			cfg := local.Config{Nodes: 4, Shards: 4, Started: started}
+			if kind == "external" {
+				var err error
+				if cfg.Etcd, err = network.Front("etcd", etcdtest.Start(t)); err != nil {
+					t.Fatal(err)
+				}
+			} else {
+				cfg.Front = func(_ int, p local.Ports) (_ local.Ports, err error) {
+					p.Etcd, err = network.Front("etcd", p.Etcd)
+					return p, err
+				}
+			}
+			c := start(t, cfg)
+			c.awaitEven()
+			table := rowlock.Table(c.find(func(n api.NodeStatus) bool { return n.Name == "n3" }).Shards[0])
+			client := c.dial()
+			held, _ := c.hold(client, table)
+			coarsens := func() bool {
+				wide, other := client.Begin(), client.Begin()
+				defer wide.Release(t.Context())
+				defer other.Release(t.Context())
+				_, err := wide.Lock(t.Context(), table, rowlock.Exclusive, rowlock.Int(10), rowlock.Int(12), rowlock.Int(14))
+				c.must(err)
+				_, err = other.TryLock(t.Context(), table, rowlock.Exclusive, rowlock.Int(11), rowlock.Int(13))
+				return errors.Is(err, rowlock.ErrConflict)
+			}
+
+			heal := network.Add(proxy.Fault{From: []string{"n3"}, To: []string{"etcd"}, Block: true})
+			c.setBudget(table.String(), 2)
+			c.eventually("the owner goes by the new budget", coarsens)
+			c.eventually("the status names the owner", func() bool {
+				s, _ := c.admin.Status(t.Context(), c.addr(0))
+				return !s.Ready && strings.Contains(s.Problem, "cannot reach etcd: n3")
+			})
+			heal()
+			c.setBudget(table.String(), 100)
+			c.eventually("it follows etcd again", func() bool { return !coarsens() })
+			c.must(held.Validate(t.Context()))
+		})
+	}
 }
 
 func TestStalledDisksCostNoLeaseAndHoldUpNoFailover(t *testing.T) {

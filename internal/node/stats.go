@@ -41,6 +41,7 @@ func (n *node) stats() api.Stats {
 	}
 	if a := n.agent.Load(); a != nil {
 		s.Incarnation, s.LeaseMs = a.In.ID, n.lease.Left().Milliseconds()
+		s.CutOff = !a.In.HasQuorum()
 		from := a.Server.Stats()
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks

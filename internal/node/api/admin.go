@@ -11,7 +11,7 @@ import (
 type Status struct {
 	Cluster string `json:"cluster"`
 	From    string `json:"from"` // the node that answered
-	// Ready means that every shard serves, none is moving, and every coordinator votes.
+	// Ready means that every shard serves, none is moving, every node reaches etcd, and every coordinator votes.
 	Ready   bool   `json:"ready"`
 	Quorum  bool   `json:"quorum"`
 	Problem string `json:"problem,omitempty"` // why it is not ready

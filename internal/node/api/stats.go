@@ -13,6 +13,8 @@ type Stats struct {
 	Leader      bool   `json:"leader"`      // it leads etcd
 	Controller  bool   `json:"controller"`  // it places shards
 
+	CutOff bool `json:"cut_off,omitempty"` // it has joined, but etcd has not lately answered it; release 0.1.0 does not say
+
 	Moves           uint64  `json:"moves"`             // shards that it handed over
 	LongestFreezeMs float64 `json:"longest_freeze_ms"` // the longest that one of them stood still here
 

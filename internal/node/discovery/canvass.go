@@ -147,7 +147,9 @@ func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
 	if h.Serves() {
 		rests.putOff()
 	}
-	if disk := g.Supervisor.Disk(); h.Disk.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(h.Disk.Checkpoint) {
+	disk := g.Supervisor.Disk()
+	goesOnWithoutIt := h.Serves() && h.Disk.Cluster.Group == disk.Cluster.Group && h.Disk.After(g.Supervisor.Known().Checkpoint)
+	if h.Disk.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(h.Disk.Checkpoint) && !goesOnWithoutIt {
 		g.itsSeeds.Store(&h.Seeds)
 		g.noNews.Store(int64(clock.Now()))
 	} else {
@@ -155,7 +157,8 @@ func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
 	}
 }
 
-// HearsCoordinator reports whether a coordinator has just answered a call, and knew of no move and no recovery that this node does not.
+// HearsCoordinator reports whether a coordinator has just answered a call, and knew of no move, no recovery
+// and no change in a live raft group that this node does not.
 func (g *Greeter) HearsCoordinator() bool {
 	last := clock.Time(g.noNews.Load())
 	return last != 0 && clock.Now().Sub(last) < 2*coordinator.CallAfter

@@ -121,7 +121,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	for _, member := range memberList.Members {
 		floor, alive[member.ID] = max(floor, member.Floor, member.Forgotten), true
 	}
-	var notVoting, notJoined []string
+	var notVoting, notJoined, cutOff []string
 	for i, n := range s.Nodes {
 		// A member that etcd has removed can be the last to hear of it.
 		if s.Quorum && !record.Among(m.Coordinators.All(), n.Addr) {
@@ -135,6 +135,8 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 		}
 		if !alive[n.Stats.Incarnation] {
 			notJoined = append(notJoined, n.Name)
+		} else if n.Stats.CutOff {
+			cutOff = append(cutOff, n.Name)
 		}
 		for _, served := range n.Stats.Shards {
 			current := served.Shard < len(m.Shards) && m.Shards[served.Shard].Epoch == served.Epoch
@@ -160,6 +162,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
+	note(len(cutOff) > 0, "cannot reach etcd: %s", strings.Join(cutOff, ", "))
 	note(len(notVoting) > 0, "coordinators that do not vote: %s", strings.Join(notVoting, ", "))
 	note(m.Coordinators.Moving(), "%s is taking the place of the coordinator %s", m.Coordinators.Move.To.Name, m.Coordinators.Move.From.Name)
 	return problems
