@@ -266,7 +266,14 @@ func (s *Shard) tryOutside(h *holding, a *ask, p *plan, id uint64) Result {
 // arrival stands for a call of h that has not had to wait yet, and is younger than all that have.
 func (s *Shard) arrival(h *holding) *call {
 	c := &s.scratch.call
-	c.holding, c.age, c.passes, c.turn = h, latest, false, Turn{}
+	c.holding, c.age, c.passes, c.turn, c.onlyAsks = h, latest, false, Turn{}, false
+	return c
+}
+
+// inquirer is an arrival that asks about one key after another. Thousands of readers' ranges can lie over each.
+func (s *Shard) inquirer(h *holding) *call {
+	c := s.arrival(h)
+	c.onlyAsks = true
 	return c
 }
 
@@ -355,7 +362,7 @@ func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked
 		if len(key) > 0 {
 			with := after
 			with.addKeys(r.Mode, 1, fresh)
-			if !mayCoarsen && !with.fits(limits) || s.arrival(h).anotherObstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
+			if !mayCoarsen && !with.fits(limits) || s.inquirer(h).anotherObstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {
 				continue
 			}
 			after = with

@@ -92,6 +92,9 @@ func (c *call) obstacle(need []piece) obstacle {
 // anotherObstacle is obstacle for keys, of the same holding as the last time, with nothing changed since.
 func (c *call) anotherObstacle(need []piece) (o obstacle) {
 	tb := c.holding.table
+	if c.onlyAsks && c.findHolder(need, &o) {
+		return o
+	}
 	for mode := keyspace.Exclusive; mode.Valid() && !o.scope.sealed(); mode-- {
 		c.findRanges(need, mode, &o)
 	}
@@ -181,6 +184,9 @@ func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
 		o.scope.coarse = o.scope.coarse || r.kind == coarseRange || r.call != nil && r.call.scope.coarse
 		if mode.Writes() {
 			o.scope.seal = mode
+			return stop
+		}
+		if c.onlyAsks {
 			return stop
 		}
 		return next

@@ -68,6 +68,7 @@ type call struct {
 	blocked       bool // see isBlockedBy
 	gap           bool
 	passive       bool
+	onlyAsks      bool // it will not wait, so any obstacle will do, with any scope
 }
 
 // look grants a waiting call, fails it, or parks it again.

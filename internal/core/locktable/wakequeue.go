@@ -57,7 +57,7 @@ func (s *Shard) MakeWay(t *Txn, r *Request) {
 	defer s.Ration(s.rationed)
 	s.Ration(false) // the calls in its way are others'
 	for h != nil && len(keys) > 0 {
-		o := s.arrival(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
+		o := s.inquirer(h).obstacle([]piece{keysPiece([]keyspace.Key{keys[0]}, mode)})
 		if o.claim == nil || o.claim.call == nil || o.claim.call.gathered == s.gathered {
 			keys = keys[1:]
 			continue

@@ -161,6 +161,25 @@ func TestLargeReplacementAwaitsManyHolders(t *testing.T) {
 	})
 }
 
+// Each candidate lies under all the readers' ranges, which are held, or else awaited behind a writer.
+func TestLargeLockAvailableUnderManyReadersRanges(t *testing.T) {
+	for _, awaited := range []bool{false, true} {
+		runLarge(t, 2, 2, 10_000, func(l *large) {
+			candidates := l.scattered(1500)
+			if awaited {
+				l.await(nil, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, l.scattered(1)...))
+			}
+			for range 1000 {
+				c := new(holder.Call)
+				l.start(l.begin(l.Clients[0]), c, c.SetTable(l.Shards, 0, keyspace.Shared))
+			}
+			l.run(time.Second)
+			c := new(holder.Call)
+			l.await(nil, l.start(l.begin(l.Clients[1]), c, c.SetAvailable(l.Shards, 0, keyspace.Exclusive, 10, candidates)))
+		})
+	}
+}
+
 // Both have read a row, and one waits to write it together with a batch. The other passes it, at every key of that batch.
 // These calls are larger than the others here, so that a step which grows with the square of one passes the bound.
 func TestLargeBatchPassesAWaiterForTheSameKeys(t *testing.T) {

@@ -1,0 +1,17 @@
+# One `LockAvailable` under thousands of readers' ranges stalled its owner
+
+Ids: none (found later). State: fixed.
+
+**Found by** a tester of the running system.
+
+**How it showed.** 5,000 readers held `LockTable` in the mode `Shared`. One `LockAvailable` with 1,500 candidates then had no answer in 8 s. The owner's lease lapsed, and transactions in its other tables were aborted. No fault was needed.
+
+**Cause.** For each candidate the lock table visited every range over it, in one step, to work out where a waiting call may reserve. This call never waits. `MakeWay` did the same.
+
+**Fix.** A search that only asks whether a key is free stops at the first lock or range in its way.
+
+A call that does wait still visits each such range once, which is about a millisecond for 10,000. And a candidate that is taken is still compared with every awaited range that it passes.
+
+**Cost.** None.
+
+**Test.** `TestLargeLockAvailableUnderManyReadersRanges` in `lab/sim/world/large_test.go`, which `TestNoStepIsAsLargeAsItsInput` runs.
