@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Every node calls its seeds once a second, except those that are connected to it to grant its lease, and those that such a grantor has as seeds too. An empty node there greets it back, and joins. That also ends three twins, which were found by reading. Beside an external etcd, no node with a quorum called its seeds. Without a quorum, a node left all its seeds to a coordinator that answered, and now leaves it only those that it has too. And an owner with a quorum never called a coordinator that had come back empty out of the other coordinators' reach.
 
-**Cost.** Nothing while the seeds are the coordinators, under the addresses that those advertise, and all of them run. Any other seed gets one small request a second from each grantor that names it, or if none does, from each node that does. At first every node called the seeds that it shared with the grantors too, and 300 nodes on three cores then did not become ready within a minute. So a seed that the grantors name, and that all of those are cut off from, hears from nobody. Nodes of 0.1.0 do not call.
+**Cost.** Nothing while the seeds are the coordinators, under the addresses that those advertise, and all of them run. Any other seed gets one small request a second from each grantor that names it, or if none does, from each node that does. At first every node called the seeds that it shared with the grantors too, which is over a thousand requests a second among 300 nodes. So a seed that the grantors name, and that all of those are cut off from, hears from nobody. Nodes of 0.1.0 do not call.
 
 **Test.** `TestInitHearsOfAHealthyOwnerThatHasItsNodeAsASeed` in `internal/node/founding_test.go`. The twins have `TestInitHearsOfAHealthyNodeOfAnotherExternalEtcd` beside it, and `TestASeedIsCalledUnlessItGrantsTheLeaseOrACoordinatorCallsIt` in `internal/node/discovery/reach_test.go`.
