@@ -10,7 +10,7 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A search that only asks whether a key is free stops at the first lock or range in its way.
 
-A call that does wait still visits each such range once, which is about a millisecond for 10,000. And a candidate that is taken is still compared with every awaited range that it passes.
+A call that does wait still visits each such range once, [which is open](each-call-visits-every-readers-range-over-it.md). And a candidate that is taken is still compared with every awaited range that it passes.
 
 **Cost.** None.
 

@@ -2,8 +2,10 @@ package locktable
 
 import (
 	"testing"
+	"time"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // A transaction that is tried again and again, and joins a chain of waiters each time, is no jam.
@@ -102,5 +104,24 @@ func TestAGateThatHasStoppedCountingSomeHoldersStillSeesTheNextJam(t *testing.T)
 	goOn(r.jam())
 	if _, status := r.lockAs(false, 1, -2); status != Waiting {
 		t.Errorf("a newcomer to the next jam is %v", status)
+	}
+}
+
+// A client may have 1,024 requests ahead of a renewal, which must be read within its lease.
+func TestAWritersCallCostsNoMoreUnderThousandsOfReadersRanges(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	under := func(ranges int) time.Duration {
+		s := NewShard(Config{Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return Limits{Budget: 10} }})
+		for range ranges {
+			s.Lock(s.Begin(), &Request{ID: 1, Mode: keyspace.Shared, Holder: true, IsRange: true, Range: keyspace.AllKeys})
+		}
+		began := time.Now()
+		for key := range int64(1024) {
+			s.Lock(s.Begin(), &Request{ID: 1, Mode: keyspace.Exclusive, Holder: true, Keys: []keyspace.Key{keyspace.Int(key)}})
+		}
+		return time.Since(began)
+	}
+	if few, many := under(100), under(15_000); many > 10*few {
+		t.Errorf("1,024 calls took %v under 100 ranges, and %v under 15,000", few, many)
 	}
 }

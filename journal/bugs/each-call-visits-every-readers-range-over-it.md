@@ -1,0 +1,13 @@
+# Writers under 10,000 readers' ranges cost their own client its lease
+
+Ids: none (found later). State: open.
+
+**Found by** a tester of the running system.
+
+**How it shows.** One client had 10,000 or 15,000 transactions that each held `LockTable` or an overlapping range in the mode `Shared`, and as many writers that kept asking there. Its transactions were aborted in six runs of six, with no fault. With 3,000 ranges none was. Other clients kept their locks.
+
+**Cause.** A call that has to wait visits every range in a sharing mode that blocks it, since under rule 10 it may reserve only inside all of them. That takes about a millisecond at this size, and 1,024 of a client's requests may stand before its renewal.
+
+**What a fix needs.** No fix has been tried. To stop early would either reserve too much, against rule 10, or nothing, and then readers would starve the writer. The tree of ranges would have to know each subtree's common part and youngest member, although it holds dropped ranges and the caller's own. [A call that does not wait](lockavailable-under-many-readers-stalled-its-owner.md) already stops at the first.
+
+**Test.** `TestAWritersCallCostsNoMoreUnderThousandsOfReadersRanges` in `internal/core/locktable/convoy_test.go` shows the cost.
