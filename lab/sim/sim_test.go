@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"rowlock/lab/suite"
 )
 
 var seeds = flag.Int("seeds", 300, "how many seeds to try")
@@ -98,6 +100,16 @@ func TestNoSeedHasAVictimOfACallThatHadReturned(t *testing.T) {
 
 func TestACallOnOneCreditDoesNotHideItsWaitInSixtyFourShards(t *testing.T) {
 	sweep(t, 8040025745, 1)
+}
+
+func TestTwoShortPausesOfABusyOwnerMakeNoCallUnavailable(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 4079006971, 1)
+}
+
+func TestNoSeedHasACycleThatStandsTooLong(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 53100631, 1)
 }
 
 func TestASeedRepeatsItself(t *testing.T) {

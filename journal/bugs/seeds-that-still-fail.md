@@ -1,0 +1,16 @@
+# Seeds of the simulator that still fail
+
+Ids: none (found later). State: open.
+
+**Found by** the simulator.
+
+None of them breaks exclusion or a fence, and no fix has been tried. Any change to the core can give a seed another course, so their tests are marked as able to pass by chance.
+
+| seed | how it shows | cause, by reading | test in `lab/sim/sim_test.go` |
+| --- | --- | --- | --- |
+| 53100631 | A cycle stands for just over 2 s beside a dead node. | The simulated sweeper waits again for an owner that has missed a step. The real one does not, so the fault may be the model's. | `TestNoSeedHasACycleThatStandsTooLong` |
+| 4079006971 | A call is refused as overload during its owner's second pause, of 0.21 s, after one of 0.29 s. | The owner had said that it was overloaded, and neither pause was long enough for the client to take it for away. So both counted as time in the credit queue. | `TestTwoShortPausesOfABusyOwnerMakeNoCallUnavailable` |
+
+Seed 1079001728 has two victims, because the first falls silent once it has been told. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md).
+
+Three more failed on earlier commits, were not traced, and have since taken another course: in 3078005882 a yield came late, 4079002767 had two victims, and in 6085001789 the victim was not the weakest.
