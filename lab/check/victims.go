@@ -141,7 +141,6 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
 // But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another needs the replacement.
-// That includes the known issue of TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement.
 func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too

@@ -15,8 +15,7 @@ import (
 // The oracle does not ask an owner which grants are provisional. It knows which calls have returned.
 
 // firm returns what of h its transaction cannot be asked to give back. A part is among that only if its call names the table twice
-// and has needed a replacement there, since such a call can be a victim (rule 2). That it stays so after the replacement
-// is the known issue of TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement.
+// and waits for a replacement there, since such a call can be a victim (rule 2).
 func (h *hold) firm() claim {
 	firm := h.final()
 	for _, q := range h.txn.allowed {
@@ -27,6 +26,22 @@ func (h *hold) firm() claim {
 		}
 	}
 	return firm
+}
+
+// noteReplacing brings up to date which calls wait for a replacement, and where.
+func (r *run) noteReplacing() {
+	for _, t := range r.open {
+		for _, q := range t.allowed {
+			clear(q.replaces[:])
+		}
+	}
+	for i := range r.views {
+		for _, w := range r.views[i].waits {
+			for _, c := range w.ask.calls {
+				c.replaces[w.ask.table] = c.replaces[w.ask.table] || w.replaces && !w.ask.passive
+			}
+		}
+	}
 }
 
 // final returns what of h is no mere part of a call that is still out. A coarsened range never is.

@@ -234,6 +234,7 @@ func (r *run) look(n *world.Node) {
 			}
 		}
 		r.version++
+		r.noteReplacing()
 		r.sumUp()
 		r.findEdges()
 		r.checkBeliefs()
@@ -281,9 +282,6 @@ func (r *run) read(id deadlock.TxnID, locks *locktable.Txn) {
 			need.add(claimOf(spanOf(cover), mode))
 			replaces = true
 			t.coarsens[a.table] = t.coarsens[a.table] || !a.passive
-			for _, c := range a.calls {
-				c.replaces[a.table] = c.replaces[a.table] || !a.passive
-			}
 		})
 		a.outside = w.Outside
 		if a.outside && !a.wasOutside {

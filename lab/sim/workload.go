@@ -70,7 +70,7 @@ type call struct {
 	spans        bool            // it has parts in several shards or requests
 	kept         bool            // and its client has said that it has them all
 	longWaits    int             // how many of its parts have been said to be stuck, or confined by a range
-	replaces     [maxTables]bool // a part of it has waited for a replacement there
+	replaces     [maxTables]bool // a part of it waits for a replacement there
 	limit        int
 	candidates   []keyspace.Key // of a LockAvailable, in its order
 	contended    claim          // what others have held or awaited in its table since it began

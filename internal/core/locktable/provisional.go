@@ -20,7 +20,7 @@ import (
 //   - If it is given back by [Shard.StepAside], only calls that pass get its keys. It is asked for again in the same step, and keeps its age.
 //   - Once a part has been told to pass, so do those that follow it, until one is kept. Otherwise each would be given
 //     back while the next found the same cycle.
-//   - It is pinned once another part of its call waits for a replacement in its table, and edges to it are hard from then on.
+//   - It is pinned while another part of its call waits for a replacement in its table, and edges to it are hard for that long.
 //     The two may pass the budget only together, so giving it back would end no cycle: the other would be granted, and it would wait instead.
 //     In a long wait it is given back all the same: see together.go.
 //
@@ -123,6 +123,29 @@ func (h *holding) pin(call uint64) {
 			p.harden()
 			p.pinned = true
 		}
+	}
+}
+
+// unpinOthers follows when c has stopped waiting for a replacement. Edges to the other parts of its call turn soft again,
+// unless one more of them waits for one. For stamps that is a lapse, so no cycle is confirmed from an earlier sighting.
+func (c *call) unpinOthers() {
+	h := c.holding
+	pins := func(o *call) bool {
+		return o != c && o.holding == h && o.call == c.call && o.isPart() && !o.passive && len(o.cover) > 0
+	}
+	if slices.ContainsFunc(h.txn.calls, pins) {
+		return
+	}
+	lapsed := false
+	for i := range h.txn.provisions {
+		if p := &h.txn.provisions[i]; p.pinned && p.holding == h && p.call == c.call {
+			p.pinned, lapsed = false, true
+		}
+	}
+	if lapsed {
+		h.forgetSightings()
+		h.txn.countLapse()
+		h.lapses = h.txn.lapses
 	}
 }
 

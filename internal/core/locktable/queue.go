@@ -190,6 +190,8 @@ func (s *Shard) park(c *call, a *ask, p *plan, o obstacle) {
 	s.noteCover(c, p)
 	if a.isPart() && len(c.cover) > 0 {
 		c.holding.pin(a.call)
+	} else if stood.replaces {
+		c.unpinOthers()
 	}
 	newCause, queuedAt := c.noteCause(o), c.key
 	c.noteParked(o.scope.confined)
@@ -446,6 +448,9 @@ func (s *Shard) withdraw(c *call) {
 	if c.age != 0 {
 		if c.followers.first() != nil {
 			s.replan(h) // the other calls of h may have passed those followers
+		}
+		if c.replaced && c.isPart() && !c.passive {
+			c.unpinOthers()
 		}
 		c.link.leave()
 		s.dropClaims(c)

@@ -12,7 +12,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/lab/suite"
 )
 
 func consecutive(from, n int) (keys []keyspace.Key) {
@@ -480,7 +479,6 @@ func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
 
 // The LockAll reads a row and coarsens in one table, after a short wait for a gap. It then waits in another, for a transaction that wants that row.
 func TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement(t *testing.T) {
-	suite.KnownIssue(t)
 	const row, gap = 1, 15_000
 	d := newBed(1, time.Millisecond)
 	tables := []int{3, 3 + 64} // in one shard, where the cycle is seen before the wait is known to be long
