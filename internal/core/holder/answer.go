@@ -305,22 +305,24 @@ func (c *Call) take() {
 				br.noteReturned(r.id, c.spans)
 			}
 		}
-		p.ask.Entries, p.ask.Ranges, p.ask.RangeModes = p.answer.entries, p.answer.ranges, p.answer.modes
 	}
 	for i := range c.asks {
-		if a := &c.asks[i]; a.table.IsSharded() {
-			a.Entries = c.txn.entries(a.table)
-			if c.locksAnew(a.table) {
-				c.txn.tableLocks = append(c.txn.tableLocks, tableLock{a.table, a.mode, c.level})
-			}
+		a := &c.asks[i]
+		if !a.table.IsSharded() {
+			c.reportLatest(a)
+			continue
 		}
+		if c.locksAnew(a.table) {
+			c.txn.tableLocks = append(c.txn.tableLocks, tableLock{a.table, a.mode, c.level})
+		}
+		c.txn.reportSharded(a)
 	}
 	c.txn.noteSafety()
 }
 
-// gainsLocksBy is false for a granted part only if LockAvailable found no key free there, or only looked.
+// gainsLocksBy is false for a granted part only if it only looked, or LockAvailable found no key free there.
 func (c *Call) gainsLocksBy(p *part) bool {
-	return c.op != wire.Op_LOCK_AVAILABLE || len(p.answer.picked) > 0 && !c.peeking
+	return c.op != wire.Op_LOCK_AVAILABLE && !p.looks || len(p.answer.picked) > 0 && !c.peeking
 }
 
 // detach lets the requests of c go on without it.

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -104,6 +103,7 @@ type part struct {
 	keys           int
 	request        *request // nil until it is asked for, and once it has been given back
 	contended      bool     // it has had to wait, or someone waits for it
+	looks          bool     // see addLooks
 	inPlaceOf      uint64   // unless 0, its request is for the grant with that id, with which it has stepped aside
 	queuing        queuing  // of its request
 	answer         answer
@@ -217,9 +217,7 @@ func (c *Call) divide() {
 		}
 	}
 	if len(c.asks) > 1 {
-		slices.SortStableFunc(c.parts, func(a, b part) int {
-			return cmp.Or(cmp.Compare(a.ask.table, b.ask.table), cmp.Compare(a.shard, b.shard))
-		})
+		slices.SortStableFunc(c.parts, inWaitingOrder)
 	}
 	c.pending, c.span = len(c.parts), span{spans: len(c.parts) > 1}
 }

@@ -89,6 +89,7 @@ func (h *Holder) reviewFirstCall(t *Txn) {
 // startLock sends a call for locks, unless it has to wait in the client first.
 func (h *Holder) startLock(c *Call) {
 	c.level, c.weight, c.txn.lockCalls = c.txn.level, c.txn.Locked(), min(c.txn.lockCalls+1, 2)
+	c.addLooks(h.shards)
 	h.completeUnlocks(c)
 	h.tellKeptEarly(c.txn)
 	if waits := h.awaitObstacle(c); waits {
@@ -159,7 +160,11 @@ func (h *Holder) proceed(c *Call) {
 
 // askPart reports false if c has been refused, or put in a backlog, instead.
 func (h *Holder) askPart(c *Call, p *part, passive bool) bool {
-	r := h.newRequestOf(c, p.shard, c.op)
+	op := c.op
+	if p.looks {
+		op = wire.Op_LOCK_AVAILABLE
+	}
+	r := h.newRequestOf(c, p.shard, op)
 	if r == nil {
 		return false
 	}
@@ -285,7 +290,7 @@ func (r *request) describeKeys(out *wire.Request) {
 	}
 	out.Table, out.Mode, out.Keys = uint64(p.ask.table), uint32(p.ask.mode), c.packedKeys(p.next)
 	out.Part, out.More = uint32(p.next-p.from), p.next+1 < p.to
-	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking, c.mostToTake(p)
+	out.Provisional, out.Passive, out.Limit = c.spans, r.passive || c.peeking || p.looks, c.mostToTake(p)
 	if !out.More {
 		out.InPlaceOf = p.inPlaceOf
 	}
