@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"weak"
 
@@ -265,10 +264,12 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 		}
-		keys := c.keysInRanges()
-		if s.uncountAndLetGo(h, c); !uncounts {
-			s.noteLeftInRange(h, keys, math.MaxUint32)
+		var hashes []uint64
+		if !uncounts {
+			hashes = c.hashesToRemember()
 		}
+		s.uncountAndLetGo(h, c)
+		s.noteGivenBack(h, hashes)
 	}
 	s.settleDoubts(h)
 	if uncounts {

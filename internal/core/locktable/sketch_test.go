@@ -246,3 +246,42 @@ func TestTheKeysThatAWaitingCallNamesInsideARangeCountOnce(t *testing.T) {
 		}
 	}
 }
+
+// Rules 14 and 25: to give a lock back does not lower the weight, so to take it again must not raise it.
+func TestAskingAgainAddsNoWeightAfterALockHasBeenGivenBack(t *testing.T) {
+	for _, n := range []int64{1, 3000} {
+		keys := rowsFrom(0, n)
+		for how, giveBack := range map[string]func(*rig, *Txn){
+			"a rollback": func(r *rig, job *Txn) {
+				for r.Rollback(job, 0) {
+				}
+			},
+			"an unlock": func(r *rig, job *Txn) { r.Unlock(job, 1, keys, 0) },
+		} {
+			r := newRig(t, 10_000, 1<<30)
+			job := r.Begin()
+			for i := range uint64(4) {
+				if got := r.Lock(job, &Request{ID: 100 + i, Table: 1, Mode: keyspace.Exclusive, Keys: keys, Level: 1}).Locked; got != n {
+					t.Fatalf("after %s, %d keys weigh %d", how, n, got)
+				}
+				if giveBack(r, job); i == 2 {
+					job = r.move()[0]
+				}
+			}
+			if got := r.lock(job, keyspace.Exclusive, rowsFrom(0, n+1)...).Locked; got != n+1 {
+				t.Errorf("after %s, %d keys and a new one weigh %d", how, n, got)
+			}
+		}
+	}
+}
+
+func TestNorDoesAskingAgainForARange(t *testing.T) {
+	r := newRig(t, 10_000, 1<<30)
+	job, span := r.Begin(), keyspace.Range{Lo: keyspace.Int(1), Hi: keyspace.Int(9)}
+	for i := range uint64(3) {
+		if got := r.Lock(job, &Request{ID: 100 + i, Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Level: 1}).Locked; got != 2 {
+			t.Fatalf("one range weighs %d", got)
+		}
+		r.Rollback(job, 0)
+	}
+}

@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -41,9 +40,9 @@ func (s *Shard) rollBack(h *holding, level uint32, effort int) int {
 				h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 				effort -= c.len()
 			}
-			keys := c.keysInRanges()
-			effort -= s.uncountAndLetGo(h, c) + len(keys)
-			s.noteLeftInRange(h, keys, level)
+			hashes := c.hashesToRemember()
+			effort -= s.uncountAndLetGo(h, c) + len(hashes)
+			s.noteGivenBack(h, hashes)
 		} else {
 			h.topLevel = max(h.topLevel, c.level) // a rollback to an earlier level may have been left unfinished
 		}
@@ -112,7 +111,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 			gone = append(gone, records[0].key)
 		}
 		lost := keysPiece(sorted(gone), c.mode)
-		if h.remembersKeysInRanges() {
+		if !h.sketch.isCapping() {
 			unlocked = append(unlocked, gone...)
 		}
 		if h.noteUnlock(&lost, keys); len(gone) == c.len() {
@@ -123,7 +122,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 	}
 	s.settleDoubts(h)
 	s.recountKeys(h, keys, before)
-	s.noteLeftInRange(h, sorted(unlocked), math.MaxUint32)
+	s.noteGivenBack(h, hashesOf(unlocked))
 	s.noteLoss(h)
 	s.reconcile()
 	return true
