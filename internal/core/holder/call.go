@@ -51,6 +51,8 @@ type Call struct {
 	yield   *YieldError // set once it is being withdrawn in order to yield
 	recount *recount    // set while its keys are being counted
 
+	lingering lingering
+
 	yieldPlace string // with yield: see obstacle.place
 
 	nextChunk int // of an unlock: the first that has yet to be asked for

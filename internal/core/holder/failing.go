@@ -2,8 +2,10 @@ package holder
 
 import (
 	"cmp"
+	"errors"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
 
@@ -26,6 +28,9 @@ func (h *Holder) failSome(t *Txn) (more bool) {
 		c := t.lastToFail()
 		if c == nil {
 			return false
+		}
+		if errors.Is(t.failure, deadlock.Err) && !h.closed {
+			h.noteLeftovers(c)
 		}
 		h.abandon(c, t.failure)
 	}

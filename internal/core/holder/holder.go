@@ -180,6 +180,9 @@ func (h *Holder) excusePause(pause time.Duration) {
 // Close aborts every transaction and starts to release them. Open reaches 0 when that is done.
 func (h *Holder) Close(now clock.Time) {
 	h.now, h.closed = now, true
+	for _, t := range h.watched {
+		h.tendLingering(t)
+	}
 	for h.Busy() {
 		h.Work(now)
 	}

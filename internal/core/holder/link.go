@@ -201,6 +201,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 	switch r.Kind {
 	case wire.Kind_ANSWER:
 		h.answer(t, l, r)
+		h.tendLingering(t)
 	case wire.Kind_BLOCKING:
 		h.enforceIdleLimit(t, time.Duration(r.IdleLimitNs), time.Duration(r.BlockingNs))
 		h.tellKept(t)

@@ -387,6 +387,8 @@ func (h *Holder) Abandon(c *Call, now clock.Time) {
 	h.now = now
 	if c.txn != nil {
 		h.abandon(c, cmp.Or(c.failure, ErrWithdrawn))
+	} else if c.lingering.in != nil {
+		h.stopLingering(c)
 	}
 }
 
@@ -465,6 +467,6 @@ func (h *Holder) finish(c *Call, err error) {
 		}
 	}
 	c.Err, c.txn, c.recount, t.idleSince = err, nil, nil, 0
-	h.env.Finished(c)
+	h.handBack(t, c)
 	h.startRecount(t)
 }

@@ -55,6 +55,7 @@ type Txn struct {
 
 	tableLocks []tableLock // on sharded tables
 
+	lingering    []*Call // see lingering.go
 	largeUnlocks []*Call // those of its calls that leave in several batches
 
 	keepsPartsUntil clock.Time // see noteSwap
@@ -416,6 +417,7 @@ func (h *Holder) watch(t *Txn) {
 }
 
 func (h *Holder) tendTxn(t *Txn) {
+	h.tendLingering(t)
 	h.followShards(t)
 	if t.reported {
 		h.report(t, h.progress(t))

@@ -1,12 +1,15 @@
 package world
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // do makes a call that must succeed at once.
@@ -68,4 +71,52 @@ func TestAGrantReportsTheLockOnAShardedTable(t *testing.T) {
 	wantReport(t, "Lock of no keys", d.do(a, lockAllOf(exclusively(table, nil))).Grant(0), 0, keyspace.AllKeys)
 	d.do(a, func(c *holder.Call) error { c.SetRollback(level); return nil })
 	wantReport(t, "Lock after a rollback", d.do(a, lockAllOf(exclusively(table, consecutive(1, 2)))).Grant(0), 2)
+}
+
+// failVictimsLockAll makes a victim of a LockAll that has been granted a key in table 5, whose owner is so far away from its client.
+// When the call has returned, a rival asks for that key without waiting.
+func failVictimsLockAll(t *testing.T, roundTrip time.Duration) {
+	d := newBed(1, time.Millisecond)
+	a, b, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	d.Reroute(a.client.Host, d.etcd.shards[keyspace.Table(5).Shard(64)].owner.node.Host, roundTrip)
+	d.take(a, 5, 0)
+	d.run(5 * time.Second)
+	d.take(a, 6, 1)
+	d.take(b, 6, 2, 3, 4, 5)
+	all, try, tried := new(holder.Call), new(holder.Call), false
+	a.start(all, all.SetLockAll(64, []holder.Request{exclusively(5, consecutive(1, 1)), exclusively(6, consecutive(2, 1))}), func(err error) {
+		if !errors.Is(err, deadlock.Err) {
+			t.Fatalf("the LockAll has returned %v", err)
+		}
+		rival.start(try, try.SetLock(64, 5, keyspace.Exclusive, true, consecutive(1, 1)), func(error) { tried = true })
+	})
+	d.run(roundTrip/2 + 5*time.Millisecond)
+	b.lock(6, keyspace.Exclusive, 1, ignore)
+	if d.run(3 * time.Second); !tried || try.Err != nil {
+		t.Errorf("the rival has tried: %v, with %v", tried, try.Err)
+	}
+}
+
+// Rule 2.
+func TestAVictimsLockAllLeavesNothingWhenItReturns(t *testing.T) {
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
+		failVictimsLockAll(t, roundTrip)
+	}
+}
+
+// Rules 9 and 11.
+func TestALockAllThatPassesALimitLeavesNoRange(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	a, all, try := d.begin(d.Clients[0]), new(holder.Call), new(holder.Call)
+	tooMany := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(0, 20_000)}
+	d.Reroute(a.client.Host, d.etcd.shards[tooMany.Table.Shard(64)].owner.node.Host, 5*time.Millisecond)
+	a.start(all, all.SetLockAll(64, []holder.Request{exclusively(3, consecutive(0, 10_001)), tooMany}), ignore)
+	if d.run(time.Second); !errors.Is(all.Err, holder.ErrLimit) {
+		t.Fatalf("the LockAll has returned %v", all.Err)
+	}
+	d.begin(d.Clients[1]).start(try, try.SetLock(64, 3, keyspace.Exclusive, true, consecutive(5, 1)), ignore)
+	if d.run(time.Second); try.Err != nil {
+		t.Errorf("a key of the failed call cannot be had: %v", try.Err)
+	}
 }

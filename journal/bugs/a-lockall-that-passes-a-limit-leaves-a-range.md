@@ -1,0 +1,21 @@
+# A LockAll that passes a limit can leave a range
+
+Ids: none (found later). State: open.
+
+**Found by** a tester of the running system.
+
+**How it showed.** A `LockAll` asked for 10,001 exclusive keys in one table and 20,000 shared ones in another. It failed with `ErrLimit`, and the first table's range stayed. Rule 2 allows that range (P8), but rule 9 says that such a call changes nothing (P28).
+
+**Cause.** The parts are asked for at once, and a replacement is final as soon as its owner grants it. The other owner's refusal comes too late.
+
+**Fix.** None has landed. Three were worked through on paper, and none was coded.
+
+1. Ask the parts that may coarsen last. The client does not know the budgets, and two parts may both coarsen while one fails for memory. Every such call would also take a second round trip, which breaks rule 2.
+2. Keep the replaced keys beside a provisional range. A transaction that is at the budget and already has a range would then retain more than the budget plus two endpoints, and that promise comes first.
+3. Take a replacement back only if it replaced nothing but the call's own keys, as `soleGrant` does for another call's. That mends the case above, but not one in which an earlier call has locked a single key there. Later parts and calls also rely on a coarsened range being final: the client believes in it at once, and pins end because of it.
+
+The first two show that an owner which answers in one round trip must forget keys before it can know the call's fate. A full fix needs the client to keep all its exact keys and send them back, which is a new protocol.
+
+**Cost.** None.
+
+**Test.** `TestALockAllThatPassesALimitLeavesNoRange` in `lab/sim/world/grant_test.go`.
