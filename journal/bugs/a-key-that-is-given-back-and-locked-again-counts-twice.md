@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** To give a key back does not lower the weight (rule 25), and nothing remembered that the key had counted, unless it lay inside a range.
 
-**Fix.** Every key and explicit range that is given back without its weight goes into the holding's sketch (`noteGivenBack`), which already knows the keys that have counted inside ranges, and moves with its shard.
+**Fix.** Every key and explicit range that is given back without its weight goes into the holding's sketch (`noteGivenBack`), which already knows the keys that have counted inside ranges, and moves with its shard. The simulator then found that a grant which is taken back could take the weight of such keys with it, for good. So `takeBack` leaves the weight of those that the sketch has.
 
 **Cost.** A transaction that gives keys back keeps a hash of each until `Release`: 8 bytes for each of the first 1,024 in a table, and 40 for each further one up to the budget. Beyond the budget it keeps just those 8 KiB. A rollback and an unlock hash the keys that they free. While memory is short, [the known limit](asking-again-adds-weight-with-memory-full.md) applies to these keys too.
 

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"slices"
 	"unsafe"
 
 	"rowlock/internal/core/keyspace"
@@ -144,4 +145,18 @@ func (s *Shard) noteGivenBack(h *holding, hashes []uint64) {
 		s.addCounted(h, hashes, &h.tally, h.tally.twice)
 		s.boundSketch(h)
 	}
+}
+
+// notInSketch returns the other keys of some claims, ascending, if the sketch has any of their keys or ranges.
+func (h *holding) notInSketch(claims []*claim) (unknown []keyspace.Key, someKnown bool) {
+	if !h.sketch.isWhole() {
+		return nil, false
+	}
+	for _, c := range claims {
+		someKnown = someKnown || c.kind == explicitRange && h.sketch.has(hashesOfRange(c.span)[1])
+		unknown = c.appendKeys(unknown)
+	}
+	all := len(unknown)
+	unknown = slices.DeleteFunc(unknown, func(key keyspace.Key) bool { return h.sketch.has(hashOf(key)) })
+	return slices.Compact(sorted(unknown)), someKnown || len(unknown) < all
 }

@@ -260,6 +260,7 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	// unless it has let go of them or folded them into a range.
 	hasMetThem := func(c *call) bool { return c.holding == h && !c.passive && (c.age != 0 || len(c.folded) > 0) }
 	uncounts := p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, hasMetThem)
+	unknown, someKnown := h.notInSketch(lost)
 	for _, c := range lost {
 		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
@@ -274,6 +275,10 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	s.settleDoubts(h)
 	if uncounts {
 		freed := min(int64(before-h.tally.entries()), p.locked)
+		if someKnown { // those keep the weight that they had before, or it would be lost for good
+			gone := s.notExact(h, unknown)
+			freed = min(freed, int64(gone.all()))
+		}
 		h.locked, t.locked = h.locked-freed, t.locked-freed
 	}
 	if p.pinned {

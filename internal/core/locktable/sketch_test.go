@@ -285,3 +285,17 @@ func TestNorDoesAskingAgainForARange(t *testing.T) {
 		r.Rollback(job, 0)
 	}
 }
+
+// After a move a grant no longer knows which of its keys had counted before.
+func TestAFailedCallLeavesTheWeightOfKeysThatHadBeenGivenBack(t *testing.T) {
+	r := newRig(t, 10_000, 1<<30)
+	job := r.Begin()
+	r.want(Granted, r.Lock(job, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(0, 10), Level: 1}))
+	r.Rollback(job, 0)
+	r.want(Granted, r.Lock(job, &Request{ID: 101, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(0, 15), Revocable: true}))
+	job = r.move()[0]
+	r.Revoke(job, 101)
+	if got := r.lock(job, keyspace.Exclusive, rowsFrom(0, 10)...).Locked; got != 10 {
+		t.Errorf("ten keys weigh %d", got)
+	}
+}
