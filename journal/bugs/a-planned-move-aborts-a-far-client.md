@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Nothing renews a client's lease on a shard from its freeze until the next owner has been heard. The client learnt of that node only afterwards, and a new connection took longer than the lease had left.
 
-**Fix.** A client says in `HELLO` how long it took to connect. Before a move, the owner names the receiver to those that took 50 ms or more (`Forewarn`), and they dial it (`dialAhead`). If any of them has a transaction there, the freeze waits for twice that time.
+**Fix.** A client says in `HELLO` how long it took to connect. Before a move, the owner names the receiver to those that took 50 ms or more (`Forewarn`), and they dial it (`dialAhead`). If any of them has a transaction there, the freeze waits for twice that time. [A narrow case](a-move-aborts-a-far-client-that-has-only-just-come.md) remains.
 
 **Cost.** Each move waits for up to 3 s while a far client has a transaction at that owner, so a drain takes longer. The shard is served meanwhile. Far clients that have used the shard make one more connection. The protocol gains `Hello.connect_ns` and `Reply.next_owner`. Release 0.1.0 ignores both, so the fix needs the client and the sender to be newer.
 

@@ -120,3 +120,22 @@ func TestALockAllThatPassesALimitLeavesNoRange(t *testing.T) {
 		t.Errorf("a key of the failed call cannot be had: %v", try.Err)
 	}
 }
+
+func TestARequestForNoKeysIsAnsweredThoughItsCallWaitsAndItsShardMoves(t *testing.T) {
+	for _, table := range []keyspace.Table{2, 3 + 64, 4} {
+		d := newBed(1, time.Millisecond)
+		a, b, all, done := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call), false
+		d.take(a, 3, 1, 2)
+		d.take(b, int(table), 1)
+		a.start(all, all.SetLockAll(64, []holder.Request{exclusively(3, nil), exclusively(table, consecutive(1, 1))}), func(err error) { done = must(true, err) })
+		d.run(time.Second)
+		shard := keyspace.Table(3).Shard(64)
+		d.Move(shard, d.Nodes[(slices.Index(d.Nodes, d.etcd.shards[shard].owner.node)+1)%len(d.Nodes)], func(_, _ *Node) {})
+		d.run(time.Second)
+		b.release()
+		if d.run(time.Second); !done {
+			t.Fatal("the call has not returned")
+		}
+		wantReport(t, "the request for no keys", all.Grant(0), 2)
+	}
+}

@@ -464,6 +464,15 @@ func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 
 // The client knows the shard's next owner only once the present one names it.
 func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testing.T) {
+	moveFromFarClient(t, false)
+}
+
+func TestNorOneThatFirstUsesTheShardJustBeforeItMoves(t *testing.T) {
+	suite.KnownIssue(t)
+	moveFromFarClient(t, true)
+}
+
+func moveFromFarClient(t *testing.T, late bool) {
 	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond} {
 		d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
 		from, c := d.etcd.shards[shard].owner.node, d.AddClient(holder.DefaultLease)
@@ -471,7 +480,9 @@ func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testi
 		d.Reroute(c.Host, from.Host|to.Host, roundTrip)
 		d.run(3 * time.Second)
 		a := d.begin(c)
-		d.take(a, 3, 1)
+		if !late {
+			d.take(a, 3, 1)
+		}
 		d.run(3 * time.Second)
 		if c.reached[to] {
 			t.Fatal("the client has a connection already")
@@ -479,7 +490,9 @@ func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testi
 		var wait time.Duration
 		from.After(0, func() { wait = from.Owner.Of(shard).Forewarn(shard, to.Name, from.Clock()) })
 		d.run(time.Millisecond)
-		d.run(wait)
+		if d.run(wait); late {
+			d.take(a, 3, 1)
+		}
 		d.Move(shard, to, func(_, _ *Node) {})
 		if d.run(5 * time.Second); d.etcd.shards[shard].owner.node != to || a.Cause() != nil {
 			t.Errorf("at a round trip of %v the shard is at %s, and the holder has ended with %v", roundTrip, d.etcd.shards[shard].owner.node.Name, a.Cause())
