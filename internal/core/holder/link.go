@@ -221,7 +221,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.wantedBy(t, r)
 	case wire.Kind_PROBED:
 		h.tellKept(t)
-		h.relayProbe(t, r.Probe)
+		h.probed(t, r.Probe)
 	}
 }
 

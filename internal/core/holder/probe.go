@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
@@ -51,7 +54,11 @@ func (h *Holder) member(t *Txn) *wire.Member {
 // notified handles an owner's word that t blocks someone.
 func (h *Holder) notified(t *Txn, fresh bool) {
 	h.letInBlocker(t)
-	switch self := h.member(t); {
+	self := h.member(t)
+	if self != nil && t.RelayedProbe != nil {
+		t.RelayedProbe(nil, false)
+	}
+	switch {
 	case self == nil:
 	case fresh:
 		h.sendProbe(t, t.tracker.Start(self, true, h.now))
@@ -86,6 +93,33 @@ func (h *Holder) startProbes(gap time.Duration) {
 			share -= cost
 			h.sendProbe(t, p)
 		}
+	}
+}
+
+// probed passes p on, unless that would say that t still waits and only another process knows.
+// A search that comes home says so if its origin is the victim, since the confirmation will not pass there again.
+func (h *Holder) probed(t *Txn, p *wire.Probe) {
+	if t.RelayedProbe != nil && p != nil && !p.Soft {
+		if self := h.member(t); self != nil {
+			id := deadlock.IDOf(self.Id)
+			if p.Confirmation != nil {
+				t.RelayedProbe(proto.CloneOf(p), deadlock.IDOf(p.Target.GetId()) == id)
+				return
+			}
+			if deadlock.IDOf(p.Origin) == id && (p.Target == nil || deadlock.Weaker(self, p.Target)) {
+				t.RelayedProbe(proto.CloneOf(p), true)
+				return
+			}
+		}
+	}
+	h.relayProbe(t, p)
+}
+
+// PassOn goes on with a probe that was given to Txn.RelayedProbe, unless its call has stopped waiting.
+func (h *Holder) PassOn(t *Txn, p *wire.Probe, now clock.Time) {
+	h.now = now
+	if h.txns[t.Seq] == t {
+		h.relayProbe(t, p)
 	}
 }
 

@@ -31,7 +31,10 @@ type Txn struct {
 	// RelayedQuestion is told when an owner asks whether a call still waits, which only that process knows. It must not block.
 	// The answer is Holder.SayItWaits.
 	RelayedQuestion func(Question)
-	Data            any // the caller's
+	// RelayedProbe is given the probes that vouch for a wait, which go on at Holder.PassOn. With nil it is only told that one may come.
+	// It must not block.
+	RelayedProbe func(p *wire.Probe, isVictim bool)
+	Data         any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
 	index     *index     // of those, once they are many

@@ -143,7 +143,11 @@ func (o *Owner) callRollForSweep(rec *record, w *waitingCall) {
 }
 
 func (o *Owner) rollCall(rec *record, w *waitingCall) *wire.Probe {
-	return deadlock.RollCall(&wire.Hop{Waiter: rec.id().Wire(), Call: w.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}, o.rolls)
+	p := deadlock.RollCall(&wire.Hop{Waiter: rec.id().Wire(), Call: w.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}, o.rolls)
+	if w.isLosing() && w.roll == o.rolls {
+		p.Target = &wire.Member{Id: p.Origin} // a node that must ask its caller has less time for a victim
+	}
+	return p
 }
 
 // rollAnswered handles a client's word that a call still waited after the roll call had reached it.

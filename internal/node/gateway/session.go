@@ -85,6 +85,7 @@ func (s *session) relay(txn *rowlock.Txn) {
 	state.RelayedLease = func() clock.Time { return clock.Time(s.keptUntil.Load()) }
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
 	state.RelayedQuestion = s.noteQuestion
+	state.RelayedProbe = s.holdProbe
 }
 
 // resume returns the session that a request names, and renews its lease.

@@ -4,21 +4,39 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
 )
 
 // Before a holder yields, its owner asks whether the waiter still waits (rule 24). The gateway's client does not know,
 // for a cancellation may be on its way. So the question is passed on as a ping, whose answer follows all that the caller
 // has written. A caller in HTTP/1 or behind a proxy cannot be asked, and is taken to wait.
+//
+// The same goes for the probes that confirm a cycle (rule 13). But a cycle must end in time, so those do not wait for ever.
+
+const (
+	// silentAfter is when a caller that has not answered is taken to wait, as a silent client is (rule 14).
+	silentAfter = holder.DefaultLease
+	// victimPatience takes its place for the victim, whose time to undo has yet to fit into rule 12. A sweep waits no longer for one either.
+	victimPatience = wire.RenewEvery
+)
 
 // questions are those that a session has yet to pass on. Their mutex is taken in the client's steps, as that of the session must not be.
 type questions struct {
 	mu     sync.Mutex
 	latest map[holder.Subject]holder.Question
-	asking bool
+	// The inquiry that is under way, and the one for all that has come since it began. Each may be nil.
+	current, next *inquiry
+}
+
+// An inquiry is one run of hearOfCancellations.
+type inquiry struct {
+	began time.Time
+	done  chan struct{}
 }
 
 // mostQuestions bounds what piles up behind a caller that does not answer. An owner repeats its question in each round.
@@ -38,23 +56,72 @@ func (s *session) noteQuestion(q holder.Question) {
 		}
 	}
 	all.latest[q.About] = q
-	if !all.asking {
-		all.asking = true
-		go s.answerQuestions()
+	s.inquire()
+}
+
+// inquire returns an inquiry that has yet to begin. The mutex of the questions is held.
+func (s *session) inquire() *inquiry {
+	all := &s.questions
+	if all.next == nil {
+		all.next = &inquiry{done: make(chan struct{})}
+		if all.current == nil {
+			go s.answerQuestions()
+		}
+	}
+	return all.next
+}
+
+// holdProbe passes p on once the caller has shown which calls still wait, or has not answered in time.
+// Without a probe it only asks, so that the silences of a cycle's members run together and not one after another.
+func (s *session) holdProbe(p *wire.Probe, isVictim bool) {
+	s.questions.mu.Lock()
+	earlier, own := s.questions.current, s.inquire()
+	s.questions.mu.Unlock()
+	if p == nil {
+		return
+	}
+	patience := silentAfter
+	if isVictim {
+		patience = victimPatience
+	}
+	go func(came time.Time) {
+		if earlier == nil || earlier.endsBy(earlier.began.Add(patience)) {
+			own.endsBy(came.Add(patience))
+		}
+		d, state := driver.Unwrap(s.txn)
+		d.With(func(h *holder.Holder, now clock.Time) { h.PassOn(state, p, now) })
+	}(time.Now())
+}
+
+func (i *inquiry) endsBy(deadline time.Time) bool {
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-i.done:
+		return true
+	case <-timer.C:
+		return false
 	}
 }
 
-func (all *questions) take() map[holder.Subject]holder.Question {
+// take begins the next inquiry, if there is one, and returns it with its questions.
+func (all *questions) take() (*inquiry, map[holder.Subject]holder.Question) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	taken := all.latest
-	all.latest, all.asking = nil, taken != nil
-	return taken
+	if all.latest, all.current, all.next = nil, all.next, nil; all.current != nil {
+		all.current.began = time.Now()
+	}
+	return all.current, taken
 }
 
 func (s *session) answerQuestions() {
-	for asked := s.questions.take(); asked != nil; asked = s.questions.take() {
+	for i, asked := s.questions.take(); i != nil; i, asked = s.questions.take() {
 		s.hearOfCancellations()
+		close(i.done)
+		if len(asked) == 0 {
+			continue
+		}
 		d, state := driver.Unwrap(s.txn)
 		d.With(func(h *holder.Holder, now clock.Time) {
 			for _, q := range asked {

@@ -201,32 +201,112 @@ func TestAHolderYieldsForACallerInHTTP1(t *testing.T) {
 	}
 }
 
-// The twin in rule 13. A node confirms a cycle from what it has heard, and does not ask its caller.
+// The twin in rule 13.
 func TestNobodyIsTheVictimOfACallThatItsCallerHasCancelled(t *testing.T) {
+	if err := closeCycleUnheard(t, locksAt, true, 500*time.Millisecond); errors.Is(err, rowlock.ErrDeadlock) {
+		t.Errorf("it was on no cycle, but: %v", err)
+	}
+}
+
+func TestNorOfOneThatItHasCancelledInHTTP1(t *testing.T) {
 	suite.KnownIssue(t)
-	var stalled atomic.Bool
-	defer stalled.Store(false)
-	locks := locksAt(t, delayedEachWay(t, func(opened time.Time) time.Time {
+	if err := closeCycleUnheard(t, locksInHTTP1, true, 500*time.Millisecond); errors.Is(err, rowlock.ErrDeadlock) {
+		t.Errorf("it was on no cycle, but: %v", err)
+	}
+}
+
+func TestNorIsTheCallerItselfTheVictimOfACallThatItHasCancelled(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, oneShard := range []bool{true, false} {
+		var stalled atomic.Bool
+		defer stalled.Store(false)
+		locks := locksAt(t, stallable(t, &stalled))
+		held, wanted, x := newTable(), newTable(), native(t, shared).Begin(rowlock.WithPriority(1))
+		if oneShard {
+			wanted = held
+		}
+		waiter := begin(t, locks, minute)
+		must(locks.Lock(soon(t), exclusive(waiter, held, 1)))(t)
+		must(x.Lock(soon(t), rowlock.Table(wanted), rowlock.Exclusive, rowlock.Int(2)))(t)
+		ctx, cancel := context.WithCancel(soon(t))
+		returned := make(chan error)
+		go func() { returned <- second(locks.Lock(ctx, exclusive(waiter, wanted, 2))) }()
+		awaitWaiter(t, wanted)
+		stalled.Store(true)
+		cancel()
+		<-returned
+
+		ctx, cancel = context.WithTimeout(t.Context(), 800*time.Millisecond)
+		_, _ = x.Lock(ctx, rowlock.Table(held), rowlock.Exclusive, rowlock.Int(1))
+		cancel()
+		stalled.Store(false)
+		if _, err := locks.Lock(soon(t), exclusive(waiter, held, 3)); err != nil {
+			t.Errorf("it was on no cycle, but: %v", err)
+		}
+	}
+}
+
+// stallable returns a way to the public API whose requests are held up while stalled is set.
+func stallable(t *testing.T, stalled *atomic.Bool) string {
+	return delayedEachWay(t, func(opened time.Time) time.Time {
 		if stalled.Load() {
 			return opened.Add(time.Hour)
 		}
 		return opened
-	}, func(opened time.Time) time.Time { return opened }))
+	}, func(opened time.Time) time.Time { return opened })
+}
+
+// Across shards it is a probe that confirms the cycle, or a sweep. It stands once the callers are silent, and their silences must not add up.
+func TestARingOfCallersThatDoNotAnswerEndsInTimeButNotBeforeTheyAreSilent(t *testing.T) {
+	var stalled atomic.Bool
+	defer stalled.Store(false)
+	addr := stallable(t, &stalled)
+	table, x := newTable(), native(t, shared).Begin()
+	must(x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)))(t)
+	for range 3 {
+		locks, held := locksAt(t, addr), newTable()
+		waiter := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, Priority: 1}))(t).Txn
+		must(locks.Lock(soon(t), exclusive(waiter, held, 1)))(t)
+		go locks.Lock(soon(t), exclusive(waiter, table, 1))
+		awaitWaiter(t, table)
+		table = held
+	}
+	stalled.Store(true)
+	began := time.Now()
+	_, err := x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1))
+	if took := time.Since(began); !errors.Is(err, rowlock.ErrDeadlock) || took < time.Second || took > 2*time.Second {
+		t.Errorf("after %v the weakest got %v", took, err)
+	}
+}
+
+func TestACycleEndsInTimeThoughItsStrongerCallerDoesNotAnswer(t *testing.T) {
+	if err := closeCycleUnheard(t, locksAt, false, 2*time.Second); !errors.Is(err, rowlock.ErrDeadlock) {
+		t.Errorf("the weaker got %v", err)
+	}
+}
+
+// closeCycleUnheard has a caller wait for a native transaction, and then stalls its requests. It returns what comes of
+// the other's call for the caller's key.
+func closeCycleUnheard(t *testing.T, at func(testing.TB, string) pb.LocksClient, cancels bool, within time.Duration) error {
+	var stalled atomic.Bool
+	defer stalled.Store(false)
+	locks := at(t, stallable(t, &stalled))
 	table, x := newTable(), native(t, shared).Begin()
 	waiter := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, Priority: 1}))(t).Txn
 	must(locks.Lock(soon(t), exclusive(waiter, table, 1)))(t)
 	must(x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
 	ctx, cancel := context.WithCancel(soon(t))
-	returned := make(chan error)
+	defer cancel()
+	returned := make(chan error, 1)
 	go func() { returned <- second(locks.Lock(ctx, exclusive(waiter, table, 2))) }()
 	awaitWaiter(t, table)
 	stalled.Store(true)
-	cancel()
-	<-returned
-
-	ctx, cancel = context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	if _, err := x.Lock(ctx, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)); errors.Is(err, rowlock.ErrDeadlock) {
-		t.Errorf("it was on no cycle, but: %v", err)
+	if cancels {
+		cancel()
+		<-returned
 	}
+
+	closing, stop := context.WithTimeout(t.Context(), within)
+	defer stop()
+	return second(x.Lock(closing, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)))
 }
