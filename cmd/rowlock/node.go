@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/core/owner"
+	"rowlock/internal/logqueue"
 	"rowlock/internal/node"
 	"rowlock/internal/node/gctune"
 )
@@ -41,10 +42,12 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 				cfg.Etcd[i] = cmp.Or(addr, endpoint)
 			}
 			cfg.LockMemory = int64(memory)
-			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			cfg.Log = slog.New(slog.NewTextHandler(logqueue.Stderr, &slog.HandlerOptions{Level: level}))
 			if logJSON {
-				cfg.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+				cfg.Log = slog.New(slog.NewJSONHandler(logqueue.Stderr, &slog.HandlerOptions{Level: level}))
 			}
+			logqueue.Stderr.OnDrop(func(lines int) { cfg.Log.Warn("the log had stalled, and lines were dropped", "lines", lines) })
+			defer logqueue.Stderr.Sync()
 			cfg.Version = root.Version
 			gctune.Start(cfg.LockMemory)
 			return node.Run(cmd.Context(), cfg)

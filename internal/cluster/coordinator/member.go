@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,6 +22,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
+	"rowlock/internal/logqueue"
 	"rowlock/internal/net/certs"
 )
 
@@ -136,7 +136,7 @@ func quietLogger(log *slog.Logger, f *failure) *zap.Logger {
 		level = zapcore.InfoLevel
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	return zap.New(zapcore.NewCore(encoder, zapcore.Lock(os.Stderr), level), zap.WithFatalHook(f), zap.WithPanicHook(f)).Named("etcd")
+	return zap.New(zapcore.NewCore(encoder, logqueue.Stderr, level), zap.WithFatalHook(f), zap.WithPanicHook(f)).Named("etcd")
 }
 
 // members lists none once the member has failed. etcd holds their lock while it writes them, and may never let go of it then.
