@@ -103,7 +103,7 @@ func (n *node) backsLeases(m *placement.Map) bool {
 	return m.Chosen.Has(n.self.Addr) || m.Chosen.IsWitness(n.self.Addr)
 }
 
-// outlastStall is awaitOtherNode, but waits for an etcd that is away for as long as that can save locks.
+// outlastStall is awaitOtherNode, but waits for an etcd that is away, or takes no writes, for as long as that can save locks.
 func (n *node) outlastStall(ctx context.Context, in *placement.Incarnation) (stalled bool, err error) {
 	for {
 		err = n.awaitOtherNode(ctx, in)
@@ -114,7 +114,7 @@ func (n *node) outlastStall(ctx context.Context, in *placement.Incarnation) (sta
 			return true, n.awaitOtherNode(ctx, in) // it has just come back, or else no longer has this cluster whole
 		}
 		if !stalled {
-			n.log.Warn("waiting for etcd before it hands over")
+			n.log.Warn("waiting for etcd before it hands over", "why", err)
 		}
 		stalled = true
 	}
@@ -139,7 +139,15 @@ func (n *node) externalEtcdAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, coordinator.CallEvery) // one that is up answers at once
 	defer cancel()
 	_, err := placement.HoldsCluster(ctx, n.store)
-	return err == nil
+	return err == nil && n.checkWrites(ctx) == nil
+}
+
+// checkWrites asks only an external etcd, which others can fill.
+func (n *node) checkWrites(ctx context.Context) error {
+	if !n.cfg.external() {
+		return nil
+	}
+	return placement.CheckWrites(ctx, n.store)
 }
 
 // someOwners draws a few, for a node beside an external etcd may know no other nodes.
@@ -161,6 +169,9 @@ func (n *node) awaitOtherNode(ctx context.Context, in *placement.Incarnation) er
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		read, cancel := context.WithTimeout(ctx, placement.QuorumLasts)
 		memberList, err := placement.ReadMemberList(read, in.Store())
+		if err == nil {
+			err = n.checkWrites(read)
+		}
 		cancel()
 		if err != nil || slices.ContainsFunc(memberList.Members, canTakeOver) {
 			return err

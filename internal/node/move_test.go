@@ -332,6 +332,35 @@ func TestSoDoesOneThatOnlyGrantsLeases(t *testing.T) {
 	}
 }
 
+func TestAStoppingNodeWaitsForAnEtcdThatIsFullAndTheStatusSaysWhy(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, etcd := startOnExternalEtcd(t)
+	c.awaitEven()
+	wantKept := c.holdEverywhere(3)
+	mend := etcdtest.Fill(t, etcd)
+	if s, err := c.admin.Status(t.Context(), c.addr(1)); err != nil || s.Ready {
+		t.Errorf("nothing can move, but the status is ready: %v", err)
+	}
+	ended := c.Ended(0)
+	c.must(c.Signal(0, syscall.SIGTERM))
+	select {
+	case <-ended:
+		t.Fatal("it left while its lease was good")
+	case <-time.After(9 * time.Second): // longer than it waits for moves that could be made
+	}
+	if !c.logged(0, "database space exceeded") {
+		t.Error("its log does not say what it waits for")
+	}
+	mend()
+	select {
+	case <-ended:
+	case <-time.After(patience):
+		t.Fatal("it did not stop")
+	}
+	wantKept()
+}
+
 func TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster(t *testing.T) {
 	t.Parallel()
 	for _, key := range []string{"/", "/rowlock/map/shards/0"} {

@@ -29,7 +29,7 @@ func (n *node) routes() *http.ServeMux {
 	commands := bootstrap.Commands{Greeter: n.greeter, Floor: n.floor.Load, Reservation: &n.reservation, Log: n.log,
 		Store: n.store, Shards: n.cfg.Shards, Defaults: n.cfg.Defaults}
 	inspector := inspect.New(inspect.Config{Self: n.self, Server: n.server.Load, Incarnation: n.incarnation, Peers: n.network.peers, Log: n.log,
-		Checkpoint: func() record.Checkpoint { return n.supervisor.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum})
+		Checkpoint: func() record.Checkpoint { return n.supervisor.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum, CheckWrites: n.checkWrites})
 	mux := http.NewServeMux()
 
 	// What operators read.

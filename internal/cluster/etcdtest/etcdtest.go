@@ -2,11 +2,14 @@
 package etcdtest
 
 import (
+	"context"
 	"net/url"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"rowlock/internal/cluster/store"
@@ -37,4 +40,19 @@ func Store(t testing.TB, addrs ...string) *store.Store {
 	s.SetMembers(addrs)
 	t.Cleanup(s.Close)
 	return s
+}
+
+// Fill has the etcd at addr refuse writes, as one that is over its quota does.
+func Fill(t testing.TB, addr string) (mend func()) {
+	s := Store(t, addr)
+	alarm := func(action pb.AlarmRequest_AlarmAction) {
+		_, err := store.Hedge(t.Context(), s, func(ctx context.Context, conn *grpc.ClientConn) (*pb.AlarmResponse, error) {
+			return pb.NewMaintenanceClient(conn).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	alarm(pb.AlarmRequest_ACTIVATE)
+	return func() { alarm(pb.AlarmRequest_DEACTIVATE) }
 }

@@ -57,6 +57,16 @@ func (f *Founding) Continue(ctx context.Context, s *store.Store, when ...clientv
 	return nil
 }
 
+// CheckWrites returns nil if etcd takes writes. One that is over its quota still answers every read.
+// It refuses a transaction that could write, even if the condition is false, so this changes nothing.
+func CheckWrites(ctx context.Context, s *store.Store) error {
+	never := clientv3.Compare(clientv3.ModRevision(versionKey), "<", 0)
+	if _, err := s.Txn(ctx, []clientv3.Cmp{never}, []clientv3.Op{clientv3.OpPut(versionKey, "")}); err != nil {
+		return fmt.Errorf("etcd takes no writes, so no shard can move or fail over: %w", err)
+	}
+	return nil
+}
+
 // ReadCluster returns the record of the cluster with the given ID, or of any if that is empty, from a quorum.
 // That is how a node learns which raft group is alive. An etcd that holds another cluster, or none, counts as silent.
 func ReadCluster(ctx context.Context, s *store.Store, id string) (record.Cluster, error) {

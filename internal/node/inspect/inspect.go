@@ -36,6 +36,7 @@ type Config struct {
 	Incarnation func() *placement.Incarnation // likewise
 	Checkpoint  func() record.Checkpoint      // what is in its data folder
 	WhyNoQuorum func(context.Context) string
+	CheckWrites func(context.Context) error // of etcd
 	Peers       api.Client
 	Log         *slog.Logger
 }

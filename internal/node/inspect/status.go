@@ -24,6 +24,12 @@ const (
 // Status describes the cluster's nodes and shards, and says what keeps it from being ready.
 func (in *Inspector) Status(ctx context.Context) api.Status {
 	disk := in.config.Checkpoint()
+	refusal := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, statusQuorumWithin)
+		defer cancel()
+		refusal <- in.config.CheckWrites(ctx)
+	}()
 	m, memberList, err := in.readCluster(ctx, statusQuorumWithin)
 	if m == nil {
 		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators}
@@ -34,6 +40,8 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	problems := judge(&s, m, memberList)
 	if err != nil {
 		problems = []string{err.Error(), in.config.WhyNoQuorum(ctx)}
+	} else if err := <-refusal; err != nil {
+		problems = append([]string{err.Error()}, problems...)
 	}
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
