@@ -14,7 +14,7 @@ That was still not enough on real processes. A connection is also charged for ea
 
 With the node on a third of one core, the bystanders' gRPC connection was closed in three runs of three before that last step, and once of once before the fix. In four runs after it no request in gRPC failed.
 
-**What is left.** In those four runs the bystanders in HTTP/1 opened connections faster than the node could serve them, and lost some, so `TestNoOffenceHarmsABystander` still fails on so starved a node. No node with bounded memory can serve them all. In one run they also lost a lease. That was not traced, but two causes are known from reading. A `KeepAlive` on a new connection is not spared. And the node [waits for a renewal that was sent in time](a-busy-connection-keeps-a-dead-callers-locks.md) only on the connection of the transaction's last request. To wait for all of a caller's connections would let one of a fleet's programs delay the end of every dead one's lease, and has not been tried. To avoid the bug, use HTTP/2.
+**What is left.** In those four runs the bystanders in HTTP/1 opened connections faster than the node could serve them, and lost some, so `TestNoOffenceHarmsABystander` still fails on so starved a node. No node with bounded memory can serve them all. In one run they also lost a lease. That was not traced, but two causes are known from reading. A `KeepAlive` on a new connection is not spared. And the node [waits for a renewal that was sent in time](a-busy-connection-keeps-a-dead-callers-locks.md) only on [the last 32 connections that the transaction has used](a-keepalive-on-a-callers-other-connection-did-not-count.md). To wait for all of a caller's connections would let one of a fleet's programs delay the end of every dead one's lease, and has not been tried. To avoid the bug, use HTTP/2.
 
 **Cost.** A flood is spared its share too: up to a quarter of the pool. Each wait for a turn takes the pool's mutex twice.
 

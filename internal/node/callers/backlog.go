@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/transport"
@@ -57,6 +58,38 @@ func (c *Charge) HeardThrough(t clock.Time) bool {
 		}()
 	}
 	return false
+}
+
+// maxRoutes bounds what a transaction costs whose caller keeps changing its connection.
+const maxRoutes = 32
+
+// Routes are the latest connections on which a transaction has been heard of. A caller with a pool may send its next renewal on any.
+// To take all of the caller's would let one of a fleet's programs, which share a certificate, delay the end of every dead one's lease.
+// It is not safe for concurrent use.
+type Routes struct {
+	conns []weak.Pointer[Charge] // the latest last. They are weak since nothing pays for a connection that has been closed.
+}
+
+// Add notes the connection of a request.
+func (r *Routes) Add(request *Charge) {
+	conn := request.account.route
+	if i := slices.Index(r.conns, conn); i >= 0 {
+		r.conns = slices.Delete(r.conns, i, i+1)
+	} else if len(r.conns) == maxRoutes {
+		r.conns = slices.Delete(r.conns, 0, 1)
+	}
+	r.conns = append(r.conns, conn)
+}
+
+// HeardThrough is Charge.HeardThrough for all of them. It asks each, so that they find out at the same time.
+func (r *Routes) HeardThrough(t clock.Time) bool {
+	all := true
+	for _, conn := range r.conns {
+		if own := conn.Value(); own != nil && !own.HeardThrough(t) {
+			all = false
+		}
+	}
+	return all
 }
 
 // lookAgain waits a moment, and ever longer, since many connections may be behind. It reports whether c is still open.

@@ -135,7 +135,6 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	if charge.delivered != nil && r.Context().Err() == nil {
 		c.followAnswer(to, charge)
 	}
-	charge.delivered = nil // a transaction keeps the charge of its last request
 }
 
 // headerCost is needed because HTTP/2 can repeat a large header with one byte.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/transport"
@@ -93,6 +94,7 @@ type account struct {
 	caller   *caller
 	from     net.Addr
 	own      Charge               // for the connection itself; it is reserved while any of its requests is
+	route    weak.Pointer[Charge] // to own: see Routes
 	spooled  Charge               // for what has been read ahead: see spool
 	charges  map[*Charge]struct{} // those that end with the connection, own among them
 	sums     sums
@@ -146,6 +148,7 @@ func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func(again b
 	a := &account{pool: p, caller: c, from: from, hangUp: hangUp}
 	a.own, a.spooled = Charge{account: a, since: clock.Now()}, Charge{account: a}
 	a.charges, c.accounts[a] = map[*Charge]struct{}{&a.own: {}}, struct{}{}
+	a.route = weak.Make(&a.own)
 	a.own.set(max(bytes, p.fileBytes), revocable)
 	p.makeRoom(a)
 	return a

@@ -109,6 +109,22 @@ func TestTimeInWhichTheNodeDoesNotReadIsNotItsCallersSilence(t *testing.T) {
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted) // now that it is silent
 }
 
+func TestAKeepAliveIsWaitedForOnAnyConnectionThatItsTransactionHasUsed(t *testing.T) {
+	t.Parallel()
+	const lease = 3 * time.Second
+	addr, hog := listenWithHogs(t)
+	var pool [2]pb.LocksClient
+	for i := range pool {
+		pool[i] = pb.NewLocksClient(&http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}}, "http://"+addr)
+	}
+	txn := begin(t, pool[0], uint32(lease.Milliseconds()))
+	must(pool[1].Lock(soon(t), exclusive(txn, newTable(), 1)))(t)
+	hog(lease + 500*time.Millisecond)
+	if ended := must(pool[0].KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{txn}}))(t).Renewals[0].Ended; ended != "" {
+		t.Fatal(ended)
+	}
+}
+
 // The burst is more than the sockets hold, so the KeepAlives would wait inside net/http, which answers the node's ping before it writes them.
 func TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst(t *testing.T) {
 	keepAliveBehindABurst(t, 1<<30, 3500)

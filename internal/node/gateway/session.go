@@ -44,7 +44,7 @@ type session struct {
 
 	mu         sync.Mutex
 	expires    time.Time
-	heard      *callers.Charge // of the request that set expires
+	routes     callers.Routes // of the requests that have set expires
 	reaper     *time.Timer
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
@@ -108,17 +108,19 @@ func (g *Gateway) renew(ctx context.Context, handle string) (*session, error) {
 
 // renew notes a request. s.mu is held.
 func (s *session) renew(ctx context.Context) {
-	s.heard, s.expires = callers.ChargeOf(ctx), time.Now().Add(s.lease)
-	if s.acknowledges || s.heard.ShowsDelivery() {
+	request := callers.ChargeOf(ctx)
+	s.routes.Add(request)
+	s.expires = time.Now().Add(s.lease)
+	if s.acknowledges || request.ShowsDelivery() {
 		s.keepAsVictim()
 	}
 }
 
 // reprieve returns for how long the reaper has nothing to do. A renewal that was sent in time counts, however long it lies
-// behind other requests on its connection. That brings no trust, which still ends with s.expires. s.mu is held.
+// behind others on any of its connections. That brings no trust, which still ends with s.expires. s.mu is held.
 func (s *session) reprieve() time.Duration {
 	left := time.Until(s.expires)
-	if left > 0 || s.heard.HeardThrough(clock.Now().Add(left)) {
+	if left > 0 || s.routes.HeardThrough(clock.Now().Add(left)) {
 		return left
 	}
 	return 5*time.Millisecond - left/4 // ever less often: a burst can leave thousands of reapers waiting
