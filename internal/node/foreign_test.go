@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,6 +214,29 @@ func TestNodesDoNotBelieveAForeignEtcd(t *testing.T) {
 	for _, txn := range held {
 		c.must(txn.Validate(t.Context()))
 	}
+}
+
+// A new member of etcd asks its peers in the order of their addresses, so the foreign node takes the first.
+func TestACoordinatorRejoinsThoughAnotherClusterHasADeadOnesAddress(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
+	c.status()
+	order := everyNode(5)
+	slices.SortFunc(order, func(a, b int) int { return strings.Compare(c.Nodes()[a].Listen.Peer, c.Nodes()[b].Listen.Peer) })
+	dead := order[0]
+	c.kill(dead)
+	other := c.processAt(c.addr(dead)).run("--single", "--peer-listen", c.Nodes()[dead].Listen.Peer)
+	other.awaitReady(1)
+	for _, i := range order[1:3] {
+		c.kill(i)
+		c.start(i)
+		c.awaitVotes(i)
+	}
+	other.awaitReady(1)
+	other.kill()
+	c.start(dead)
+	c.wantCoordinators("n0 n1 n2 n3 n4")
 }
 
 func TestADrainByNameSparesAnotherClustersNodeAtThatAddress(t *testing.T) {

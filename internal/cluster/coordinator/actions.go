@@ -75,6 +75,9 @@ func (sv *Supervisor) join(ctx context.Context) error {
 	if err := removeMembers(ctx, group, func(m store.Member) bool { return m.URLs[0].Host == sv.cfg.Self.Peer }); err != nil {
 		return err
 	}
+	if err := sv.removeDisplaced(ctx, group, known.Majority()); err != nil {
+		return err
+	}
 	if err := sv.update(func(s membership.State) membership.State { return s.Join(c.Cluster.Group) }); err != nil {
 		return err
 	}

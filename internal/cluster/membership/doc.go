@@ -17,7 +17,7 @@
 // # Rules
 //
 //  1. A coordinator without a member rejoins the live raft group as a learner, once it has removed the dead members at
-//     its own address. It saves the quorum's checkpoint before it votes.
+//     its own address, and those at whose addresses another group answers. It saves the quorum's checkpoint before it votes.
 //  2. A new group starts from a plan. The plan's parties are idle coordinators: all of them, or four of five, and during
 //     a move both of its nodes too. A majority of the coordinators must be parties whose disks have ever caught up.
 //     The one that a move is replacing does not count for that: a change may be saved without it. Rule 12 lets a plan leave it out.

@@ -17,12 +17,13 @@ type Member struct {
 	Name    string
 	URLs    []url.URL // for raft; at least one
 	Learner bool
+	Cluster uint64 // etcd's own ID for the raft group
 }
 
-func members(list []*pb.Member) (ms []Member) {
-	for _, m := range list {
+func members(list *pb.MemberListResponse) (ms []Member) {
+	for _, m := range list.GetMembers() {
 		if urls, err := types.NewURLs(m.PeerURLs); err == nil {
-			ms = append(ms, Member{m.ID, m.Name, urls, m.IsLearner})
+			ms = append(ms, Member{m.ID, m.Name, urls, m.IsLearner, list.GetHeader().GetClusterId()})
 		}
 	}
 	return ms
@@ -33,7 +34,7 @@ func (s *Store) Members(ctx context.Context) ([]Member, error) {
 	resp, err := Hedge(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
-	return members(resp.GetMembers()), err
+	return members(resp), err
 }
 
 // reconfigure is Hedge for a change of members, where a refusal is an answer. Those in done mean that an earlier copy has made the change.
