@@ -789,6 +789,34 @@ func TestNoRecoveryIsMadeBesideOneThatHasFailedAndMayYetTakeEffect(t *testing.T)
 	}
 }
 
+func TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
+	c.awaitEven()
+	c.kill(0)
+	for _, i := range []int{1, 2} {
+		c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(i)); return err == nil && !s.Quorum })
+	}
+	onto := func(ctx context.Context, i int) (api.Founded, error) {
+		return c.admin.Recover(ctx, c.addr(i), api.Recover{Coordinators: []string{c.addr(i)}, Stopped: []string{"n0"}, SkipEpochs: 1000})
+	}
+	c.must(c.Signal(1, syscall.SIGSTOP))
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := onto(ctx, 1); err == nil {
+		t.Fatal("a paused node has answered")
+	}
+	var founded api.Founded
+	c.eventually("the second recovery goes through", func() bool { founded, _ = onto(t.Context(), 2); return founded.Cluster != "" })
+	c.must(c.Signal(1, syscall.SIGCONT))
+	var s api.Status
+	c.eventually("n1 has a quorum", func() bool { s, _ = c.admin.Status(t.Context(), c.addr(1)); return s.Quorum })
+	if s.Cluster != founded.Cluster {
+		t.Errorf("n1 serves the cluster %s beside %s", s.Cluster, founded.Cluster)
+	}
+}
+
 // The second command reaches a node whose name comes first, and so would hand nothing to the one that stalls.
 func TestNorIsAClusterFoundedBesideAnInitThatMayYetTakeEffect(t *testing.T) {
 	suite.Long(t)

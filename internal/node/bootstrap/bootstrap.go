@@ -17,6 +17,8 @@
 //  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
 //  6. A command that has failed may still take effect, when a disk that had stalled ends its write. So no cluster is founded or recovered beside
 //     a node that is writing another. Each coordinator of an earlier recovery must give its word to the next, or be given up as in rule 3.
+//  7. A command whose caller has gone, or whose node was paused, hears nobody. So a recovery asks the silent nodes again once it has made
+//     its reservations, and hands out nothing unless its request is still alive then.
 package bootstrap
 
 import (
@@ -81,7 +83,8 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 			return api.Founded{}, api.Invalid(fmt.Errorf("%s %w (%s)", h.Node.Name, discovery.ErrOtherCluster, id))
 		}
 	}
-	reached, _ := c.Greet(ctx, slices.Concat(c.Known(), c.Witnesses(), r.Coordinators))
+	witnesses := slices.Concat(c.Known(), c.Witnesses(), r.Coordinators)
+	reached, _ := c.Greet(ctx, witnesses)
 	own, _ := c.Hello(ctx, api.Greeting{}) // it never fails
 	reached = append(reached, own)
 	for _, h := range reached {
@@ -106,7 +109,12 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	}
 	next := api.Recovery{Cluster: first.Cluster, Coordinators: first.Coordinators.Nodes, Epoch: first.Epoch}
 	needed := slices.Concat(next.Coordinators, earlier.answering, []record.Node{c.Self})
+	ctx, cancel := context.WithTimeout(ctx, reserveWithin)
+	defer cancel()
 	if err := c.reserve(ctx, next, old, nodesOf(reached), needed); err != nil {
+		return api.Founded{}, err
+	}
+	if err := c.reserveLate(ctx, next, latest, witnesses, nodesOf(reached)); err != nil {
 		return api.Founded{}, err
 	}
 	c.Log.Warn("recovering the cluster on an operator's word", "old", latest.Cluster.ID, "new", first.Cluster.ID, "stopped", r.Stopped)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 )
@@ -22,6 +23,8 @@ const (
 	// maxReserved is all the coordinators that a cluster can have during a move, and a few others in case none of those answers.
 	maxReserved = 9
 )
+
+var errAbandoned = errors.New("the recovery was cancelled or took too long, and nothing has changed")
 
 // A Reservation is a node's word to one recovery that it will not help another, with what it knows of earlier ones (rule 6).
 // The zero value is free. It is not saved, since a recovery has the word of several nodes.
@@ -127,8 +130,9 @@ func (c Commands) checkUnfinished(ctx context.Context, latest record.Cluster, he
 // To hand out the checkpoint in that order would not do: the first node would start the new cluster before the old members had stopped.
 // Those that are needed are asked even beyond maxReserved.
 func (c Commands) reserve(ctx context.Context, next api.Recovery, old, answering, needed []record.Node) error {
-	ctx, cancel := context.WithTimeout(ctx, reserveWithin)
-	defer cancel()
+	if ctx.Err() != nil {
+		return errAbandoned
+	}
 	rank := func(n record.Node) int {
 		if record.Among(old, n.Addr) {
 			return 0
@@ -154,4 +158,16 @@ func (c Commands) reserve(ctx context.Context, next api.Recovery, old, answering
 		}
 	}
 	return nil
+}
+
+// reserveLate is rule 7. One pause of this node can spoil only one of its two rounds of greetings, so the other reaches whom it can.
+func (c Commands) reserveLate(ctx context.Context, next api.Recovery, from membership.Disk, witnesses []string, reached []record.Node) error {
+	silent := slices.DeleteFunc(slices.Clone(witnesses), func(addr string) bool { return record.Among(reached, addr) })
+	late, _ := c.Greet(ctx, silent)
+	for _, h := range late {
+		if h.Serves() || from.Lacks(h.Latest()) {
+			return api.Invalid(fmt.Errorf("%s has answered late, and knows better: nothing has changed, so look at the status in a few seconds", h.Node.Name))
+		}
+	}
+	return c.reserve(ctx, next, from.Coordinators.All(), nodesOf(late), nil)
 }
