@@ -782,6 +782,9 @@ func TestNoRecoveryIsMadeBesideOneThatHasFailedAndMayYetTakeEffect(t *testing.T)
 	wantRefusal("still writing")
 	c.kill(1)
 	wantRefusal("an earlier recovery")
+	c.kill(2)
+	c.start(2)
+	wantRefusal("an earlier recovery")
 	var founded api.Founded
 	c.eventually("it goes through once n1 is given up", func() bool { founded, _ = onto(2, "n0", "n1"); return founded.Cluster != "" })
 	if founded.Epoch < 2000 {

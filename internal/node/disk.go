@@ -18,6 +18,7 @@ import (
 const (
 	diskFile    = "node.json"
 	restoreFile = "restore.json"
+	agreedFile  = "recoveries.json"
 	etcdFolder  = "etcd"
 )
 

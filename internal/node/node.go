@@ -142,6 +142,9 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	}
 	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier, drained: drained,
 		unsaved: unsaved}
+	if err := n.reservation.Load(filepath.Join(cfg.Dir, agreedFile), disk.Cluster.ID); err != nil {
+		n.log.Warn("the recoveries that this node has agreed to cannot be read", "why", err)
+	}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A node refuses a reservation while it is still writing another cluster, and says so in its greetings, so that `init` refuses too. A reservation names the new coordinators and their first epoch, and the node remembers it until it takes a new ID. The next recovery must reserve each of those coordinators, which then refuses a late checkpoint of the earlier one. One that is silent must be named with `--stopped`, and the new epochs then begin above those that it may have used.
 
-**Cost.** After a failed recovery the operator must wait for the stalled disk, or stop that node for good and name it. That skips twice as many epochs. Greetings and reservations have new fields, and a node of 0.1.0 takes no part. Reservations are kept in memory, since the disks may be what is wrong. So an earlier recovery is forgotten if all the nodes that it reserved have restarted, and is then heard of only if its coordinators are in reach.
+**Cost.** After a failed recovery the operator must wait for the stalled disk, or stop that node for good and name it. That skips twice as many epochs. Greetings and reservations have new fields, and a node of 0.1.0 takes no part. Reservations are saved in a new file, `recoveries.json`, but a node waits only a sixth of a second for that, since the disks may be what is wrong. So an earlier recovery is forgotten if each node that it reserved is out of reach, or could not write and has restarted.
 
 **Test.** `TestNoRecoveryIsMadeBesideOneThatHasFailedAndMayYetTakeEffect` and `TestNorIsAClusterFoundedBesideAnInitThatMayYetTakeEffect` in `internal/node/coordinators_test.go`, and `TestACheckpointThatComesAfterALaterReservationIsRefused` in `internal/node/bootstrap/reserve_test.go`.

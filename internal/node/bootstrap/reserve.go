@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/folder"
 	"rowlock/internal/node/api"
 )
 
@@ -22,17 +23,49 @@ const (
 	reservedFor   = reserveWithin + handOutWithin
 	// maxReserved is all the coordinators that a cluster can have during a move, and a few others in case none of those answers.
 	maxReserved = 9
+	// saveWithin is how long a reservation waits for its disk. That of any node may be what is wrong, and all must fit in reserveWithin.
+	saveWithin = reserveWithin / maxReserved / 2
 )
 
 var errAbandoned = errors.New("the recovery was cancelled or took too long, and nothing has changed")
 
 // A Reservation is a node's word to one recovery that it will not help another, with what it knows of earlier ones (rule 6).
-// The zero value is free. It is not saved, since a recovery has the word of several nodes.
+// The zero value is free. A word that cannot be saved is given all the same, since a recovery has that of several nodes.
 type Reservation struct {
+	path   string // unless empty, where given is saved
+	saving sync.Mutex
+
 	mu       sync.Mutex
 	given    []api.Recovery // the present one is the last; an admin can add one in reservedFor, until a recovery succeeds
 	until    clock.Time
 	adopting []string // the ID in each Adopt that is still writing
+}
+
+// Load reads the recoveries of the cluster with that ID which the node had agreed to before it started, and has later ones saved there too.
+func (r *Reservation) Load(path, cluster string) error {
+	var saved []api.Recovery
+	_, err := folder.Read(path, &saved)
+	r.path, r.given = path, slices.DeleteFunc(saved, func(g api.Recovery) bool { return !g.Replaces(cluster) })
+	return err
+}
+
+func (r *Reservation) save() error {
+	if r.path == "" {
+		return nil
+	}
+	done := make(chan error, 1)
+	go func() {
+		r.saving.Lock()
+		defer r.saving.Unlock()
+		_, given := r.Underway()
+		done <- folder.Write(r.path, given)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(saveWithin):
+		return errors.New("the disk is slow")
+	}
 }
 
 // Underway is for the answer to a greeting.
@@ -64,23 +97,33 @@ func (r *Reservation) beginAdopt(id string) (end func(), _ error) {
 
 // Reserve gives this node's word to the recovery that would found next.
 func (c Commands) Reserve(_ context.Context, next api.Recovery) (none struct{}, _ error) {
+	if err := c.agreeTo(next); err != nil {
+		return none, err
+	}
+	if err := c.Reservation.save(); err != nil {
+		c.Log.Warn("this node has agreed to a recovery, and may forget that if it restarts", "why", err)
+	}
+	return none, nil
+}
+
+func (c Commands) agreeTo(next api.Recovery) error {
 	r := c.Reservation
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch own := c.Supervisor.Disk().Cluster.ID; {
 	case own != "" && !next.Replaces(own):
-		return none, api.Invalid(fmt.Errorf("%s now belongs to the cluster %s", c.Self.Name, own))
+		return api.Invalid(fmt.Errorf("%s now belongs to the cluster %s", c.Self.Name, own))
 	case r.isFor(next.ID):
 	case len(r.adopting) > 0:
-		return none, api.Invalid(fmt.Errorf("it is still writing the cluster %s, and would start that: wait for its disk, "+
+		return api.Invalid(fmt.Errorf("it is still writing the cluster %s, and would start that: wait for its disk, "+
 			"or stop it for good and name it with --stopped", r.adopting[0]))
 	case clock.Now() < r.until:
-		return none, api.Invalid(errors.New("another recovery is under way: look at the status in a few seconds"))
+		return api.Invalid(errors.New("another recovery is under way: look at the status in a few seconds"))
 	default:
 		r.given = append(r.given, next)
 	}
 	r.until = clock.Now().Add(reservedFor)
-	return none, nil
+	return nil
 }
 
 // unfinished is what the earlier recoveries of a cluster may have left behind.
