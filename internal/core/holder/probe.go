@@ -56,7 +56,7 @@ func (h *Holder) notified(t *Txn, fresh bool) {
 	h.letInBlocker(t)
 	self := h.member(t)
 	if self != nil && t.RelayedProbe != nil {
-		t.RelayedProbe(nil, false)
+		t.RelayedProbe(nil)
 	}
 	switch {
 	case self == nil:
@@ -101,13 +101,9 @@ func (h *Holder) startProbes(gap time.Duration) {
 func (h *Holder) probed(t *Txn, p *wire.Probe) {
 	if t.RelayedProbe != nil && p != nil && !p.Soft {
 		if self := h.member(t); self != nil {
-			id := deadlock.IDOf(self.Id)
-			if p.Confirmation != nil {
-				t.RelayedProbe(proto.CloneOf(p), deadlock.IDOf(p.Target.GetId()) == id)
-				return
-			}
-			if deadlock.IDOf(p.Origin) == id && (p.Target == nil || deadlock.Weaker(self, p.Target)) {
-				t.RelayedProbe(proto.CloneOf(p), true)
+			isHome := deadlock.IDOf(p.Origin) == deadlock.IDOf(self.Id)
+			if p.Confirmation != nil || isHome && (p.Target == nil || deadlock.Weaker(self, p.Target)) {
+				t.RelayedProbe(proto.CloneOf(p))
 				return
 			}
 		}

@@ -36,6 +36,7 @@ type Link struct {
 
 	connectTook time.Duration // as its client says
 	saysItWaits bool          // as in wire.Hello
+	relays      bool          // as in wire.Request
 	answered    reading       // its latest IT_WAITS left after this
 
 	rolls      uint32 // the number of the latest roll call when it was welcomed
@@ -134,6 +135,7 @@ func (o *Owner) renew(l *Link, r *wire.Request) {
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
 	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(l.lease-l.client.lease)), false
 	l.client.inquired = 0
+	l.relays = l.relays || r.Relayed
 	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)
 }
 

@@ -143,11 +143,7 @@ func (o *Owner) callRollForSweep(rec *record, w *waitingCall) {
 }
 
 func (o *Owner) rollCall(rec *record, w *waitingCall) *wire.Probe {
-	p := deadlock.RollCall(&wire.Hop{Waiter: rec.id().Wire(), Call: w.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}, o.rolls)
-	if w.isLosing() && w.roll == o.rolls {
-		p.Target = &wire.Member{Id: p.Origin} // a node that must ask its caller has less time for a victim
-	}
-	return p
+	return deadlock.RollCall(&wire.Hop{Waiter: rec.id().Wire(), Call: w.id, Shard: uint32(rec.shard.number), Epoch: rec.shard.epoch}, o.rolls)
 }
 
 // rollAnswered handles a client's word that a call still waited after the roll call had reached it.
@@ -180,13 +176,14 @@ func (o *Owner) needsRollCall(j *SweepJob, was *wire.Sighting, w *waitingCall) b
 // attendance reports whether a call has waited at a time when all the edges of its cycle had been gathered, and whether that is known yet.
 // Nothing but its client's word shows that: whatever else a slow link delivers may have left before the call returned.
 // The victim's client gives its word by accepting the verdict, so it may be enough that it is in touch.
+// A node of the public API asks its caller only for a roll call.
 //
 // No sweep waits for an overloaded link. In a flood there always is one, and every other cycle would wait with it.
 func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited, known bool) {
 	c, w, roll := rec.client, rec.waitingCall(was.Hop.Call), o.firstRoll(j, was)
 	over, inTouch := o.now.Sub(j.began) >= c.rollPatience() || c.credit.overloaded(o.now), o.now.Sub(w.link.heard) < rollPatience
 	switch {
-	case w.answered >= roll, over && inTouch && was.OfVictim && o.mayTellUnasked(c):
+	case w.answered >= roll, over && inTouch && was.OfVictim && o.mayTellUnasked(c) && !w.link.relays:
 		return true, true
 	case !over:
 		return false, false

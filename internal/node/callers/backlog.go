@@ -81,6 +81,11 @@ func (r *Routes) Add(request *Charge) {
 	r.conns = append(r.conns, conn)
 }
 
+// EndWith reports whether the latest is the connection of a request.
+func (r *Routes) EndWith(request *Charge) bool {
+	return len(r.conns) > 0 && r.conns[len(r.conns)-1] == request.account.route
+}
+
 // HeardThrough is Charge.HeardThrough for all of them. It asks each, so that they find out at the same time.
 func (r *Routes) HeardThrough(t clock.Time) bool {
 	all := true

@@ -37,7 +37,10 @@ type session struct {
 	knows     atomic.Bool  // that it is a victim
 	heldBack  atomic.Int64 // the clock.Time until which an answer was last held back
 
-	questions questions
+	questions  questions
+	canBeAsked atomic.Bool // it has made a call on a connection that answers pings
+	// The call whose connection owes the answer to a ping, and the one for which a probe has stopped waiting. Each may be nil.
+	awaited, silent atomic.Pointer[callers.Charge]
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
@@ -86,6 +89,7 @@ func (s *session) relay(txn *rowlock.Txn) {
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
 	state.RelayedQuestion = s.noteQuestion
 	state.RelayedProbe = s.holdProbe
+	state.RelayedAsks = s.canBeAsked.Load
 }
 
 // resume returns the session that a request names, and renews its lease.

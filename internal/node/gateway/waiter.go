@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
@@ -18,12 +20,8 @@ import (
 //
 // The same goes for the probes that confirm a cycle (rule 13). But a cycle must end in time, so those do not wait for ever.
 
-const (
-	// silentAfter is when a caller that has not answered is taken to wait, as a silent client is (rule 14).
-	silentAfter = holder.DefaultLease
-	// victimPatience takes its place for the victim, whose time to undo has yet to fit into rule 12. A sweep waits no longer for one either.
-	victimPatience = wire.RenewEvery
-)
+// silentAfter is when a caller that has not answered is taken to wait, as a silent client is (rule 14).
+const silentAfter = holder.DefaultLease
 
 // questions are those that a session has yet to pass on. Their mutex is taken in the client's steps, as that of the session must not be.
 type questions struct {
@@ -73,20 +71,17 @@ func (s *session) inquire() *inquiry {
 
 // holdProbe passes p on once the caller has shown which calls still wait, or has not answered in time.
 // Without a probe it only asks, so that the silences of a cycle's members run together and not one after another.
-func (s *session) holdProbe(p *wire.Probe, isVictim bool) {
+func (s *session) holdProbe(p *wire.Probe) {
 	s.questions.mu.Lock()
 	earlier, own := s.questions.current, s.inquire()
 	s.questions.mu.Unlock()
 	if p == nil {
 		return
 	}
-	patience := silentAfter
-	if isVictim {
-		patience = victimPatience
-	}
 	go func(came time.Time) {
-		if earlier == nil || earlier.endsBy(earlier.began.Add(patience)) {
-			own.endsBy(came.Add(patience))
+		answered := (earlier == nil || earlier.endsBy(earlier.began.Add(silentAfter))) && own.endsBy(came.Add(silentAfter))
+		if !answered {
+			s.silent.Store(s.awaited.Load())
 		}
 		d, state := driver.Unwrap(s.txn)
 		d.With(func(h *holder.Holder, now clock.Time) { h.PassOn(state, p, now) })
@@ -100,6 +95,11 @@ func (i *inquiry) endsBy(deadline time.Time) bool {
 	case <-i.done:
 		return true
 	case <-timer.C:
+	}
+	select {
+	case <-i.done: // it had ended already, long after it began
+		return true
+	default:
 		return false
 	}
 }
@@ -118,6 +118,9 @@ func (all *questions) take() (*inquiry, map[holder.Subject]holder.Question) {
 func (s *session) answerQuestions() {
 	for i, asked := s.questions.take(); i != nil; i, asked = s.questions.take() {
 		s.hearOfCancellations()
+		if !errors.Is(s.txn.Err(), rowlock.ErrDeadlock) { // or else it has ended with the calls, and shows nothing
+			s.silent.Store(nil)
+		}
 		close(i.done)
 		if len(asked) == 0 {
 			continue
@@ -143,6 +146,7 @@ func (s *session) hearOfCancellations() {
 		}
 		for i, c := range calls {
 			if c.charge.ShowsDelivery() {
+				s.awaited.Store(c.charge)
 				select {
 				case <-answers[i]:
 				case <-c.returned:
@@ -150,6 +154,7 @@ func (s *session) hearOfCancellations() {
 			}
 		}
 	}
+	s.awaited.Store(nil)
 	for _, c := range calls {
 		if c.cancelled() != nil {
 			<-c.returned

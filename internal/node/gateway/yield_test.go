@@ -216,7 +216,6 @@ func TestNorOfOneThatItHasCancelledInHTTP1(t *testing.T) {
 }
 
 func TestNorIsTheCallerItselfTheVictimOfACallThatItHasCancelled(t *testing.T) {
-	suite.KnownIssue(t)
 	for _, oneShard := range []bool{true, false} {
 		var stalled atomic.Bool
 		defer stalled.Store(false)
@@ -243,6 +242,49 @@ func TestNorIsTheCallerItselfTheVictimOfACallThatItHasCancelled(t *testing.T) {
 		if _, err := locks.Lock(soon(t), exclusive(waiter, held, 3)); err != nil {
 			t.Errorf("it was on no cycle, but: %v", err)
 		}
+	}
+}
+
+// The wait for its caller and its time to undo must not add up.
+func TestTheWinnerHasItsKeyInTimeThoughTheVictimsCallerDoesNotAnswer(t *testing.T) {
+	var stalled atomic.Bool
+	defer stalled.Store(false)
+	locks := locksAt(t, stallable(t, &stalled))
+	held, wanted, x := newTable(), newTable(), native(t, shared).Begin(rowlock.WithPriority(1))
+	waiter := begin(t, locks, minute)
+	must(locks.Lock(soon(t), exclusive(waiter, held, 1)))(t)
+	must(x.Lock(soon(t), rowlock.Table(wanted), rowlock.Exclusive, rowlock.Int(2)))(t)
+	go locks.Lock(soon(t), exclusive(waiter, wanted, 2))
+	awaitWaiter(t, wanted)
+	stalled.Store(true)
+	fault := time.Now()
+	wantWithin2s(t, fault, rival(t, x, held, 1)())
+}
+
+// Its KeepAlives earn it trust until the abort, which its locks must outlast. They earn it no more time than that.
+func TestAVictimThatIsHeardButDoesNotHearKeepsItsLocksOnlyWhileItMayTrustThem(t *testing.T) {
+	var stalled atomic.Bool
+	defer stalled.Store(false)
+	locks := locksAt(t, delayedEachWay(t, func(opened time.Time) time.Time { return opened }, func(opened time.Time) time.Time {
+		if stalled.Load() {
+			return opened.Add(time.Hour)
+		}
+		return opened
+	}))
+	table, x := newTable(), native(t, shared).Begin(rowlock.WithPriority(1))
+	waiter := begin(t, locks, minute)
+	must(locks.Lock(soon(t), exclusive(waiter, table, 1)))(t)
+	must(x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	go locks.Lock(soon(t), exclusive(waiter, table, 2))
+	awaitWaiter(t, table)
+	stalled.Store(true)
+	fault := time.Now()
+	for i := range 15 {
+		time.AfterFunc(time.Duration(i)*100*time.Millisecond, func() { _, _ = locks.KeepAlive(t.Context(), &pb.KeepAliveRequest{Txns: []string{waiter}}) })
+	}
+	took := rival(t, x, table, 1)().Sub(fault)
+	if t.Log(took); took < 1400*time.Millisecond || took > 2700*time.Millisecond {
+		t.Errorf("the winner had the key after %v", took)
 	}
 }
 
