@@ -168,3 +168,12 @@ func (d *bed) ring(n int, closing func(members []*txn, tables []int)) {
 }
 
 func atOnce([]*txn, []int) {}
+
+func (d *bed) sever(c *Client) {
+	for _, k := range d.conns {
+		if k.client == c {
+			k.up.sever(0)
+			k.down.sever(0)
+		}
+	}
+}

@@ -25,15 +25,6 @@ func newNarrow(lease time.Duration) (*overload, *Client) {
 	return o, c
 }
 
-func (d *bed) sever(c *Client) {
-	for _, k := range d.conns {
-		if k.client == c {
-			k.up.sever(0)
-			k.down.sever(0)
-		}
-	}
-}
-
 // A call is granted while its connection is down, and withdrawn before its turn has come to be sent again.
 func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
 	o, c := newNarrow(holder.DefaultLease)
