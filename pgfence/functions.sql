@@ -44,32 +44,37 @@ begin
 end $$;
 
 -- rowlock_need_guard fails unless every row that a statement on top can change has a guard that fires. A view stands for the
--- table that its fence comes from, unless a trigger does its work: the fence would then be checked before the row is locked.
-create or replace function rowlock_need_guard(top regclass) returns void language plpgsql as $$
+-- table that its fence comes from, and nothing may do the operation instead, if one is named: the fence would be checked on a row that is not locked.
+-- Once any table has many partitions, the planner would scan the catalogs, and plan and compile this query each time.
+create or replace function rowlock_need_guard(top regclass, operation text) returns void language plpgsql
+    set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
 declare
     bare regclass;
 begin
-    with recursive tree(id) as (
-        select top::oid
+    with recursive tree(id, kind, has_children, has_rules) as (
+        select oid, relkind, relhassubclass, relhasrules from pg_class where oid = top
         union
-        select below.id from tree, lateral (
-            select inhrelid from pg_inherits where inhparent = tree.id
+        select pg_class.oid, relkind, relhassubclass, relhasrules from tree, lateral (
+            select inhrelid from pg_inherits where has_children and inhparent = tree.id
             union all
             select refobjid from pg_rewrite
                 join pg_depend on classid = 'pg_rewrite'::regclass and objid = pg_rewrite.oid and refclassid = 'pg_class'::regclass
                 join pg_attribute on attrelid = refobjid and attnum = refobjsubid and attname = 'fence'
-                where ev_class = tree.id and ev_type = '1'
-        ) as below(id)
+                where kind = 'v' and ev_class = tree.id and ev_type = '1'
+        ) as below(id), lateral (select oid, relkind, relhassubclass, relhasrules from pg_class where oid = below.id offset 0) as pg_class
     )
-    select id into bare from tree where case (select relkind from pg_class where oid = id)
-        when 'p' then false
-        when 'v' then exists (select from pg_trigger where tgrelid = id and tgtype & 64 <> 0 and tgtype & 24 <> 0) -- INSTEAD OF UPDATE or DELETE
+    select id into bare from tree where case
+        when has_rules and (select count(*) > 0 from pg_rewrite where ev_class = id and is_instead
+            and ev_type = case operation when 'UPDATE' then '2' when 'DELETE' then '4' end::"char") then true
+        when kind = 'p' then false
+        when kind = 'v' then (select count(*) > 0 from pg_trigger where tgrelid = id and tgtype & 64 <> 0 -- INSTEAD OF
+            and tgtype & case operation when 'UPDATE' then 16 when 'DELETE' then 8 end <> 0)
         else (select count(*) = 0 from pg_trigger where tgrelid = id and starts_with(tgname, 'rowlock_guard_rows')
             and tgenabled in ('A', case current_setting('session_replication_role') when 'replica' then 'R' else 'O' end::"char"))
     end;
     if found then
         raise object_not_in_prerequisite_state using message = format('%s lacks the guard of this release, or it is disabled: call Install', bare),
-            hint = 'A view cannot be guarded if it has a trigger INSTEAD OF UPDATE or DELETE.';
+            hint = 'No guard is of use if a rule or a trigger runs INSTEAD of the statement.';
     end if;
 end $$;
 
@@ -77,9 +82,9 @@ end $$;
 -- which statement has changed its row: a function runs at the same depth, and may write to the same table. So the guard adds each
 -- row to rowlock.unfenced, the statement takes off each of its own, and rowlock_close refuses the transaction if any is left.
 -- An own row that no guard counts would hide one of the others, so its table must have the guard.
-create or replace function rowlock_open(top regclass) returns void language plpgsql as $$
+create or replace function rowlock_open(top regclass, operation text) returns void language plpgsql as $$
 begin
-    perform rowlock_need_guard(top), set_config('rowlock.unfenced', '0', true),
+    perform rowlock_need_guard(top, operation), set_config('rowlock.unfenced', '0', true),
         set_config('rowlock.new_keys', '', true), set_config('rowlock.last_table', '', true);
 end $$;
 
@@ -106,7 +111,10 @@ begin
     elsif tg_name = 'rowlock_admit' then
         perform set_config('rowlock.fenced', 'on', true);
     elsif tg_level = 'STATEMENT' then
-        perform set_config('rowlock.fenced', 'off', true), rowlock_need_guard(tg_relid);
+        perform set_config('rowlock.fenced', 'off', true);
+        -- The statement may be one of a function that has its own search_path.
+        execute format('select %s.rowlock_need_guard($1, null)', (select pronamespace::regnamespace from pg_proc
+            where oid = (select tgfoid from pg_trigger where tgrelid = tg_relid and tgname = tg_name))) using tg_relid;
     else
         -- A partition can have a guard of its own and those of the tables above. Only the first to fire counts the row.
         if current_setting('rowlock.last_table') <> tg_relid::text or tg_name <= current_setting('rowlock.last_guard', true)::name then

@@ -81,7 +81,7 @@ var functions string
 // and until then this package refuses the table above it too.
 //
 // After an upgrade from release 0.1.0, call it for every guarded table, also for those that only triggers or cascades change.
-// To use an updatable view, install the table that it shows.
+// To use an updatable view, install the table that it shows. A statement is refused if a rule or a trigger would run instead of it.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
 	_, err := db.Exec(ctx, functions+fmt.Sprintf(`
 		alter table %[1]s add column if not exists fence bigint not null default 0;
@@ -128,10 +128,10 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 // read has a statement of its own for the columns. The stamping may wait for an earlier holder's commit, and sees no other row of that.
 func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, scan pgx.RowToFunc[Row]) (found []Row, err error) {
 	var batch pgx.Batch
-	batch.Queue(openGuard, s.table.Name)
+	batch.Queue(openGuard, s.table.Name, "UPDATE")
 	batch.Queue(fmt.Sprintf(`with stamped as (update %s set fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, false) from %s returning rowlock_own(rowlock_n))
 		select count(*) from stamped`, s.table.Name, s.rows(1)), s.ids, s.fences)
-	batch.Queue(fmt.Sprintf(`with stamped as (select %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine)
+	batch.Queue(fmt.Sprintf(`with stamped as (select distinct on (rowlock_id) %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine)
 		select %[3]s from stamped order by rowlock_n`, s.table.Name, s.rows(1), columns), s.ids, s.fences,
 	).Query(func(rows pgx.Rows) (err error) {
 		found, err = pgx.CollectRows(rows, scan)
@@ -150,18 +150,18 @@ func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, 
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
-	s.change(batch, fmt.Sprintf("update %s set %s, fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, true) from %s", s.table.Name, set, s.rows(len(args)+1)), args)
+	s.change(batch, "UPDATE", fmt.Sprintf("update %s set %s, fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, true) from %s", s.table.Name, set, s.rows(len(args)+1)), args)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
 func (s Stamp[ID]) Delete(batch *pgx.Batch) {
-	s.change(batch, fmt.Sprintf("delete from %s using %s and fence = rowlock_mine", s.table.Name, s.rows(1)), nil)
+	s.change(batch, "DELETE", fmt.Sprintf("delete from %s using %s and fence = rowlock_mine", s.table.Name, s.rows(1)), nil)
 }
 
 // change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
-func (s Stamp[ID]) change(batch *pgx.Batch, sql string, args []any) {
+func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
 	skipped := fmt.Sprintf("select count(*) from %s, %s and fence = rowlock_mine and rowlock_n <> all($3)", s.table.Name, s.rows(1))
-	batch.Queue(openGuard, s.table.Name)
+	batch.Queue(openGuard, s.table.Name, operation)
 	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n) as rowlock_n, rowlock_id, %s as rowlock_key)
 		select rowlock_changed(coalesce(array_agg(rowlock_n), '{}'), %s, $%d::bigint[], $%d),
 			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
@@ -187,7 +187,7 @@ func (s Stamp[ID]) keys(n int) string {
 }
 
 const (
-	openGuard  = "select rowlock_open($1::text::regclass)"
+	openGuard  = "select rowlock_open($1::text::regclass, $2)"
 	closeGuard = "select rowlock_close($1)"
 )
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"rowlock"
@@ -458,6 +459,38 @@ var scenes = map[string]func(bank){
 		var batch pgx.Batch
 		paused.Delete(&batch)
 		b.wantStale(b.behind(&batch, func() error { return b.write(7, paused) }))
+	},
+	"a statement that a rule would replace is refused, and no other": func(b bank) {
+		b.exec("create rule soft as on delete to accounts do instead update accounts set balance = -1 where id = old.id returning accounts.*")
+		if err := b.delete(b.read(1)); err == nil || pgfence.Stale(err) {
+			b.Errorf("got %v, want it refused: the rule checks the fence before it waits for the row", err)
+		}
+		b.must(b.write(8, b.read(1)))
+	},
+	"an id that is given twice is an error at once": func(b bank) {
+		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1, 1}, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
+			b.Errorf("got %v, want no row", err)
+		}
+	},
+	"a function with no search path may reach a guarded table if it changes no row": func(b bank) {
+		b.exec("create function nothing() returns bigint language plpgsql set search_path = '' as 'begin update public.accounts set balance = 0 where false; return 7; end'")
+		defer b.exec("drop function nothing")
+		b.must(b.update("balance = nothing()", 1))
+	},
+	"no query of the guard is compiled, whatever the planner expects": func(b bank) {
+		config := b.db.Config()
+		config.ConnConfig.RuntimeParams["jit_above_cost"] = "0" // a table of 60 partitions passes the default
+		var plans strings.Builder
+		config.ConnConfig.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { plans.WriteString(n.Message) }
+		conn, err := pgx.ConnectConfig(b.Context(), config.ConnConfig)
+		b.must(err)
+		defer conn.Close(b.Context())
+		_, err = conn.Exec(b.Context(), `load 'auto_explain'; set auto_explain.log_min_duration = 0; set auto_explain.log_level = notice;
+			set auto_explain.log_nested_statements = on; select rowlock_need_guard('accounts', null)`)
+		b.must(err)
+		if _, plan, _ := strings.Cut(plans.String(), "Recursive Union"); plan == "" || strings.Contains(strings.Split(plan, "Query Text")[0], "JIT") {
+			b.Errorf("its plan is %s", &plans)
+		}
 	},
 	"several can install at once": func(b bank) {
 		errs := make([]error, 16)

@@ -10,7 +10,7 @@ Ids: none (found later). State: fixed.
 
 **Fix.** It asks that, of the statement's own table and of each table that the statement reaches, with all that are below them. `Install` enables the guard again.
 
-**Cost.** Two look-ups in the catalog for each statement. Against the version before, a read and a write of one row took 0.94 to 1.06 ms in place of 0.57 to 0.91 ms, of 5,000 rows 124 to 147 ms in place of 87 to 125 ms, and of one row among 300 partitions 22 to 33 ms in place of 16 to 26 ms (three runs each in turn, on busy cores, without fsync).
+**Cost.** Two look-ups in the catalog for each statement. Against the version before, a read and a write of one row took 0.94 to 1.06 ms in place of 0.57 to 0.91 ms, of 5,000 rows 124 to 147 ms in place of 87 to 125 ms, and of one row among 300 partitions 22 to 33 ms in place of 16 to 26 ms (three runs each in turn, on busy cores, without fsync). That was before the catalogs had statistics: [see the later figures](pgfences-check-of-its-guards-had-three-faults.md).
 A table is now refused as a whole while one that inherits from it lacks the guard, and not only for that one's rows.
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a disabled guard.
