@@ -70,7 +70,7 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 		Example: "  rowlock recover --addr 10.0.0.1:7400 10.0.0.1:7400 10.0.0.4:7400 10.0.0.5:7400 --stopped n2,n3",
 		Args:    namesCoordinators,
 	}
-	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the old coordinators, by name or address, that have stopped, and will never start from their folders again")
+	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the old coordinators, and those of a recovery that failed, by name or address, that have stopped, and will never start from their folders again")
 	cmd.Flags().Uint64Var(&r.SkipEpochs, "skip-epochs", 10_000, "how many epochs a shard may have gone through that no folder in reach knows of")
 	cmd.Flags().Int64Var(&r.AboveFence, "above-fence", 0, "make every new fence larger than this one")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {

@@ -16,7 +16,8 @@ func init() {
 		Use:   "drain --addr ADDR [NODE]",
 		Short: "Move every shard off a node, aborting nobody",
 		Long: `Move every shard off the node with that name or address, or the one at --addr, with its holders and waiters.
-It gets none back until it restarts, or until --undo. A coordinator stays one: see "rowlock move-coordinator".`,
+It gets none back until it restarts, or until --undo, unless a node stops and no other can take its shards.
+A coordinator stays one: see "rowlock move-coordinator".`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	undo := cmd.Flags().Bool("undo", false, "let the node take its share again")

@@ -64,11 +64,17 @@ func Write(path string, v any) error {
 	}
 	parent, _ := filepath.Split(path)
 	dir, err := os.Open(parent + ".")
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(dir.Sync(), dir.Close())
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMayTakeEffect, err)
+	}
+	return nil
 }
+
+// ErrMayTakeEffect is in the error of a write after which the file may yet have the new contents.
+var ErrMayTakeEffect = errors.New("the write may take effect all the same")
 
 // resolve returns the file that a write to path should replace or make, and its permissions.
 func resolve(path string) (string, fs.FileMode, error) {

@@ -109,7 +109,7 @@ func (n *node) save(d membership.Disk) error {
 // stalledAfter is how long a write may hold up a node that is stopping. That is a very slow disk's sync, and a small part of closeWithin.
 const stalledAfter = 2 * time.Second
 
-var errStalled = errors.New("a write has stalled, and the node is stopping")
+var errStalled = fmt.Errorf("a write has stalled, and the node is stopping: %w", folder.ErrMayTakeEffect)
 
 // write gives up on a stalled disk once the node is stopping, and from then on takes it for a full one. All that learns from other nodes
 // waits for a write, and so would the hand-over. One that was given up may still take effect, as after a crash, so none may follow it.

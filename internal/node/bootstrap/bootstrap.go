@@ -36,6 +36,7 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
+	"rowlock/internal/folder"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/discovery"
 )
@@ -222,8 +223,9 @@ func (c Commands) Adopt(ctx context.Context, first record.Checkpoint) error {
 	}
 	end, err := c.Reservation.beginAdopt(first.Cluster.ID)
 	if err == nil {
-		err = c.Supervisor.Init(first)
-		end()
+		if err = c.Supervisor.Init(first); !errors.Is(err, folder.ErrMayTakeEffect) {
+			end()
+		}
 	}
 	if err != nil {
 		return api.Invalid(err)

@@ -115,8 +115,8 @@ func (c Commands) agreeTo(next api.Recovery) error {
 		return api.Invalid(fmt.Errorf("%s now belongs to the cluster %s", c.Self.Name, own))
 	case r.isFor(next.ID):
 	case len(r.adopting) > 0:
-		return api.Invalid(fmt.Errorf("it is still writing the cluster %s, and would start that: wait for its disk, "+
-			"or stop it for good and name it with --stopped", r.adopting[0]))
+		return api.Invalid(fmt.Errorf("%s is still writing the cluster %s, and would start that: wait for its disk, "+
+			"or stop it for good and name it with --stopped", c.Self.Name, r.adopting[0]))
 	case clock.Now() < r.until:
 		return api.Invalid(errors.New("another recovery is under way: look at the status in a few seconds"))
 	default:
