@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** For each candidate the lock table visited every range over it, in one step, to work out where a waiting call may reserve. This call never waits. `MakeWay` did the same.
 
-**Fix.** A search that only asks whether a key is free stops at the first lock or range in its way.
+**Fix.** A search that only asks whether a key is free stops at the first lock or range in its way. A second tester found the twin: for a caller with over 64 keys in the table, the search for its own locks passed all those ranges too. That is now one search for all the candidates.
 
 A call that does wait still visits each such range once, [which is open](each-call-visits-every-readers-range-over-it.md). And a candidate that is taken is still compared with every awaited range that it passes.
 

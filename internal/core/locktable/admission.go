@@ -276,7 +276,7 @@ func (s *Shard) setAside(c *call, a *ask, p *plan) {
 	c.needCost = cost(p.need)
 	c.need, c.cover, c.behind, c.cause.age, c.gap = nil, nil, nil, 0, false
 	c.joint, c.former, c.question = nil, nil, unasked
-	c.shrunk, c.sightings = c.shrunk+1, sightings{}
+	c.shrunk, c.sightings = c.shrunk+1, nil
 }
 
 // keepOut makes c wait outside its table.

@@ -357,9 +357,20 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked []int) {
 	limits, after, a := s.config.Limits(r.Table), h.tally, r.ask()
 	s.inquiry++
+	// One search for all, since each passes every reader's range over its keys.
+	inOrder := sorted(slices.Clone(r.Keys))
+	has, _ := s.alreadyHeld(h, &a, inOrder)
+	has = slices.Clone(has)
 	for i := 0; i < len(r.Keys) && len(picked) < limit; i++ {
-		key, fresh := s.sift(h, &a, r.Keys[i:i+1])
-		if len(key) > 0 {
+		key, held := r.Keys[i:i+1], possession(0)
+		if has != nil {
+			held = has[below(inOrder, key[0])]
+		}
+		if held&hasEnough == 0 {
+			var fresh keyCount
+			if fresh.add(keyspace.Exclusive, 1); held != 0 {
+				fresh.add(held.exact(), -1)
+			}
 			with := after
 			with.addKeys(r.Mode, 1, fresh)
 			if !mayCoarsen && !with.fits(limits) || s.inquirer(h).anotherObstacle([]piece{keysPiece(key, r.Mode)}).claim != nil {

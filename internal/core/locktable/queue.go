@@ -306,7 +306,7 @@ func (s *Shard) want(c *call, a *ask, p *plan) {
 	}
 	c.wanted = s.replaceClaims(c, &c.holding.table.wanted, c.wanted, c.need, inTurn)
 	c.needCost = cost(c.need)
-	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size()) + c.joint.cost() + c.formerCost()
+	bytes := c.cost() + pieceBytes*int64(cap(c.need)+c.cover.size()) + c.joint.cost() + c.formerCost() + c.sightings.cost()
 	if len(p.cut.cover) > 0 {
 		bytes += keyBytes * int64(cap(p.keys)) // a copy
 	}

@@ -646,8 +646,15 @@ func TestAnEdgeThatIsRememberedHasAnotherStampAfterEachLapse(t *testing.T) {
 }
 
 // Its call has more blockers that scan than it can remember, and a walk comes to this one last.
-func TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors(t *testing.T) {
-	const jobs = 5
+func TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors(t *testing.T) { amongCursors(t, 5, 1) }
+
+func TestSoDoesOneThoughAllTheirEdgesAreSuspected(t *testing.T) {
+	amongCursors(t, 3, 3)
+	amongCursors(t, 40, 40)
+}
+
+// amongCursors checks the edges to the last few cursors again and again, as their cycles' searches would.
+func amongCursors(t *testing.T, jobs, suspected int) {
 	r := newRig(t, 100, 1<<30)
 	var cursors []*Txn
 	for i := range int64(jobs) {
@@ -655,7 +662,7 @@ func TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors(t *testing.T) {
 		r.takeRow(cursors[i], 100*i)
 	}
 	waiter := r.Begin()
-	r.want(Waiting, r.lockRange(waiter, keyspace.Shared, 0, 1000))
+	r.want(Waiting, r.lockRange(waiter, keyspace.Shared, 0, 200*int64(jobs)))
 	var stamps []uint32
 	for step := range int64(5) {
 		for i, job := range cursors {
@@ -668,6 +675,9 @@ func TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors(t *testing.T) {
 		r.edgesOfEachCall(waiter, func(Edge) {})
 		e, _ := waiter.EdgeTo(cursors[jobs-1], 0)
 		stamps = append(stamps, e.Stamp)
+		for _, job := range cursors[jobs-suspected : jobs-1] {
+			waiter.EdgeTo(job, 0)
+		}
 	}
 	if stamps = slices.Compact(stamps); len(stamps) != 1 {
 		t.Errorf("the stamps of an edge that never lapsed are %v", stamps)

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"slices"
+	"unsafe"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -29,8 +30,13 @@ type sighted struct{ holding *holding }
 
 func (s sightedEdge) stands() bool { return s.holder != nil && s.holder.holding != nil }
 
-// sightings are a call's. There is room for one on a suspected cycle, and one that has only been read.
-type sightings [2]sightedEdge
+// sightings are a call's. An edge that has only been read is remembered if there is a free place among the first few.
+// Once all places are taken only the last changes hands, or the checks of many cycles would each make another's fail.
+type sightings []sightedEdge
+
+const fewSightings, mostSightings = 2, 16
+
+func (all sightings) cost() int64 { return int64(cap(all)) * int64(unsafe.Sizeof(sightedEdge{})) }
 
 func (h *holding) forgetSightings() {
 	if h.isSighted {
@@ -54,28 +60,34 @@ func (h *holding) asSighted() *sighted {
 	return s.sighted[h]
 }
 
-func (all *sightings) indexOf(h *holding) int {
-	return slices.IndexFunc(all[:], func(s sightedEdge) bool { return s.holder != nil && s.holder.holding == h })
+func (all sightings) indexOf(h *holding) int {
+	return slices.IndexFunc(all, func(s sightedEdge) bool { return s.holder != nil && s.holder.holding == h })
 }
 
 // sight returns the stamp of the hard edge from c to h. An edge that is suspected of being on a cycle takes the place of another if need be.
 func (c *call) sight(h *holding, suspected bool, e *effort) uint32 {
-	at := c.sightings.indexOf(h)
-	if at < 0 {
-		stamp := c.stampOf(h, e)
-		at = slices.IndexFunc(c.sightings[:], func(s sightedEdge) bool { return !s.stands() })
-		if c.hasSteadyStamp(h) || c.inTail != nil || at < 0 && !suspected { // no lapse is noted for a call in a tail
-			return stamp
-		}
-		if at < 0 {
-			at = len(c.sightings) - 1
-		}
-		c.sightings[at] = sightedEdge{h.asSighted(), stamp}
+	if at := c.sightings.indexOf(h); at >= 0 {
+		return c.sightings[at].stamp
 	}
+	stamp, room := c.stampOf(h, e), fewSightings
 	if suspected {
-		c.sightings[0], c.sightings[at], at = c.sightings[at], c.sightings[0], 0
+		room = mostSightings
 	}
-	return c.sightings[at].stamp
+	if c.hasSteadyStamp(h) || c.inTail != nil { // no lapse is noted for a call in a tail
+		return stamp
+	}
+	switch at := slices.IndexFunc(c.sightings, func(s sightedEdge) bool { return !s.stands() }); {
+	case at >= 0 && at < room:
+		c.sightings[at] = sightedEdge{h.asSighted(), stamp}
+	case len(c.sightings) < room:
+		before := c.sightings.cost()
+		c.sightings = append(c.sightings, sightedEdge{h.asSighted(), stamp})
+		h.txn.shard.resize(c, c.entries, c.bytes+c.sightings.cost()-before)
+		h.txn.shard.reconcile()
+	case suspected:
+		c.sightings[room-1] = sightedEdge{h.asSighted(), stamp}
+	}
+	return stamp
 }
 
 // doubts are the calls whose sightings are to be reviewed when a holder has let go, and what it takes to find and review them.
@@ -93,7 +105,7 @@ func (h *holding) doubtSightings(p *piece) {
 	if h.isSighted && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
 		d.effort++
 		if w.call.sightings.indexOf(h) >= 0 {
-			d.calls, d.effort = append(d.calls, w.call), d.effort+w.call.entries
+			d.calls, d.effort = append(d.calls, w.call), d.effort+w.call.entries*max(len(w.call.sightings)/fewSightings, 1)
 		}
 		if d.effort > mostDoubtEffort {
 			return stop

@@ -176,6 +176,11 @@ func TestLargeLockAvailableUnderManyReadersRanges(t *testing.T) {
 			l.run(time.Second)
 			c := new(holder.Call)
 			l.await(nil, l.start(l.begin(l.Clients[1]), c, c.SetAvailable(l.Shards, 0, keyspace.Exclusive, 10, candidates)))
+			if !awaited { // and a caller with too many keys for them to be searched one by one
+				reader := l.begin(l.Clients[1])
+				l.await(nil, l.lock(reader, 0, keyspace.Shared, l.scattered(100)...))
+				l.await(nil, l.start(reader, c, c.SetAvailable(l.Shards, 0, keyspace.Exclusive, 10, candidates[:300])))
+			}
 		})
 	}
 }
