@@ -105,7 +105,7 @@ func (h *holding) doubtSightings(p *piece) {
 	if h.isSighted && !h.table.wanted.conflicts(p, others(h), func(w *claim, _ keyspace.Range) step {
 		d.effort++
 		if w.call.sightings.indexOf(h) >= 0 {
-			d.calls, d.effort = append(d.calls, w.call), d.effort+w.call.entries*max(len(w.call.sightings)/fewSightings, 1)
+			d.calls, d.effort = append(d.calls, w.call), d.effort+w.call.entries
 		}
 		if d.effort > mostDoubtEffort {
 			return stop
@@ -120,7 +120,9 @@ func (h *holding) doubtSightings(p *piece) {
 func (s *Shard) settleDoubts(h *holding) {
 	d := &s.scratch.doubts
 	for i := 0; i < len(d.calls) && h.isSighted; i++ {
-		d.calls[i].reviewSightings()
+		if at := d.calls[i].sightings.indexOf(h); at >= 0 {
+			d.calls[i].reviewSighting(at)
+		}
 	}
 	clear(d.calls)
 	*d = doubts{calls: d.calls[:0]}
@@ -128,10 +130,13 @@ func (s *Shard) settleDoubts(h *holding) {
 
 // reviewSightings forgets those whose edges have lapsed. It must follow every change to the need of c.
 func (c *call) reviewSightings() {
-	for i, s := range c.sightings {
-		if !s.stands() {
-			continue
-		}
+	for i := range c.sightings {
+		c.reviewSighting(i)
+	}
+}
+
+func (c *call) reviewSighting(i int) {
+	if s := c.sightings[i]; s.stands() {
 		if _, soft, found := s.holder.holding.conflict(c.need); !found || soft {
 			c.sightings[i] = sightedEdge{}
 		}
