@@ -393,7 +393,8 @@ func (w *partsWorld) asAnEarlierVersionReads(state []byte) []byte {
 		}
 	}
 	for i := range snap.Calls {
-		snap.Calls[i].Revocable, snap.Calls[i].Call = false, 0
+		c := &snap.Calls[i]
+		c.Revocable, c.Call, c.InRange, c.Named = false, 0, 0, nil
 	}
 	var b bytes.Buffer
 	if err := gob.NewEncoder(&b).Encode(snap); err != nil {

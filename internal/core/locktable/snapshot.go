@@ -487,7 +487,9 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	r.Revocable, r.Call = saved.Revocable, saved.Call.call()
 	a := r.ask()
 	a.folded, a.locked, a.inRange = ranges[1:], saved.Locked-saved.InRange, saved.InRange
-	a.named.keys, err = keyspace.Unpack(nil, saved.Named)
+	if len(saved.Named) > 0 { // version 0.1.0 has none
+		a.named.keys, err = keyspace.Unpack(nil, saved.Named)
+	}
 	a.named.tails, a.inRange = tailBytes(a.named.keys...), a.inRange-int64(len(a.named.keys))
 	a.waited = true
 	if err != nil || !r.valid() {
