@@ -124,7 +124,7 @@ func (r *run) noteSilent(n *world.Node) {
 }
 
 // movedTo reports whether n has taken part in a move since then. That can stretch any lease, and so make a client silent that rule 14
-// does not: see the known issue of TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove.
+// does not: see the known issue of TestNorDoesAHeavyMoveLongAfterItsDeath.
 func (r *run) movedTo(n *world.Node, since time.Duration) bool {
 	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Moving && f.A&n.Host != 0 && f.To >= since })
 }
@@ -414,14 +414,14 @@ func (r *run) auditKnots(edges []edge) {
 }
 
 // stallOfTheDead is how long after since a stalled connection delivered the last requests of a member's client that had died before it
-// could replace it. Those renew its lease, which is the known issue of TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate.
+// could replace it. Under a longer lease those put off its silence, which is the known issue of TestNorDoesOneIfThatClientHasALongerLease.
 func (r *run) stallOfTheDead(cycle []edge, since time.Duration) (longest time.Duration) {
 	for _, e := range cycle {
 		n := r.views[e.shard].node
 		for _, c := range []*world.Client{e.ask.txn.client, e.holder.client} {
 			for _, f := range r.Faults {
 				died := func(o *world.Fault) bool { return o.Kind == world.Crash && o.A == c.Host && o.From < f.To }
-				if f.Kind == world.Stall && f.A == c.Host && n != nil && f.B == n.Host && c.Spoke[n] >= f.Held && slices.ContainsFunc(r.Faults, died) {
+				if c.Lease > holder.DefaultLease && f.Kind == world.Stall && f.A == c.Host && n != nil && f.B == n.Host && c.Spoke[n] >= f.Held && slices.ContainsFunc(r.Faults, died) {
 					longest = max(longest, f.Held-max(since, f.From))
 				}
 			}

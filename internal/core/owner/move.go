@@ -123,7 +123,7 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 }
 
 // longestPromise is how far one reply can reach. To allow for more would keep a cycle with a dead client past its 2 s.
-// A client that came with a shard, and has not connected since, may have any lease.
+// A client that came with a shard from release 0.1.0, and has not connected since, may have any lease.
 func (c *client) longestPromise() time.Duration {
 	return min(cmp.Or(c.lease, wire.MaxTrust), wire.MaxTrust)
 }
@@ -147,7 +147,7 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
 		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
-		SilenceNs: int64(o.silence(rec.client)), Killing: o.saveKill(rec),
+		SilenceNs: int64(o.silence(rec.client)), Killing: o.saveKill(rec), LeaseNs: int64(rec.client.lease),
 	}
 	rec.passing.save(saved, o.now)
 	for i := range rec.waiting {
@@ -216,6 +216,7 @@ func (o *Owner) restore(s *shard, saved *wire.Record, locks *locktable.Txn, call
 	if !c.callerKnown && saved.Caller != nil {
 		c.caller, c.callerKnown = *saved.Caller, true
 	}
+	c.lease = cmp.Or(c.lease, time.Duration(saved.LeaseNs))
 	s.leasesLeft[c] = leaseLeft{max(s.leasesLeft[c].lease, stretch(saved.LeaseLeftNs)), time.Duration(saved.SilenceNs)}
 	rec := o.newRecord(c, s, id.Seq, locks)
 	rec.label, rec.recordID, rec.lastID, rec.picks = saved.Label, saved.RecordId, saved.LastId, saved.Picks

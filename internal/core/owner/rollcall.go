@@ -25,6 +25,9 @@ const (
 	rollPatience = wire.RenewEvery
 	// A client is silent up to wire.RenewEvery + silentAfter after it has stopped hearing. Two such waits take half of what is left of rule 12.
 	briefRollPatience = (wire.CycleBound - wire.RenewEvery - silentAfter) / 4
+	// A move stretches a lease. A client with the default lease is still left to be reaped if that comes so soon after it was heard:
+	// rule 12 then has time for one that has only stopped hearing, and as much for the grant's way as reapGrace gives to the client.
+	reapedInTime = wire.CycleBound - wire.RenewEvery - reapGrace
 	// A verdict in a silent member's place counts for so long after the victim's edge was checked.
 	standInFor = deadlock.SweepPatience
 	// protectedFor covers that, and the time between the two members' checks.
@@ -88,7 +91,9 @@ func (p *passing) restore(saved *wire.Record, now clock.Time) {
 
 func (o *Owner) silence(c *client) time.Duration { return o.now.Sub(c.heard) }
 
-func (o *Owner) isSilent(c *client) bool { return o.silence(c) >= silentAfter }
+func (o *Owner) isSilent(c *client) bool {
+	return o.silence(c) >= silentAfter && (c.outlastsSilence() || o.now >= c.expires)
+}
 
 // isNearlySilent is false of a client that will be reaped first.
 func (o *Owner) isNearlySilent(c *client) bool {
@@ -96,7 +101,12 @@ func (o *Owner) isNearlySilent(c *client) bool {
 }
 
 // outlastsSilence reports whether c would still have its locks when the default lease would have reaped it.
-func (c *client) outlastsSilence() bool { return c.expires > c.heard.Add(silentAfter) }
+func (c *client) outlastsSilence() bool {
+	if c.lease != 0 && c.lease <= wire.DefaultLease {
+		return c.expires > c.heard.Add(reapedInTime)
+	}
+	return c.expires > c.heard.Add(silentAfter)
+}
 
 // passesOver reports whether a sweep may choose another member in place of rec, on the cycle of those members.
 func (o *Owner) passesOver(rec *record, members uint64) bool {

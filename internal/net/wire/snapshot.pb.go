@@ -134,7 +134,9 @@ type Record struct {
 	// Whose client it is, in the first record of each client, if that caller has drawn on a ration. Version 0.1.0 drops it.
 	Caller *string `protobuf:"bytes,50,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
 	// Set if an operator has killed it. Version 0.1.0 drops it, and begins again when it is next told.
-	Killing       *Killing `protobuf:"bytes,60,opt,name=killing,proto3" json:"killing,omitempty"`
+	Killing *Killing `protobuf:"bytes,60,opt,name=killing,proto3" json:"killing,omitempty"`
+	// The lease that its client has asked for, or 0 if that is not known. Version 0.1.0 drops it.
+	LeaseNs       int64 `protobuf:"varint,34,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *Record) GetKilling() *Killing {
 		return x.Killing
 	}
 	return nil
+}
+
+func (x *Record) GetLeaseNs() int64 {
+	if x != nil {
+		return x.LeaseNs
+	}
+	return 0
 }
 
 type Killing struct {
@@ -476,7 +485,7 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12.\n" +
 	"\arecords\x18\x06 \x03(\v2\x14.rowlock.wire.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xad\x04\n" +
+	"lock_table\x18\a \x01(\fR\tlockTableJ\x04\b\x05\x10\x06\"\xc8\x04\n" +
 	"\x06Record\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x1b\n" +
@@ -497,7 +506,8 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"outranksNs\x12$\n" +
 	"\x0epassed_over_in\x18! \x03(\x06R\fpassedOverIn\x12\x1b\n" +
 	"\x06caller\x182 \x01(\tH\x00R\x06caller\x88\x01\x01\x12/\n" +
-	"\akilling\x18< \x01(\v2\x15.rowlock.wire.KillingR\akillingB\t\n" +
+	"\akilling\x18< \x01(\v2\x15.rowlock.wire.KillingR\akilling\x12\x19\n" +
+	"\blease_ns\x18\" \x01(\x03R\aleaseNsB\t\n" +
 	"\a_caller\"g\n" +
 	"\aKilling\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x15\n" +

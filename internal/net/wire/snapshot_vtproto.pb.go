@@ -143,6 +143,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.LeaseNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.PassedOverIn) > 0 {
 		for iNdEx := len(m.PassedOverIn) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -512,6 +519,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if len(m.PassedOverIn) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PassedOverIn)*8)) + len(m.PassedOverIn)*8
+	}
+	if m.LeaseNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseNs))
 	}
 	if m.Caller != nil {
 		l = len(*m.Caller)
@@ -1161,6 +1171,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverIn", wireType)
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseNs", wireType)
+			}
+			m.LeaseNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 50:
 			if wireType != 2 {
@@ -2223,6 +2252,25 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedOverIn", wireType)
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseNs", wireType)
+			}
+			m.LeaseNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 50:
 			if wireType != 2 {

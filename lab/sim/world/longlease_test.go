@@ -145,7 +145,6 @@ func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 
 // Rule 14 passes a member over only if its client has a longer lease than the default.
 func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -170,9 +169,50 @@ func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.
 	}
 }
 
+// weakerDiesAndShardsMove closes a cycle as its weaker member dies, moves both its shards after a while, and returns the outcome of the stronger's call.
+func weakerDiesAndShardsMove(after time.Duration, heavy bool) error {
+	d := newBed(1, time.Millisecond)
+	dead := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	tables, weaker, stronger := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
+	stronger.Priority = 1
+	d.take(weaker, tables[0], 1)
+	d.take(stronger, tables[1], 1)
+	weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+
+	d.Crash(&dead.Process, false)
+	closed, outcome := d.Now, errors.New("it has not returned")
+	stronger.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	d.run(after)
+	for _, shard := range tables {
+		if heavy {
+			d.MoveHeavy(time.Millisecond, shard, d.Nodes[4], func(_, _ *Node) {})
+		} else {
+			d.Move(shard, d.Nodes[4], func(_, _ *Node) {})
+		}
+	}
+	d.run(closed + wire.CycleBound - d.Now)
+	return outcome
+}
+
+func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
+	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
+		if err := weakerDiesAndShardsMove(after, false); err != nil {
+			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
+		}
+	}
+}
+
+func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
+	suite.KnownIssue(t)
+	if err := weakerDiesAndShardsMove(time.Second, true); err != nil {
+		t.Errorf("the stronger's call: %v", err)
+	}
+}
+
 // Rule 12 for a dead client. Its last renewals are held up on their way, and arrive a second after its death.
 func TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -197,6 +237,42 @@ func TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate(t *testing.T) 
 	if stood := d.Now - closed; stood > wire.CycleBound {
 		t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
 	}
+}
+
+func cyclesEndThoughRequestsArriveLate(t *testing.T, lease time.Duration) {
+	for late := 200 * time.Millisecond; late <= 1200*time.Millisecond; late += 200 * time.Millisecond {
+		d := newBed(1, time.Millisecond)
+		dead := d.AddClient(lease)
+		d.run(time.Second)
+		tables, a, b := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
+		d.take(a, tables[0], 1)
+		d.take(b, tables[1], 1)
+		a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+		d.run(50 * time.Millisecond)
+		for _, k := range d.conns {
+			if k.client == dead {
+				k.up.held = d.Now + wire.RenewEvery + late
+			}
+		}
+		d.run(wire.RenewEvery)
+		a.lock(tables[0], keyspace.Exclusive, 2, ignore) // so that it speaks at the last instant
+		a.lock(tables[1], keyspace.Exclusive, 2, ignore)
+		d.Crash(&dead.Process, true)
+		ended := false
+		b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+		if d.run(wire.CycleBound); !ended {
+			t.Errorf("with a lease of %v and requests %v late, the cycle still stands", lease, late)
+		}
+	}
+}
+
+func TestNoStallOfADeadClientsRequestsLengthensACycle(t *testing.T) {
+	cyclesEndThoughRequestsArriveLate(t, holder.DefaultLease)
+}
+
+func TestNorDoesOneIfThatClientHasALongerLease(t *testing.T) {
+	suite.KnownIssue(t)
+	cyclesEndThoughRequestsArriveLate(t, 30*time.Second)
 }
 
 // The choice that rule 14 makes for a silent member, seen from the side that loses by it.
