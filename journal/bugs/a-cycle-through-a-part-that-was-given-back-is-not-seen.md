@@ -10,7 +10,9 @@ Ids: none (found later). State: open.
 
 **Fix.** Under a longer lease than the default, every part that a waiting call is not asking for stays passive at its owner (`showsAllParts`), as it does for a transaction that holds something. Rule 2 still holds: all edges to such a transaction lead to its parts, and those are soft until its client is silent.
 
-It is still open if the other part never left. For that, the first part would have to name the keys of the others.
+It is still open if the other part never left. For that, the first part would have to name the keys of the others. No owner can do without something of the kind. A client that is paused during a `LockAll` for x and y, of which only x has left, has sent just what one for x and a free key z would have. There the holder of y is on no cycle when it asks for x, and rule 13 allows no victim.
+
+Two ways were weighed, and neither was built. To send no part until all its links are open would pass the test and leave the bug, since the client can die between two writes, or one of them can be lost. To name just the other shards would let the owner of x ask those whether the call can have returned, and then take x back. That is [the design for a part whose call still waits](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md), with its risk. Between two calls of one transaction nothing can help: one that has been granted x, and whose call for y never left, is to every node an idle holder that rule 17 protects.
 
 **Cost.** Under a longer lease, a first call that waits keeps a waiting request in each of its shards, and that takes lock memory. Its passive parts can close soft cycles, which cost probes and end with a part given back.
 

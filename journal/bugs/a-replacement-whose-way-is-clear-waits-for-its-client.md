@@ -15,7 +15,12 @@ Calls for keys in its range queue behind it, and do not yield (rule 22). That la
 - To grant the wide one is the older bug, which is worse: it blocks keys until `Release`, where this one delays a call while a fault lasts.
 - To stand aside after 0.1 s every time would spare the others, but starve the replacement over any route slower than that.
 
-What is left to try is to grant the narrow range for good, and the wide one as a part of the other call's revocable grant. That needs a range for each such call within the bound on retained entries, and they must be joined as they are kept. It would not help where the bound has no room for them.
+A third way was tried: once the answer is late, grant the narrow range for good, and add the wide one to the other call's revocable grant, as if that had been a `LockRange`. The trial covered one such call and a table that keeps no gaps.
+
+- Done whenever the answer is late, it passes this bug's test. But those who queued behind the replacement then wait for a holder whose client cannot be reached, where now they are granted after 0.1 s. `TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer` and `TestNorDoesItAfterThreeLateAnswers` fail. So it cannot shorten the 12.8 s: it turns that into a wait for the whole transaction.
+- Done only while no other call waits in the table, it passes all the short tests of replacements in `lab/sim/world`. It was not kept. It helps only where nobody else is held up, and 2,000 seeds of upheavals never reached it, so the simulator cannot vouch for it. The wide range also has the savepoint of the other call, so a rollback would shrink what rule 7 has coarsened.
+
+What is left to try is that second form, with a revocable range that is a coarsened one once it is kept, one for each such call, and scenes in the simulator that reach it.
 
 The simulator excuses the replacement only while its answer is awaited and a fault lies between its client and that very owner. It gives more time only to calls that queue behind it. It used to excuse a fault at any of the transaction's owners, for a second longer, and every call in the table.
 
