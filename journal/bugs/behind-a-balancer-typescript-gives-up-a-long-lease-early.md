@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Once only other nodes have answered for 1.5 s, [the library takes its own to have restarted](typescript-believed-another-node-behind-a-balancer.md).
 
-**Fix.** [Answers now name their node](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md). If its own node does not know a transaction, the library believes that at once. If only others answer, its own may be dead or only out of reach, and a transaction that has been granted a lock waits for its lease, as it would at the node's own address. The client is not stuck meanwhile: after 1.5 s new transactions begin on another connection, and those that have been granted nothing are aborted, so that `run` begins them again there.
+**Fix.** [Answers now name their node](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md). If its own node does not know a transaction, the library believes that at once. If only others answer, its own may be dead or only out of reach, and a transaction that has been granted a lock lives on for its lease, as it would at the node's own address, though [its calls fail meanwhile](behind-a-balancer-a-dead-node-stalled-typescript-for-its-lease.md). The client is not stuck meanwhile: after 1.5 s new transactions begin on another connection, and those that have been granted nothing are aborted, so that `run` begins them again there.
 
 **Cost.** If a node is gone for good, or comes back under another name, its transactions with locks hear of that only at the end of their lease. Their trust ends as before. With a node of 0.1.0, which gives no name, the bug remains.
 

@@ -129,7 +129,7 @@ export class Client {
           this.#replace(connection);
           throw new Moved();
         }
-        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, () => this.#hasOpenAt(connection), signal);
+        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, numbers.lockTimeoutMs, () => this.#hasOpenAt(connection), signal);
         this.#open.add(txn);
         if (!begun.cutOff) this.#cutOffSince.delete(connection);
         txn.hasAlternative = this.#connections.length > 1; // also at the last resort, since the others may be back soon

@@ -18,6 +18,8 @@ export interface Limits {
   impatient?: boolean;
   /** It fails with Moved as soon as its channel has been replaced. That is for requests that can be repeated at no cost. */
   movable?: boolean;
+  /** It looks for its node behind a balancer for no longer than this, unless that is 0. */
+  timeoutMs?: number;
 }
 
 /** The outcome of a request is unknown, because its channel has been replaced. That says nothing against the node. */
@@ -48,7 +50,8 @@ const redialEveryMs = 1000;
  * 3. Calls for locks stay, since a repeat could take more than it reports. They fail if their channel stays silent.
  *
  * Behind a balancer, any new connection of TCP may lead to another node. Answers name their node, so a request that has gone
- * astray is repeated on new channels until one leads to the right node. A node of 0.1.0 gives no name: see knowsNone.
+ * astray is repeated on new channels until one leads to the right node. That node may be dead, so the request soon fails with
+ * `unavailable`, as it would at the node's own address, and only KeepAlives go on looking. A node of 0.1.0 gives no name: see knowsNone.
  */
 export class Connection {
   #node?: string; // the one that answered the first Begin, or '' if that gave no name
@@ -100,14 +103,18 @@ export class Connection {
   }
 
   async #callItsNode(method: string, request: Message, limits: Limits = {}): Promise<Message> {
-    for (const began = performance.now(); ; ) {
+    const deadline = performance.now() + Math.min(limits.timeoutMs || Infinity, patienceMs);
+    for (;;) {
       const channel = this.#channel;
       try {
         return await this.#callOn(channel, method, request, limits);
       } catch (err) {
         if (!(err instanceof Astray)) throw err;
-        if (channel === this.#channel) await (this.#redial ??= this.#leaveAstray(channel));
-        if (this.#closed || (limits.impatient && performance.now() - began > patienceMs)) throw err;
+        const redial = channel === this.#channel ? (this.#redial ??= this.#leaveAstray(channel)) : undefined;
+        if (limits.impatient) await redial;
+        else if (this.lost) throw err;
+        else await unless(limits.signals ?? [], Promise.race([redial, sleep(Math.max(0, deadline - performance.now()) + 1, undefined, { ref: false })]));
+        if (this.#closed || performance.now() > deadline) throw err;
       }
     }
   }
@@ -313,6 +320,16 @@ class Channel {
     for (const call of [...this.#calls]) call.fail(new RowlockError('unavailable', 'the connection has been closed'));
     this.#sockets.forEach((socket) => socket.destroy());
   }
+}
+
+/** Is the promise, unless a signal aborts first. */
+export function unless<T>(signals: (AbortSignal | undefined)[], promise: Promise<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    signals.forEach((signal) => signal?.throwIfAborted());
+    const abort = () => reject(signals.find((signal) => signal?.aborted)!.reason);
+    signals.forEach((signal) => signal?.addEventListener('abort', abort));
+    promise.finally(() => signals.forEach((signal) => signal?.removeEventListener('abort', abort))).then(resolve, reject);
+  });
 }
 
 const nodeIn = (headers?: grpc.Metadata): string => String(headers?.get('rowlock-node')[0] ?? '');

@@ -1,6 +1,6 @@
 import { setMaxListeners } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { Moved, patienceMs, type Connection } from './connection.js';
+import { Moved, patienceMs, unless, type Connection } from './connection.js';
 import { RowlockError } from './errors.js';
 import { grantFrom, int32, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
 
@@ -64,6 +64,7 @@ export class Txn {
     /** @internal */ readonly connection: Connection,
     begun: Message,
     private readonly leaseMs: number,
+    private readonly lockTimeoutMs: number,
     private readonly hasRenewals: () => boolean, // whether its connection carries KeepAlives, for any transaction
     private readonly whole?: AbortSignal,
   ) {
@@ -212,7 +213,8 @@ export class Txn {
     const sent = performance.now();
     this.#calls++;
     try {
-      const limits = { signals: [signal, this.whole, this.#hungUp.signal], movable: !method.startsWith('Lock') };
+      const locks = method.startsWith('Lock');
+      const limits = { signals: [signal, this.whole, this.#hungUp.signal], movable: !locks, timeoutMs: locks ? this.lockTimeoutMs : 0 };
       const reply = await this.connection.call(method, { ...request, txn: this.#handle }, limits);
       this.renewed(sent, reply);
       return reply;
@@ -356,13 +358,3 @@ export class Txn {
 }
 
 const nameOf = ({ table, sharded }: Message): string => (sharded ? `${table} (sharded)` : table);
-
-// Is the promise, unless a signal aborts first.
-function unless<T>(signals: (AbortSignal | undefined)[], promise: Promise<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    signals.forEach((signal) => signal?.throwIfAborted());
-    const abort = () => reject(signals.find((signal) => signal?.aborted)!.reason);
-    signals.forEach((signal) => signal?.addEventListener('abort', abort));
-    promise.finally(() => signals.forEach((signal) => signal?.removeEventListener('abort', abort))).then(resolve, reject);
-  });
-}

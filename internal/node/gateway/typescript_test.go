@@ -364,6 +364,30 @@ func TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn(t *testing.T) {
 		console.log('ok');`)
 }
 
+// Its node may be dead. The transaction lives on, in case it is not.
+func TestTypeScriptFailsACallSoonIfOnlyOtherNodesAnswerBehindABalancer(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const [timed, patient] = await Promise.all([200, 0].map((lockTimeoutMs) => client.begin({ leaseMs, lockTimeoutMs }))), own = nodes[0];
+		await lock(patient, 1);
+		while (await lock(timed, 2).then(() => false, (err) => err.kind === 'timeout')); // on a busy machine
+		nodes[0] = '`+shared.Nodes()[1].HTTP+`';
+		sockets.forEach((socket) => socket.destroy());
+		const outcomes = [], note = async (name, call) => {
+		  let err; // the first call may meet the break itself
+		  do err = await call().catch((err) => err); while (err.kind === 'unavailable' && !err.message.includes('another node'));
+		  outcomes.push(name + ' ' + err.kind);
+		};
+		await Promise.all([
+		  note('other', () => patient.lock(table, 'EXCLUSIVE', [3], { noWait: true })),
+		  note('other', () => patient.validate()),
+		  note('timed', () => lock(timed, 4)),
+		]);
+		nodes[0] = own;
+		while (await patient.validate().then(() => false, (err) => err.kind === 'unavailable' || Promise.reject(err))) await sleep(50);
+		console.log(outcomes.join() === 'timed unavailable,other unavailable,other unavailable' ? 'ok' : outcomes.join());`)
+}
+
 // The node has the name that it had, so there is no other to look for.
 func TestTypeScriptDoesNotWaitALongLeaseForANodeThatHasRestarted(t *testing.T) {
 	t.Parallel()
