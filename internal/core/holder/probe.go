@@ -56,7 +56,7 @@ func (h *Holder) notified(t *Txn, fresh bool) {
 	h.letInBlocker(t)
 	self := h.member(t)
 	if self != nil && t.RelayedProbe != nil {
-		t.RelayedProbe(nil)
+		t.RelayedProbe(nil, nil)
 	}
 	switch {
 	case self == nil:
@@ -103,9 +103,14 @@ func (h *Holder) probed(t *Txn, p *wire.Probe) {
 		if self := h.member(t); self != nil {
 			isHome := deadlock.IDOf(p.Origin) == deadlock.IDOf(self.Id)
 			if p.Confirmation != nil || isHome && (p.Target == nil || deadlock.Weaker(self, p.Target)) {
-				t.RelayedProbe(proto.CloneOf(p))
+				var waiting *Call // a search does not say by which call it left
+				if r := t.request(p.Hop.GetCall()); p.Confirmation != nil && r != nil && r.call != nil && r.waits() {
+					waiting = r.call
+				}
+				t.RelayedProbe(proto.CloneOf(p), waiting)
 				return
 			}
+			t.RelayedProbe(nil, nil) // its confirmation may follow, and the owner's next round would be late for that
 		}
 	}
 	h.relayProbe(t, p)

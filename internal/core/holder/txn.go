@@ -30,10 +30,10 @@ type Txn struct {
 	RelayedAnswer func() clock.Time
 	// RelayedQuestion is told when an owner asks whether a call still waits, which only that process knows. It must not block.
 	// The answer is Holder.SayItWaits.
-	RelayedQuestion func(Question)
+	RelayedQuestion func(Question, *Call)
 	// RelayedProbe is given the probes that vouch for a wait, which go on at Holder.PassOn. With nil it is only told that one may come.
-	// It must not block.
-	RelayedProbe func(*wire.Probe)
+	// The call is the one that waits, or nil if it may be any. It must not block.
+	RelayedProbe func(*wire.Probe, *Call)
 	// RelayedAsks reports whether that process can be asked at all.
 	RelayedAsks func() bool
 	Data        any // the caller's

@@ -87,10 +87,10 @@ type Subject struct {
 func (h *Holder) doesItWait(t *Txn, reply *wire.Reply) {
 	inquiry := reply.Inquiry
 	q := Question{Subject{reply.Id, deadlock.IDOf(inquiry.GetHolder())}, inquiry.GetHoldersClock(), inquiry.GetAsked()}
-	if t.RelayedQuestion != nil {
-		t.RelayedQuestion(q)
-	} else {
+	if t.RelayedQuestion == nil {
 		h.SayItWaits(t, q, h.now)
+	} else if r := t.request(reply.Id); r != nil && r.call != nil && r.waits() {
+		t.RelayedQuestion(q, r.call)
 	}
 }
 

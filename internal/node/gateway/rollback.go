@@ -206,6 +206,8 @@ type openCall struct {
 	tables     []rowlock.Table
 	savepoints int // that came before it
 	returned   chan struct{}
+	line       *line
+	place      int // among the calls of its line
 }
 
 func (c *openCall) hasReturned() bool {
@@ -225,6 +227,7 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 	for _, r := range requests {
 		c.tables = append(c.tables, r.Table)
 	}
+	s.questions.join(c)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.calls == nil {
@@ -235,6 +238,7 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 }
 
 func (s *session) closeCall(c *openCall) {
+	defer s.questions.leave(c)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.calls, c); len(s.calls) == 0 {

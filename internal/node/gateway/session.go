@@ -38,9 +38,8 @@ type session struct {
 	heldBack  atomic.Int64 // the clock.Time until which an answer was last held back
 
 	questions  questions
-	canBeAsked atomic.Bool // it has made a call on a connection that answers pings
-	// The call whose connection owes the answer to a ping, and the one for which a probe has stopped waiting. Each may be nil.
-	awaited, silent atomic.Pointer[callers.Charge]
+	canBeAsked atomic.Bool                    // it has made a call on a connection that answers pings
+	silent     atomic.Pointer[callers.Charge] // that of the line for which a probe has stopped waiting, or nil
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex

@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock"
@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers"
 )
 
 // Before a holder yields, its owner asks whether the waiter still waits (rule 24). The gateway's client does not know,
@@ -19,16 +20,26 @@ import (
 // has written. A caller in HTTP/1 or behind a proxy cannot be asked, and is taken to wait.
 //
 // The same goes for the probes that confirm a cycle (rule 13). But a cycle must end in time, so those do not wait for ever.
+//
+// Each connection is asked by itself. One that a firewall has forgotten never answers, and its calls stay while the caller goes on with another.
 
 // silentAfter is when a caller that has not answered is taken to wait, as a silent client is (rule 14).
 const silentAfter = holder.DefaultLease
 
 // questions are those that a session has yet to pass on. Their mutex is taken in the client's steps, as that of the session must not be.
 type questions struct {
-	mu     sync.Mutex
+	mu    sync.Mutex // also for the fields of the lines
+	lines []*line
+}
+
+// A line is the open calls of a session on one connection, or all of those whose callers cannot be asked.
+type line struct {
+	charge *callers.Charge // of its first call, which stands for the connection
+	calls  []*openCall
 	latest map[holder.Subject]holder.Question
 	// The inquiry that is under way, and the one for all that has come since it began. Each may be nil.
 	current, next *inquiry
+	owesAnswer    atomic.Bool // to a ping
 }
 
 // An inquiry is one run of hearOfCancellations.
@@ -37,51 +48,104 @@ type inquiry struct {
 	done  chan struct{}
 }
 
+// lineOf returns the line for a request, or nil. The mutex is held.
+func (all *questions) lineOf(request *callers.Charge) *line {
+	asks := request.ShowsDelivery()
+	for _, l := range all.lines {
+		if l.charge.ShowsDelivery() == asks && (!asks || l.charge.SharesConnection(request)) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (all *questions) join(c *openCall) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if c.line = all.lineOf(c.charge); c.line == nil {
+		c.line = &line{charge: c.charge}
+		all.lines = append(all.lines, c.line)
+	}
+	c.place, c.line.calls = len(c.line.calls), append(c.line.calls, c)
+}
+
+func (all *questions) leave(c *openCall) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l, last := c.line, len(c.line.calls)-1
+	l.calls[c.place], l.calls[last].place = l.calls[last], c.place
+	if l.calls = slices.Delete(l.calls, last, last+1); last > 0 {
+		return
+	}
+	if all.lines = slices.DeleteFunc(all.lines, func(other *line) bool { return other == l }); len(all.lines) == 0 {
+		all.lines = nil // an idle transaction has not paid for it
+	}
+}
+
 // mostQuestions bounds what piles up behind a caller that does not answer. An owner repeats its question in each round.
 const mostQuestions = 256
 
-func (s *session) noteQuestion(q holder.Question) {
+func (s *session) noteQuestion(q holder.Question, call *holder.Call) {
 	all := &s.questions
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.latest == nil {
-		all.latest = map[holder.Subject]holder.Question{}
+	l := all.lineOf(callers.ChargeOf(driver.ContextOf(call)))
+	if l == nil {
+		return
 	}
-	if len(all.latest) == mostQuestions {
-		for subject := range all.latest {
-			delete(all.latest, subject) // by chance, so that none is left out in every round
+	if l.latest == nil {
+		l.latest = map[holder.Subject]holder.Question{}
+	}
+	if len(l.latest) == mostQuestions {
+		for subject := range l.latest {
+			delete(l.latest, subject) // by chance, so that none is left out in every round
 			break
 		}
 	}
-	all.latest[q.About] = q
-	s.inquire()
+	l.latest[q.About] = q
+	s.inquire(l)
 }
 
 // inquire returns an inquiry that has yet to begin. The mutex of the questions is held.
-func (s *session) inquire() *inquiry {
-	all := &s.questions
-	if all.next == nil {
-		all.next = &inquiry{done: make(chan struct{})}
-		if all.current == nil {
-			go s.answerQuestions()
+func (s *session) inquire(l *line) *inquiry {
+	if l.next == nil {
+		l.next = &inquiry{done: make(chan struct{})}
+		if l.current == nil {
+			go s.answerQuestions(l)
 		}
 	}
-	return all.next
+	return l.next
 }
 
-// holdProbe passes p on once the caller has shown which calls still wait, or has not answered in time.
+// holdProbe passes p on once the caller has shown whether the call still waits, or has not answered in time. Without a call it asks about all.
 // Without a probe it only asks, so that the silences of a cycle's members run together and not one after another.
-func (s *session) holdProbe(p *wire.Probe) {
-	s.questions.mu.Lock()
-	earlier, own := s.questions.current, s.inquire()
-	s.questions.mu.Unlock()
+func (s *session) holdProbe(p *wire.Probe, call *holder.Call) {
+	type wait struct {
+		*line
+		earlier, own *inquiry
+	}
+	var waits []wait
+	all := &s.questions
+	all.mu.Lock()
+	lines := all.lines
+	if call != nil {
+		if l := all.lineOf(callers.ChargeOf(driver.ContextOf(call))); l != nil {
+			lines = []*line{l}
+		}
+	}
+	for _, l := range lines {
+		waits = append(waits, wait{l, l.current, s.inquire(l)})
+	}
+	all.mu.Unlock()
 	if p == nil {
 		return
 	}
 	go func(came time.Time) {
-		answered := (earlier == nil || earlier.endsBy(earlier.began.Add(silentAfter))) && own.endsBy(came.Add(silentAfter))
-		if !answered {
-			s.silent.Store(s.awaited.Load())
+		for _, w := range waits {
+			answered := (w.earlier == nil || w.earlier.endsBy(w.earlier.began.Add(silentAfter))) && w.own.endsBy(came.Add(silentAfter))
+			if !answered && w.owesAnswer.Load() {
+				s.silent.Store(w.charge)
+			}
 		}
 		d, state := driver.Unwrap(s.txn)
 		d.With(func(h *holder.Holder, now clock.Time) { h.PassOn(state, p, now) })
@@ -104,22 +168,23 @@ func (i *inquiry) endsBy(deadline time.Time) bool {
 	}
 }
 
-// take begins the next inquiry, if there is one, and returns it with its questions.
-func (all *questions) take() (*inquiry, map[holder.Subject]holder.Question) {
+// take begins the next inquiry of a line, if there is one, and returns it with its questions and calls.
+func (all *questions) take(l *line) (*inquiry, map[holder.Subject]holder.Question, []*openCall) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	taken := all.latest
-	if all.latest, all.current, all.next = nil, all.next, nil; all.current != nil {
-		all.current.began = time.Now()
+	taken := l.latest
+	if l.latest, l.current, l.next = nil, l.next, nil; l.current == nil {
+		return nil, nil, nil
 	}
-	return all.current, taken
+	l.current.began = time.Now()
+	return l.current, taken, slices.Clone(l.calls)
 }
 
-func (s *session) answerQuestions() {
-	for i, asked := s.questions.take(); i != nil; i, asked = s.questions.take() {
-		s.hearOfCancellations()
+func (s *session) answerQuestions(l *line) {
+	for i, asked, calls := s.questions.take(l); i != nil; i, asked, calls = s.questions.take(l) {
+		l.hearOfCancellations(calls)
 		if !errors.Is(s.txn.Err(), rowlock.ErrDeadlock) { // or else it has ended with the calls, and shows nothing
-			s.silent.Store(nil)
+			s.silent.CompareAndSwap(l.charge, nil)
 		}
 		close(i.done)
 		if len(asked) == 0 {
@@ -135,10 +200,7 @@ func (s *session) answerQuestions() {
 }
 
 // hearOfCancellations returns once the calls have been withdrawn that the caller had cancelled when it began.
-func (s *session) hearOfCancellations() {
-	s.mu.Lock()
-	calls := slices.Collect(maps.Keys(s.calls))
-	s.mu.Unlock()
+func (l *line) hearOfCancellations(calls []*openCall) {
 	answers := make([]<-chan struct{}, len(calls))
 	for range 2 { // a library may answer the first ping ahead of a cancellation that it has yet to write
 		for i, c := range calls {
@@ -146,7 +208,7 @@ func (s *session) hearOfCancellations() {
 		}
 		for i, c := range calls {
 			if c.charge.ShowsDelivery() {
-				s.awaited.Store(c.charge)
+				l.owesAnswer.Store(true)
 				select {
 				case <-answers[i]:
 				case <-c.returned:
@@ -154,7 +216,7 @@ func (s *session) hearOfCancellations() {
 			}
 		}
 	}
-	s.awaited.Store(nil)
+	l.owesAnswer.Store(false)
 	for _, c := range calls {
 		if c.cancelled() != nil {
 			<-c.returned

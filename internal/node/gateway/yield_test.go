@@ -189,6 +189,55 @@ func TestNorForANewCallUntilItsCallerHasShownThatItWaits(t *testing.T) {
 	}
 }
 
+// abandonCall leaves a call of the waiter for a key on a connection that answers no more, as when a firewall has forgotten that.
+func abandonCall(t *testing.T, waiter string, table uint64, key int64) {
+	var stalled atomic.Bool
+	go locksAt(t, stallable(t, &stalled)).Lock(t.Context(), exclusive(waiter, table, key))
+	awaitWaiter(t, table)
+	stalled.Store(true)
+}
+
+func TestAHolderYieldsForACallThoughAnotherOfItsTransactionIsOnADeadConnection(t *testing.T) {
+	t.Parallel()
+	locks, c, table := sharedLocks(t), native(t, shared), newTable()
+	x, waiter := c.Begin(rowlock.WithYield(true)), begin(t, locks, minute)
+	must(c.Begin().Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)))(t)
+	must(x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	abandonCall(t, waiter, table, 2)
+	go locks.Lock(soon(t), exclusive(waiter, table, 2))
+	if _, err := x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)); !errors.Is(err, rowlock.ErrYield) {
+		t.Errorf("it held a caller up, but: %v", err)
+	}
+}
+
+// That one connection has long been silent does not let the node vouch for a call on another.
+func TestNobodyIsTheVictimOfACancelledCallThoughAnotherIsOnADeadConnection(t *testing.T) {
+	var stalled atomic.Bool
+	defer stalled.Store(false)
+	locks, c, table, other := locksAt(t, stallable(t, &stalled)), native(t, shared), newTable(), newTable()
+	x, waiter := c.Begin(), must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, Priority: 1}))(t).Txn
+	must(locks.Lock(soon(t), exclusive(waiter, other, 1)))(t)
+	must(locks.Lock(soon(t), exclusive(waiter, table, 1)))(t)
+	must(x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	must(c.Begin().Lock(soon(t), rowlock.Table(other), rowlock.Exclusive, rowlock.Int(2)))(t)
+	abandonCall(t, waiter, other, 2)
+	go c.Begin().Lock(soon(t), rowlock.Table(other), rowlock.Exclusive, rowlock.Int(1)) // so that the node begins to ask
+	time.Sleep(2 * time.Second)
+
+	ctx, cancel := context.WithCancel(soon(t))
+	returned := make(chan error)
+	go func() { returned <- second(locks.Lock(ctx, exclusive(waiter, table, 2))) }()
+	awaitWaiter(t, table)
+	stalled.Store(true)
+	cancel()
+	<-returned
+	ctx, cancel = context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := x.Lock(ctx, rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)); errors.Is(err, rowlock.ErrDeadlock) {
+		t.Errorf("it was on no cycle, but: %v", err)
+	}
+}
+
 func TestAHolderYieldsForACallerInHTTP1(t *testing.T) {
 	t.Parallel()
 	locks, c, table := locksInHTTP1(t, shared.Nodes()[0].HTTP), native(t, shared), newTable()
@@ -316,7 +365,8 @@ func TestARingOfCallersThatDoNotAnswerEndsInTimeButNotBeforeTheyAreSilent(t *tes
 	stalled.Store(true)
 	began := time.Now()
 	_, err := x.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1))
-	if took := time.Since(began); !errors.Is(err, rowlock.ErrDeadlock) || took < time.Second || took > 2*time.Second {
+	took := time.Since(began)
+	if t.Log(took); !errors.Is(err, rowlock.ErrDeadlock) || took < time.Second || took > 2*time.Second {
 		t.Errorf("after %v the weakest got %v", took, err)
 	}
 }
