@@ -112,9 +112,9 @@ export class Connection {
         if (!(err instanceof Astray)) throw err;
         const redial = channel === this.#channel ? (this.#redial ??= this.#leaveAstray(channel)) : undefined;
         if (limits.impatient) await redial;
-        else if (this.lost) throw err;
+        else if (performance.now() > deadline) throw err;
         else await unless(limits.signals ?? [], Promise.race([redial, sleep(Math.max(0, deadline - performance.now()) + 1, undefined, { ref: false })]));
-        if (this.#closed || performance.now() > deadline) throw err;
+        if (this.#closed || (limits.impatient && performance.now() > deadline)) throw err;
       }
     }
   }
