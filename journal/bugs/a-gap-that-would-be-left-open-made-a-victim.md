@@ -13,10 +13,10 @@ The same happened to any waiting replacement in such a table, at any budget, if 
 1. Beyond 40,000 keys that had been given back, the owner [kept the replacement as it was first worked out](a-scan-beside-a-waiting-lockall-stalled-its-owner.md).
 2. A waiting call is not looked at when somebody takes a key in a gap. Its edges were read off the replacement of its last look.
 
-**Fix.** Each look [works the replacement out from the keys](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md), however many they are. And an edge from such a replacement is confirmed against a fresh plan (`stillWaitsFor` in `locktable/edges.go`). If it does not stand, the call is looked at again.
+**Fix.** Each look [works the replacement out from the keys](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md), however many they are. And an edge from such a replacement is confirmed against a fresh plan (`stillWaitsFor` in `locktable/freshplan.go`). If it does not stand, the call is looked at again.
 
 To look again whenever a gap is taken was weighed. Each look goes through all the transaction's keys, and can change the stamps of the edges that do stand.
 
-**Cost.** To confirm an edge from a waiting replacement that keeps gaps costs as much as a look at it.
+**Cost.** To confirm an edge from a waiting replacement that keeps gaps can cost as much as a look at it. To pay that for every edge [stalled the owner](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md).
 
 **Test.** `TestAPartDoesNotWaitForAGapThatItsCallWouldLeaveOpen` in `internal/core/locktable/policy_test.go`, and `TestTheHolderOfAGapThatWouldBeLeftOpenIsOnNoCycle` in `lab/sim/world/replacement_test.go`.

@@ -10,7 +10,7 @@ import (
 // An exact key has added to its transaction's weight. When its record goes and that weight stays, it must go into the sketch
 // as one that has counted. That happens when a range absorbs it, and when it is given back.
 //
-// Under a raised budget one range can absorb millions, too many for one step. The claims that have the others form a backlog.
+// Under a raised budget one range can absorb millions, and one part can give back as many, too many for one step. The claims that have the others form a backlog.
 // They are dropped like any, so they block nobody, but stay in their indexes until Work has noted their keys. A key that is named meanwhile is found there.
 
 // An absorbedClaim is one in a backlog.
@@ -54,7 +54,7 @@ func (s *Shard) addCounted(h *holding, hashes []uint64, retained *tally, twice b
 // Once the budget has been passed there is no backlog, and the keys that this step leaves out may count once more (rule 14).
 func (s *Shard) noteAbsorbed(h *holding, x *cut, lost []*claim, after *tally) {
 	var hashes []uint64
-	for ; len(lost) > 0 && len(hashes) < keyspace.DefaultBudget; lost = lost[1:] {
+	for ; len(lost) > 0 && len(hashes) < mostNoted; lost = lost[1:] {
 		c := lost[0]
 		all := x.takes(c, c.span)
 		for i := range c.len() {
@@ -64,15 +64,39 @@ func (s *Shard) noteAbsorbed(h *holding, x *cut, lost []*claim, after *tally) {
 		}
 	}
 	s.addCounted(h, hashes, after, h.tally.twice)
-	if k := h.sketch; k != nil && k.form != capping && after.coarse == 0 {
-		for _, c := range lost {
-			if c.kind == exactKeys {
-				c.absorbedBy, k.backlog = h, append(k.backlog, absorbedClaim{c, x.span, c.len(), h.tally.twice})
-				s.charge(c, backlogBytes)
-				s.absorbing.add(h, &k.slot)
-			}
+	for _, c := range lost {
+		if c.kind == exactKeys && after.coarse == 0 {
+			s.addToBacklog(h, c, x.span)
 		}
 	}
+}
+
+// addToBacklog leaves the keys of c in span for Work to note. It must come before h lets go of c.
+func (s *Shard) addToBacklog(h *holding, c *claim, span keyspace.Range) {
+	if k := h.sketch; k != nil && k.form != capping {
+		c.absorbedBy, k.backlog = h, append(k.backlog, absorbedClaim{c, span, c.len(), h.tally.twice})
+		s.charge(c, backlogBytes)
+		s.absorbing.add(h, &k.slot)
+	}
+}
+
+// appendRemembered appends those of the ascending keys that are in the sketch of h or in its backlog, or else the others.
+func (h *holding) appendRemembered(to, keys []keyspace.Key, remembered bool) []keyspace.Key {
+	var inBacklog []bool
+	if len(h.sketch.backlog) > 0 && len(keys) > 0 {
+		inBacklog = make([]bool, len(keys))
+		p := keysPiece(keys, keyspace.Exclusive)
+		meetAll(h.table.held[:], &p, absorbedBy(h), func(_ *claim, at keyspace.Range) step {
+			inBacklog[below(keys, at.Lo)] = true
+			return next
+		})
+	}
+	for i, key := range keys {
+		if known := inBacklog != nil && inBacklog[i] || h.sketch.has(hashOf(key)); known == remembered {
+			to = append(to, key)
+		}
+	}
+	return to
 }
 
 // inBacklog reports whether key has counted, and may not be in the sketch yet.
@@ -156,7 +180,7 @@ func (h *holding) notInSketch(claims []*claim) (unknown []keyspace.Key, someKnow
 		someKnown = someKnown || c.kind == explicitRange && h.sketch.has(hashesOfRange(c.span)[1])
 		unknown = c.appendKeys(unknown)
 	}
-	all := len(unknown)
-	unknown = slices.DeleteFunc(unknown, func(key keyspace.Key) bool { return h.sketch.has(hashOf(key)) })
-	return slices.Compact(sorted(unknown)), someKnown || len(unknown) < all
+	all := slices.Compact(sorted(unknown))
+	unknown = h.appendRemembered(all[:0], all, false)
+	return unknown, someKnown || len(unknown) < len(all)
 }

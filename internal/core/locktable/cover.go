@@ -275,14 +275,22 @@ func openGaps(h *holding, mode keyspace.Mode, spans []keyspace.Range, n int) (op
 
 // eachHeldGap yields gaps in which others hold something in conflict with mode, until yield returns false or it has looked at many keys.
 func eachHeldGap(h *holding, mode keyspace.Mode, spans []keyspace.Range, yield func(after int) bool) {
-	all := piece{span: hull(spans[0], spans[len(spans)-1]), mode: mode, kind: coarseRange}
-	patience := 16 * maxCover
-	note := func(k keyspace.Key) bool {
+	const patience = 16 * maxCover
+	g := gapSearch{in: piece{span: hull(spans[0], spans[len(spans)-1]), mode: mode, kind: coarseRange}}
+	eachHeldKey(h, &g.in, func(k keyspace.Key) bool {
 		i := sort.Search(len(spans), func(i int) bool { return !spans[i].Hi.Less(k) })
-		patience--
-		return patience > 0 && (!k.Less(spans[i].Lo) || yield(i-1))
+		g.show(k)
+		g.stopped = g.keys == patience || k.Less(spans[i].Lo) && !yield(i-1)
+		return !g.stopped
+	})
+	if f := h.txn.shard.scratch.fresh; f != nil {
+		f.searches = append(f.searches, g)
 	}
-	h.table.held.conflicts(&all, others(h), func(c *claim, at keyspace.Range) step {
+}
+
+// eachHeldKey shows note the keys that others hold in conflict with a range, and where their ranges begin in it, until note returns false.
+func eachHeldKey(h *holding, all *piece, note func(keyspace.Key) bool) {
+	h.table.held.conflicts(all, others(h), func(c *claim, at keyspace.Range) step {
 		more := note(at.Lo)
 		if c.run { // of which only the first key is shown
 			for i := c.search(0, at.Lo) + 1; more && i < c.len() && all.span.Contains(c.key(i)); i++ {

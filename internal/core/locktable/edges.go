@@ -250,25 +250,6 @@ func (t *Txn) EdgeToPart(blocker *Txn, id uint64) (e Edge, found bool) {
 	return e, found
 }
 
-// stillWaitsFor reports whether h, which is in the way of c as of its last look, would be so at a look now. If not, c is woken.
-// A replacement that keeps gaps prefers those that others hold, but a look for each of them who comes or goes would take too long.
-// So its need may be out of date, and is worked out afresh before anyone is made a victim for it.
-func (c *call) stillWaitsFor(h *holding, softToo bool) bool {
-	s, a := h.txn.shard, c.ask
-	if len(c.cover) == 0 || !s.config.Limits(h.table.id).KeepGaps {
-		return true
-	}
-	defer s.reconcile()
-	a.waited = c.question != answered
-	if _, soft, found := h.conflict(s.planJointly(c, &a).need); found && (softToo || !soft) {
-		return true
-	}
-	if s.outdate(c); s.config.Woken != nil {
-		s.config.Woken(c.holding.txn)
-	}
-	return false
-}
-
 // meeting returns a place where c meets the reservation of w.
 func (c *call) meeting(w *call) (where keyspace.Range) {
 	for i := range c.need {

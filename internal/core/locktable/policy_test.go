@@ -555,3 +555,87 @@ func TestManyLargePartsAreGivenBackWithoutALookForEach(t *testing.T) {
 		t.Errorf("%d bytes are left", r.memory.Used())
 	}
 }
+
+// isPlannedBy reports whether f makes a plan, as a look does.
+func (r *rig) isPlannedBy(f func()) bool {
+	r.scratch.plan.locked = -1
+	f()
+	return r.scratch.plan.locked != -1
+}
+
+// Rules 11 and 12. A plan goes through all the job's keys, and one for each edge made the owner too late to renew leases.
+func TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned(t *testing.T) {
+	const budget, holders = 10_000, 1000
+	for name, first := range map[string]int64{"keys that it names": 10 * budget, "gaps that it closes": 5*budget + 5} {
+		r := newRig(t, budget, 1<<30).withoutGates()
+		r.limits.KeepGaps = true
+		job := r.open(Granted, keysEvery(10, 0, 10*budget-10)...)
+		var others []*Txn
+		for _, key := range keysEvery(10, first, first+10*holders-10) {
+			others = append(others, r.open(Granted, key))
+		}
+		r.want(Waiting, r.lock(job, keyspace.Exclusive, keysEvery(10, 10*budget, 10*(budget+holders)-10)...))
+		plans := 0
+		for _, other := range slices.Backward(others[maxCover:]) {
+			if r.isPlannedBy(func() {
+				if _, waits := job.EdgeTo(other, 0); !waits {
+					t.Fatalf("there is no edge to a holder of %s", name)
+				}
+			}) {
+				plans++
+			}
+			r.finish(other)
+		}
+		if plans > 1 {
+			t.Errorf("the edges to the holders of %s have taken %d plans", name, plans)
+		}
+		for _, other := range others[:maxCover] {
+			r.Release(other)
+		}
+		if r.finish(job); r.memory.Used() != 0 {
+			t.Errorf("%d bytes are left", r.memory.Used())
+		}
+	}
+}
+
+// Rule 13. Holders of gaps come and go, and the job's own keys change, while it waits for one holder all the time.
+func TestAnEdgeToAGapStandsOnlyIfANewPlanWouldCloseIt(t *testing.T) {
+	r := newRig(t, 20, 1<<30).withoutGates()
+	r.limits.KeepGaps = true
+	job := r.open(Granted, keysEvery(10, 10, 100)...)
+	r.SetState(r.open(Granted, keyspace.Int(0)), Long) // so the job reserves no gaps
+	r.want(Waiting, r.Lock(job, &Request{ID: 1 << 40, Table: 1, Mode: keyspace.Exclusive, Keys: append(rowsFrom(0, 1), keysEvery(10, 110, 250)...)}))
+	c := job.call(1 << 40)
+	var others [24]*Txn
+	stood := 0
+	for range 2000 {
+		i := r.rand.IntN(len(others))
+		if others[i] != nil {
+			r.finish(others[i])
+			others[i] = nil
+		} else if r.rand.IntN(3) == 0 {
+			others[i] = r.Begin()
+			r.want(Granted, r.lock(others[i], keyspace.Exclusive, keyspace.Int(int64(10*i+5))))
+		}
+		if r.rand.IntN(50) == 0 {
+			r.want(Granted, r.Lock(job, &Request{ID: 1<<40 + 1, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(-1000, 1), Level: 1}))
+		} else if r.rand.IntN(50) == 0 {
+			r.Rollback(job, 0)
+		}
+		for _, other := range others {
+			if r.drain(); other == nil {
+				continue
+			}
+			a, h := c.ask, other.find(1)
+			want := h.blocks(c.need) && h.blocks(r.plan(c.holding, &a).need)
+			if _, waits := job.EdgeTo(other, 0); waits != want {
+				t.Fatalf("there is an edge: %t, and a new plan would have one: %t", waits, want)
+			} else if waits {
+				stood++
+			}
+		}
+	}
+	if stood == 0 {
+		t.Error("no edge has stood")
+	}
+}

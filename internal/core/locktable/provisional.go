@@ -260,14 +260,23 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	// unless it has let go of them or folded them into a range.
 	hasMetThem := func(c *call) bool { return c.holding == h && !c.passive && (c.age != 0 || len(c.folded) > 0) }
 	uncounts := p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, hasMetThem)
-	unknown, someKnown := h.notInSketch(lost)
+	var unknown []keyspace.Key
+	someKnown, noted := false, 0
+	if uncounts {
+		unknown, someKnown = h.notInSketch(lost)
+	}
 	for _, c := range lost {
 		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 		}
 		var hashes []uint64
-		if !uncounts {
+		switch {
+		case uncounts:
+		case noted < mostNoted || c.kind != exactKeys:
 			hashes = c.hashesToRemember()
+			noted += len(hashes)
+		default:
+			s.addToBacklog(h, c, keyspace.AllKeys)
 		}
 		s.uncountAndLetGo(h, c)
 		s.noteGivenBack(h, hashes)

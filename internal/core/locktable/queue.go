@@ -23,6 +23,7 @@ type call struct {
 	cover    cover         // likewise: the replacement
 	former   []formerCover // see stamp.go
 	joint    *jointNeed    // see together.go
+	fresh    *freshPlan    // see freshplan.go
 	key      keyspace.Key  // likewise: where it was stopped
 	turn     Turn
 	cause    cause
@@ -465,6 +466,7 @@ func (s *Shard) withdraw(c *call) {
 	} else if c.bytes > 0 {
 		s.keepSpare(h.txn)
 	}
+	s.setFreshPlan(c, nil)
 	s.resize(c, 0, 0)
 	h.txn.removeCall(c)
 	c.holding, c.behind = nil, nil

@@ -91,6 +91,7 @@ type Shard struct {
 		keys []keyspace.Key
 
 		doubts doubts
+		fresh  *freshPlan // unless nil, the one that is being made
 	}
 }
 

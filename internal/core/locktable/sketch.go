@@ -39,6 +39,9 @@ const (
 	sketchSize  = 1024
 	sketchBytes = int64(unsafe.Sizeof(sketch{}))
 	restBytes   = 40 // for each hash, in a map that has just grown
+
+	// mostNoted is about how many keys one step puts into a sketch, which takes some milliseconds. A raised budget allows millions.
+	mostNoted = keyspace.DefaultBudget
 )
 
 func (k *sketch) cost() int64 {
@@ -56,9 +59,12 @@ func hashOf(key keyspace.Key) uint64 { return keyspace.Mix(key.Hash()) }
 func (k *sketch) isCapping() bool { return k != nil && k.form == capping }
 
 func (k *sketch) has(hash uint64) bool {
+	if len(k.hashes) == sketchSize && hash > k.hashes[sketchSize-1] {
+		_, inRest := k.rest[hash]
+		return inRest
+	}
 	_, found := slices.BinarySearch(k.hashes, hash)
-	_, inRest := k.rest[hash]
-	return found || inRest
+	return found
 }
 
 // distinct returns how many keys have been added, or an estimate of that.
@@ -182,11 +188,11 @@ type namedKeys struct {
 
 func (n *namedKeys) cost() int64 { return keyBytes*int64(cap(n.keys)) + n.tails }
 
-// noteInRange follows when a has named a key that h has only in a range. Beyond the budget, or if memory is short, it goes into the sketch at once.
+// noteInRange follows when a has named a key that h has only in a range. Beyond the budget or mostNoted, or if memory is short, it goes into the sketch at once.
 func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
 	k, n := h.sketch, &a.named
 	mayBeNew := k == nil || k.form != capping && !k.has(hashOf(key))
-	if mayBeNew && len(n.keys) < s.config.Limits(h.table.id).Budget && s.admit(2*keyBytes+tailBytes(key), h.txn.entries+len(n.keys)) {
+	if mayBeNew && len(n.keys) < min(s.config.Limits(h.table.id).Budget, mostNoted) && s.admit(2*keyBytes+tailBytes(key), h.txn.entries+len(n.keys)) {
 		n.keys, n.tails = append(n.keys, key), n.tails+tailBytes(key)
 	} else if !s.addNamed(h, a, key) {
 		a.locked++
@@ -227,13 +233,14 @@ func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
 	if p.addRange && h.sketch.has(hashesOfRange(a.span)[1]) {
 		p.locked -= 2
 	}
+	var fresh keyCount
 	var known []keyspace.Key
-	for _, key := range p.keys {
-		if h.sketch.has(hashOf(key)) || h.inBacklog(key) {
-			known = append(known, key)
+	for keys := range slices.Chunk(p.keys, maxClaim) {
+		known = h.appendRemembered(known[:0], keys, true)
+		for i, n := range s.notExact(h, known) {
+			fresh[i] += n
 		}
 	}
-	fresh := s.notExact(h, known)
 	p.locked, a.inRange = p.locked-int64(fresh.all()), a.inRange+int64(fresh.all())
 	h.sketch.overlap += fresh.all()
 }

@@ -299,3 +299,79 @@ func TestAFailedCallLeavesTheWeightOfKeysThatHadBeenGivenBack(t *testing.T) {
 		t.Errorf("ten keys weigh %d", got)
 	}
 }
+
+// Rule 11. Under a raised budget one call can name millions, and to note them all in the step of its grant held up the owner for seconds.
+func TestAGrantDoesNotNoteARaisedBudgetOfKeysInOneStep(t *testing.T) {
+	const keys, each = 50_000, 1000
+	r := newRig(t, keys+10, 1<<30)
+	job := r.Begin()
+	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+	var res Result
+	for part := range int64(keys / each) {
+		before := job.find(1).sketch.distinct()
+		res = r.Lock(job, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(part*each, each), Part: uint32(part), More: part < keys/each-1})
+		if noted := job.find(1).sketch.distinct() - before; noted > keyspace.DefaultBudget+each {
+			t.Errorf("part %d has noted %d keys", part, noted)
+		}
+	}
+	if again := r.lock(job, keyspace.Exclusive, rowsFrom(0, keys)...); res.Locked != keys+2 || again.Locked != keys+2 {
+		t.Errorf("%d keys and a range weigh %d, and then %d", keys, res.Locked, again.Locked)
+	}
+}
+
+// Rules 1 and 14. The call that fails names more keys than its grant could note.
+func TestAskingAgainAddsNoWeightAfterALargeCallHasFailed(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 100_000, 1<<30)
+	r.open(Granted, keyspace.Int(1<<41))
+	job := r.Begin()
+	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+	once := r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked
+	r.want(Conflict, r.tryLock(job, keyspace.Exclusive, append(rowsFrom(5000, 50_000), keyspace.Int(1<<41))...))
+	if again := r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked; again != once {
+		t.Errorf("asking again has taken the weight from %d to %d", once, again)
+	}
+}
+
+// Rules 11 and 14. The part keeps its weight, because another call waits beside it.
+func TestALargePartIsGivenBackWithoutNotingAllItsKeysInOneStep(t *testing.T) {
+	const keys = 40_000
+	for _, meanwhile := range []string{"asks", "asks later", "asks in its range", "fails", "moves", "ends"} {
+		r := newRig(t, keys+10, 1<<30)
+		r.open(Granted, keyspace.Int(-1))
+		job, mode := r.Begin(), keyspace.Exclusive
+		r.want(Granted, r.lockRange(job, keyspace.Shared, 0, 1<<40))
+		r.want(Granted, r.Lock(job, &Request{ID: 100, Table: 1, Mode: mode, Keys: rowsFrom(0, keys), Provisional: true}))
+		r.want(Waiting, r.Lock(job, &Request{ID: 101, Table: 1, Mode: mode, Keys: rowsFrom(-1, 1), Provisional: true}))
+		r.WithdrawPart(job, 100, 101)
+		if noted := job.find(1).sketch.distinct(); noted > keyspace.DefaultBudget+maxClaim {
+			t.Fatalf("one step has noted %d keys", noted)
+		}
+		r.Withdraw(job, 101)
+		reader := r.Begin()
+		r.want(Granted, r.lock(reader, keyspace.Shared, rowsFrom(0, keys)...))
+		r.Release(reader)
+		switch meanwhile {
+		case "asks later":
+			r.drain()
+		case "asks in its range":
+			mode = keyspace.Shared
+		case "fails":
+			r.want(Granted, r.Lock(job, &Request{ID: 102, Table: 1, Mode: mode, Keys: rowsFrom(0, keys+1), Revocable: true}))
+			r.Revoke(job, 102)
+		case "moves":
+			r.move()
+			job = r.txns[1].value
+		}
+		for i := 0; i < 2 && meanwhile != "ends"; i++ {
+			if got := r.lock(job, mode, rowsFrom(0, keys+1)...).Locked; got != keys+3 {
+				t.Errorf("if it %s, %d keys and a range weigh %d", meanwhile, keys+1, got)
+			}
+			r.drain()
+		}
+		r.Release(job)
+		if r.finish(r.txns[0].value); r.memory.Used() != 0 {
+			t.Errorf("if it %s, %d bytes are left", meanwhile, r.memory.Used())
+		}
+	}
+}

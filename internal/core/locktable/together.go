@@ -146,6 +146,7 @@ func (s *Shard) jointNeedOf(c *call) (j jointNeed) {
 // planJointly is plan for a call that waits, and a is a copy of its ask. A replacement of its own takes the place of a joint one:
 // once granted that stays, so it is never swapped.
 func (s *Shard) planJointly(c *call, a *ask) *plan {
+	s.setFreshPlan(c, nil)
 	if c.joint == nil {
 		return s.plan(c.holding, a)
 	}

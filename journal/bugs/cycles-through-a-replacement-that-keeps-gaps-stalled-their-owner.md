@@ -1,0 +1,19 @@
+# Hundreds of cycles through a replacement that keeps gaps cost their clients their leases
+
+Ids: none (found later). State: fixed.
+
+**Found by** a tester of the running system.
+
+**How it showed.** A table had the policy `keep-gaps`. A job held 10,000 keys, and waited for 1,000 more that short transactions held. Each of those then asked for one of the job's keys.
+Nearly 900 were aborted because their lease ran out, where all should have got `ErrDeadlock`. There was no fault. Under a budget of a million, 30 cycles were enough. No release had this bug.
+
+**Cause.** [The fix for a false victim in a gap](a-gap-that-would-be-left-open-made-a-victim.md) planned the whole replacement each time that an edge from it was confirmed, which is several times for each cycle.
+
+**Fix.** An edge to what the call itself names needs no plan, since no choice of gaps leaves that open. For the others the call keeps its last plan (`locktable/freshplan.go`).
+That stands until the next look, or until a search for held gaps would be shown other keys. The 1,000 cycles now end in 0.26 s.
+
+To keep the plan until any holder of the table changes was weighed. Each victim's release is such a change.
+
+**Cost.** The plan's ranges are charged to lock memory, and with none left each edge to a gap is planned. A change among the first few hundred holders of gaps still costs one plan at the next such edge.
+
+**Test.** `TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned` in `internal/core/locktable/policy_test.go`. `TestAnEdgeToAGapStandsOnlyIfANewPlanWouldCloseIt` compares the plan that is kept with a new one.
