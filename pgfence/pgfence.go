@@ -112,18 +112,26 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 			return nil, Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
 		}
 	}
-	found, err := read(ctx, db, s, columns, scan)
-	if err == nil && len(found) != len(ids) {
-		// The stamping may have waited for an earlier holder that was replacing a row, and could not see the new one.
-		found, err = read(ctx, db, s, columns, scan)
+	// The stamping may wait for an earlier holder that is replacing a row, and cannot see the new one then.
+	for range mostReads {
+		found, err := read(ctx, db, s, columns, scan)
+		if err != nil {
+			return nil, Stamp[ID]{}, err
+		} else if len(found) == len(ids) {
+			return found, s, nil
+		}
+		there, err := db.Exec(ctx, fmt.Sprintf("select from %s where %s = any(%s)", t.Name, t.Key, s.keys(1)), s.ids)
+		if err != nil {
+			return nil, Stamp[ID]{}, err
+		} else if n := there.RowsAffected(); n < int64(len(ids)) {
+			return nil, Stamp[ID]{}, fmt.Errorf("%w: %s has %d of the %d asked for", ErrNoRow, t.Name, n, len(ids))
+		}
 	}
-	if err != nil {
-		return nil, Stamp[ID]{}, err
-	} else if len(found) != len(ids) {
-		return nil, Stamp[ID]{}, fmt.Errorf("%w: %s has %d of the %d asked for", ErrNoRow, t.Name, len(found), len(ids))
-	}
-	return found, s, nil
+	return nil, Stamp[ID]{}, fmt.Errorf("pgfence: rows of %s cannot be stamped: a trigger or a policy skips them, or they keep being replaced", t.Name)
 }
+
+// mostReads ends the tries if a trigger skips a row. Otherwise each takes another holder that has lost its locks, and has yet to commit.
+const mostReads = 8
 
 // read has a statement of its own for the columns. The stamping may wait for an earlier holder's commit, and sees no other row of that.
 func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, scan pgx.RowToFunc[Row]) (found []Row, err error) {

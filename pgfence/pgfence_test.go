@@ -467,6 +467,14 @@ var scenes = map[string]func(bank){
 		}
 		b.must(b.write(8, b.read(1)))
 	},
+	"a row that is there is never said to be missing": func(b bank) {
+		b.exec(`create function veto() returns trigger language plpgsql as 'begin return null; end';
+			create trigger veto before update on accounts for each row execute function veto()`)
+		defer b.exec("drop function veto cascade")
+		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64]); err == nil || errors.Is(err, pgfence.ErrNoRow) {
+			b.Errorf("got %v for a row that each try misses", err)
+		}
+	},
 	"an id that is given twice is an error at once": func(b bank) {
 		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1, 1}, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
 			b.Errorf("got %v, want no row", err)

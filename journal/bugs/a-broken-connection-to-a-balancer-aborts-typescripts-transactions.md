@@ -1,6 +1,6 @@
 # A broken connection to a balancer aborts TypeScript's open transactions
 
-Ids: none (found by reading). State: fixed.
+Ids: none (found by reading). State: fixed, but open among dozens of nodes.
 
 **Found by** a reader of the code.
 
@@ -12,4 +12,4 @@ Ids: none (found by reading). State: fixed.
 
 **Cost.** One added header. The library finds its node only by trying, some thirty times in the default lease, so among dozens of nodes it may not in time. A `Begin` that reaches another node is released and repeated. A node of 0.1.0 gives no name, and with it the bug remains.
 
-**Test.** `TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection`, `TestTypeScriptRepeatsTheRequestsThatABalancerLeadsAstray` and `TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn` in `internal/node/gateway/typescript_test.go`.
+**Test.** `TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection`, `TestTypeScriptRepeatsTheRequestsThatABalancerLeadsAstray` and `TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn` in `internal/node/gateway/typescript_test.go`. `TestSoItDoesAmongHundredsOfNodesUnderTheDefaultLease` shows what is open. A fix for that would have nodes pass such requests on, and has not been tried.

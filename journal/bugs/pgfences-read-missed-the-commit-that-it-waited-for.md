@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** One statement stamped and read. After a wait PostgreSQL looks again only at the row that it waited for.
 
-**Fix.** A second statement of the same batch reads, while the rows are still locked. If a row is missing, the batch is sent once more. `ErrNoRow` can still be wrong if two holders that have lost their locks replace the row in turn, one for each batch.
+**Fix.** A second statement of the same batch reads, while the rows are still locked. If a row is missing, `Read` looks whether it is there. Only if not is the error `ErrNoRow`. Otherwise it tries again, and after eight tries fails with another error.
 
 **Cost.** One more statement for each `Read`, in the same round trip, and a second round trip before `ErrNoRow`.
 
-**Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a read that waits.
+**Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a read that waits, and the one about a row that is there.

@@ -13,4 +13,6 @@ None of them breaks exclusion or a fence, and no fix has been tried. Any change 
 
 Seed 1079001728 has two victims, because the first falls silent once it has been told. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md).
 
+[Five older seeds](seeds-that-fail-and-were-not-traced.md) were never traced. Seed 8391000511 has had a refusal like that of 4079006971, and 6191001209 two victims like 1079001728.
+
 Three more failed on earlier commits, were not traced, and have since taken another course: in 3078005882 a yield came late, 4079002767 had two victims, and in 6085001789 the victim was not the weakest.

@@ -456,7 +456,10 @@ func TestAPartWaitsForAJointReplacementJustAsLongAsItsCallNeedsThat(t *testing.T
 
 // waitJointly leaves a part waiting for a replacement that it needs only with another, which has a whole raised budget of keys and has been given back.
 // It returns a step of a scan by their transaction.
-func waitJointly(t *testing.T) (r *rig, scan func()) {
+func waitJointly(t *testing.T) (r *rig, scan func()) { return waitJointlyBeside(t, 0) }
+
+// waitJointlyBeside has others take so much lock memory before the part is given back.
+func waitJointlyBeside(t *testing.T, taken int64) (r *rig, scan func()) {
 	const budget = 200_000
 	r = newRig(t, budget, 1<<30)
 	txn := r.Begin()
@@ -466,6 +469,8 @@ func waitJointly(t *testing.T) (r *rig, scan func()) {
 	}
 	r.want(Granted, part(1, 1, budget))
 	r.want(Waiting, part(2, 3*budget, 3*budget))
+	r.config.Memory.Reserve(taken)
+	defer r.config.Memory.Free(taken)
 	r.WithdrawPart(txn, 1, 2)
 	if r.drain(); len(r.granted) > 0 || txn.Entries(1) > 0 {
 		t.Fatal("the part should go on waiting, and its transaction hold nothing")
@@ -488,6 +493,11 @@ func TestAScanBesideAWaitingPartDoesNotGoThroughARaisedBudgetOfKeys(t *testing.T
 	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 1<<20 {
 		t.Errorf("one step of the scan has allocated %d bytes", bytes)
 	}
+}
+
+func TestAPartGoesOnWaitingForItsCallThoughMemoryIsNearlyFull(t *testing.T) {
+	suite.KnownIssue(t)
+	waitJointlyBeside(t, 1<<30/100*85)
 }
 
 func TestAPartWaitsThroughAScanUnderARaisedBudgetToo(t *testing.T) {

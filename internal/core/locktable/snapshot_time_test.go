@@ -109,4 +109,14 @@ func TestAShardMovesQuicklyThoughWaitingCallsNameAKeyOfThousandsOfParts(t *testi
 	if took := busyFor(func() { r.move() }); took > 500*time.Millisecond {
 		t.Errorf("it took %v", took)
 	}
+	// That leaves out the collector, and any wait.
+	took := time.Hour
+	for i := 0; i < 5 && took > 500*time.Millisecond; i++ { // a busy machine can delay any one
+		began := time.Now()
+		r.move()
+		took = min(took, time.Since(began))
+	}
+	if took > 500*time.Millisecond {
+		t.Errorf("it took %v by the clock", took)
+	}
 }

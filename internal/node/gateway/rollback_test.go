@@ -118,11 +118,8 @@ func TestAnUnlockThatCanNeverFitIsRefusedByABusyNodeToo(t *testing.T) {
 // crowded returns a transaction that holds key 1 of a table since a savepoint, at a small node with many others open.
 func crowded(t *testing.T, locks pb.LocksClient, table uint64) (txn string, since uint32, leave func()) {
 	var crowd []string
-	for key := range int64(90) {
+	for range 1500 {
 		crowd = append(crowd, begin(t, locks, minute))
-		wide := exclusive(crowd[key], table, slices.Repeat([]int64{key}, 64)...)
-		wide.Sharded = true // it pays for a shard for each key
-		must(locks.Lock(soon(t), wide))(t)
 	}
 	txn = begin(t, locks, minute)
 	since = savepoint(t, locks, txn)

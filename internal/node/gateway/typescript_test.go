@@ -180,6 +180,17 @@ func balanced(t *testing.T, nodes []int, source string) {
 	}
 }
 
+func TestSoItDoesAmongHundredsOfNodesUnderTheDefaultLease(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 199)...), `
+		const txn = await client.begin();
+		await lock(txn, 1);
+		sockets.forEach((socket) => socket.destroy());
+		await sleep(3000);
+		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
+}
+
 func TestTypeScriptStaysWithItsNodeBehindABalancer(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0, 1, 1}, `

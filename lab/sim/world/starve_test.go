@@ -479,3 +479,17 @@ func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.
 		}
 	}
 }
+
+func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, 50*time.Millisecond)
+	job, worker := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(job, 4, 0)
+	d.take(worker, 3, 0)
+	worker.lock(4, keyspace.Exclusive, 0, ignore)
+	call := new(holder.Call)
+	job.start(call, call.SetLock(64, 3, keyspace.Exclusive, false, consecutive(0, 112_000)), ignore)
+	if d.run(2 * time.Second); !job.lost() && !worker.lost() {
+		t.Error("the cycle still stands")
+	}
+}
