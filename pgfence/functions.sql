@@ -64,7 +64,7 @@ begin
         ) as below(id), lateral (select oid, relkind, relhassubclass, relhasrules from pg_class where oid = below.id offset 0) as pg_class
     )
     select id into bare from tree where case
-        when has_rules and (select count(*) > 0 from pg_rewrite where ev_class = id and is_instead
+        when has_rules and (select count(*) > 0 from pg_rewrite where ev_class = id and is_instead and ev_enabled <> 'D'
             and ev_type = case operation when 'UPDATE' then '2' when 'DELETE' then '4' end::"char") then true
         when kind = 'p' then false
         when kind = 'v' then (select count(*) > 0 from pg_trigger where tgrelid = id and tgtype & 64 <> 0 -- INSTEAD OF

@@ -123,7 +123,7 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 		there, err := db.Exec(ctx, fmt.Sprintf("select from %s where %s = any(%s)", t.Name, t.Key, s.keys(1)), s.ids)
 		if err != nil {
 			return nil, Stamp[ID]{}, err
-		} else if n := there.RowsAffected(); n < int64(len(ids)) {
+		} else if n := there.RowsAffected(); n != int64(len(ids)) {
 			return nil, Stamp[ID]{}, fmt.Errorf("%w: %s has %d of the %d asked for", ErrNoRow, t.Name, n, len(ids))
 		}
 	}
@@ -139,8 +139,8 @@ func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, 
 	batch.Queue(openGuard, s.table.Name, "UPDATE")
 	batch.Queue(fmt.Sprintf(`with stamped as (update %s set fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, false) from %s returning rowlock_own(rowlock_n))
 		select count(*) from stamped`, s.table.Name, s.rows(1)), s.ids, s.fences)
-	batch.Queue(fmt.Sprintf(`with stamped as (select distinct on (rowlock_id) %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine)
-		select %[3]s from stamped order by rowlock_n`, s.table.Name, s.rows(1), columns), s.ids, s.fences,
+	batch.Queue(fmt.Sprintf(`with stamped as (select %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine and rowlock_n in (select min(n) from unnest(%[4]s) with ordinality as ids(id, n) group by id))
+		select %[3]s from stamped order by rowlock_n`, s.table.Name, s.rows(1), columns, s.keys(1)), s.ids, s.fences,
 	).Query(func(rows pgx.Rows) (err error) {
 		found, err = pgx.CollectRows(rows, scan)
 		return err

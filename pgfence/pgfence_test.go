@@ -479,6 +479,12 @@ var scenes = map[string]func(bank){
 		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1, 1}, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
 			b.Errorf("got %v, want no row", err)
 		}
+		b.exec("create table twin () inherits (accounts); insert into twin values (1, 5)")
+		defer b.exec("drop table twin")
+		b.must(accounts.Install(b.Context(), b.db))
+		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
+			b.Errorf("got %v for an id of two rows", err)
+		}
 	},
 	"a function with no search path may reach a guarded table if it changes no row": func(b bank) {
 		b.exec("create function nothing() returns bigint language plpgsql set search_path = '' as 'begin update public.accounts set balance = 0 where false; return 7; end'")

@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A statement is refused if a rule would run instead of it, as one is for such a trigger of a view. Other operations on that table go on.
 
-**Cost.** A soft delete by a rule must become an `Update`.
+**Cost.** A soft delete by a rule must become an `Update`. Such a rule on one partition is refused for the whole table, though it would not run.
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a rule.
