@@ -112,6 +112,16 @@ func TestNoSeedHasACycleThatStandsTooLong(t *testing.T) {
 	sweep(t, 53100631, 1)
 }
 
+func TestNoSeedHasACallThatWaitsForNobody(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 2094700312, 1)
+}
+
+func TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 8094701083, 1)
+}
+
 func TestASeedRepeatsItself(t *testing.T) {
 	for i := range uint64(28) {
 		seed := i
