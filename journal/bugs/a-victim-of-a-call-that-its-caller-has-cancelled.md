@@ -14,6 +14,6 @@ The victim's own caller is asked too, so a sweep sends no verdict to such a node
 
 **What is left.** A caller in HTTP/1, or behind a proxy that answers pings, cannot be asked. It sends the same in a run where its cancellation is delayed as in one where it goes on waiting, and its `KeepAlive` on another connection shows that it is not silent. Rule 12 demands a victim in the second run, and rule 13 forbids one in the first, so no node can keep both. This proves nothing about callers that are changed to list their waiting calls. The checker of real processes calls in HTTP/1, and so keeps its excuse (`possiblyOut`).
 
-**Cost.** A cycle takes two more round trips to each such member's caller, and stands for 1.5 s if one of those does not answer. A transaction that waits and blocks another costs its connection two pings in each round, and up to two for each search that passes. A victim whose caller comes back just after those 1.5 s has little or no time to undo. If that caller is heard but does not hear, the winner waits until its trust ends, up to 0.5 s after the abort at the default. Where a victim's link is overloaded, its verdict waits for an answer on that link. An owner of 0.1.0 does not ask for a cycle of two or in a sweep.
+**Cost.** A cycle takes two or three more round trips to each such member's caller, which is [too long if they are far away](a-cycle-of-distant-callers-takes-over-2-s.md), and stands for 1.5 s if one of those does not answer. A transaction that waits and blocks another costs its connection a ping in each round, and at most one for each search that passes. A victim whose caller comes back just after those 1.5 s has little or no time to undo. If that caller is heard but does not hear, the winner waits until its trust ends, up to 0.5 s after the abort at the default. Where a victim's link is overloaded, its verdict waits for an answer on that link. An owner of 0.1.0 does not ask for a cycle of two or in a sweep.
 
 **Test.** `TestNobodyIsTheVictimOfACallThatItsCallerHasCancelled`, `TestNorIsTheCallerItselfTheVictimOfACallThatItHasCancelled`, `TestTheWinnerHasItsKeyInTimeThoughTheVictimsCallerDoesNotAnswer` and `TestARingOfCallersThatDoNotAnswerEndsInTimeButNotBeforeTheyAreSilent` in `internal/node/gateway/yield_test.go`. `TestNorOfOneThatItHasCancelledInHTTP1` shows what is left.

@@ -39,10 +39,11 @@ type line struct {
 	latest map[holder.Subject]holder.Question
 	// The inquiry that is under way, and the one for all that has come since it began. Each may be nil.
 	current, next *inquiry
-	owesAnswer    atomic.Bool // to a ping
+	early         *inquiry     // under way only to find a silence soon, or nil. No other waits for its turn behind that.
+	owed          atomic.Int32 // how many inquiries wait for the answer to a ping
 }
 
-// An inquiry is one run of hearOfCancellations.
+// An inquiry is one run of hearOfCancellations, or of askEarly.
 type inquiry struct {
 	began time.Time
 	done  chan struct{}
@@ -122,7 +123,7 @@ func (s *session) inquire(l *line) *inquiry {
 func (s *session) holdProbe(p *wire.Probe, call *holder.Call) {
 	type wait struct {
 		*line
-		earlier, own *inquiry
+		early, earlier, own *inquiry
 	}
 	var waits []wait
 	all := &s.questions
@@ -134,7 +135,12 @@ func (s *session) holdProbe(p *wire.Probe, call *holder.Call) {
 		}
 	}
 	for _, l := range lines {
-		waits = append(waits, wait{l, l.current, s.inquire(l)})
+		if p != nil {
+			waits = append(waits, wait{l, l.early, l.current, s.inquire(l)})
+		} else if l.early == nil && l.current == nil && l.charge.ShowsDelivery() {
+			l.early = &inquiry{began: time.Now(), done: make(chan struct{})}
+			go s.askEarly(l, l.early)
+		}
 	}
 	all.mu.Unlock()
 	if p == nil {
@@ -142,8 +148,8 @@ func (s *session) holdProbe(p *wire.Probe, call *holder.Call) {
 	}
 	go func(came time.Time) {
 		for _, w := range waits {
-			answered := (w.earlier == nil || w.earlier.endsBy(w.earlier.began.Add(silentAfter))) && w.own.endsBy(came.Add(silentAfter))
-			if !answered && w.owesAnswer.Load() {
+			answered := w.early.endsInTime() && w.earlier.endsInTime() && w.own.endsBy(came.Add(silentAfter))
+			if !answered && w.owed.Load() > 0 {
 				s.silent.Store(w.charge)
 			}
 		}
@@ -151,6 +157,28 @@ func (s *session) holdProbe(p *wire.Probe, call *holder.Call) {
 		d.With(func(h *holder.Holder, now clock.Time) { h.PassOn(state, p, now) })
 	}(time.Now())
 }
+
+func (s *session) askEarly(l *line, i *inquiry) {
+	all := &s.questions
+	all.mu.Lock()
+	calls := slices.Clone(l.calls)
+	all.mu.Unlock()
+	l.ping(calls)
+	s.noteAnswer(l)
+	close(i.done)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l.early = nil
+}
+
+func (s *session) noteAnswer(l *line) {
+	if !errors.Is(s.txn.Err(), rowlock.ErrDeadlock) { // or else the inquiry has ended with the calls, and shows nothing
+		s.silent.CompareAndSwap(l.charge, nil)
+	}
+}
+
+// endsInTime is for an inquiry that has begun, or nil.
+func (i *inquiry) endsInTime() bool { return i == nil || i.endsBy(i.began.Add(silentAfter)) }
 
 func (i *inquiry) endsBy(deadline time.Time) bool {
 	timer := time.NewTimer(time.Until(deadline))
@@ -183,9 +211,7 @@ func (all *questions) take(l *line) (*inquiry, map[holder.Subject]holder.Questio
 func (s *session) answerQuestions(l *line) {
 	for i, asked, calls := s.questions.take(l); i != nil; i, asked, calls = s.questions.take(l) {
 		l.hearOfCancellations(calls)
-		if !errors.Is(s.txn.Err(), rowlock.ErrDeadlock) { // or else it has ended with the calls, and shows nothing
-			s.silent.CompareAndSwap(l.charge, nil)
-		}
+		s.noteAnswer(l)
 		close(i.done)
 		if len(asked) == 0 {
 			continue
@@ -201,25 +227,28 @@ func (s *session) answerQuestions(l *line) {
 
 // hearOfCancellations returns once the calls have been withdrawn that the caller had cancelled when it began.
 func (l *line) hearOfCancellations(calls []*openCall) {
-	answers := make([]<-chan struct{}, len(calls))
-	for range 2 { // a library may answer the first ping ahead of a cancellation that it has yet to write
-		for i, c := range calls {
-			answers[i] = c.charge.Ping()
-		}
-		for i, c := range calls {
-			if c.charge.ShowsDelivery() {
-				l.owesAnswer.Store(true)
-				select {
-				case <-answers[i]:
-				case <-c.returned:
-				}
-			}
-		}
-	}
-	l.owesAnswer.Store(false)
+	l.ping(calls)
+	l.ping(calls) // a library may answer the first ping ahead of a cancellation that it has yet to write
 	for _, c := range calls {
 		if c.cancelled() != nil {
 			<-c.returned
+		}
+	}
+}
+
+// ping returns once the caller has answered, or the calls have returned.
+func (l *line) ping(calls []*openCall) {
+	if !l.charge.ShowsDelivery() {
+		return
+	}
+	l.owed.Add(1)
+	defer l.owed.Add(-1)
+	answer := l.charge.Ping()
+	for _, c := range calls {
+		select {
+		case <-answer:
+			return
+		case <-c.returned:
 		}
 	}
 }

@@ -371,6 +371,36 @@ func TestARingOfCallersThatDoNotAnswerEndsInTimeButNotBeforeTheyAreSilent(t *tes
 	}
 }
 
+func TestACycleOfTwoDistantCallersEndsInTime(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	var far atomic.Bool
+	defer far.Store(false)
+	const roundTrip = 600 * time.Millisecond
+	distant := func() pb.LocksClient {
+		var next time.Time // when what has been read is passed on
+		return locksAt(t, delayedEachWay(t, func(opened time.Time) time.Time {
+			if now := time.Now(); !far.Load() || !next.IsZero() && now.After(next) {
+				next = time.Time{}
+			} else if next.IsZero() {
+				next = now.Add(roundTrip)
+			}
+			return next
+		}, func(opened time.Time) time.Time { return opened }))
+	}
+	strong, weak, one, other := distant(), distant(), newTable(), newTable()
+	winner, victim := must(strong.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, Priority: 1}))(t).Txn, begin(t, weak, minute)
+	must(strong.Lock(soon(t), exclusive(winner, one, 1)))(t)
+	must(weak.Lock(soon(t), exclusive(victim, other, 1)))(t)
+	go strong.Lock(soon(t), exclusive(winner, other, 1))
+	awaitWaiter(t, other)
+	far.Store(true)
+	closed := time.Now().Add(roundTrip)
+	_, err := weak.Lock(soon(t), exclusive(victim, one, 1))
+	if took := time.Since(closed); took > 2*time.Second {
+		t.Errorf("after %v the weaker got %v", took, err)
+	}
+}
+
 func TestACycleEndsInTimeThoughItsStrongerCallerDoesNotAnswer(t *testing.T) {
 	if err := closeCycleUnheard(t, locksAt, false, 2*time.Second); !errors.Is(err, rowlock.ErrDeadlock) {
 		t.Errorf("the weaker got %v", err)
