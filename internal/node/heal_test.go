@@ -397,7 +397,12 @@ func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
 		if serves {
 			fences[0] = grant.Fence
 			c.must(txn.Release(t.Context()))
+		} else if epoch := c.owner(0, 0).Epoch; epoch <= record.EpochMargin {
+			t.Fatalf("the shard stopped serving at epoch %d, within the margin: %v", epoch, err)
 		}
+	}
+	if last := fences[0] >> wire.FenceCountBits; last != record.EpochMargin {
+		t.Errorf("the last grant was in epoch %d, and the margin ends at %d", last, record.EpochMargin)
 	}
 	c.kill(0, 1, 2)
 	c.empty(0)
