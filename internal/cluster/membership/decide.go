@@ -303,8 +303,20 @@ func whileLeaderless(self State, states []State, waited time.Duration) Decision 
 		return because(Stop, "its raft group has lost its quorum for good")
 	case waited > stuckAfter && slices.ContainsFunc(states, differs):
 		return because(Stop, "it has no leader, and is not sure who votes")
+	case waited > stuckAfter && onlyAPlanCanDoWithoutTheSilent(self, states):
+		return because(Stop, "it has no leader, and the coordinators that answer can only start etcd afresh")
 	}
 	return awaitSilent(self.Disk.Coordinators, states, []string{"an election"})
+}
+
+// onlyAPlanCanDoWithoutTheSilent reports whether the coordinators that answer are enough for a plan, and too few of them vote for an election.
+func onlyAPlanCanDoWithoutTheSilent(self State, states []State) bool {
+	list := self.Disk.Coordinators
+	answering := count(list.All(), states, func(State) bool { return true })
+	caughtUp := count(list.Nodes, states, func(s State) bool { return s.Disk.CaughtUp })
+	voting := count(list.All(), states, func(s State) bool { return slices.Contains(self.Voters, s.Party()) })
+	return answering < len(list.All()) && answering >= len(list.All())-mayOmit(list) && caughtUp >= list.Majority() &&
+		len(self.Voters) > 0 && voting <= len(self.Voters)/2 && !slices.ContainsFunc(states, State.Serves)
 }
 
 // quorumIsDead reports whether too few of the voters that a member knows can still be running. It may have a leader for a moment yet.

@@ -273,3 +273,31 @@ func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T
 		t.Errorf("with d: got %+v, and the plan %+v", d, d.Plan)
 	}
 }
+
+// Of five voters, a is silent, and b and c have restarted. Only a plan can do without a, and that needs d and e to stop.
+func TestTheLastTwoMembersOfFiveStopWaitingForASilentThird(t *testing.T) {
+	states := coordinators("ggggg")
+	var voters []Party
+	for _, s := range states {
+		voters = append(voters, s.Party())
+	}
+	for i := range states {
+		states[i] = states[i].Join("last").Vote()
+		states[i].Voters = voters
+	}
+	b, c, d, e := states[1].Stop("b again"), states[2].Stop("c again"), states[3], states[4]
+	for name, test := range map[string]struct {
+		others []State
+		waited time.Duration
+		want   Action
+	}{
+		"an election may yet end":   {[]State{b, c, e}, stuckAfter, Wait},
+		"it has not":                {[]State{b, c, e}, 2 * stuckAfter, Stop},
+		"too few answer for a plan": {[]State{b, e}, time.Hour, Wait},
+		"three voters answer":       {[]State{b, states[2], e}, time.Hour, Wait},
+	} {
+		if got := Decide(d, test.others, test.waited); got.Action != test.want {
+			t.Errorf("%s: got %+v, want %v", name, got, test.want)
+		}
+	}
+}
