@@ -53,6 +53,9 @@ That is what "rowlock recover" and "rowlock restore" are for.`,
 	cmd.Flags().MarkHidden("addr")
 }
 
+// recoverWithin is well over all that a node waits for before it hands out a recovery, and bounds that if the command is interrupted.
+const recoverWithin = 20 * time.Second
+
 func init() {
 	var r api.Recover
 	cmd := &cobra.Command{
@@ -77,6 +80,18 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 		r.Coordinators = args
 		if !cmd.Flag("addr").Changed {
 			t.addr = args[0]
+		}
+		// A node that is silent now is sent nothing that it could carry out later.
+		stats, err := t.Stats(ctx, t.addr)
+		if err != nil {
+			return err
+		}
+		if stats.Clock != 0 {
+			within := recoverWithin
+			if deadline, ok := ctx.Deadline(); ok {
+				within = min(within, time.Until(deadline))
+			}
+			r.Until = stats.Clock + int64(within)
 		}
 		f, err := t.Recover(ctx, t.addr, r)
 		if err != nil {

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"rowlock"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -318,5 +320,40 @@ func TestASingleNodeTakesOneCommandAndKeepsItsFences(t *testing.T) {
 	p.kill()
 	if got, next := p.run("--single").awaitReady(1).Cluster, c.fenceAt(p.addr); got != id || next <= fence {
 		t.Errorf("cluster %s with fence %#x became %s with %#x", id, fence, got, next)
+	}
+}
+
+// Two members are gone, as after two joins that were cut short, so the dead one is among the last three voters.
+func TestNorDoesItWaitIfTheDeadOneIsAmongTheLastThreeVoters(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
+	c.awaitVotes(everyNode(5)...)
+	order := everyNode(5)
+	slices.SortFunc(order, func(a, b int) int { return strings.Compare(c.Nodes()[a].Listen.Peer, c.Nodes()[b].Listen.Peer) })
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.Nodes()[order[4]].Listen.Etcd}})
+	c.must(err)
+	defer etcd.Close()
+	members, err := etcd.MemberList(t.Context())
+	c.must(err)
+	for _, i := range order[1:3] {
+		c.kill(i)
+		for _, m := range members.Members {
+			if strings.HasSuffix(m.PeerURLs[0], c.Nodes()[i].Listen.Peer) {
+				c.eventually("the member is removed", func() bool {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					defer cancel()
+					_, err := etcd.MemberRemove(ctx, m.ID)
+					return err == nil || strings.Contains(err.Error(), "member not found")
+				})
+			}
+		}
+	}
+	c.kill(order[0])
+	c.processAt(c.addr(order[0])).run("--single", "--peer-listen", c.Nodes()[order[0]].Listen.Peer).awaitReady(1)
+	c.start(order[1])
+	time.Sleep(15 * time.Second)
+	if h, _ := c.admin.Hello(t.Context(), c.addr(order[1]), api.Greeting{}); !h.Serves() {
+		t.Errorf("15 s after its start it does not vote: %s", h.Waiting)
 	}
 }

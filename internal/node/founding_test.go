@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -609,5 +610,47 @@ func TestOfTwoNodesOfOneNameThatJoinAtOnceOneIsRefused(t *testing.T) {
 		})
 		a.kill()
 		b.kill()
+	}
+}
+
+// Only the nodes that grant leases call the seeds that all have in common.
+func TestInitHearsOfAHealthyOwnerThoughItsNodeIsCutOffFromTheGrantors(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	var seedless atomic.Bool
+	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Wrap: func(_ int, argv []string) []string {
+		if i := slices.Index(argv, "--join"); seedless.Load() {
+			return slices.Delete(argv, i, i+2)
+		}
+		return argv
+	}})
+	c.awaitEven()
+	c.kill(4)
+	c.empty(4)
+	defer network.apart([]int{4}, []int{0, 1, 2})()
+	seedless.Store(true)
+	c.start(4)
+	c.awaitAnswers(c.addr(4))
+	if founded, err := c.admin.Init(t.Context(), c.addr(4), api.Init{Coordinators: []string{c.addr(4)}, Shards: 1}); err == nil {
+		t.Errorf("n4 has founded %s, although n3 has it as a seed and can reach it", founded.Cluster)
+	}
+}
+
+func TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := cluster{TB: t}
+	a, b, dead := c.newProcess(), c.newProcess(), c.newProcess()
+	flags := []string{"--cluster", "ledger", "--join", dead.addr}
+	c.awaitAnswers(a.run(flags...).addr, b.run(flags...).addr)
+	errs := make(chan error)
+	for _, p := range []*process{a, b} {
+		go func() {
+			_, err := c.admin.Init(t.Context(), p.addr, api.Init{Coordinators: []string{p.addr}, Shards: 2})
+			errs <- err
+		}()
+	}
+	if first, second := <-errs, <-errs; first == nil && second == nil {
+		t.Error("both founded a cluster")
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -614,4 +615,43 @@ func TestCoordinatorsWithoutCapacityOwnNothing(t *testing.T) {
 			t.Errorf("%s has the shards %v, and is a coordinator: %v", n.Name, n.Shards, n.Coordinator)
 		}
 	}
+}
+
+func TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 1})
+	wantKept := c.holdEverywhere(1)
+	for _, n := range c.Nodes()[1:] {
+		c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(n.Dir, "node.json.new"), 0o700) == nil })
+	}
+	for c.owner(0, 0).Epoch < record.EpochMargin {
+		owner := c.addr(index(c.owner(0, 0).Node))
+		c.must(c.admin.Drain(t.Context(), owner, api.Drain{}))
+		c.must(c.admin.Drain(t.Context(), owner, api.Drain{Undo: true}))
+	}
+	wantKept()
+	t.Log("the lock has outlived the moves")
+	c.term(index(c.owner(0, 0).Node))
+	time.Sleep(wire.MaxTrust)
+	wantKept()
+}
+
+func TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	network, started := newProxies(t)
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Started: started, Front: func(_ int, p local.Ports) (_ local.Ports, err error) {
+		p.Etcd, err = network.Front("etcd", p.Etcd)
+		return p, err
+	}})
+	c.awaitEven()
+	wantKept := c.holdEverywhere(5)
+	defer network.Add(proxy.Fault{From: []string{"n3"}, To: []string{"etcd"}, Block: true})()
+	time.Sleep(2 * wire.MaxTrust)
+	wantKept()
+	_, err := c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(4)})
+	t.Log("the move, which may be refused, has the error", err)
+	time.Sleep(10 * time.Second)
+	wantKept()
 }

@@ -27,7 +27,9 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 	if r.FormValue("gc") != "" {
 		runtime.GC()
 	}
-	return n.stats(), nil
+	s := n.stats()
+	s.Clock = int64(clock.Now())
+	return s, nil
 }
 
 func (n *node) stats() api.Stats {

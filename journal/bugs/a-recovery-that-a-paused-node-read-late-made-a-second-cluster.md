@@ -1,6 +1,6 @@
 # A recovery that a paused node read late made a second cluster
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -9,7 +9,10 @@ Ids: none (found later). State: fixed.
 **Cause.** The caller had hung up, so every greeting failed at once, and that was taken for nobody being in reach. The node's answers to itself, and the handing out, do not depend on the request. A pause during the greetings makes everyone look silent too.
 
 **Fix.** A recovery reserves nobody and hands out nothing once its request has ended, or its reservations have taken over 3 s. After those it greets the silent nodes again. It fails if one now has a quorum or a later checkpoint, and reserves the others.
+A reader of the fix noticed that a node which reaches no other, and does not hear that its caller has gone, still carried the request out, however late. So the command now first reads the node's clock, and sends nothing to one that is silent. The request has a deadline by that clock, which is never after the command's timeout, and at most 20 s away. The node checks it on arrival, and again before it hands anything out.
 
-**Cost.** A recovery takes half a second more beside a silent node. A node that reads a request late, cannot tell that its caller has gone, and reaches no other node still carries it out. So does a node of 0.1.0.
+**Cost.** A recovery takes half a second more beside a silent node. The command makes one more request, and that and the recovery have a new field each. Both must reach the same node, so `--addr` should not name a load balancer. A node of 0.1.0 ignores the deadline, and its command sets none.
 
-**Test.** `TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster` in `internal/node/coordinators_test.go`. No test pauses a node during its greetings.
+**Test.** `TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster` in `internal/node/coordinators_test.go`, and `TestARecoveryIsNotCarriedOutAfterItsCommandHasTimedOut` in `recover_test.go` beside it. No test pauses a node during its greetings.
+
+**Still open.** A node that reaches no other still carries out a request whose caller has gone unheard, if that is within the deadline, or the node is paused just after its last check. No protocol can end that. Some message of the caller's is the last that the node needs, and a caller that hears nothing after it cannot know whether it arrived. `TestNorIsOneWhoseCallerHasGoneUnheardJustBefore` in `internal/node/recover_test.go` shows it.

@@ -1,6 +1,6 @@
 # While the coordinators' disks stall, a shard's 101st move aborts its holders
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** At the limit a drain fails, and a node that is stopped still aborts its transactions. The question to the coordinators, once in 50 epochs, now comes before the freeze.
 
 **Test.** `TestAShardIsNotMovedToAnEpochThatCannotBeOpened` in `internal/node/move_test.go`.
+
+**Still open.** SIGTERM at the limit aborts the node's transactions, and its shard does not serve until the disks do. A new owner needs a new epoch, and one beyond the limit could be used again after a full stop, so that fences would fall. A larger margin only moves the limit. What remains is for the node not to stop, which would leave it to be killed, with the same result. `TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody` in `internal/node/move_test.go` shows it.

@@ -1,6 +1,6 @@
 # `rowlock init` misses a healthy owner that has the named node as a seed
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** Nothing while the seeds are the coordinators, under the addresses that those advertise, and all of them run. Any other seed gets one small request a second from each grantor that names it, or if none does, from each node that does. At first every node called the seeds that it shared with the grantors too, which is over a thousand requests a second among 300 nodes. So a seed that the grantors name, and that all of those are cut off from, hears from nobody. Nodes of 0.1.0 do not call.
 
 **Test.** `TestInitHearsOfAHealthyOwnerThatHasItsNodeAsASeed` in `internal/node/founding_test.go`. The twins have `TestInitHearsOfAHealthyNodeOfAnotherExternalEtcd` beside it, and `TestASeedIsCalledUnlessItGrantsTheLeaseOrACoordinatorCallsIt` in `internal/node/discovery/reach_test.go`.
+
+**Still open.** A mistaken `init` still founds a second cluster at an empty node that is cut off from all the grantors, has no seed that it can reach, and is only named by nodes that leave it to the grantors. A fix is possible, and has not been tried: the grantors could say which seeds do not answer them, and a few other nodes call those. `TestInitHearsOfAHealthyOwnerThoughItsNodeIsCutOffFromTheGrantors` in `internal/node/founding_test.go` shows it.

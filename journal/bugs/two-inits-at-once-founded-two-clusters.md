@@ -1,6 +1,6 @@
 # Two `rowlock init` commands at once founded two clusters if they named different coordinators
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** That node must be able to write its folder. If it takes the checkpoint and a coordinator then cannot, `init` fails and cannot be repeated. The nodes then ask for `rowlock recover`, which founds the cluster.
 
 **Test.** `TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails` in `internal/node/founding_test.go`.
+
+**Still open.** Two commands that reach different nodes can both succeed. If they reach none in common, no protocol can prevent it: each sees exactly what it would see if it were the only one and the other nodes had not been started, and must then succeed. `TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails` in `internal/node/founding_test.go` shows that. By reading, both also succeed if they do reach a node in common, but each has another as its first by name. To reserve the nodes in reach, as a recovery does, would mend that, and has not been tried.

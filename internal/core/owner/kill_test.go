@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A killScene has one transaction with a lock, which was killed at time 0. Its client never releases it.
@@ -240,6 +241,27 @@ func TestAKillIsNotPutOffByALateAnswer(t *testing.T) {
 		s.Tick(at(s.elapsed))
 	}
 	if s.elapsed -= 50 * time.Millisecond; s.elapsed > 5*time.Second {
+		t.Errorf("its lock lasted %v", s.elapsed)
+	}
+}
+
+// The snapshot takes 1.5 s to reach the next owner, whose clock has nothing to do with the sender's.
+func TestAKillTakesNoLongerThoughItsShardIsLongFrozen(t *testing.T) {
+	suite.KnownIssue(t)
+	old, next := serving(t, time.Hour), New(Config{Shards: 1, Memory: locktable.NewMemory(1 << 20)})
+	s := newKillScene(t, old)
+	s.runUntil(500*time.Millisecond, 0)
+	snapshot, _ := old.Freeze(0, at(s.elapsed))
+	s.elapsed += 1500 * time.Millisecond
+	now := at(s.elapsed)
+	next.SetLease(at(time.Hour), now)
+	if err := next.Stage(snapshot, now); err != nil || next.Open(0, 2, true, now) != nil {
+		t.Fatal("the move failed", err)
+	}
+	s.Owner = next
+	s.link, s.in = connect(next, 1, now)
+	s.runUntil(10*time.Second, 0)
+	if s.elapsed > 5*time.Second {
 		t.Errorf("its lock lasted %v", s.elapsed)
 	}
 }

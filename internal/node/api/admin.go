@@ -133,6 +133,8 @@ type Recover struct {
 	Stopped      []string `json:"stopped"`      // the old ones, by name or address, that the operator knows to have stopped
 	SkipEpochs   uint64   `json:"skip_epochs"`
 	AboveFence   int64    `json:"above_fence"`
+	// Until, unless zero, is the time after which the node must not carry it out. It is by the node's own clock, as in Stats.Clock.
+	Until int64 `json:"until,omitempty"`
 }
 
 // Recover has the node at addr recover its cluster.

@@ -15,6 +15,8 @@ type Stats struct {
 
 	CutOff bool `json:"cut_off,omitempty"` // it has joined, but etcd has not lately answered it; release 0.1.0 does not say
 
+	Clock int64 `json:"clock,omitempty"` // its own, in nanoseconds, for Recover.Until; release 0.1.0 does not say
+
 	Moves           uint64  `json:"moves"`             // shards that it handed over
 	LongestFreezeMs float64 `json:"longest_freeze_ms"` // the longest that one of them stood still here
 

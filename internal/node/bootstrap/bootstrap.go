@@ -18,7 +18,8 @@
 //  6. A command that has failed may still take effect, when a disk that had stalled ends its write. So no cluster is founded or recovered beside
 //     a node that is writing another. Each coordinator of an earlier recovery must give its word to the next, or be given up as in rule 3.
 //  7. A command whose caller has gone, or whose node was paused, hears nobody. So a recovery asks the silent nodes again once it has made
-//     its reservations, and hands out nothing unless its request is still alive then.
+//     its reservations, and hands out nothing unless its request is still alive then. Since a node may not hear that
+//     its caller has gone, the command first reads the node's clock, and sets a deadline by that.
 package bootstrap
 
 import (
@@ -64,6 +65,9 @@ type Commands struct {
 
 // Recover replaces a cluster that cannot start with one that has a new ID, from the latest checkpoint in reach.
 func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, error) {
+	if err := checkDeadline(r); err != nil {
+		return api.Founded{}, err
+	}
 	named, err := c.candidates(ctx, r.Coordinators)
 	if err != nil {
 		return api.Founded{}, err
@@ -115,7 +119,10 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	if err := c.reserve(ctx, next, old, nodesOf(reached), needed); err != nil {
 		return api.Founded{}, err
 	}
-	if err := c.reserveLate(ctx, next, latest, witnesses, nodesOf(reached)); err != nil {
+	if err := c.reserveLate(ctx, next, latest, witnesses, reached); err != nil {
+		return api.Founded{}, err
+	}
+	if err := checkDeadline(r); err != nil {
 		return api.Founded{}, err
 	}
 	c.Log.Warn("recovering the cluster on an operator's word", "old", latest.Cluster.ID, "new", first.Cluster.ID, "stopped", r.Stopped)
@@ -124,6 +131,14 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		return first.Coordinators.Has(n.Addr) || !record.Among(old, n.Addr)
 	})
 	return c.handOut(ctx, first, slices.Concat(retired, first.Coordinators.Nodes))
+}
+
+// checkDeadline is the end of rule 7.
+func checkDeadline(r api.Recover) error {
+	if r.Until != 0 && clock.Now() > clock.Time(r.Until) {
+		return errAbandoned
+	}
+	return nil
 }
 
 // checkGivenUp says why the old coordinators could still start their cluster beside that of the named ones (rule 3).

@@ -132,13 +132,17 @@ type unfinished struct {
 	epoch     uint64        // the highest at which one of the others may have begun
 }
 
+func isOver(r api.Recovery, latest record.Cluster) bool {
+	return r.ID == latest.ID || latest.Replaces(r.ID)
+}
+
 // checkUnfinished is rule 6. hellos are the answers of the nodes in reach.
 func (c Commands) checkUnfinished(ctx context.Context, latest record.Cluster, hellos []api.Hello, stopped []string) (u unfinished, _ error) {
 	var nodes []record.Node
 	epochs := map[string]uint64{} // by address
 	for _, h := range hellos {
 		for _, earlier := range h.Reserved {
-			if earlier.ID == latest.ID || latest.Replaces(earlier.ID) {
+			if isOver(earlier, latest) {
 				continue
 			}
 			for _, n := range earlier.Coordinators {
@@ -204,11 +208,17 @@ func (c Commands) reserve(ctx context.Context, next api.Recovery, old, answering
 }
 
 // reserveLate is rule 7. One pause of this node can spoil only one of its two rounds of greetings, so the other reaches whom it can.
-func (c Commands) reserveLate(ctx context.Context, next api.Recovery, from membership.Disk, witnesses []string, reached []record.Node) error {
-	silent := slices.DeleteFunc(slices.Clone(witnesses), func(addr string) bool { return record.Among(reached, addr) })
+func (c Commands) reserveLate(ctx context.Context, next api.Recovery, from membership.Disk, witnesses []string, reached []api.Hello) error {
+	silent := slices.DeleteFunc(slices.Clone(witnesses), func(addr string) bool { return record.Among(nodesOf(reached), addr) })
+	unchecked := func(r api.Recovery) bool { // by rule 6
+		reports := func(h api.Hello) bool {
+			return slices.ContainsFunc(h.Reserved, func(seen api.Recovery) bool { return seen.ID == r.ID })
+		}
+		return r.ID != next.ID && !isOver(r, from.Cluster) && !slices.ContainsFunc(reached, reports)
+	}
 	late, _ := c.Greet(ctx, silent)
 	for _, h := range late {
-		if h.Serves() || from.Lacks(h.Latest()) {
+		if h.Serves() || from.Lacks(h.Latest()) || slices.ContainsFunc(h.Reserved, unchecked) {
 			return api.Invalid(fmt.Errorf("%s has answered late, and knows better: nothing has changed, so look at the status in a few seconds", h.Node.Name))
 		}
 	}

@@ -1,6 +1,10 @@
 package bootstrap
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -42,5 +46,30 @@ func TestANodeAgreesToNoRecoveryAfterAWriteThatMayYetTakeEffect(t *testing.T) {
 		if _, err := c.Reserve(t.Context(), api.Recovery{Cluster: record.Cluster{ID: "test/C"}}); (err == nil) != agrees {
 			t.Errorf("after %q it answers %v", failure, err)
 		}
+	}
+}
+
+// The only node that knows of an earlier recovery has missed the first round of greetings, and answers the second.
+func TestAnEarlierRecoveryIsHeededThoughItIsReportedLate(t *testing.T) {
+	var from membership.Disk
+	from.Cluster.ID = "test/A"
+	earlier, next := api.Recovery{Cluster: record.Cluster{ID: "test/B"}}, api.Recovery{Cluster: record.Cluster{ID: "test/C"}}
+	var late api.Hello
+	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(late) }))
+	late.Name, late.Node.Addr, late.Disk, late.Reserved = "test", node.Listener.Addr().String(), from, []api.Recovery{earlier, next}
+	node.Start()
+	defer node.Close()
+	supervisor := coordinator.New(coordinator.Config{Save: func(membership.Disk) error { return nil }})
+	c := Commands{Greeter: &discovery.Greeter{Cluster: "test", External: true, Supervisor: supervisor}, Reservation: new(Reservation)}
+	witnesses := []string{late.Node.Addr}
+	var err error
+	for try := 0; err == nil && try < 20; try++ { // on a busy machine it may miss that round too
+		err = c.reserveLate(t.Context(), next, from, witnesses, nil)
+	}
+	if err == nil || !strings.Contains(err.Error(), "knows better") {
+		t.Errorf("beside a recovery that nobody else had reported: %v", err)
+	}
+	if err := c.reserveLate(t.Context(), next, from, witnesses, []api.Hello{{Reserved: []api.Recovery{earlier}}}); err != nil {
+		t.Errorf("beside one that has been checked: %v", err)
 	}
 }

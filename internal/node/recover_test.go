@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
+)
+
+// loseTheOnlyCoordinator kills n0, and waits until the others have noticed.
+func (c cluster) loseTheOnlyCoordinator() {
+	c.Helper()
+	c.kill(0)
+	for _, n := range c.Nodes()[1:] {
+		c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(c.Context(), n.Addr); return err == nil && !s.Quorum })
+	}
+}
+
+func (c cluster) recoverOnto(ctx context.Context, via, onto int) (api.Founded, error) {
+	return c.admin.Recover(ctx, c.addr(via), api.Recover{Coordinators: []string{c.addr(onto)}, Stopped: []string{"n0"}, SkipEpochs: 1000})
+}
+
+// The way to the node keeps the request until the command has timed out, and the node never hears that its caller has gone.
+func TestARecoveryIsNotCarriedOutAfterItsCommandHasTimedOut(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Coordinators: 1, Shards: 1})
+	c.loseTheOnlyCoordinator()
+	held, forward := make(chan []byte, 100), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.addr(1)})
+	way := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/recover" {
+			forward.ServeHTTP(w, r)
+		} else if body, err := io.ReadAll(r.Body); err == nil {
+			held <- body
+			<-r.Context().Done()
+		}
+	}))
+	defer way.Close()
+	c.eventually("the command has sent its request", func() bool {
+		localtest.WantMistake(t, "recover --timeout 1s --stopped n0 --addr "+way.Listener.Addr().String()+" "+c.addr(1), "")
+		return len(held) > 0
+	})
+	var late api.Recover
+	c.must(json.Unmarshal(<-held, &late))
+	if founded, err := c.admin.Recover(t.Context(), c.addr(1), late); err == nil || !strings.Contains(err.Error(), "took too long") {
+		t.Errorf("the late request founded %q, with the error %v", founded.Cluster, err)
+	}
+}
+
+// The operator gives up within the deadline, and the node, which reaches no other, does not hear of that.
+func TestNorIsOneWhoseCallerHasGoneUnheardJustBefore(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.loseTheOnlyCoordinator()
+	defer network.apart([]int{1}, []int{2})()
+	stats, err := c.admin.Stats(t.Context(), c.addr(1))
+	c.must(err)
+	heldUp := api.Recover{Coordinators: []string{c.addr(1)}, Stopped: []string{"n0"}, SkipEpochs: 1000, Until: stats.Clock + int64(20*time.Second)}
+	second, err := c.recoverOnto(t.Context(), 2, 2)
+	c.must(err)
+	if first, err := c.admin.Recover(t.Context(), c.addr(1), heldUp); err == nil {
+		t.Errorf("n1 has founded %s beside %s", first.Cluster, second.Cluster)
+	}
+}
+
+// n1 is still writing the first recovery, and n2 reaches no node that knows of it.
+func TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.loseTheOnlyCoordinator()
+	defer network.apart([]int{1}, []int{2})()
+	c.stallDisk(c.Nodes()[1].Dir)
+	go c.recoverOnto(t.Context(), 1, 1)
+	c.eventually("n1 is writing", func() bool { h, _ := c.admin.Hello(t.Context(), c.addr(1), api.Greeting{}); return h.Adopting != "" })
+	if second, err := c.recoverOnto(t.Context(), 2, 2); err == nil {
+		t.Errorf("n2 has founded %s, and n1 founds another when its disk is back", second.Cluster)
+	}
+}
