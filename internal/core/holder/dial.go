@@ -87,22 +87,8 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	l.generation = h.generation
 	r := h.newRequest(wire.Op_HELLO)
 	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0, SaysItWaits: true}
-	r.Hello.ConnectNs = int64(took)
 	h.send(l, r)
 	return l
-}
-
-// dialAhead connects to the node to which a shard is about to move. Nothing renews the lease from the freeze until that node
-// has been heard, and over a long route the lease does not last for a new connection as well.
-func (h *Holder) dialAhead(shard uint32, addr string) {
-	if addr == "" || int(shard) >= len(h.shards) || h.shards[shard].lastUse == 0 {
-		return
-	}
-	l := h.link(addr)
-	if l.conn == nil {
-		l.broke = 0 // it is wanted again: see isSuperseded
-	}
-	h.reach(l)
 }
 
 // isSuperseded reports whether l has broken, and nothing is wanted of it any more. Its node may have been reached by another address

@@ -180,7 +180,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.route(r.Routes)
 	case wire.Kind_ROUTES:
 		h.route(r.Routes)
-		h.dialAhead(r.Shard, r.NextOwner)
 	case wire.Kind_GONE:
 		h.gone(r)
 	case wire.Kind_ROOT_GONE:

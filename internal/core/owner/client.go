@@ -34,10 +34,9 @@ type Link struct {
 	lease  time.Duration // what it earned
 	refund time.Duration // how long it was certainly under way
 
-	connectTook time.Duration // as its client says
-	saysItWaits bool          // as in wire.Hello
-	relays      bool          // as in wire.Request
-	answered    reading       // its latest IT_WAITS left after this
+	saysItWaits bool    // as in wire.Hello
+	relays      bool    // as in wire.Request
+	answered    reading // its latest IT_WAITS left after this
 
 	rolls      uint32 // the number of the latest roll call when it was welcomed
 	told       uint64 // how many changes of shards it has been told of
@@ -111,7 +110,7 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 		return
 	}
 	c.link, c.generation, c.lease, l.client = l, r.Hello.Generation, lease, c
-	l.saysItWaits, l.connectTook = r.Hello.SaysItWaits, time.Duration(r.Hello.ConnectNs)
+	l.saysItWaits = r.Hello.SaysItWaits
 	c.caller, c.callerKnown = l.Caller, true
 	l.rolls = o.rolls
 	o.renew(l, r)

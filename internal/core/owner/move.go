@@ -19,34 +19,6 @@ import (
 //  1. The lock table of a shard that is not being served does not change. Nobody in it is reaped or killed, and no holder turns long.
 //  2. What was left of each client's lease when the shard was frozen counts from when it is opened.
 
-const (
-	// A client that connects sooner than this has time for that after a freeze, under the shortest lease.
-	farConnect = 50 * time.Millisecond
-	// longestForewarning is what a client needs over the longest route that is served. No client can delay a move by more.
-	longestForewarning = 3 * time.Second
-)
-
-// Forewarn tells the clients that are far away to which address a shard is about to move. It returns how long Freeze should wait,
-// so that those with transactions here can connect to that node and be welcomed. It lets other events in, as Freeze does.
-func (o *Owner) Forewarn(number int, addr string, now clock.Time) (wait time.Duration) {
-	o.begin(now)
-	work := o.newSlicer()
-	// It goes backwards, because a removal moves the last client into its place.
-	for left := len(o.clientList); left > 0; left = min(left-1, len(o.clientList)) {
-		c, effort := o.clientList[left-1], 1
-		if l := c.link; l != nil && !l.closed && l.connectTook >= farConnect {
-			reply := o.newReply(wire.Kind_ROUTES)
-			reply.Shard, reply.NextOwner = uint32(number), addr
-			o.send(l, reply)
-			if effort += messageEffort; len(c.records) > 0 {
-				wait = max(wait, 2*min(l.connectTook, longestForewarning/2))
-			}
-		}
-		work.did(effort)
-	}
-	return wait
-}
-
 // Freeze stops serving a shard and returns its state. From here on no reply renews a client's trust in it,
 // and it is only ever served again under the next epoch, here or by whoever stages the snapshot.
 func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {

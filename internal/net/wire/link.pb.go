@@ -1209,9 +1209,7 @@ type Hello struct {
 	LeaseNs    int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	WantRoutes bool   `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
 	// The client answers DOES_IT_WAIT. The calls of one that does not, as in version 0.1.0, are taken to wait.
-	SaysItWaits bool `protobuf:"varint,220,opt,name=says_it_waits,json=saysItWaits,proto3" json:"says_it_waits,omitempty"`
-	// How long this connection took to make. A client that is far away is told of a move beforehand: see Reply.next_owner.
-	ConnectNs     int64 `protobuf:"varint,304,opt,name=connect_ns,json=connectNs,proto3" json:"connect_ns,omitempty"`
+	SaysItWaits   bool `protobuf:"varint,220,opt,name=says_it_waits,json=saysItWaits,proto3" json:"says_it_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,13 +1279,6 @@ func (x *Hello) GetSaysItWaits() bool {
 	return false
 }
 
-func (x *Hello) GetConnectNs() int64 {
-	if x != nil {
-		return x.ConnectNs
-	}
-	return 0
-}
-
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=rowlock.wire.Kind" json:"kind,omitempty"`
@@ -1343,8 +1334,6 @@ type Reply struct {
 	// SERVING: the list has just the shards that have changed, with epoch 0 for those that are no longer served.
 	OnlyChanges bool     `protobuf:"varint,40,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
 	Routes      []*Route `protobuf:"bytes,19,rep,name=routes,proto3" json:"routes,omitempty"`
-	// ROUTES: shard is about to move to the node at this address, and there is time to connect to it first.
-	NextOwner string `protobuf:"bytes,304,opt,name=next_owner,json=nextOwner,proto3" json:"next_owner,omitempty"`
 	// PROBED, and the one that proved a DEADLOCK.
 	Probe    *Probe    `protobuf:"bytes,20,opt,name=probe,proto3" json:"probe,omitempty"`
 	Obstacle *Obstacle `protobuf:"bytes,25,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
@@ -1634,13 +1623,6 @@ func (x *Reply) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
-}
-
-func (x *Reply) GetNextOwner() string {
-	if x != nil {
-		return x.NextOwner
-	}
-	return ""
 }
 
 func (x *Reply) GetProbe() *Probe {
@@ -2087,7 +2069,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x1c\n" +
 	"\tunread_ms\x18\x87\x01 \x01(\rR\bunreadMs\x12!\n" +
 	"\fprobe_credit\x18I \x01(\x04R\vprobeCredit\x12\x12\n" +
-	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\xbe\x01\n" +
+	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\xa6\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -2096,9 +2078,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
 	"wantRoutes\x12#\n" +
-	"\rsays_it_waits\x18\xdc\x01 \x01(\bR\vsaysItWaits\x12\x1e\n" +
-	"\n" +
-	"connect_ns\x18\xb0\x02 \x01(\x03R\tconnectNs\"\xa8\f\n" +
+	"\rsays_it_waits\x18\xdc\x01 \x01(\bR\vsaysItWaitsJ\x06\b\xb0\x02\x10\xb1\x02\"\x90\f\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x19\n" +
@@ -2136,9 +2116,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12.\n" +
 	"\aserving\x18\x12 \x03(\v2\x14.rowlock.wire.ServedR\aserving\x12!\n" +
 	"\fonly_changes\x18( \x01(\bR\vonlyChanges\x12+\n" +
-	"\x06routes\x18\x13 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12\x1e\n" +
-	"\n" +
-	"next_owner\x18\xb0\x02 \x01(\tR\tnextOwner\x12)\n" +
+	"\x06routes\x18\x13 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12)\n" +
 	"\x05probe\x18\x14 \x01(\v2\x13.rowlock.wire.ProbeR\x05probe\x122\n" +
 	"\bobstacle\x18\x19 \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12*\n" +
 	"\x06waiter\x18\x1a \x01(\v2\x12.rowlock.wire.WaitR\x06waiter\x120\n" +
@@ -2156,7 +2134,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x11insister_has_gone\x18\x84\x02 \x01(\bR\x0finsisterHasGone\x12\x16\n" +
 	"\x06stands\x18T \x01(\bR\x06stands\x12#\n" +
 	"\rholds_nothing\x18U \x01(\bR\fholdsNothing\x12\x1b\n" +
-	"\bquestion\x18\xa1\x02 \x01(\x10R\bquestionJ\x04\b\x17\x10\x18\":\n" +
+	"\bquestion\x18\xa1\x02 \x01(\x10R\bquestionJ\x04\b\x17\x10\x18J\x06\b\xb0\x02\x10\xb1\x02\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +

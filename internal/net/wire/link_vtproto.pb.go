@@ -842,13 +842,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConnectNs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectNs))
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.SaysItWaits {
 		i--
 		if m.SaysItWaits {
@@ -920,15 +913,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.NextOwner) > 0 {
-		i -= len(m.NextOwner)
-		copy(dAtA[i:], m.NextOwner)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextOwner)))
-		i--
-		dAtA[i] = 0x13
-		i--
-		dAtA[i] = 0x82
 	}
 	if m.Question != 0 {
 		i -= 8
@@ -1935,9 +1919,6 @@ func (m *Hello) SizeVT() (n int) {
 	if m.SaysItWaits {
 		n += 3
 	}
-	if m.ConnectNs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConnectNs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2124,10 +2105,6 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Question != 0 {
 		n += 10
-	}
-	l = len(m.NextOwner)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4284,25 +4261,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SaysItWaits = bool(v != 0)
-		case 304:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConnectNs", wireType)
-			}
-			m.ConnectNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConnectNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5622,38 +5580,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Question = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 304:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextOwner", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NextOwner = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8207,25 +8133,6 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SaysItWaits = bool(v != 0)
-		case 304:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConnectNs", wireType)
-			}
-			m.ConnectNs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ConnectNs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9540,42 +9447,6 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Question = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 304:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextOwner", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.NextOwner = stringValue
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

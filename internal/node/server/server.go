@@ -165,12 +165,6 @@ func (s *Server) Open(shard int, epoch uint64, inherit bool) (err error) {
 	return err
 }
 
-// Forewarn is owner.Owner.Forewarn.
-func (s *Server) Forewarn(shard int, addr string) (wait time.Duration) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { wait = o.Forewarn(shard, addr, now) })
-	return wait
-}
-
 // Freeze is owner.Owner.Freeze or FreezeVouching, with the snapshot encoded.
 func (s *Server) Freeze(shard int, vouch bool) (_ []byte, err error) {
 	freeze := (*owner.Owner).Freeze

@@ -39,7 +39,6 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	case <-a.ctx.Done():
 		return a.ctx.Err()
 	}
-	clock.Sleep(a.ctx, a.Server.Forewarn(shard, s.Next.Addr)) // first, so that what is checked below still holds at the freeze
 	a.awaitKills(shard)
 	memory := a.memoryOf(shard)
 	if err := a.offer(shard, s, memory); err != nil {

@@ -464,38 +464,45 @@ func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 
 // The client knows the shard's next owner only once the present one names it.
 func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testing.T) {
-	moveFromFarClient(t, false)
+	suite.KnownIssue(t)
+	moveFromFarClient(t, 400*time.Millisecond, false)
+	moveFromFarClient(t, 500*time.Millisecond, false)
 }
 
 func TestNorOneThatFirstUsesTheShardJustBeforeItMoves(t *testing.T) {
 	suite.KnownIssue(t)
-	moveFromFarClient(t, true)
+	moveFromFarClient(t, 400*time.Millisecond, true)
+	moveFromFarClient(t, 500*time.Millisecond, true)
 }
 
-func moveFromFarClient(t *testing.T, late bool) {
-	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond} {
-		d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
-		from, c := d.etcd.shards[shard].owner.node, d.AddClient(holder.DefaultLease)
-		to := d.Nodes[(slices.Index(d.Nodes, from)+1)%len(d.Nodes)]
-		d.Reroute(c.Host, from.Host|to.Host, roundTrip)
-		d.run(3 * time.Second)
-		a := d.begin(c)
-		if !late {
-			d.take(a, 3, 1)
-		}
-		d.run(3 * time.Second)
-		if c.reached[to] {
-			t.Fatal("the client has a connection already")
-		}
-		var wait time.Duration
-		from.After(0, func() { wait = from.Owner.Of(shard).Forewarn(shard, to.Name, from.Clock()) })
-		d.run(time.Millisecond)
-		if d.run(wait); late {
-			d.take(a, 3, 1)
-		}
-		d.Move(shard, to, func(_, _ *Node) {})
-		if d.run(5 * time.Second); d.etcd.shards[shard].owner.node != to || a.Cause() != nil {
-			t.Errorf("at a round trip of %v the shard is at %s, and the holder has ended with %v", roundTrip, d.etcd.shards[shard].owner.node.Name, a.Cause())
-		}
+func TestNorOneOnTheLongestRouteThatIsServed(t *testing.T) {
+	suite.KnownIssue(t)
+	moveFromFarClient(t, 700*time.Millisecond, false)
+	moveFromFarClient(t, 750*time.Millisecond, false)
+}
+
+func moveFromFarClient(t *testing.T, roundTrip time.Duration, late bool) {
+	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
+	from, c := d.etcd.shards[shard].owner.node, d.AddClient(holder.DefaultLease)
+	to := d.Nodes[(slices.Index(d.Nodes, from)+1)%len(d.Nodes)]
+	d.Reroute(c.Host, from.Host|to.Host, roundTrip)
+	d.run(3 * time.Second)
+	a := d.begin(c)
+	if !late {
+		d.take(a, 3, 1)
+	}
+	d.run(3 * time.Second)
+	if c.reached[to] {
+		t.Fatal("the client has a connection already")
+	}
+	if late {
+		d.take(a, 3, 1)
+	}
+	if a.Cause() != nil {
+		t.Fatalf("at a round trip of %v the holder has ended before the move, with %v", roundTrip, a.Cause())
+	}
+	d.Move(shard, to, func(_, _ *Node) {})
+	if d.run(5 * time.Second); d.etcd.shards[shard].owner.node != to || a.Cause() != nil {
+		t.Errorf("at a round trip of %v the shard is at %s, and the holder has ended with %v", roundTrip, d.etcd.shards[shard].owner.node.Name, a.Cause())
 	}
 }

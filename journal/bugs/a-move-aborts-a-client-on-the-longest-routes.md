@@ -1,0 +1,15 @@
+# A planned move aborts a client on the longest routes, though it has connected to the next owner
+
+Ids: none (found later). State: open.
+
+**Found by** a tester of the running system.
+
+**How it showed.** While [far clients were told to connect beforehand](a-planned-move-aborts-a-far-client.md), a drain still aborted 16 of 16 idle holders at round trips of 750 ms, and 8 of 16 at 700 ms, under the default lease. None was aborted at 600 ms, without a drain, or under a lease of 4 s. That breaks P79, since routes of up to about 0.8 s are served.
+
+**Cause.** It has not been traced. By reading, the news of the move and the first answer of the next owner take more of the lease than is left.
+
+**Fix.** To connect beforehand was not enough, and nothing else has been tried. The sender could vouch for the locks until far clients have heard the next owner, much as it does during a heavy move.
+
+**Cost.** None.
+
+**Test.** `TestNorOneOnTheLongestRouteThatIsServed` in `lab/sim/world/route_test.go`. Its client has no connection to the next owner, so it passes only when both bugs are fixed.
