@@ -1,15 +1,19 @@
 # A key that is given back and locked again counts twice
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open.
 
 **Found by** a tester of the running system.
 
-**How it showed.** A transaction locked one key 21 times, with a `RollbackTo` or an `Unlock` in between. In a cycle with one that had 10 keys, the latter was the victim. That broke P42, with no fault.
+**How it showed.** A transaction locked one key 21 times, with a `RollbackTo` or an `Unlock` in between. In a cycle with one that had 10 keys, the latter was the victim. That breaks P42, with no fault.
+So it was when a transaction scanned the same 10,100 rows four times, and the other held 20,001 keys.
 
-**Cause.** To give a key back does not lower the weight (rule 25), and nothing remembered that the key had counted, unless it lay inside a range.
+**Cause.** To give a key back does not lower the weight (rule 25), and nothing remembers that the key has counted, unless it lies inside a range.
 
-**Fix.** Every key and explicit range that is given back without its weight goes into the holding's sketch (`noteGivenBack`), which already knows the keys that have counted inside ranges, and moves with its shard. The simulator then found that a grant which is taken back could take the weight of such keys with it, for good. So `takeBack` leaves the weight of those that the sketch has.
+**Fix.** One was tried, and has been undone. Every key and explicit range that was given back went into the holding's sketch, at 40 bytes each up to the budget. That weighed them exactly, but [the memory made drains fail and had bystanders refused](keys-that-were-given-back-kept-their-memory.md), which is worse.
+It also did nothing for a scan of more rows than the budget, since the sketch then has only an estimate, and that does not cap the weight of exact keys.
 
-**Cost.** A transaction that gives keys back keeps a hash of each until `Release`: 8 bytes for each of the first 1,024 in a table, and 40 for each further one up to the budget. Beyond the budget it keeps just those 8 KiB. A rollback and an unlock hash the keys that they free. While memory is short, [the known limit](asking-again-adds-weight-with-memory-full.md) applies to these keys too.
+It is left to try to keep only the sketch's 1,024 smallest hashes for such keys, and to let their estimate cap exact keys too. That is still 8 KiB for each transaction and table, so it would have to be dropped before a refusal or a heavy move.
 
-**Test.** `TestAskingAgainAddsNoWeightAfterALockHasBeenGivenBack` and `TestNorDoesAskingAgainForARange` in `internal/core/locktable/sketch_test.go`.
+**Cost.** None.
+
+**Test.** `TestAskingAgainAddsNoWeightAfterALockHasBeenGivenBack`, `TestNorDoesAskingAgainForARange`, `TestAFailedCallLeavesTheWeightOfKeysThatHadBeenGivenBack` and `TestNorDoesScanningMoreRowsThanTheBudgetAgain` in `internal/core/locktable/sketch_test.go`.

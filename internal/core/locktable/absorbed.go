@@ -7,8 +7,8 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// An exact key has added to its transaction's weight. When its record goes and that weight stays, it must go into the sketch
-// as one that has counted. That happens when a range absorbs it, and when it is given back.
+// An exact key has added to its transaction's weight. When its record goes and a range still holds it, it must go into the sketch
+// as one that has counted. That happens when a range absorbs it, and when an upgrade inside a range is given back.
 //
 // Under a raised budget one range can absorb millions, and one part can give back as many, too many for one step. The claims that have the others form a backlog.
 // They are dropped like any, so they block nobody, but stay in their indexes until Work has noted their keys. A key that is named meanwhile is found there.
@@ -138,49 +138,54 @@ func (s *Shard) endBacklog(k *sketch, from int) {
 	}
 }
 
-// hashesToRemember returns what noteGivenBack needs of a held claim. A range weighs two, and has a hash for each.
-func (c *claim) hashesToRemember() []uint64 {
-	switch {
-	case c.holding.sketch.isCapping() || c.kind == coarseRange:
+// keysInRanges returns the keys of a held claim, ascending, if noteLeftInRange may have a use for them.
+func (c *claim) keysInRanges() []keyspace.Key {
+	if !c.holding.remembersKeysInRanges() {
 		return nil
-	case c.kind == explicitRange:
-		return hashesOfRange(c.span)
 	}
-	return hashesOf(c.appendKeys(nil))
+	return sorted(c.appendKeys(nil))
 }
 
-func hashesOf(keys []keyspace.Key) []uint64 {
-	hashes := make([]uint64, len(keys))
+func (h *holding) remembersKeysInRanges() bool {
+	return h.tally.entries() > h.tally.keys.all() && !h.sketch.isCapping()
+}
+
+// noteLeftInRange follows when h has given back records of the ascending keys, and keeps their weight. Its ranges up to level stay.
+func (s *Shard) noteLeftInRange(h *holding, keys []keyspace.Key, level uint32) {
+	if len(keys) == 0 || !h.remembersKeysInRanges() {
+		return
+	}
+	p, inRange := keysPiece(keys, keyspace.Exclusive), make([]bool, len(keys))
+	for i := range h.table.held {
+		h.table.held[i].ranges.meet(p, own(h), func(c *claim, at keyspace.Range) step {
+			for from, to := within(keys, at); from < to && c.level <= level; from++ {
+				inRange[from] = true
+			}
+			if !slices.Contains(inRange, false) {
+				return stop
+			}
+			return next
+		})
+	}
+	var hashes []uint64
 	for i, key := range keys {
-		hashes[i] = hashOf(key)
+		if inRange[i] {
+			hashes = append(hashes, hashOf(key))
+		}
 	}
-	return hashes
+	s.addCounted(h, hashes, &h.tally, h.tally.twice)
+	s.boundSketch(h)
 }
 
-func hashesOfRange(r keyspace.Range) []uint64 {
-	hash := keyspace.Mix(hashOf(r.Lo) + 1)
-	hash = keyspace.Mix(hash ^ hashOf(r.Hi))
-	return []uint64{hash, keyspace.Mix(hash + 1)}
-}
-
-// noteGivenBack follows when h has given back records, and keeps their weight (rule 25). To ask for them again must then add none (rule 14).
-func (s *Shard) noteGivenBack(h *holding, hashes []uint64) {
-	if len(hashes) > 0 && !h.sketch.isCapping() {
-		s.addCounted(h, hashes, &h.tally, h.tally.twice)
-		s.boundSketch(h)
-	}
-}
-
-// notInSketch returns the other keys of some claims, ascending, if the sketch has any of their keys or ranges.
+// notInSketch returns the other keys of some claims, ascending, if the sketch has any of their keys.
 func (h *holding) notInSketch(claims []*claim) (unknown []keyspace.Key, someKnown bool) {
 	if !h.sketch.isWhole() {
 		return nil, false
 	}
 	for _, c := range claims {
-		someKnown = someKnown || c.kind == explicitRange && h.sketch.has(hashesOfRange(c.span)[1])
 		unknown = c.appendKeys(unknown)
 	}
 	all := slices.Compact(sorted(unknown))
 	unknown = h.appendRemembered(all[:0], all, false)
-	return unknown, someKnown || len(unknown) < len(all)
+	return unknown, len(unknown) < len(all)
 }

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"weak"
 
@@ -269,17 +270,17 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 		if hard := p.revocable || p.pinned; hard && h.table.waiters > 0 {
 			h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 		}
-		var hashes []uint64
+		var keys []keyspace.Key
 		switch {
-		case uncounts:
+		case uncounts || !h.remembersKeysInRanges():
 		case noted < mostNoted || c.kind != exactKeys:
-			hashes = c.hashesToRemember()
-			noted += len(hashes)
+			keys = c.keysInRanges()
+			noted += len(keys)
 		default:
 			s.addToBacklog(h, c, keyspace.AllKeys)
 		}
 		s.uncountAndLetGo(h, c)
-		s.noteGivenBack(h, hashes)
+		s.noteLeftInRange(h, keys, math.MaxUint32)
 	}
 	s.settleDoubts(h)
 	if uncounts {

@@ -11,7 +11,7 @@ import (
 
 // A key that is named inside a range of its own transaction adds to its weight (rule 14), or a settlement would stop gaining any.
 // To ask for it again must not (rule 1), but a range cannot tell a new key from an old one. So a holding keeps a sketch:
-// the hashes of the keys that its ranges have taken in, or that it has given back. It has them all while they and the exact keys are within the budget.
+// the hashes of the keys that its ranges have taken in. It has them all while they and the exact keys are within the budget.
 // Beyond that it keeps the sketchSize smallest, and how small those are says how many distinct keys there have been, to about 3%.
 //
 // That estimate only caps the count, and with a margin of many times its error. So a job that names each key once is weighed exactly.
@@ -224,14 +224,10 @@ func (s *Shard) noteNamed(h *holding, a *ask, p *plan) {
 	}
 }
 
-// noteUpgradesInRange must come before p is carried out. A key that has been named inside a range, or given back, is not new when it
-// comes to be held exact. Nor is a range that has been given back.
+// noteUpgradesInRange must come before p is carried out. A key that has been named inside a range is not new when it comes to be held exact.
 func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
 	if !h.sketch.isWhole() {
 		return
-	}
-	if p.addRange && h.sketch.has(hashesOfRange(a.span)[1]) {
-		p.locked -= 2
 	}
 	var fresh keyCount
 	var known []keyspace.Key

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -40,9 +41,9 @@ func (s *Shard) rollBack(h *holding, level uint32, effort int) int {
 				h.noteLapse(&piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind})
 				effort -= c.len()
 			}
-			hashes := c.hashesToRemember()
-			effort -= s.uncountAndLetGo(h, c) + len(hashes)
-			s.noteGivenBack(h, hashes)
+			keys := c.keysInRanges()
+			effort -= s.uncountAndLetGo(h, c) + len(keys)
+			s.noteLeftInRange(h, keys, level)
 		} else {
 			h.topLevel = max(h.topLevel, c.level) // a rollback to an earlier level may have been left unfinished
 		}
@@ -111,7 +112,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 			gone = append(gone, records[0].key)
 		}
 		lost := keysPiece(sorted(gone), c.mode)
-		if !h.sketch.isCapping() {
+		if h.remembersKeysInRanges() {
 			unlocked = append(unlocked, gone...)
 		}
 		if h.noteUnlock(&lost, keys); len(gone) == c.len() {
@@ -122,7 +123,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 	}
 	s.settleDoubts(h)
 	s.recountKeys(h, keys, before)
-	s.noteGivenBack(h, hashesOf(unlocked))
+	s.noteLeftInRange(h, sorted(unlocked), math.MaxUint32)
 	s.noteLoss(h)
 	s.reconcile()
 	return true
