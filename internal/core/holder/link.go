@@ -220,7 +220,7 @@ func (h *Holder) receiveFor(t *Txn, l *Link, r *wire.Reply) {
 		h.wantedBy(t, r)
 	case wire.Kind_PROBED:
 		h.tellKept(t)
-		h.probed(t, r.Probe)
+		h.relayProbe(t, r.Probe)
 	}
 }
 

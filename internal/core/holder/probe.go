@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
@@ -54,11 +51,7 @@ func (h *Holder) member(t *Txn) *wire.Member {
 // notified handles an owner's word that t blocks someone.
 func (h *Holder) notified(t *Txn, fresh bool) {
 	h.letInBlocker(t)
-	self := h.member(t)
-	if self != nil && t.RelayedProbe != nil {
-		t.RelayedProbe(nil, nil)
-	}
-	switch {
+	switch self := h.member(t); {
 	case self == nil:
 	case fresh:
 		h.sendProbe(t, t.tracker.Start(self, true, h.now))
@@ -93,34 +86,6 @@ func (h *Holder) startProbes(gap time.Duration) {
 			share -= cost
 			h.sendProbe(t, p)
 		}
-	}
-}
-
-// probed passes p on, unless that would say that t still waits and only another process knows.
-// A search that comes home says so if its origin is the victim, since the confirmation will not pass there again.
-func (h *Holder) probed(t *Txn, p *wire.Probe) {
-	if t.RelayedProbe != nil && p != nil && !p.Soft {
-		if self := h.member(t); self != nil {
-			isHome := deadlock.IDOf(p.Origin) == deadlock.IDOf(self.Id)
-			if p.Confirmation != nil || isHome && (p.Target == nil || deadlock.Weaker(self, p.Target)) {
-				var waiting *Call // a search does not say by which call it left
-				if r := t.request(p.Hop.GetCall()); p.Confirmation != nil && r != nil && r.call != nil && r.waits() {
-					waiting = r.call
-				}
-				t.RelayedProbe(proto.CloneOf(p), waiting)
-				return
-			}
-			t.RelayedProbe(nil, nil) // its confirmation may follow, and the owner's next round would be late for that
-		}
-	}
-	h.relayProbe(t, p)
-}
-
-// PassOn goes on with a probe that was given to Txn.RelayedProbe, unless its call has stopped waiting.
-func (h *Holder) PassOn(t *Txn, p *wire.Probe, now clock.Time) {
-	h.now = now
-	if h.txns[t.Seq] == t {
-		h.relayProbe(t, p)
 	}
 }
 

@@ -318,7 +318,6 @@ func (h *Holder) sendFor(br *branch, out *wire.Request) {
 	if s := br.shard; s.bound {
 		out.Txn, out.Shard, out.Epoch = br.txn.Seq, s.number, s.epoch
 		out.KeptBack = br.txn.RelayedQuestion != nil // for its caller, the call may have returned before it got here
-		out.Relayed = br.txn.RelayedAsks != nil && br.txn.RelayedAsks()
 		if out.Op == h.gathering {
 			h.gather(s.link, br.txn, out)
 		} else {

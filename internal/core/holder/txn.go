@@ -31,12 +31,7 @@ type Txn struct {
 	// RelayedQuestion is told when an owner asks whether a call still waits, which only that process knows. It must not block.
 	// The answer is Holder.SayItWaits.
 	RelayedQuestion func(Question, *Call)
-	// RelayedProbe is given the probes that vouch for a wait, which go on at Holder.PassOn. With nil it is only told that one may come.
-	// The call is the one that waits, or nil if it may be any. It must not block.
-	RelayedProbe func(*wire.Probe, *Call)
-	// RelayedAsks reports whether that process can be asked at all.
-	RelayedAsks func() bool
-	Data        any // the caller's
+	Data            any // the caller's
 
 	branches  []*branch  // not yet confirmed as released
 	index     *index     // of those, once they are many
@@ -446,14 +441,6 @@ func (h *Holder) endGraceIfOver(t *Txn) (over bool) {
 		h.takeLocks(t)
 	}
 	return over
-}
-
-// GiveUpTelling says that the process for which an aborted transaction is relayed has been silent for the default lease,
-// and trusts no lock after the given time. Like a client that cannot be told, it gets no time to undo beyond that (rule 15).
-func (h *Holder) GiveUpTelling(t *Txn, until clock.Time) {
-	if t.err != nil && t.err != errReleased {
-		t.releaseAt = min(t.releaseAt, until)
-	}
 }
 
 // Told says that the process for which an aborted transaction is relayed is in touch, and is being told. Its time to undo begins.

@@ -35,7 +35,6 @@ type Link struct {
 	refund time.Duration // how long it was certainly under way
 
 	saysItWaits bool    // as in wire.Hello
-	relays      bool    // as in wire.Request
 	answered    reading // its latest IT_WAITS left after this
 
 	rolls      uint32 // the number of the latest roll call when it was welcomed
@@ -141,7 +140,6 @@ func (o *Owner) renew(l *Link, r *wire.Request) {
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
 	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(-unheard)), false
 	l.client.inquired = 0
-	l.relays = l.relays || r.Relayed
 	l.refund = min(late, mostRefund)
 }
 

@@ -186,14 +186,13 @@ func (o *Owner) needsRollCall(j *SweepJob, was *wire.Sighting, w *waitingCall) b
 // attendance reports whether a call has waited at a time when all the edges of its cycle had been gathered, and whether that is known yet.
 // Nothing but its client's word shows that: whatever else a slow link delivers may have left before the call returned.
 // The victim's client gives its word by accepting the verdict, so it may be enough that it is in touch.
-// A node of the public API asks its caller only for a roll call.
 //
 // No sweep waits for an overloaded link. In a flood there always is one, and every other cycle would wait with it.
 func (o *Owner) attendance(j *SweepJob, was *wire.Sighting, rec *record) (waited, known bool) {
 	c, w, roll := rec.client, rec.waitingCall(was.Hop.Call), o.firstRoll(j, was)
 	over, inTouch := o.now.Sub(j.began) >= c.rollPatience() || c.credit.overloaded(o.now), o.now.Sub(w.link.heard) < rollPatience
 	switch {
-	case w.answered >= roll, over && inTouch && was.OfVictim && o.mayTellUnasked(c) && !w.link.relays:
+	case w.answered >= roll, over && inTouch && was.OfVictim && o.mayTellUnasked(c):
 		return true, true
 	case !over:
 		return false, false

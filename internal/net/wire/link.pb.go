@@ -780,8 +780,6 @@ type Request struct {
 	WaitsAt *Position `protobuf:"bytes,222,opt,name=waits_at,json=waitsAt,proto3" json:"waits_at,omitempty"`
 	// It has waited for the link's window, or comes from a caller of the public API, so its call may have returned before it was sent.
 	KeptBack bool `protobuf:"varint,221,opt,name=kept_back,json=keptBack,proto3" json:"kept_back,omitempty"`
-	// Its client is a node of the public API that can ask its caller whether a call still waits, but does not for a verdict.
-	Relayed bool `protobuf:"varint,304,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// IT_WAITS: repeats the inquiry.
 	Inquiry *Inquiry `protobuf:"bytes,220,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	Hello   *Hello   `protobuf:"bytes,18,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -1112,13 +1110,6 @@ func (x *Request) GetWaitsAt() *Position {
 func (x *Request) GetKeptBack() bool {
 	if x != nil {
 		return x.KeptBack
-	}
-	return false
-}
-
-func (x *Request) GetRelayed() bool {
-	if x != nil {
-		return x.Relayed
 	}
 	return false
 }
@@ -2012,7 +2003,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aInquiry\x12+\n" +
 	"\x06holder\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06holder\x12#\n" +
 	"\rholders_clock\x18\x02 \x01(\x10R\fholdersClock\x12\x14\n" +
-	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xe5\v\n" +
+	"\x05asked\x18\x03 \x01(\x10R\x05asked\"\xd2\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -2055,8 +2046,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bobstacle\x18\" \x01(\v2\x16.rowlock.wire.ObstacleR\bobstacle\x12&\n" +
 	"\x04root\x18< \x01(\v2\x12.rowlock.wire.RootR\x04root\x122\n" +
 	"\bwaits_at\x18\xde\x01 \x01(\v2\x16.rowlock.wire.PositionR\awaitsAt\x12\x1c\n" +
-	"\tkept_back\x18\xdd\x01 \x01(\bR\bkeptBack\x12\x19\n" +
-	"\arelayed\x18\xb0\x02 \x01(\bR\arelayed\x120\n" +
+	"\tkept_back\x18\xdd\x01 \x01(\bR\bkeptBack\x120\n" +
 	"\ainquiry\x18\xdc\x01 \x01(\v2\x15.rowlock.wire.InquiryR\ainquiry\x12)\n" +
 	"\x05hello\x18\x12 \x01(\v2\x13.rowlock.wire.HelloR\x05hello\x12\x16\n" +
 	"\x06shards\x18\x13 \x03(\rR\x06shards\x12)\n" +
@@ -2069,7 +2059,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06unread\x18F \x01(\rR\x06unread\x12\x1c\n" +
 	"\tunread_ms\x18\x87\x01 \x01(\rR\bunreadMs\x12!\n" +
 	"\fprobe_credit\x18I \x01(\x04R\vprobeCredit\x12\x12\n" +
-	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 \"\xa6\x01\n" +
+	"\x04also\x18H \x01(\fR\x04alsoJ\x04\b\x10\x10\x11J\x04\b\x16\x10\x17J\x04\b\x1f\x10 J\x06\b\xb0\x02\x10\xb1\x02\"\xa6\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +

@@ -84,11 +84,6 @@ func (r *Routes) Add(request *Charge) {
 // SharesConnection reports whether two requests came on the same connection.
 func (c *Charge) SharesConnection(other *Charge) bool { return c.account.route == other.account.route }
 
-// EndWith reports whether the latest is the connection of a request.
-func (r *Routes) EndWith(request *Charge) bool {
-	return len(r.conns) > 0 && r.conns[len(r.conns)-1] == request.account.route
-}
-
 // HeardThrough is Charge.HeardThrough for all of them. It asks each, so that they find out at the same time.
 func (r *Routes) HeardThrough(t clock.Time) bool {
 	all := true

@@ -221,9 +221,6 @@ func (c *openCall) hasReturned() bool {
 
 func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *openCall {
 	c := &openCall{cancelled: ctx.Err, charge: callers.ChargeOf(ctx), returned: make(chan struct{})}
-	if c.charge.ShowsDelivery() {
-		s.canBeAsked.Store(true)
-	}
 	for _, r := range requests {
 		c.tables = append(c.tables, r.Table)
 	}

@@ -37,9 +37,7 @@ type session struct {
 	knows     atomic.Bool  // that it is a victim
 	heldBack  atomic.Int64 // the clock.Time until which an answer was last held back
 
-	questions  questions
-	canBeAsked atomic.Bool                    // it has made a call on a connection that answers pings
-	silent     atomic.Pointer[callers.Charge] // that of the line for which a probe has stopped waiting, or nil
+	questions questions
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
@@ -87,8 +85,6 @@ func (s *session) relay(txn *rowlock.Txn) {
 	state.RelayedLease = func() clock.Time { return clock.Time(s.keptUntil.Load()) }
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
 	state.RelayedQuestion = s.noteQuestion
-	state.RelayedProbe = s.holdProbe
-	state.RelayedAsks = s.canBeAsked.Load
 }
 
 // resume returns the session that a request names, and renews its lease.

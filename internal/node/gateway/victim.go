@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
@@ -23,9 +22,6 @@ func (s *session) keepAsVictim() { s.keptUntil.Store(int64(clock.Now().Add(holde
 
 // tell is for a request that is about to be answered with the deadlock.
 func (s *session) tell(ctx context.Context, inKeepAlive bool) {
-	if silent := s.silent.Load(); silent != nil {
-		s.giveUpTelling(silent)
-	}
 	switch charge := callers.ChargeOf(ctx); {
 	case s.acknowledges || s.knows.Load():
 	case charge.ShowsDelivery():
@@ -33,21 +29,6 @@ func (s *session) tell(ctx context.Context, inKeepAlive bool) {
 	case inKeepAlive:
 		s.told()
 	}
-}
-
-// giveUpTelling is for a victim whose caller has been waited for already. Its time to undo on top of that would keep the others
-// waiting for over 2 s. Nothing is promised after an abort, so its locks outlast its trust.
-// A request on the silent connection counts for nothing, since its caller does not hear there.
-func (s *session) giveUpTelling(silent *callers.Charge) {
-	s.mu.Lock()
-	left := time.Until(s.promised)
-	if !s.routes.EndWith(silent) {
-		left = max(left, time.Until(s.expires)-s.lease+holder.DefaultLease)
-	}
-	s.mu.Unlock()
-	d, state := driver.Unwrap(s.txn)
-	until := clock.Now().Add(left)
-	d.With(func(h *holder.Holder, _ clock.Time) { h.GiveUpTelling(state, until) })
 }
 
 // told begins a victim's time to undo.
