@@ -176,13 +176,18 @@ export class Txn {
   }
 
   // A node that is only cut off keeps the locks for the whole lease, so it is worth asking for that long. But nobody waits for
-  // that: if the node is dead, no answer will come. Closing the connection ends the attempts, and they keep no process alive.
+  // that: if the node is dead, no answer will come. Closing the connection ends the attempts, and a process can exit between two rounds of them.
   #release(): Promise<void> {
     this.#releasing = true;
     return new Promise((resolve, reject) => {
-      const giveUp = () => reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
+      let inBackground = false;
+      const giveUp = () => {
+        inBackground = true;
+        reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
+      };
+      const ask = () => this.#askToRelease();
       const timer = setTimeout(giveUp, 2 * patienceMs);
-      this.#insist(() => this.#askToRelease(), { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
+      this.#insist(() => (inBackground ? inNextRound(ask) : ask()), { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
     });
   }
 
@@ -358,3 +363,18 @@ export class Txn {
 }
 
 const nameOf = ({ table, sharded }: Message): string => (sharded ? `${table} (sharded)` : table);
+
+// A call that is out keeps the process alive, and attempts that each kept their own time would always overlap. So those that
+// nobody waits for go out together, also to different nodes, and each round is followed by a pause in which the process can exit.
+const round: Promise<void>[] = [];
+let nextRound: Promise<void> | undefined;
+
+async function inNextRound(attempt: () => Promise<void>): Promise<void> {
+  await (nextRound ??= Promise.allSettled(round.splice(0)).then(async () => {
+    await sleep(50, undefined, { ref: false });
+    nextRound = undefined;
+  }));
+  const outcome = attempt();
+  round.push(outcome);
+  return outcome;
+}

@@ -595,6 +595,19 @@ func TestATypeScriptReleaseInTheBackgroundLeavesADeadConnection(t *testing.T) {
 		console.log('ok');`)
 }
 
+func TestTypeScriptReleasesInTheBackgroundLetTheProcessExit(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txns = await Promise.all([1, 2, 3].map(() => client.begin({ leaseMs })));
+		const cutOff = () => (freeze(), sockets.forEach((socket) => socket.unref()));
+		cutOff();
+		balancer.on('connection', cutOff).unref();
+		await Promise.allSettled(txns.map((txn, i) => sleep(i * 400).then(() => txn.release())));
+		process.once('beforeExit', () => console.log('ok'));
+		await sleep(10_000, undefined, { ref: false });
+		console.log('the process still runs');`)
+}
+
 func TestTypeScriptsCloseReleasesThoughItsConnectionIsDead(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `
