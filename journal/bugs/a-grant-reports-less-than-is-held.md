@@ -10,6 +10,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** See `holder/report.go`. All requests for a table get the answer with the highest fence. A request without keys peeks at its owner, if the transaction has locks in that shard. The client reports the locks on a sharded table from its own list. The protocol is unchanged.
 
+The requests of one table also get the same fence, that of the part which was granted last. At first each kept its own. A test with real processes then saw a concurrent call's grant with a fence between the two, and without the range that the lower one reported.
+
 **Cost.** A call for no keys takes a round trip if its transaction has locks in that table's shard, and waits for that shard like any other call.
 
 **Test.** `TestEveryGrantOfALockAllReportsWhatIsHeldAfterTheWholeCall`, `TestACallForNoKeysReportsWhatIsHeld` and `TestAGrantReportsTheLockOnAShardedTable` in `lab/sim/world/grant_test.go`.

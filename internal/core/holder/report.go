@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // Each grant of a call reports what its transaction holds in that table once the whole call has been granted.
@@ -49,6 +50,10 @@ func (c *Call) reportLatest(a *ask) {
 	}
 	if latest != nil {
 		a.Entries, a.Ranges, a.RangeModes = latest.entries, latest.ranges, latest.modes
+	}
+	// Of a transaction's grants in a table, that with the highest fence tells what it holds last. The keys of a were held then too.
+	if latest != nil && c.op == wire.Op_LOCK && a.Fence != 0 {
+		a.Fence = latest.fence
 	}
 }
 

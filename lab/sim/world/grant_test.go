@@ -44,6 +44,10 @@ func TestEveryGrantOfALockAllReportsWhatIsHeldAfterTheWholeCall(t *testing.T) {
 	for i := range 3 {
 		wantReport(t, "a request", c.Grant(i), 2, keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(105_999)})
 	}
+	// Another call's grant may have a fence between those of the parts, and then must not seem to be the later news.
+	if first, last := c.Grant(0).Fence, c.Grant(2).Fence; first != last {
+		t.Errorf("the same report has the fences %d and %d", first, last)
+	}
 }
 
 func TestACallForNoKeysReportsWhatIsHeld(t *testing.T) {
