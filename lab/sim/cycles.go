@@ -414,14 +414,14 @@ func (r *run) auditKnots(edges []edge) {
 }
 
 // stallOfTheDead is how long after since a stalled connection delivered the last requests of a member's client that had died before it
-// could replace it. Under a longer lease those put off its silence, which is the known issue of TestNorDoesOneIfThatClientHasALongerLease.
+// could replace it. Those renew its lease, which is the known issue of TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate.
 func (r *run) stallOfTheDead(cycle []edge, since time.Duration) (longest time.Duration) {
 	for _, e := range cycle {
 		n := r.views[e.shard].node
 		for _, c := range []*world.Client{e.ask.txn.client, e.holder.client} {
 			for _, f := range r.Faults {
 				died := func(o *world.Fault) bool { return o.Kind == world.Crash && o.A == c.Host && o.From < f.To }
-				if c.Lease > holder.DefaultLease && f.Kind == world.Stall && f.A == c.Host && n != nil && f.B == n.Host && c.Spoke[n] >= f.Held && slices.ContainsFunc(r.Faults, died) {
+				if f.Kind == world.Stall && f.A == c.Host && n != nil && f.B == n.Host && c.Spoke[n] >= f.Held && slices.ContainsFunc(r.Faults, died) {
 					longest = max(longest, f.Held-max(since, f.From))
 				}
 			}

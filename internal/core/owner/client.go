@@ -70,9 +70,7 @@ type client struct {
 	lateAt      clock.Time // when a sweep last waited in vain for its answer
 	inquired    clock.Time // when it was first asked whether a call waits since it was last heard, or 0
 	itsClock    clock.Remote
-	arrived     clock.Time // when its latest request did
-	stallEnds   clock.Time // until then a late request is put down to a stall
-	credit      *credit    // of its latest link
+	credit      *credit // of its latest link
 	tally       *tally
 	untold      [changed]untoldLine  // by reason
 	placeBytes  int64                // the lock memory that its places take
@@ -131,26 +129,11 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 // renew lets a client that cannot hear run out of lease like one that cannot speak. It may hold locks that it
 // was never told of, and no probe gets through it, so nothing else would end a cycle that it is on.
 func (o *Owner) renew(l *Link, r *wire.Request) {
-	late, stale := l.client.itsClock.Note(clock.Time(r.Sent), o.now), time.Duration(0)
-	if r.Sent != 0 {
-		stale = l.client.noteArrival(late, o.now)
-	}
-	unheard := time.Duration(max(0, r.UnheardNs))
-	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-max(unheard, stale)
+	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
 	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
-	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(-unheard)), false
+	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(l.lease-l.client.lease)), false
 	l.client.inquired = 0
-	l.refund = min(late, mostRefund)
-}
-
-// noteArrival returns how much less lease a request earns because a stall has held it up: its client may have died meanwhile.
-// A live one loses nothing by that, since it counts its own lease from when it sent the request, and mostRefund at the most.
-//
-// Safety does not rest on this, for the reply promises that much less. It applies only just after a time in which nothing arrived,
-// because all requests seem late for minutes once a route has grown slow, or the client's clock has stood still.
-func (c *client) noteArrival(late time.Duration, now clock.Time) (stale time.Duration) {
-	c.stallEnds, c.arrived = max(c.stallEnds, now.Add(min(now.Sub(c.arrived), late, c.lease, wire.DefaultLease))), now
-	return max(0, min(late, c.stallEnds.Sub(now))-mostRefund)
+	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)
 }
 
 // A client counts its lease from when it sent a request, so a queue here would come out of the time that it has for a break.
