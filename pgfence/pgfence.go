@@ -134,12 +134,14 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 const mostReads = 8
 
 // read has a statement of its own for the columns. The stamping may wait for an earlier holder's commit, and sees no other row of that.
+// An id that is given twice counts once. IS TRUE keeps that from becoming a join, for which a generic plan would take a nested loop.
 func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, scan pgx.RowToFunc[Row]) (found []Row, err error) {
 	var batch pgx.Batch
 	batch.Queue(openGuard, s.table.Name, "UPDATE")
 	batch.Queue(fmt.Sprintf(`with stamped as (update %s set fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, false) from %s returning rowlock_own(rowlock_n))
 		select count(*) from stamped`, s.table.Name, s.rows(1)), s.ids, s.fences)
-	batch.Queue(fmt.Sprintf(`with stamped as (select %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine and rowlock_n in (select min(n) from unnest(%[4]s) with ordinality as ids(id, n) group by id))
+	batch.Queue(fmt.Sprintf(`with stamped as (select %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine
+			and (rowlock_n in (select min(n) from unnest(%[4]s) with ordinality as ids(id, n) group by id)) is true)
 		select %[3]s from stamped order by rowlock_n`, s.table.Name, s.rows(1), columns, s.keys(1)), s.ids, s.fences,
 	).Query(func(rows pgx.Rows) (err error) {
 		found, err = pgx.CollectRows(rows, scan)

@@ -475,6 +475,27 @@ var scenes = map[string]func(bank){
 			b.Errorf("got %v for a row that each try misses", err)
 		}
 	},
+	"a read of thousands of rows takes about as long under a generic plan": func(b bank) {
+		b.exec("insert into accounts select id, 0 from generate_series(21, 100000) id; analyze accounts")
+		var ids []int64
+		for id := range int64(9000) {
+			ids = append(ids, id+1)
+		}
+		under := func(plans string) time.Duration {
+			tx, err := b.db.Begin(b.Context())
+			b.must(err)
+			defer tx.Rollback(b.Context())
+			_, err = tx.Exec(b.Context(), "set local plan_cache_mode = "+plans)
+			b.must(err)
+			grant, began := b.grant(ids...), time.Now()
+			_, _, err = pgfence.Read(b.Context(), tx, accounts, grant, ids, "balance", pgx.RowTo[int64])
+			b.must(err)
+			return time.Since(began)
+		}
+		if custom, generic := under("force_custom_plan"), under("force_generic_plan"); generic > time.Second+5*custom {
+			b.Errorf("it took %v, and %v under a plan of its own", generic, custom)
+		}
+	},
 	"an id that is given twice is an error at once": func(b bank) {
 		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1, 1}, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
 			b.Errorf("got %v, want no row", err)
