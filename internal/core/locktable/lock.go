@@ -357,11 +357,16 @@ func (s *Shard) LockAvailable(t *Txn, r *Request, limit int) (picked []int, res 
 func (s *Shard) pick(h *holding, r *Request, limit int, mayCoarsen bool) (picked []int) {
 	limits, after, a := s.config.Limits(r.Table), h.tally, r.ask()
 	s.inquiry++
-	// One search for all, since each passes every reader's range over its keys.
-	inOrder := sorted(slices.Clone(r.Keys))
-	has, _ := s.alreadyHeld(h, &a, inOrder)
-	has = slices.Clone(has)
-	for i := 0; i < len(r.Keys) && len(picked) < limit; i++ {
+	// A search for what h holds passes every reader's range once, and every reader of each key. So it takes more candidates each time.
+	var inOrder []keyspace.Key
+	var has []possession
+	for i, searched := 0, 0; i < len(r.Keys) && len(picked) < limit; i++ {
+		if i == searched {
+			searched += min(max(i, limit), len(r.Keys)-i)
+			inOrder = sorted(slices.Clone(r.Keys[i:searched]))
+			has, _ = s.alreadyHeld(h, &a, inOrder)
+			has = slices.Clone(has)
+		}
 		key, held := r.Keys[i:i+1], possession(0)
 		if has != nil {
 			held = has[below(inOrder, key[0])]

@@ -185,6 +185,15 @@ func TestLargeLockAvailableUnderManyReadersRanges(t *testing.T) {
 	}
 }
 
+func TestLargeLockAvailableLooksAtNoMoreCandidatesThanItNeeds(t *testing.T) {
+	runLarge(t, 2, 2, 10_000, func(l *large) {
+		candidates, caller, c := l.scattered(100), l.begin(l.Clients[1]), new(holder.Call)
+		l.holders(2000, keyspace.Shared, func() []keyspace.Key { return candidates })
+		l.await(nil, l.lock(caller, 0, keyspace.Shared, l.scattered(100)...))
+		l.await(nil, l.start(caller, c, c.SetAvailable(l.Shards, 0, keyspace.Shared, 1, candidates)))
+	})
+}
+
 // Both have read a row, and one waits to write it together with a batch. The other passes it, at every key of that batch.
 // These calls are larger than the others here, so that a step which grows with the square of one passes the bound.
 func TestLargeBatchPassesAWaiterForTheSameKeys(t *testing.T) {
