@@ -1,6 +1,6 @@
 # Hundreds of cycles through a replacement that keeps gaps cost their clients their leases
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed under the default budget, and open under a raised one.
 
 **Found by** a tester of the running system.
 
@@ -14,6 +14,8 @@ That stands until the next look, or until a search for held gaps would be shown 
 
 To keep the plan until any holder of the table changes was weighed. Each victim's release is such a change.
 
+**What is open.** A second tester had five workers come and go in the lowest gaps, under a budget of 300,000. Of 700 transactions on cycles, 483 to 633 lost their lease in four runs of four. Before the fix for the false victim, that happened in one of four. That fix stays, since a false victim is worse and needed no raised budget. An edge may need no new plan if its gap lies beyond all that the search is shown, which has not been tried.
+
 **Cost.** The plan's ranges are charged to lock memory, and with none left each edge to a gap is planned. A change among the first few hundred holders of gaps still costs one plan at the next such edge.
 
-**Test.** `TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned` in `internal/core/locktable/policy_test.go`. `TestAnEdgeToAGapStandsOnlyIfANewPlanWouldCloseIt` compares the plan that is kept with a new one.
+**Test.** `TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned` in `internal/core/locktable/policy_test.go`. `TestAnEdgeToAGapStandsOnlyIfANewPlanWouldCloseIt` compares the plan that is kept with a new one. `TestTrafficInItsLowestGapsDoesNotHaveEachEdgeOfAReplacementPlanned` shows what is open.

@@ -574,6 +574,29 @@ func (r *rig) isPlannedBy(f func()) bool {
 }
 
 // Rules 11 and 12. A plan goes through all the job's keys, and one for each edge made the owner too late to renew leases.
+func TestTrafficInItsLowestGapsDoesNotHaveEachEdgeOfAReplacementPlanned(t *testing.T) {
+	suite.KnownIssue(t)
+	const budget, holders = 10_000, 1000
+	r := newRig(t, budget, 1<<30).withoutGates()
+	r.limits.KeepGaps = true
+	job := r.open(Granted, keysEvery(10, 0, 10*budget-10)...)
+	var others []*Txn
+	for _, key := range keysEvery(10, 5*budget+5, 5*budget+10*holders-5) {
+		others = append(others, r.open(Granted, key))
+	}
+	r.want(Waiting, r.lock(job, keyspace.Exclusive, keysEvery(10, 10*budget, 10*(budget+holders)-10)...))
+	plans := 0
+	for i, other := range others[:20] {
+		r.finish(other)
+		if r.isPlannedBy(func() { job.EdgeTo(others[holders-1-i], 0) }) {
+			plans++
+		}
+	}
+	if plans > 1 {
+		t.Errorf("20 edges have taken %d plans", plans)
+	}
+}
+
 func TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned(t *testing.T) {
 	const budget, holders = 10_000, 1000
 	for name, first := range map[string]int64{"keys that it names": 10 * budget, "gaps that it closes": 5*budget + 5} {
