@@ -278,3 +278,40 @@ The second readers judged three changes to the contract.
 | 12 | A cycle through a silent client's part has a victim like any other. | **It promises more than `2084564a` does.** A cycle of two such parts had no victim, and neither had one whose `LockAll` had given back the later part, each in 12 of 12 scenes. Rule 2 still says without exception that a part is given back, and rule 14 does not mention the member that is passed over. The replaced test is stricter and sound. But the project's checker and simulator are looser here than the journal and the code. |
 
 The reader of the lock table's fixes also rejected three changes to the project's own checks as too loose: `mayHaveBeenOutBeside`, the history called "stale replacement", and `faultDelaysAnswer`. All three were then narrowed, and another reader confirmed that. That reader also confirmed the new sentences of rules 2 and 14, and narrowed two new excuses of the simulator.
+
+## Checked again after the third round of testers
+
+People who wrote none of the code ran the unchanged checker, with no excuses. The figures are from their reports.
+
+| code | seed | scenarios | transactions | faults | reported |
+| --- | --- | --- | --- | --- | --- |
+| `90bf4139` | 44001 | the default 27 | 2,578,051 | 999 | P72 488 times, P29 once |
+| `90bf4139` | 50001, 50002 | the default 27, and 10 others | 3,795,372 | 1,834 | P72 694 times, P8 three times, P24 once, P5 four times, P57 seven times |
+| `468078c2` | 57001 | the default 27, two at once on eight cores | 1,673,877 | 853 | P72, P8 six times, P40 and P44 once each, and 96 reports under P18, P47, P56, P67 and P79 |
+| `468078c2` | 57001 | `crashes`, `moves`, `pauses`, `cuts` and `rolls`, one at a time | 726,473 | 38 | P72 |
+| 0.1.0, then `468078c2` | 57201 | `rolls`, as an upgrade | 113,389 | 13 | P72, P13 three times |
+| 0.1.0, then `af9e2ae9` | 57202 | the same | 128,835 | 13 | P72, P13 five times |
+
+No key was held twice, no fence fell, no setting was lost and no node crashed. Nothing after `af9e2ae9` has been checked from outside.
+
+| promise | verdict |
+| --- | --- |
+| P72 | The checker asks too much, [as above](#a-late-call-after-an-unlock-in-another-table). A second reader has since accepted the mend. Two reports at `468078c2`, and one at `90bf4139`, were of concurrent calls and could not be decided. |
+| P24, P29 | The checker's own copy of a `LockAvailable`, which it does not record, evidently took more keys. |
+| P8 | Broken twice at `90bf4139` by a victim's `LockAll`, which has been fixed. The others are rule 2's exception for a shard that is away. |
+| P40 | **Broken**, by a cycle through the parts of a killed client with a long lease. It is a known issue. |
+| P44 | It held. The owner granted the key after 0.86 s, and the public API's answer came later. |
+| P13 | Each call went through a node that still ran 0.1.0. |
+| P5, P57 | The checker itself had stalled for 10.8 s, and neither came again with the same seed. |
+| P18, P47, P56, P67, P79 | **Broken in that run, very probably for lack of CPU, which is not proved.** None came again when those scenarios ran one at a time. |
+
+Three testers also attacked `90bf4139` with loads and checks of their own, and ten more then attacked the fixes.
+
+| part | what ran | what broke |
+| --- | --- | --- |
+| Locks, queues and deadlocks | 810,873 transactions in 531 mixes, under 488 drains and 60 other faults | Thousands of readers' ranges stalled an owner (P47). A drain aborted far clients (P79). Grants reported too little (P29). There were three smaller breaches (P8, P28, P42). |
+| Clients and connectors | About 115,000 TypeScript transactions under faults, 22,518 transfers of the ledger, and TLS | pgfence lost an update, changed a row that was not locked, and read stale values. There were five bugs in TypeScript and the public API, and two smaller ones. |
+| Operation | Over 600 operations, with power losses, bad disks, an external etcd of three members, and 0.1.0 | A recovery that had failed took effect later, and a key was held twice (P1). There were five lesser bugs. |
+| The fixes | Each tester had about half an hour | Three more ways for a failed recovery to make a second cluster, a lost update through a rule, and about twenty regressions. One of those broke the upgrade from 0.1.0. Four fixes were undone for them, and one in part. |
+
+Nobody attacked the last mends on real processes: the deadline of a recovery, the stop of the last two of five coordinators, the rounds of TypeScript's background releases, the common fence of a `LockAll`'s requests, and the last changes to `LockAvailable` and to pgfence's `Read`. The cases that had shown most of them were run again.

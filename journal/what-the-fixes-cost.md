@@ -56,6 +56,18 @@ Some sixty more fixes later, they were run once more. No transaction failed in `
 
 The ranges overlap, so these runs show no further loss, and no gain either.
 
+The same runs were made once more with `f45833a3`, three times each in turn. A few fixes were undone after that commit, none of them on the path of a short transaction.
+
+| | `01b90d7` | `f45833a3` |
+| --- | --- | --- |
+| night: bystanders' p99, ms | 2.58 (2.46 to 3.49) | 3.10 (2.75 to 3.62) |
+| rough night: p99 of all bystanders, ms | 274 (231 to 313) | 268 (259 to 313) |
+| uniform: thousands of transactions a second | 215 (202 to 216) | 181 (177 to 185) |
+| its nodes' CPU for a transaction, µs | 17.9 (17.8 to 19.1) | 21.4 (20.7 to 21.6) |
+| failover of one node in eight, s | 0.52 (0.47 to 0.55) | 0.56 (0.53 to 0.65) |
+
+This time the ranges of `uniform` do not overlap: all the fixes together cost 16% of its rate. The new figure is within the range of `e725dcb`, and it is `01b90d7` that ran faster, so these runs do not say how much of that the latest fixes caused.
+
 ## Lock memory
 
 The same lock memory holds 6% to 7% fewer transactions of one key than at `50c960f1`. Each is now charged 1,560 bytes, and was charged 1,460, so one client fits 10,110 in 16 MiB where it fitted 10,797.
@@ -76,6 +88,10 @@ These are per transaction and per claim, so a large transaction hardly notices t
 - A transaction is aborted once doubt has held up a call of it for a whole lease. That call used to hang.
 - The public API refuses every copy of an `Unlock` that it has refused, unless `attempt` is raised. So 0.1.0's TypeScript library cannot make the very same one again.
 - pgfence takes about 90 ms in place of 43 to read and write 5,000 rows. It refuses what triggers and cascades write into guarded tables, and needs `Install` on every one again.
+- pgfence checks its guards in PostgreSQL's catalogs for each statement. A read and a write of one row take 1 to 5 ms in a plain table, and 19 ms among 300 partitions, where 0.1.0 took under 1 ms and 3 ms.
+- A yield for a caller in HTTP/2 takes up to three more round trips. A call of no keys takes one if its transaction has locks in that shard, and so does a victim's `LockAll` before it returns.
+- After a recovery has failed, the next must wait for its coordinators, or name them with `--stopped`. `rowlock status` is not ready while any node cannot reach etcd, and writes an entry to the log of an external one.
+- With three of five coordinators stopped and two of those back, the other two stop after 10 s. Locks are then lost even if the fifth was only cut off.
 
 ## Formats and the protocol
 

@@ -23,45 +23,50 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A call took a round trip for each of its shards after all had come free](a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) |
 |  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
 |  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
+|  | [A planned change of the grantors aborts the transactions of an owner that cannot reach etcd](a-change-of-grantors-aborts-an-owner-that-cannot-reach-etcd.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
-|  | [A coordinator whose disk stalls does not end on SIGTERM](a-coordinator-whose-disk-stalls-does-not-stop.md) |
-|  | [After a break in a flood, a cycle among clients with long leases can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
+|  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
 |  | [A cycle of nothing but stranded parts has no victim, though its members can be told](a-cycle-of-stranded-parts-has-no-victim.md) |
-|  | [A cycle through a silent client's part is not seen if its LockAll has given back the other part](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
+|  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
+|  | [A dead client's last requests arrive late, and lengthen a cycle through it](a-dead-clients-late-requests-lengthen-a-cycle.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
+|  | [A key that is given back and locked again counts twice](a-key-that-is-given-back-and-locked-again-counts-twice.md) |
 |  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
+|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
+|  | [A planned move aborts a client on the longest routes, though it has connected to the next owner](a-move-aborts-a-client-on-the-longest-routes.md) |
 |  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
+|  | [A part of a silent client's call makes a victim, though that call still waits](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md) |
+|  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
+|  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
+|  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
 |  | [A replacement that has no room otherwise takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
-|  | [A waiting replacement that changes its gaps holds up a cycle](a-replacement-that-changes-its-gaps-holds-up-a-cycle.md) |
+|  | [A replacement whose way is clear waits for its own client](a-replacement-whose-way-is-clear-waits-for-its-client.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
-|  | [After a short pause of its owner, a call can fail as if its route were too slow](a-short-pause-can-use-up-a-calls-tries.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
-|  | [A stopping node hands nothing over if the only other owner is drained](a-stopping-node-hands-nothing-to-a-drained-one.md) |
+|  | [A stronger member is the victim in a silent one's place, also under the default lease if shards move](a-stronger-member-is-the-victim-in-a-silent-ones-place.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [A trigger can change a table that only 0.1.0 has installed](a-trigger-can-change-a-table-that-only-0-1-0-has-installed.md) |
+|  | [A transaction is aborted for a cycle through a call that a caller of the public API has cancelled](a-victim-of-a-call-that-its-caller-has-cancelled.md) |
 |  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
 |  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
-|  | [Nobody yields for a waiter among tens of thousands of paused calls](a-waiter-among-very-many-paused-calls.md) |
 |  | [A call yields for a waiter that a caller of the public API has cancelled](a-yield-for-a-call-that-its-caller-has-cancelled.md) |
-|  | [A table that pgfence has installed cannot be attached as a partition](an-installed-table-cannot-be-attached-as-a-partition.md) |
-|  | [An owner whose disk is full does not follow a recovery](an-owner-that-cannot-write-does-not-follow-a-recovery.md) |
-|  | [After a failed call, asking again inside a range adds weight](asking-again-adds-weight-after-a-failed-call.md) |
+|  | [Another cluster at a dead coordinator's address kept the others out](another-cluster-at-a-dead-coordinators-address-kept-others-out.md) |
+|  | [Under a raised budget, asking again adds weight after a large call has failed](asking-again-adds-weight-after-a-large-call-has-failed.md) |
 |  | [With lock memory full, asking again inside a range adds weight](asking-again-adds-weight-with-memory-full.md) |
-|  | [Behind a balancer, TypeScript gives up a long lease early](behind-a-balancer-typescript-gives-up-a-long-lease-early.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
+|  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
+|  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
+|  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
-|  | [Under a raised budget, keys that a range absorbs can count twice](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md) |
-|  | [Long transactions that enter by `TryLock`, and end now and then, still keep a gate shut](long-transactions-that-end-now-and-then-still-shut-a-gate.md) |
-|  | [A few seeds in 100,000 break a promise about deadlocks, and were not traced](seeds-that-fail-and-were-not-traced.md) |
-|  | [Transactions of two statements starved a call that spans shards](transactions-of-two-statements-starved-a-call-that-spans-shards.md) |
-|  | [Under a raised budget, a scan makes a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
+|  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
+|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
+|  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 
 ## Fixed
 
@@ -186,22 +191,29 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
 |  | [A client went to and fro between two addresses of one node](a-client-went-to-and-fro-between-two-addresses-of-a-node.md) |
 |  | [A dialer's connection that had no local address crashed the client](a-connection-without-a-local-address-crashed-the-client.md) |
+|  | [A coordinator whose disk stalls does not end on SIGTERM](a-coordinator-whose-disk-stalls-does-not-stop.md) |
 |  | [A cursor hid a cycle through a call that waited for a range](a-cursor-hid-a-cycle-through-a-range.md) |
 |  | [A cycle stood unseen while a part of a `LockAll` waited for credit to be asked for again](a-cycle-hid-behind-a-part-that-waited-for-credit.md) |
+|  | [A cycle of distant or busy callers of the public API took over 2 s, and its victim had no time to undo](a-cycle-of-distant-callers-takes-over-2-s.md) |
 |  | [A cycle of silent members hid another, whose victim could be told](a-cycle-of-silent-members-hid-another.md) |
 |  | [A cycle through a silent member stands for 2.3 s if both its shards move while the sweep's leader is paused](a-cycle-outlasts-two-moves-and-a-paused-sweep.md) |
 |  | [A cycle stood while a call fetched its parts one round trip at a time](a-cycle-stood-while-a-call-fetched-its-parts-one-by-one.md) |
 |  | [A cycle through a part of a silent client's LockAll stands for its long lease](a-cycle-through-a-silent-clients-part-stands.md) |
+|  | [After one connection of a caller was lost silently, nobody yielded for its calls on another](a-dead-connection-kept-a-node-from-vouching-for-a-live-call.md) |
 |  | [A deadlock's error said that its cycle had two transactions, and listed three](a-deadlock-error-miscounted-its-cycle.md) |
+|  | [A drain by name drained another cluster's node](a-drain-by-name-drained-another-clusters-node.md) |
 |  | [A failed call keeps its keys if it was one of many, and another wanted the same key](a-failed-call-in-a-burst-keeps-its-keys.md) |
 |  | [A first call did not yield, though others waited for a range that a failed call had left](a-first-call-did-not-yield-for-a-range-that-a-failed-call-left.md) |
 |  | [With TLS, a coordinator whose folder had `%`, `#` or `?` in its name never got a quorum](a-folders-name-kept-a-coordinator-from-its-quorum.md) |
 |  | [A coordinator with a full disk ignored what it heard of a later history](a-full-disk-made-a-coordinator-forget-what-it-heard.md) |
+|  | [The holder of a gap that a replacement would have left open was made a victim](a-gap-that-would-be-left-open-made-a-victim.md) |
+|  | [A grant reports less than its transaction holds](a-grant-reports-less-than-is-held.md) |
 |  | [A grant showed a range that an earlier grant had shown to be absorbed](a-grant-showed-a-range-that-had-been-absorbed.md) |
 |  | [Beside a concurrent call, a grant showed fewer than 16 ranges although its transaction held more](a-grant-showed-too-few-ranges.md) |
 |  | [A call that had been granted was refused under a lowered limit, and kept its locks](a-granted-call-was-refused-under-a-lowered-limit-and-kept-its-locks.md) |
 |  | [The idle limit counted the time for which a node held its caller's answer back](a-held-back-answer-counts-as-idle-time.md) |
 |  | [A KeepAlive that repeated one handle held up every other caller for half a second](a-keepalive-of-one-repeated-handle-held-a-turn.md) |
+|  | [After a node's pause, a caller with two connections was reaped although its KeepAlive had been written in time](a-keepalive-on-a-callers-other-connection-did-not-count.md) |
 |  | [On a stalled node, a caller loses its lease if its library has queued its KeepAlive behind a burst](a-keepalive-queued-in-its-library-comes-too-late.md) |
 |  | [A late copy of a refused Unlock freed a lock, and two transactions held one key](a-late-copy-of-a-refused-unlock-freed-a-lock.md) |
 |  | [A node that turns up late did not bring back the settings that old folders had lost](a-late-node-does-not-bring-lost-settings-back.md) |
@@ -212,9 +224,11 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A `LockAll` whose requests passed the budget in pairs swapped its parts for ever, and hid a cycle](a-lockall-of-three-requests-swapped-its-parts-for-ever.md) |
 |  | [A `LockAll` in two tables starved while short ranges followed one another in both](a-lockall-starves-under-short-ranges.md) |
 |  | [A LockAll that kept swapping its parts hid a cycle of its transaction](a-lockall-that-swapped-its-parts-hid-a-cycle.md) |
+|  | [A long Unlock at a crowded small node ended its transaction](a-long-unlock-at-a-crowded-node-ended-its-transaction.md) |
 |  | [A silent member that came back became its cycle's second victim](a-member-that-came-back-was-a-second-victim.md) |
 |  | [A silent member that had come back went on being passed over](a-member-that-came-back-went-on-being-passed-over.md) |
 |  | [A member that is back from a silence is passed over in cycles that close afterwards](a-member-that-is-back-is-passed-over-in-new-cycles.md) |
+|  | [The weakest member was spared if it had nothing but a stranded part, though it had made several calls](a-member-with-only-a-stranded-part-is-spared.md) |
 |  | [A move was slow when thousands of waiting calls named a key that thousands of their transaction's parts had been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
 |  | [A move left the cycle of a member that had been passed over without a victim](a-move-left-a-protected-members-cycle-without-a-victim.md) |
 |  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
@@ -223,11 +237,15 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Two coordinators of three ran, and saved no change, because one of them had paired with the third](a-pair-saves-nothing-once-one-of-the-two-is-lost.md) |
 |  | [A pair of coordinators started a second cluster beside old folders from before one move](a-pair-started-a-second-cluster-after-one-move.md) |
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
+|  | [A part stays pinned after its call has its replacement, and makes a victim](a-part-stays-pinned-after-its-replacement.md) |
 |  | [A paused client's calls hid a live waiter, so nobody yielded for it](a-paused-clients-calls-hid-a-waiter.md) |
 |  | [One coordinator's read-only disk kept the others from starting after a full stop](a-read-only-disk-kept-the-others-from-starting.md) |
+|  | [A recovery ignored an earlier one that a node reported late](a-recovery-ignored-an-earlier-one-that-was-reported-late.md) |
 |  | [`rowlock recover` undid a drain](a-recovery-undid-a-drain.md) |
 |  | [A release in doubt waited, with its locks, for as long as its route was too slow](a-release-in-doubt-waits-while-its-route-is-too-slow.md) |
 |  | [A coordinator that had been replaced vouched for a second cluster](a-replaced-coordinator-vouched-for-a-second-cluster.md) |
+|  | [A waiting replacement reserved keys that had been given back, until its next look](a-replacement-reserved-keys-that-had-been-given-back.md) |
+|  | [A waiting replacement that changed its gaps held up a cycle](a-replacement-that-changes-its-gaps-holds-up-a-cycle.md) |
 |  | [A replacement that had waited took in the keys of a call that then failed](a-replacement-that-waited-took-in-a-call-that-failed.md) |
 |  | [A retry came back when its obstacle freed another key than the one that it had yielded to](a-retry-came-back-when-another-key-was-freed.md) |
 |  | [A rollback missed a call that was on its way through the gateway](a-rollback-missed-a-call-on-its-way-through-the-gateway.md) |
@@ -239,30 +257,45 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
 |  | [A shard that fills its new owner above 95% spends the ration of a whole fleet](a-shard-that-fills-its-new-owner-spends-a-fleets-ration.md) |
 |  | [A cut of 0.9 s failed a TypeScript release](a-short-cut-failed-a-typescript-release.md) |
+|  | [After a short pause of its owner, a call could fail as if its route were too slow](a-short-pause-can-use-up-a-calls-tries.md) |
 |  | [A call yielded to a shard that was well, after its own client had paused during the first dial](a-short-pause-during-a-first-dial-made-a-call-yield.md) |
 |  | [A link that had died without a word kept the room that its replacement needed](a-silent-links-replacement-found-no-room.md) |
 |  | [A slow read from etcd could undo what a coordinator had heard meanwhile](a-slow-read-undid-what-a-coordinator-had-heard.md) |
 |  | [Over a slow route every verdict was refused as late](a-slow-route-made-every-verdict-late.md) |
 |  | [On a slow route, a link that woke from idleness lost a round trip of its lease](a-slow-route-was-taken-off-the-lease.md) |
 |  | [A short stall of a node cost a client its lease if its calls spanned thousands of shards](a-stall-under-very-wide-calls-cost-the-lease.md) |
+|  | [One coordinator's stalled log stops all moves](a-stalled-log-stops-all-moves.md) |
+|  | [Beside an etcd that is over its quota the status is ready, and a stop aborts the node's transactions](a-stop-beside-a-full-etcd-hands-nothing-over.md) |
 |  | [A node that was told to stop while etcd stalled handed nothing over](a-stop-during-a-stall-of-etcd-handed-nothing-over.md) |
+|  | [SIGTERM to a node that was still writing a recovery let a second one through](a-stop-lifted-the-refusal-of-a-second-recovery.md) |
 |  | [A stopping node gave up before it had offered its shard to the one node that had room](a-stopping-node-gives-up-before-it-has-tried-every-node.md) |
+|  | [A stopping node hands nothing over if the only other owner is drained](a-stopping-node-hands-nothing-to-a-drained-one.md) |
 |  | [A stranded part spared a member that had another key in the way](a-stranded-part-spared-a-member-that-held-more.md) |
 |  | [A sweep chooses a victim for a call that has returned, if that call's link is slow or overloaded](a-sweep-does-not-wait-for-a-slow-links-answer.md) |
 |  | [A test failed by chance because its cut left a gap in a live connection](a-tests-cut-left-a-gap-in-a-connection.md) |
 |  | [`rowlock lease 500us` set the default lease without an error](a-tiny-lease-set-the-default.md) |
 |  | [A victim that had been told, and whose KeepAlives stopped, kept its locks for 1.5 s](a-told-victim-whose-keepalives-stop-keeps-its-locks.md) |
 |  | [A client took a transparent proxy for the node's kernel, and did not replace a dead connection in time](a-transparent-proxy-passes-for-the-nodes-kernel.md) |
+|  | [A trigger can change a table that only 0.1.0 has installed](a-trigger-can-change-a-table-that-only-0-1-0-has-installed.md) |
 |  | [A trigger's row hid that pgfence's guard was missing](a-triggers-row-hid-that-pgfences-guard-was-missing.md) |
 |  | [A TypeScript call hung on a dead connection while its locks were kept alive](a-typescript-call-hung-on-a-dead-connection.md) |
+|  | [After one reset of a connection with TLS, a TypeScript process could exit in the middle of `run`, with code 0](a-typescript-process-exited-in-the-middle-of-run.md) |
+|  | [After a cut of over 3 s, TypeScript's release stayed on the dead connection, and the locks stood for the whole lease](a-typescript-release-stayed-on-a-dead-connection.md) |
 |  | [A sweep gives its verdict to a client that cannot hear, and the others wait for its long lease](a-verdict-goes-to-a-client-that-cannot-hear.md) |
 |  | [A victim whose answers alone stalled heard of the deadlock after others had its locks](a-victim-whose-answers-stall-hears-late.md) |
+|  | [A victim's LockAll returns before its parts are free](a-victims-lockall-returns-before-its-parts-are-free.md) |
+|  | [Nobody yielded for a waiter among tens of thousands of paused calls](a-waiter-among-very-many-paused-calls.md) |
 |  | [A `LockAvailable` that waited for a shard held up those who wanted the keys that it had taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
 |  | [After three late answers, a replacement held others up for as long as its client was deaf](after-three-late-answers-a-replacement-held-others-up.md) |
+|  | [A table that pgfence has installed cannot be attached as a partition](an-installed-table-cannot-be-attached-as-a-partition.md) |
+|  | [An owner whose disk is full does not follow a recovery](an-owner-that-cannot-write-does-not-follow-a-recovery.md) |
 |  | [Through the public API, an Unlock failed a call in another table](an-unlock-failed-a-call-in-another-table.md) |
 |  | [An unlock that could never fit was repeated for ever](an-unlock-that-never-fitted-was-repeated-for-ever.md) |
 |  | [Through the public API, an Unlock was refused for a call that had been cancelled](an-unlock-was-refused-for-a-cancelled-call.md) |
+|  | [After a failed call, asking again inside a range added weight](asking-again-adds-weight-after-a-failed-call.md) |
 |  | [Asking again inside a range added weight although the keys were within the budget](asking-again-adds-weight-within-the-budget.md) |
+|  | [Behind a balancer, a dead node stalled TypeScript's calls for their whole lease](behind-a-balancer-a-dead-node-stalled-typescript-for-its-lease.md) |
+|  | [Behind a balancer, TypeScript gives up a long lease early](behind-a-balancer-typescript-gives-up-a-long-lease-early.md) |
 |  | [A renewal that was left half done broke the public API, and cost the coordinators their quorum](certificates-that-did-not-fit-broke-etcd-and-the-gateway.md) |
 |  | [`rowlock certs` could report success and leave certificates that nothing accepts](certs-reported-success-for-useless-certificates.md) |
 |  | [`rowlock certs` synced no file, so a power cut could lose the CA's key](certs-synced-no-file.md) |
@@ -272,29 +305,50 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Dead grantors were never replaced while an external etcd was slow](dead-grantors-were-never-replaced-beside-a-slow-etcd.md) |
 |  | [Each call beyond a budget that was full of unsettled calls made a replacement of its own](each-call-beyond-a-full-budget-made-a-replacement.md) |
 |  | [Each call for a range that had to wait went through all the others of its transaction](each-waiting-range-went-through-its-transactions-others.md) |
+|  | [Four of five coordinators waited for the fifth for ever](four-of-five-coordinators-waited-for-the-fifth.md) |
+|  | [Giving back a part of millions of keys stalled its owner](giving-back-millions-of-keys-stalled-their-owner.md) |
 |  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock init`, run straight after a start, founded a second cluster or left a backup out](init-missed-nodes-that-had-not-yet-called.md) |
+|  | [Under a raised budget, keys that a range absorbed could count twice](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md) |
+|  | [Keys that were given back kept memory, so drains failed and bystanders were refused](keys-that-were-given-back-kept-their-memory.md) |
 |  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
+|  | [One `LockAvailable` under thousands of readers' ranges stalled its owner](lockavailable-under-many-readers-stalled-its-owner.md) |
 |  | [`rowlock locks` left out the locks of a shard that moved, and listed others twice](locks-left-out-a-shard-that-moved.md) |
 |  | [Long transactions that queued in one table shut another table's gate for good](long-transactions-shut-a-gate-for-good.md) |
+|  | [Long transactions that enter by `TryLock`, and end now and then, still keep a gate shut](long-transactions-that-end-now-and-then-still-shut-a-gate.md) |
 |  | [With lock memory full, more than 16 big calls that are asked again at once can be refused, and keep their locks](many-big-calls-asked-again-can-be-refused-and-keep-their-locks.md) |
 |  | [Thousands of one transaction's calls for one key held their owner for so long that leases ran out](many-calls-for-one-key-held-their-owner.md) |
+|  | [A call for millions of keys inside its own range stalled its owner](millions-of-keys-inside-a-range-stalled-their-owner.md) |
+|  | [`rowlock move-coordinator` reported another move as its own](move-coordinator-reported-anothers-move-as-its-own.md) |
 |  | [Several moves in a row take a cycle through a dead client past 2 s](moves-lengthen-a-cycle-through-a-dead-client.md) |
 |  | [After three moves, a waiting `LockAll` held a part for the rest of its wait](moves-used-up-a-waiting-lockalls-long-waits.md) |
+|  | [For a while, no shard with a waiting call could move from 0.1.0 to this release](no-shard-with-a-waiting-call-could-move-from-0-1-0.md) |
 |  | [A stuck holder does not yield for a call at the back of a long queue](nobody-yields-for-a-call-in-a-tail.md) |
 |  | [Behind a proxy and over a long route, the one early dial was lost in the break, and the next came too late](one-early-dial-was-lost-in-a-break-beyond-a-proxy.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
 |  | [Only a node's first owner asked whether a waiter still waits](only-the-first-owner-asked-waiters.md) |
 |  | [pgfence's Install failed when several processes called it at once](pgfence-could-not-be-installed-twice-at-once.md) |
+|  | [pgfence cut an id that was too long, and changed a row that it had not locked](pgfence-cut-an-id-into-another.md) |
+|  | [pgfence failed on an updatable view](pgfence-failed-on-a-view.md) |
 |  | [pgfence left a row unusable after its key had changed](pgfence-left-a-row-unusable-after-its-key-changed.md) |
+|  | [A rule let a stale holder's write through pgfence, so a committed update was lost](pgfence-let-a-rule-write-for-a-stale-holder.md) |
 |  | [pgfence let triggers and cascades write without a fence, so a committed update was lost](pgfence-let-triggers-and-cascades-write.md) |
+|  | [pgfence took a disabled guard for a guard, so a committed update was lost](pgfence-took-a-disabled-guard-for-a-guard.md) |
+|  | [pgfence took a fence of NULL for its own, so a committed update was lost](pgfence-took-a-null-fence-for-its-own.md) |
+|  | [pgfence took a row that a trigger had skipped for a lost lock](pgfence-took-a-skipped-row-for-a-lost-lock.md) |
+|  | [pgfence's new check of its guards was slow beside partitions, and two smaller faults](pgfences-check-of-its-guards-had-three-faults.md) |
 |  | [pgfence's `Install` failed beside the last release's](pgfences-install-failed-beside-the-last-releases.md) |
+|  | [pgfence's `Read` missed a part of the commit that it had waited for](pgfences-read-missed-the-commit-that-it-waited-for.md) |
 |  | [Readers that held nothing passed writers, if their `LockAll` had two parts in one shard](readers-of-two-tables-passed-writers.md) |
 |  | [A paused caller keeps its locks for a minute, because the node has taken in its flood of health checks](reading-ahead-takes-in-what-only-the-throttle-holds-up.md) |
+|  | [Releases in the background kept a TypeScript process alive for their whole lease](releases-in-the-background-kept-a-typescript-process-alive.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [TypeScript's `run` repeated a long unlock at a busy node for ever](run-repeated-a-long-unlock-at-a-busy-node-for-ever.md) |
+|  | [A client was taken for silent where it had just been heard, and a call hid its wait in the credit queue](seeds-that-fail-and-were-not-traced.md) |
+|  | [Settings did not reach an owner that was cut off from etcd](settings-did-not-reach-an-owner-that-was-cut-off-from-etcd.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
+|  | [Several clients with long leases that stopped hearing delayed one another's cycles](several-clients-that-stop-hearing-delay-each-others-cycles.md) |
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
 |  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
 |  | [Sweeps that gathered twice never came to some of a call's edges](sweeps-that-gathered-twice-never-came-to-some-edges.md) |
@@ -305,15 +359,19 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [The links that a node opens for its callers of the public API were not charged](the-links-of-the-gateways-clients-are-not-charged.md) |
 |  | [Under the race detector, the test of a flood on links failed because it could not flood](the-test-of-a-flood-on-links-could-not-flood.md) |
 |  | [Thousands of one transaction's unsettled calls that overlap make their owner slow, and a snapshot long](thousands-of-unsettled-calls-make-long-steps.md) |
+|  | [Transactions of two statements starved a call that spans shards](transactions-of-two-statements-starved-a-call-that-spans-shards.md) |
 |  | [Two calls of several parts can give way to each other for about 150 round trips](two-calls-keep-giving-way-to-each-other.md) |
 |  | [During a move, two empty folders of three did not make the cluster wait](two-empty-folders-did-not-wait-during-a-move.md) |
-|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 |  | [Two nodes of one name both got in if they joined at the same moment](two-nodes-of-one-name-can-join-at-once.md) |
 |  | [Two recoveries at once made two clusters](two-recoveries-at-once-made-two-clusters.md) |
+|  | [The ledger's twophase committed a part although `Do` failed](twophase-committed-a-part-whose-begin-had-not-run.md) |
 |  | [Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good](typescript-believed-another-node-behind-a-balancer.md) |
 |  | [TypeScript locked what a buffer held later](typescript-locked-what-a-buffer-held-later.md) |
+|  | [TypeScript's `run` reported success for work whose locks `close` had taken away](typescript-reported-success-after-close.md) |
 |  | [TypeScript rolled back a lock that was asked for before the savepoint](typescript-rolled-back-a-lock-from-before-the-savepoint.md) |
 |  | [TypeScript said `limit` when something had changed](typescript-said-limit-when-something-had-changed.md) |
 |  | [TypeScript stayed with a node that was cut off from its cluster](typescript-stayed-with-a-node-that-was-cut-off.md) |
+|  | [In TypeScript, a call that another transaction's signal withdrew aborted its own healthy transaction](typescript-took-a-signals-reason-for-the-nodes-answer.md) |
 |  | [TypeScript's KeepAlives piled up, and cost 20,000 transactions their leases](typescripts-keepalives-piled-up.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
+|  | [Waiting for far clients made a stopping node give up or be killed](waiting-for-far-clients-made-stops-fail.md) |

@@ -11,6 +11,7 @@ None of them breaks exclusion or a fence, and no fix has been tried. Any change 
 | 53100631 | A cycle stands for just over 2 s beside a dead node. | The simulated sweeper waits again for an owner that has missed a step. The real one does not, so the fault may be the model's. | `TestNoSeedHasACycleThatStandsTooLong` |
 | 4079006971 | A call is refused as overload during its owner's second pause, of 0.21 s, after one of 0.29 s. | The owner had said that it was overloaded, and neither pause was long enough for the client to take it for away. So both counted as time in the credit queue. | `TestTwoShortPausesOfABusyOwnerMakeNoCallUnavailable` |
 | 2094700312, 7055500033, 7062000029 | A call waits where no holder is in its way, for longer than the checker excuses. | In all three the lock table showed [a replacement that waits for its own client's answer](a-replacement-whose-way-is-clear-waits-for-its-client.md). In the first that client has yet to connect again, and in the others the call queues behind it. Why their answers were late was not traced. | `TestNoSeedHasACallThatWaitsForNobody` |
+| 7095700703 | Over a route of 0.24 s, a cycle of two stands for just over 2 s. | Not traced. | `TestNoSeedHasACycleThatStandsTooLong` |
 | 8094701083 | A transaction has a `LockAll` and a `LockTable` out on one sharded table, among endless short transactions, and is not served in 30 s. | Not traced. Its parts are given back again and again. | `TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve` |
 
 Seed 1079001728 has two victims, because the first falls silent once it has been told. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md).

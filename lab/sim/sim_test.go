@@ -110,6 +110,7 @@ func TestTwoShortPausesOfABusyOwnerMakeNoCallUnavailable(t *testing.T) {
 func TestNoSeedHasACycleThatStandsTooLong(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 53100631, 1)
+	sweep(t, 7095700703, 1)
 }
 
 func TestNoSeedHasACallThatWaitsForNobody(t *testing.T) {
