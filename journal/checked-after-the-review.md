@@ -281,7 +281,7 @@ The reader of the lock table's fixes also rejected three changes to the project'
 
 ## Checked again after the third round of testers
 
-People who wrote none of the code ran the unchanged checker, with no excuses. The figures are from their reports.
+Testers who wrote none of the code ran the unchanged checker, with no excuses. The figures are from their reports.
 
 | code | seed | scenarios | transactions | faults | reported |
 | --- | --- | --- | --- | --- | --- |

@@ -91,7 +91,7 @@ To be certain that fences rise, pass the largest fence in your storage as --abov
 			if deadline, ok := ctx.Deadline(); ok {
 				within = min(within, time.Until(deadline))
 			}
-			r.Until = stats.Clock + int64(within)
+			r.Until, r.ClockID = stats.Clock+int64(within), stats.ClockID
 		}
 		f, err := t.Recover(ctx, t.addr, r)
 		if err != nil {

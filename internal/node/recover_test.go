@@ -56,6 +56,17 @@ func TestARecoveryIsNotCarriedOutAfterItsCommandHasTimedOut(t *testing.T) {
 	if founded, err := c.admin.Recover(t.Context(), c.addr(1), late); err == nil || !strings.Contains(err.Error(), "took too long") {
 		t.Errorf("the late request founded %q, with the error %v", founded.Cluster, err)
 	}
+
+	c.kill(1)
+	c.start(1)
+	late.Until += int64(time.Hour) // as if the node had run for that long before
+	c.eventually("the next process refuses it too", func() bool {
+		founded, err := c.admin.Recover(t.Context(), c.addr(1), late)
+		if err == nil {
+			t.Fatalf("the late request founded %q after a restart", founded.Cluster)
+		}
+		return strings.Contains(err.Error(), "has restarted")
+	})
 }
 
 // The operator gives up within the deadline, and the node, which reaches no other, does not hear of that.

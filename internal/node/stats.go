@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/bootstrap"
 	"rowlock/internal/node/gctune"
 	"rowlock/internal/node/metrics"
 	"rowlock/internal/node/renewal"
@@ -28,7 +29,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 		runtime.GC()
 	}
 	s := n.stats()
-	s.Clock = int64(clock.Now())
+	s.Clock, s.ClockID = int64(clock.Now()), bootstrap.ClockID
 	return s, nil
 }
 

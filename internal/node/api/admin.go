@@ -134,7 +134,8 @@ type Recover struct {
 	SkipEpochs   uint64   `json:"skip_epochs"`
 	AboveFence   int64    `json:"above_fence"`
 	// Until, unless zero, is the time after which the node must not carry it out. It is by the node's own clock, as in Stats.Clock.
-	Until int64 `json:"until,omitempty"`
+	Until   int64  `json:"until,omitempty"`
+	ClockID string `json:"clock_id,omitempty"` // with Until, as in Stats
 }
 
 // Recover has the node at addr recover its cluster.

@@ -13,7 +13,8 @@ type Stats struct {
 	Leader      bool   `json:"leader"`      // it leads etcd
 	Controller  bool   `json:"controller"`  // it places shards
 
-	CutOff bool `json:"cut_off,omitempty"` // it has joined, but etcd has not lately answered it; release 0.1.0 does not say
+	CutOff  bool   `json:"cut_off,omitempty"`  // it has joined, but etcd has not lately answered it; release 0.1.0 does not say
+	ClockID string `json:"clock_id,omitempty"` // another in each process, since the clock starts with that
 
 	Clock int64 `json:"clock,omitempty"` // its own, in nanoseconds, for Recover.Until; release 0.1.0 does not say
 

@@ -25,6 +25,7 @@ package bootstrap
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -133,8 +134,14 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	return c.handOut(ctx, first, slices.Concat(retired, first.Coordinators.Nodes))
 }
 
+// ClockID names the clock of this process.
+var ClockID = rand.Text()
+
 // checkDeadline is the end of rule 7.
 func checkDeadline(r api.Recover) error {
+	if r.Until != 0 && r.ClockID != ClockID {
+		return api.Invalid(errors.New("the node has restarted since this command began, or its address leads to several nodes; nothing has changed"))
+	}
 	if r.Until != 0 && clock.Now() > clock.Time(r.Until) {
 		return errAbandoned
 	}
