@@ -373,5 +373,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [TypeScript stayed with a node that was cut off from its cluster](typescript-stayed-with-a-node-that-was-cut-off.md) |
 |  | [In TypeScript, a call that another transaction's signal withdrew aborted its own healthy transaction](typescript-took-a-signals-reason-for-the-nodes-answer.md) |
 |  | [TypeScript's KeepAlives piled up, and cost 20,000 transactions their leases](typescripts-keepalives-piled-up.md) |
+|  | [A local cluster failed to start because it had just been founded](up-failed-on-the-cluster-that-it-had-just-founded.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
 |  | [Waiting for far clients made a stopping node give up or be killed](waiting-for-far-clients-made-stops-fail.md) |

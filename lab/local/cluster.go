@@ -185,10 +185,27 @@ func (c *Cluster) found(ctx context.Context, closed bool) error {
 	if via < 0 {
 		via, init.Shards, init.Defaults = 0, c.cfg.Shards, record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}
 	}
-	return c.until(ctx, func(ctx context.Context) error {
+	return c.until(ctx, foundOnce(func(ctx context.Context) error {
 		_, err := c.cfg.API.Init(ctx, c.nodes[via].Addr, init)
 		return err
-	})
+	}))
+}
+
+// foundOnce lets init be tried again. A try that runs out of time on a busy machine may have founded the cluster all the same,
+// and the coordinators that it did not reach then hear of it from the others.
+func foundOnce(init func(context.Context) error) func(context.Context) error {
+	begun := false
+	return func(ctx context.Context) error {
+		err := init(ctx)
+		switch {
+		case err == nil, begun && strings.Contains(err.Error(), "already belongs to the cluster"):
+			return nil
+		case begun && strings.Contains(err.Error(), "is still writing the cluster"):
+			return errors.New(err.Error()) // no longer a refusal
+		}
+		begun = begun || strings.Contains(err.Error(), "did not take the cluster")
+		return err
+	}
 }
 
 // layOut gives each node its ports: those that it had before, if any.

@@ -1,0 +1,31 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"rowlock/internal/node/api"
+)
+
+func TestAClusterThatItsOwnFailedInitHasFoundedIsNoMistake(t *testing.T) {
+	late := errors.New("n2 did not take the cluster c/A: context deadline exceeded")
+	writing := api.Invalid(errors.New("n2 (n2:1) is still writing the cluster c/A, and would start that"))
+	founded := api.Invalid(errors.New("n0 (n0:1) already belongs to the cluster c/A, and a cluster is founded only once"))
+	for name, c := range map[string]struct {
+		answers []error
+		want    error
+	}{
+		"its own":        {[]error{late, founded}, nil},
+		"on a slow disk": {[]error{late, writing, founded}, nil},
+		"another's":      {[]error{errors.New("connection refused"), founded}, founded},
+	} {
+		got := new(Cluster).until(t.Context(), foundOnce(func(context.Context) (answer error) {
+			answer, c.answers = c.answers[0], c.answers[1:]
+			return answer
+		}))
+		if got != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
