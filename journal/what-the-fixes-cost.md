@@ -79,7 +79,7 @@ These are per transaction and per claim, so a large transaction hardly notices t
 - A start after a full stop takes 1.5 s longer. With an empty folder among the coordinators, it also waits for every node in their `--join`.
 - `rowlock init` and `rowlock recover` take up to 3 s longer just after a node has started. A node that is told to stop while etcd is away waits for as long as its lease lasts.
 - A second move of a coordinator can be refused until the first has been heard of.
-- An idle node took about a third more CPU, and one without a quorum two thirds more, so that [300 of them on four cores got no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md). That has since been fixed.
+- An idle node took about a third more CPU, and one without a quorum two thirds more, so that [300 of them on four cores got no quorum back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md). That has since been mended, but not for every run.
 - `--etcd` needs `rowlock init`, and `rowlock restore` needs to be told the largest fence.
 - There are new limits: 10,000 tables with settings, 256 callers of one node's public API, and 160,000 records of keys for a transaction in a table.
 - A node now charges its API callers for their links. Under TLS, only about 25 fit that each use 64 owners.

@@ -29,6 +29,7 @@ var (
 
 // The calls of nodes that have no quorum must not take the cores that the coordinators need to agree on a new one.
 func TestHundredsOfNodesOnAFewCoresGetTheirQuorumBack(t *testing.T) {
+	suite.KnownIssueByTiming(t)
 	suite.Long(t)
 	if len(cores.Allowed()) < 4 {
 		t.Skip("it needs four cores to pin its nodes to")

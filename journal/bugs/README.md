@@ -63,6 +63,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
+|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
@@ -308,7 +309,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Four of five coordinators waited for the fifth for ever](four-of-five-coordinators-waited-for-the-fifth.md) |
 |  | [Giving back a part of millions of keys stalled its owner](giving-back-millions-of-keys-stalled-their-owner.md) |
 |  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
-|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock init`, run straight after a start, founded a second cluster or left a backup out](init-missed-nodes-that-had-not-yet-called.md) |
 |  | [Under a raised budget, keys that a range absorbed could count twice](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md) |
 |  | [Keys that were given back kept memory, so drains failed and bystanders were refused](keys-that-were-given-back-kept-their-memory.md) |

@@ -1,6 +1,6 @@
 # With 300 nodes on four cores, the coordinators did not get a lost quorum back
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open again, since its fix is not always enough.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -21,3 +21,6 @@ One call that stays open was considered instead. But a coordinator whose machine
 
 **Test.** `TestHundredsOfNodesOnAFewCoresGetTheirQuorumBack` in `internal/node/scale_test.go`, `TestACoordinatorWhosePortIsClosedIsCalledOnceASecond` in `internal/node/discovery/canvass_test.go`,
 and `TestAStoreThatRestsAsksNothingUntilItIsWokenOrTheRestIsOver` in `internal/cluster/placement/placement_test.go`.
+
+**What is open.** That test failed at `195041ee` in one of two runs on a quiet machine. The quorum came back, but ten seconds later a coordinator stood still, its lease lapsed, and it lost the others. Beside other loads the test failed at `90bf4139` too, so whether the fixes between the two have made it likelier is not known.
+One attempt failed in two runs of two, also beside other loads, and was not kept: nodes that are joining called no seeds, and only a change of settings made them greet others. What uses the cores then has not been measured. The test is unchanged, but for its mark.
