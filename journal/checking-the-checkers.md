@@ -27,13 +27,13 @@ These excuses were read again beside the saved list of promises, and not beside 
 
 | excuse | what it allows now | why |
 | --- | --- | --- |
-| `noteSilent`, `mayBeSilent` | A client with a longer lease is silent after a long enough fault, and a dead one only once it has been dead for that long. Under the default lease the simulator asks for a move at that owner. `lab/check` sees no moves, so it asks for a node's fault, and a long fault of the client's own. | [A bug](bugs/a-stronger-member-is-the-victim-in-a-silent-ones-place.md). |
+| `noteSilent`, `mayBeSilent` | A client with a longer lease is silent after a long enough fault, and a dead one only once it has been dead for that long. Under the default lease the simulator asks for a heavy move at that owner, or one whose allowance later moves can have brought there. `lab/check` sees no moves, so it asks for a node's fault, a long fault of the client's own, and either a node of 0.1.0 or enough locks to make a shard heavy. | [A bug](bugs/a-stronger-member-is-the-victim-in-a-silent-ones-place.md). |
 | `isHard`, `mayBeStranded` | A silent client's part can be on a victim's cycle. | [A bug](bugs/a-part-of-a-silent-clients-waiting-call-makes-a-victim.md). |
 | `isWeakestAt` | A weaker member is spared on the very cycle that comes to it by a stranded part, if it had no key 0.8 s before the verdict. Before, a part on any cycle of the victim's wait would do, and a key that came during the member's own wait did not count. | [A bug](bugs/a-member-with-only-a-stranded-part-is-spared.md). |
 | `stallOfTheDead` | The stall is added if it was between a member's client and an owner of the cycle, and that owner did hear the dead client at its end. | [A bug](bugs/a-dead-clients-late-requests-lengthen-a-cycle.md). |
 | Several faults on one cycle | Their lengths are added. Before, a crash or a failover among them lifted the bound altogether. | P37: stalls add up. |
 | `firm` | A part is held if its call names that table twice and has needed a replacement there. Before, it needed no second request. | The exception of P7 while the other request waits, and no longer after that, which was [a bug](bugs/a-part-stays-pinned-after-its-replacement.md). |
-| `possiblyHeldDuring` | The same two requests, past the budget. A history does not show which of them waited, or when. Otherwise it allows only a coarsened range, or another call that began before this one can have left its queue. | The same, the exception of P8, and uncertainty about time. |
+| `possiblyHeldDuring` | The same two requests, past the budget. Something must have been in the other's way until 0.1 s before the victim's wait. An earlier obstacle will do near a fault, or if the transaction has made another call in that table, about which its client may be asked. Otherwise it allows only a coarsened range, or another call that began before this one can have left its queue. | The same, the exception of P8, and uncertainty about time. |
 | `wasStuck` | A transaction is long if it began 100 ms before the yield, or is past the budget. A shard may be away for it after a move, a node's fault or a fault of its own client. Before, any client's fault would do. | Uncertainty: a history shows neither when a holder last worked, nor which shard was away. |
 
 ## Trouble that lasts

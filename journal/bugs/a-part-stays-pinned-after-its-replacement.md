@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** When a pin ends, a confirmation of another cycle through that holder may have to be repeated once.
 
-**Test.** `TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement` in `lab/sim/world/replacement_test.go`. The simulator's `firm` now holds only while the other request waits. `possiblyHeldDuring` in `lab/check` cannot see from outside where a call waits, and is as it was.
+**Test.** `TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement` in `lab/sim/world/replacement_test.go`. The simulator's `firm` now holds only while the other request waits. `possiblyHeldDuring` in `lab/check` cannot see from outside where a call waits, so it asks that something can still have been in the other request's way.

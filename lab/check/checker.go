@@ -70,6 +70,7 @@ type Checker struct {
 	fences fenceCache
 	stalls stalls
 	pulses pulses
+	bulk   bulk
 	gates  gates
 	causes causes // only of a strict history
 

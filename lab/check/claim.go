@@ -46,6 +46,7 @@ type holding struct {
 	untold       *call      // the earliest call that may have coarsened without a grant to tell of it
 	untoldUntil  clock.Time // when the last such call ended
 	passedBudget bool       // it may have, at some time
+	asked        int        // how many requests have named the table
 	entries      int        // asked for, less those that it was known to hold already
 	fence        int64      // of its newest grant
 	index        int        // in table.holdings

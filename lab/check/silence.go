@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
 )
 
@@ -50,8 +51,8 @@ func (c *Checker) leaseOf(p *pulse) time.Duration {
 // mayBeSilent reports whether an owner can have kept t's locks during p, and by a given time, though it had not heard its client for the
 // default lease (rule 14). That takes a longer lease, and a death or faults that have by then outlasted a harmless break.
 //
-// A move stretches any lease, which is the known issue of TestNorDoesAHeavyMoveLongAfterItsDeath. A history
-// does not show moves, and a node's fault can cause them. But the client itself must then have failed for that long.
+// The move of a heavy shard, or one through a node of 0.1.0, stretches any lease. That is the known issue of TestNorDoesAHeavyMoveLongAfterItsDeath.
+// A history does not show moves, and a node's fault can cause them. But the client itself must then have failed for that long.
 func (c *Checker) mayBeSilent(t *txn, p period, by clock.Time) bool {
 	pulse := c.pulses[t.source]
 	p = period{p.from.Add(-defaultLease), min(p.to, by)}
@@ -72,7 +73,40 @@ func (c *Checker) mayBeSilent(t *txn, p period, by clock.Time) bool {
 	if c.leaseOf(pulse) > defaultLease {
 		return outlasts(own + nodes)
 	}
-	return outlasts(own) && (nodes > 0 || c.config.Moves)
+	mayHaveMoved := nodes > 0 || c.config.Moves
+	return outlasts(own) && mayHaveMoved && (c.config.OldOwners || c.bulk.mayBeHeavySince(p.from.Add(-linger)))
+}
+
+// A bulk is an upper bound on the lock memory of any one shard: all that the running transactions have ever asked for.
+type bulk struct {
+	bytes      int
+	heavyUntil clock.Time // when it last fell from over heavyBytes
+}
+
+const (
+	// heavyBytes is the most lock memory that a shard can have and still move in the ordinary way.
+	heavyBytes = 2 << 20
+	// These are several times what an owner charges for a request, and for a key beside its bytes.
+	requestBytes, keyBytes = 4 << 10, 512
+)
+
+func (b *bulk) add(t *txn, ask *history.Event) {
+	bytes := requestBytes + len(ask.Ranges)*2*(keyBytes+2*keyspace.MaxKeyLen)
+	for _, key := range ask.Keys {
+		bytes += keyBytes + 2*key.Len()
+	}
+	b.bytes, t.bytes = b.bytes+bytes, t.bytes+bytes
+}
+
+func (b *bulk) remove(t *txn, at clock.Time) {
+	if b.bytes > heavyBytes {
+		b.heavyUntil = max(b.heavyUntil, at)
+	}
+	b.bytes -= t.bytes
+}
+
+func (b *bulk) mayBeHeavySince(from clock.Time) bool {
+	return b.bytes > heavyBytes || b.heavyUntil != 0 && b.heavyUntil >= from
 }
 
 // silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.

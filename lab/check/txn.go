@@ -30,6 +30,7 @@ type txn struct {
 	terms         history.Terms
 	obstacle      *visitor // that it may wait for before its first lock, if that was still there as it began
 	calls         int
+	bytes         int        // its share of the bulk
 	began, active clock.Time // its first Ask, and its last Ask or Answer
 	yields        int        // at least, with those of earlier attempts
 	yielded       clock.Time // when the last of its own ended
@@ -177,6 +178,8 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 	}
 	t.calls, t.active = t.calls+1, e.At.Latest
 	h := c.holding(t, e.Table)
+	h.asked++
+	c.bulk.add(t, e)
 	k := &h.firstCall
 	if k.ask != nil {
 		k = new(call)
@@ -287,6 +290,7 @@ func (c *Checker) retireAfter(t *txn, gone clock.Time) {
 			return
 		}
 		delete(c.txns, t.id)
+		c.bulk.remove(t, gone)
 		for _, h := range t.holdings {
 			c.dropHolding(h)
 		}

@@ -103,7 +103,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if (holding == nil || c.possiblyHeldDuring(holding, k) || c.mayBeStranded(holding, k, wait.to)) && k.search != search && c.possiblyOut(k, wait.to).overlaps(wait) && k.firstBlocker() != nil {
+			if (holding == nil || c.possiblyHeldDuring(holding, k, wait) || c.mayBeStranded(holding, k, wait.to)) && k.search != search && c.possiblyOut(k, wait.to).overlaps(wait) && k.firstBlocker() != nil {
 				k.search, ring = search, append(ring, k)
 			}
 		}
@@ -121,7 +121,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 				visit(b.txn, b)
 			default:
 				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool {
-					return c.possiblyHeldDuring(b, k) || !k.isOnlyCall() && c.mayBeStranded(b, k, wait.to) // rule 2
+					return c.possiblyHeldDuring(b, k, wait) || !k.isOnlyCall() && c.mayBeStranded(b, k, wait.to) // rule 2
 				})
 			}
 			first = cmp.Or(first, b.txn)
@@ -140,18 +140,40 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
-// But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another needs the replacement.
-func (c *Checker) possiblyHeldDuring(cl *claim, k *call) bool {
+// But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another waits for the replacement
+// during the victim's wait. An owner of version 0.1.0 keeps that request for longer.
+func (c *Checker) possiblyHeldDuring(cl *claim, k *call, wait period) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
 	case cl.call == k:
 		return false
 	case k.joined() && cl.together == k.together:
-		twice := slices.ContainsFunc(*k.together, func(o *call) bool { return o != cl.call && o.holding == cl.holding })
-		return (twice || c.config.OldOwners && cl.overlapped) && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
+		pins := func(o *call) bool {
+			return o != cl.call && o.holding == cl.holding && (c.config.OldOwners || c.mayStillWait(o, wait))
+		}
+		return (slices.ContainsFunc(*k.together, pins) || c.config.OldOwners && cl.overlapped) && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
 	}
 	return cl.asked <= k.possiblyWaiting().to
+}
+
+// mayStillWait reports whether one request of a LockAll can itself have waited during p. Its answer does not show that, since all are answered together.
+// Once its way is clear it waits only for its owner, and for its client if that has made another call in the table.
+func (c *Checker) mayStillWait(k *call, p period) bool {
+	p.from = p.from.Add(-longAfter)
+	others := k.holding.asked
+	for _, o := range k.requests() {
+		if o.holding == k.holding {
+			others--
+		}
+	}
+	mayBeLate := others > 0 || c.faultNear(p, stallLimit) || c.causes.starved(p, 0)
+	for b := range k.blockers {
+		if mayBeLate || p.overlaps(period{b.asked, b.txn.gone}) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeStranded reports whether cl may be a part of k's own call, which a silent client cannot give back.

@@ -123,10 +123,16 @@ func (r *run) noteSilent(n *world.Node) {
 	}
 }
 
-// movedTo reports whether n has taken part in a move since then. That can stretch any lease, and so make a client silent that rule 14
-// does not: see the known issue of TestNorDoesAHeavyMoveLongAfterItsDeath.
+// movedTo reports whether n has taken part in a heavy move since then, or in a later move that can have passed on what that allowed for.
+// It can stretch any lease, and so make a client silent that rule 14 does not: see the known issue of TestNorDoesAHeavyMoveLongAfterItsDeath.
 func (r *run) movedTo(n *world.Node, since time.Duration) bool {
-	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Moving && f.A&n.Host != 0 && f.To >= since })
+	var stretched world.Hosts
+	for _, f := range r.Faults {
+		if f.Kind == world.Moving && f.To >= since && (f.Heavy || f.A&stretched != 0) {
+			stretched |= f.A
+		}
+	}
+	return stretched&n.Host != 0
 }
 
 // passedOverFor is how long after a member's silence a verdict can still be given in its place: 0.8 s by rule 14, and the two steps of that sweep.

@@ -46,6 +46,7 @@ type Fault struct {
 	Extra    time.Duration // what a SlowRoute adds to each message, and the most that a Delay does
 	Held     time.Duration // until when a Stall or a Death holds up its connection: past To, if that is idle and nobody notices
 	Long     bool          // of a Failover: the node had wanted a long lease, as it does with a settlement
+	Heavy    bool          // of a Moving: the last owner went on vouching for the shard
 	Promised time.Duration // of a Failover or a recovery: when the last lease ends that the node was granted afterwards, which its successor must wait out
 }
 

@@ -169,8 +169,8 @@ func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.
 	}
 }
 
-// weakerDiesAndShardsMove closes a cycle as its weaker member dies, moves both its shards after a while, and returns the outcome of the stronger's call.
-func weakerDiesAndShardsMove(after time.Duration, heavy bool) error {
+// weakerDiesAndShardsMove closes a cycle as its weaker member dies, moves both its shards so many times after a while, and returns the outcome of the stronger's call.
+func weakerDiesAndShardsMove(after time.Duration, moves int, heavy bool) error {
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -185,12 +185,15 @@ func weakerDiesAndShardsMove(after time.Duration, heavy bool) error {
 	closed, outcome := d.Now, errors.New("it has not returned")
 	stronger.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
 	d.run(after)
-	for _, shard := range tables {
-		if heavy {
-			d.MoveHeavy(time.Millisecond, shard, d.Nodes[4], func(_, _ *Node) {})
-		} else {
-			d.Move(shard, d.Nodes[4], func(_, _ *Node) {})
+	for i := range moves {
+		for _, shard := range tables {
+			if heavy {
+				d.MoveHeavy(time.Millisecond, shard, d.Nodes[4+i%2], func(_, _ *Node) {})
+			} else {
+				d.Move(shard, d.Nodes[4+i%2], func(_, _ *Node) {})
+			}
 		}
+		d.run(20 * time.Millisecond)
 	}
 	d.run(closed + wire.CycleBound - d.Now)
 	return outcome
@@ -198,7 +201,7 @@ func weakerDiesAndShardsMove(after time.Duration, heavy bool) error {
 
 func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
 	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
-		if err := weakerDiesAndShardsMove(after, false); err != nil {
+		if err := weakerDiesAndShardsMove(after, 1, false); err != nil {
 			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
 		}
 	}
@@ -206,7 +209,15 @@ func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
 
 func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
 	suite.KnownIssue(t)
-	if err := weakerDiesAndShardsMove(time.Second, true); err != nil {
+	if err := weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
+		t.Errorf("the stronger's call: %v", err)
+	}
+}
+
+// Each move adds 2% to what is left of a lease, for the drift of clocks.
+func TestNorDoSevenOrdinaryMovesInARow(t *testing.T) {
+	suite.KnownIssue(t)
+	if err := weakerDiesAndShardsMove(0, 7, false); err != nil {
 		t.Errorf("the stronger's call: %v", err)
 	}
 }

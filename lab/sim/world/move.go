@@ -62,6 +62,7 @@ func (m *move) freeze() {
 	}
 	w.Logf("%s freezes shard %d for %s, %v away", n.Name, m.shard, m.to.Name, m.underWay)
 	w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
+	w.etcd.moves[m.shard].Heavy = m.underWay > 0
 	var snapshot []byte
 	n.inSlices(m.shard, func() {
 		snapshot = must(must(freeze(n.Owner.Of(m.shard), m.shard, n.Clock())).MarshalVT())
