@@ -581,6 +581,72 @@ func TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer(t *testing.T) {
 	}
 }
 
+func TestTypeScriptDoesNotRepeatARollbackForItsSignalsReason(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		import { Moved } from '../connection.js';
+		const client = new Client([address]), outcomes = [];
+		for (const reason of [new RowlockError('unavailable', 'of another'), new Moved()]) {
+		  const whole = new AbortController(), txn = await client.begin({ leaseMs: 60_000, signal: whole.signal }), since = await txn.savepoint();
+		  const call = txn.connection.call.bind(txn.connection);
+		  let copies = 0;
+		  txn.connection.call = (method, ...rest) => {
+		    if (method === 'RollbackTo' && ++copies > 1) return Promise.reject(new Error('it was repeated'));
+		    if (method === 'RollbackTo') whole.abort(reason);
+		    return call(method, ...rest);
+		  };
+		  outcomes.push(await txn.rollbackTo(since).catch((err) => err.message) === reason.message && copies === 1);
+		  delete txn.connection.call;
+		}
+		console.log(outcomes.join());`)
+	if got := nextLine(); got != "true,true" {
+		t.Fatal("whether each rollback ended at once with its signal's reason:", got)
+	}
+}
+
+func TestTypeScriptDoesNotLeaveANodeForTheReasonOfBeginsSignal(t *testing.T) {
+	t.Parallel()
+	first := shared.Nodes()[0].HTTP
+	nextLine := script(t, first+","+shared.Nodes()[1].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		import { Connection } from '../connection.js';
+		const client = new Client(address.split(',')), signal = AbortSignal.abort(new RowlockError('unavailable', 'of another'));
+		const call = Connection.prototype.call, asked = [];
+		Connection.prototype.call = function (...args) {
+		  asked.push(this.address);
+		  return call.apply(this, args);
+		};
+		for (let i = 0; i < 2; i++) await client.begin({ signal }).catch(() => {});
+		console.log(asked.join());`)
+	if got := nextLine(); got != first+","+first {
+		t.Fatalf("two calls that were withdrawn at %s went to %s", first, got)
+	}
+}
+
+// The proxy delays no handshake of TCP, so a real route is harder.
+func TestTypeScriptBeginsOverTheLongestRouteThatIsServed(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		import net from 'node:net';
+		const [host, port] = address.split(':'), oneWayMs = 400;
+		const proxy = net.createServer({ noDelay: true }, (outer) => {
+		  outer.once('data', () => setTimeout(() => inner.resume(), oneWayMs)); // the node speaks once the first bytes can have come
+		  const inner = net.connect({ host, port, noDelay: true }).pause();
+		  for (const [from, to] of [[outer, inner], [inner, outer]]) {
+		    from.on('data', (data) => setTimeout(() => to.write(data), oneWayMs)).on('error', () => {}).on('close', () => to.end());
+		  }
+		}).listen(0, '127.0.0.1');
+		await new Promise((resolve) => proxy.once('listening', resolve));
+		const client = new Client(['127.0.0.1:' + proxy.address().port]);
+		const served = client.begin().then((txn) => txn.lock(table, 'EXCLUSIVE', [1]));
+		console.log(await served.then(() => 'served', (err) => err.message));`)
+	if got := nextLine(); got != "served" {
+		t.Fatal(got)
+	}
+}
+
 func TestATypeScriptReleaseInTheBackgroundLeavesADeadConnection(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `

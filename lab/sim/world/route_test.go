@@ -481,6 +481,28 @@ func TestNorOneOnTheLongestRouteThatIsServed(t *testing.T) {
 	moveFromFarClient(t, 750*time.Millisecond, false)
 }
 
+// The client has used the next owner, and its connection there is open but idle.
+func TestNorOneThatHasConnectedToTheNextOwnerBeforehand(t *testing.T) {
+	suite.KnownIssue(t)
+	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
+	from, to, c := d.etcd.shards[shard].owner.node, d.etcd.shards[4].owner.node, d.AddClient(holder.DefaultLease)
+	d.Reroute(c.Host, from.Host|to.Host, 750*time.Millisecond)
+	d.run(3 * time.Second)
+	a, earlier := d.begin(c), d.begin(c)
+	d.take(a, 3, 1)
+	d.take(earlier, 4, 1)
+	earlier.release()
+	d.run(3 * time.Second)
+	connected := slices.ContainsFunc(d.conns, func(k *conn) bool { return k.client == c && k.node == to })
+	if from == to || !connected || a.Cause() != nil {
+		t.Fatalf("the scene has gone wrong: connected is %t, and the holder has ended with %v", connected, a.Cause())
+	}
+	d.Move(shard, to, func(_, _ *Node) {})
+	if d.run(5 * time.Second); d.etcd.shards[shard].owner.node != to || a.Cause() != nil {
+		t.Errorf("the shard is at %s, and the holder has ended with %v", d.etcd.shards[shard].owner.node.Name, a.Cause())
+	}
+}
+
 func moveFromFarClient(t *testing.T, roundTrip time.Duration, late bool) {
 	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
 	from, c := d.etcd.shards[shard].owner.node, d.AddClient(holder.DefaultLease)
