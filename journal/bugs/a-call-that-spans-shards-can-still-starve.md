@@ -24,4 +24,4 @@ With one key in each chunk, the simulator showed two calls that stepped aside fo
 **Cost.** No new field. A transaction that has stepped aside sends one more message to each shard before its next call. A large part takes twice its lock memory while it steps aside, and its cycle stands for up to 250 ms more.
 In simulated time a `LockTable` among 100 such workers now takes 1 to 3 s, and among 200 whose statements have six keys from 4 s to over 10 s.
 
-**Test.** `TestNorDoesItIfTheirStatementsSpanShardsToo`, `TestNorDoesItIfAPartHasThousandsOfKeys` and the last three in `lab/sim/world/starve_test.go`, and for what is open `TestNorDoesItIfThoseKeysTakeLongToSend`. The vain steps have no test, since only a patched build showed them.
+**Test.** `TestNorDoesItIfTheirStatementsSpanShardsToo`, `TestNorDoesItIfAPartHasThousandsOfKeys` and the last three in `lab/sim/world/starve_test.go`, and for what is open `TestNorDoesItIfThoseKeysTakeLongToSend`. `TestACallDoesNotStepAsideInVainForEver` in `internal/core/holder/span_test.go` shows the end of vain steps. It plays the other call itself, since only a build with one key in each chunk has shown two real ones doing that.

@@ -16,4 +16,4 @@ It is left to try to warn once for a whole drain and to wait once, before any mo
 
 **Cost.** None. Field 304 of `Hello` and of `Reply` is reserved. No release has used it.
 
-**Test.** `TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner` and `TestNorOneThatFirstUsesTheShardJustBeforeItMoves` in `lab/sim/world/route_test.go`. The client of `TestNorOneOnTheLongestRouteThatIsServed` has no connection beforehand, so it does not show that case apart from the first. In simulation one that had a lock at the next owner was not aborted at 0.78 s, so only real processes have shown it.
+**Test.** `TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner` and `TestNorOneThatFirstUsesTheShardJustBeforeItMoves` in `lab/sim/world/route_test.go`. The client of `TestNorOneOnTheLongestRouteThatIsServed` has no connection beforehand, so it does not show that case apart from the first. `TestNorOneThatHasConnectedToTheNextOwnerBeforehand` does.

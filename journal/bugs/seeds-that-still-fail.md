@@ -14,6 +14,8 @@ None of them breaks exclusion or a fence, and no fix has been tried. Any change 
 | 7095700703 | Over a route of 0.24 s, a cycle of two stands for just over 2 s. | Not traced. | `TestNoSeedHasACycleThatStandsTooLong` |
 | 8094701083 | A transaction has a `LockAll` and a `LockTable` out on one sharded table, among endless short transactions, and is not served in 30 s. | Not traced. Its parts are given back again and again. | `TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve` |
 
+At `0c64b4ab`, seed 6121003292 has a call that waits for no holder too. Its shard had moved and the last owner had crashed, and its client was still being given the old route. It was traced no further.
+
 Seed 1079001728 has two victims, because the first falls silent once it has been told. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md).
 
 [Five older seeds](seeds-that-fail-and-were-not-traced.md) were never traced. Seed 8391000511 has had a refusal like that of 4079006971, and 6191001209 two victims like 1079001728.

@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** None. `run` still repeats work that throws a retryable error, wherever that came from. To end a run with another transaction, give that one's signal to `run` itself.
 
-**Test.** `TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer` in `internal/node/gateway/typescript_test.go`.
+**Test.** `TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer`, `TestTypeScriptDoesNotRepeatARollbackForItsSignalsReason` and `TestTypeScriptDoesNotLeaveANodeForTheReasonOfBeginsSignal` in `internal/node/gateway/typescript_test.go`.
