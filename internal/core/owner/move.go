@@ -13,7 +13,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A shard can be as large as lock memory, so Freeze, EndEpoch, Stage and Drop let other events in while they work (see Config.Concurrently).
+// A shard can be as large as lock memory, so Freeze, EndEpoch, LastLeases, Stage and Drop let other events in while they work (see Config.Concurrently).
 // Until one of them has returned, none of them, nor Open, may be called for the same shard. Two rules make that safe:
 //
 //  1. The lock table of a shard that is not being served does not change. Nobody in it is reaped or killed, and no holder turns long.
@@ -26,8 +26,8 @@ func (o *Owner) Freeze(number int, now clock.Time) (*wire.Snapshot, error) {
 }
 
 // FreezeVouching is Freeze for a shard whose move may take longer than its clients' leases. Its requests are dropped too, but until
-// StopVouching replies go on renewing the trust in it. The price is that a dead client's locks last longer,
-// for the next owner must allow for the most that each client can have been promised meanwhile.
+// StopVouching replies go on renewing the trust in it. So the snapshot allows for the most that each client
+// can have been promised meanwhile, which makes a dead client's locks last longer unless LastLeases follow in time.
 func (o *Owner) FreezeVouching(number int, now clock.Time) (*wire.Snapshot, error) {
 	return o.freeze(number, true, now)
 }
@@ -67,13 +67,43 @@ func (o *Owner) StopVouching(number int, now clock.Time) {
 	}
 }
 
+// LastLeases returns what the snapshot of a shard would have said of its clients, had it been frozen at StopVouching. That is all that they
+// can have been promised, since no later reply covers the shard. It is nil unless FreezeVouching and then StopVouching have come before.
+func (o *Owner) LastLeases(number int, now clock.Time) *wire.LastLeases {
+	o.begin(now)
+	s := o.shard(number)
+	if s == nil || s.vouched || len(s.vouchedTo) == 0 {
+		return nil
+	}
+	last, work := &wire.LastLeases{Shard: uint32(number), Epoch: s.epoch, Origin: s.origin}, o.newSlicer()
+	for _, c := range s.vouchedTo {
+		last.Leases = append(last.Leases, &wire.LastLease{Client: c.id, LeaseLeftNs: int64(c.expires.Sub(o.now)), SilenceNs: int64(o.silence(c))})
+		work.did(1)
+	}
+	return last
+}
+
+// StageLeases has Open go by last instead of the snapshot. It may come at any time or never, and does nothing unless that snapshot is staged.
+func (o *Owner) StageLeases(last *wire.LastLeases, now clock.Time) {
+	o.begin(now)
+	leases := map[uint64]leaseLeft{}
+	o.concurrently(func() {
+		for _, l := range last.Leases {
+			leases[l.GetClient()] = leaseLeft{stretch(l.GetLeaseLeftNs()), time.Duration(l.GetSilenceNs())}
+		}
+	})
+	if s := o.shard(int(last.Shard)); s != nil && s.staged() && s.epoch == last.Epoch && s.origin == last.Origin {
+		s.lastLeases = leases
+	}
+}
+
 func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, error) {
 	o.begin(now)
 	s := o.shard(number)
 	if s == nil {
 		return nil, fmt.Errorf("shard %d is not here", number)
 	}
-	s.serving, s.vouched = false, vouch
+	s.serving, s.vouched, s.vouchedTo = false, vouch, nil
 	o.announce(number)
 	work := o.newSlicer()
 	o.finishEndings(s, work)
@@ -85,6 +115,9 @@ func (o *Owner) freeze(number int, vouch bool, now clock.Time) (*wire.Snapshot, 
 		saved := o.save(recordOf(t), work)
 		if c := recordOf(t).client; !named[c] {
 			saved.Caller, named[c] = o.rations.nameIfDrawing(c), true
+			if vouch {
+				s.vouchedTo = append(s.vouchedTo, c)
+			}
 		}
 		if vouch {
 			saved.LeaseLeftNs = max(saved.LeaseLeftNs, int64(recordOf(t).client.longestPromise()+reapGrace))
@@ -218,9 +251,12 @@ type leaseLeft struct{ lease, silence time.Duration }
 // resumeLeases is for a shard that opens with its locks. Their clients may trust them on the last owner's word.
 func (o *Owner) resumeLeases(s *shard) {
 	for c, left := range s.leasesLeft { // in any order
+		if last, told := s.lastLeases[c.id]; told {
+			left = last
+		}
 		c.expires, c.heard = max(c.expires, o.now.Add(left.lease)), max(c.heard, o.now.Add(-left.silence), o.departures.heard(c.id))
 	}
-	s.leasesLeft, o.nextReap = nil, o.now
+	s.leasesLeft, s.lastLeases, s.vouchedTo, o.nextReap = nil, nil, nil, o.now
 	o.resumeKills(s)
 	o.deferKills(s)
 }

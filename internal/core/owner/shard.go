@@ -20,7 +20,9 @@ type shard struct {
 	fence   int64
 
 	leasesLeft map[*client]leaseLeft // only while it is staged
+	lastLeases map[uint64]leaseLeft  // likewise, by client: see StageLeases
 	kills      []stagedKill          // likewise
+	vouchedTo  []*client             // only after FreezeVouching: those that have records in it
 
 	locks   *locktable.Shard
 	records []*record

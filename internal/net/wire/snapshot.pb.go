@@ -290,6 +290,137 @@ func (x *Record) GetLeaseNs() int64 {
 	return 0
 }
 
+// Where the clients of a heavy shard stood once its owner had stopped renewing their trust in it. Version 0.1.0 neither sends nor takes it.
+type LastLeases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the snapshot that it follows.
+	Shard         uint32       `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint64       `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Origin        uint64       `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`
+	Leases        []*LastLease `protobuf:"bytes,4,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastLeases) Reset() {
+	*x = LastLeases{}
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastLeases) ProtoMessage() {}
+
+func (x *LastLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastLeases.ProtoReflect.Descriptor instead.
+func (*LastLeases) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LastLeases) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LastLeases) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LastLeases) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *LastLeases) GetLeases() []*LastLease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+type LastLease struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	// As in Record.
+	LeaseLeftNs   int64 `protobuf:"varint,2,opt,name=lease_left_ns,json=leaseLeftNs,proto3" json:"lease_left_ns,omitempty"`
+	SilenceNs     int64 `protobuf:"varint,3,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastLease) Reset() {
+	*x = LastLease{}
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastLease) ProtoMessage() {}
+
+func (x *LastLease) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastLease.ProtoReflect.Descriptor instead.
+func (*LastLease) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LastLease) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *LastLease) GetLeaseLeftNs() int64 {
+	if x != nil {
+		return x.LeaseLeftNs
+	}
+	return 0
+}
+
+func (x *LastLease) GetSilenceNs() int64 {
+	if x != nil {
+		return x.SilenceNs
+	}
+	return 0
+}
+
 type Killing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -304,7 +435,7 @@ type Killing struct {
 
 func (x *Killing) Reset() {
 	*x = Killing{}
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +447,7 @@ func (x *Killing) String() string {
 func (*Killing) ProtoMessage() {}
 
 func (x *Killing) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[2]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +460,7 @@ func (x *Killing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Killing.ProtoReflect.Descriptor instead.
 func (*Killing) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Killing) GetReason() string {
@@ -371,7 +502,7 @@ type WaitingCall struct {
 
 func (x *WaitingCall) Reset() {
 	*x = WaitingCall{}
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +514,7 @@ func (x *WaitingCall) String() string {
 func (*WaitingCall) ProtoMessage() {}
 
 func (x *WaitingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[3]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +527,7 @@ func (x *WaitingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingCall.ProtoReflect.Descriptor instead.
 func (*WaitingCall) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaitingCall) GetId() uint64 {
@@ -431,7 +562,7 @@ type Picks struct {
 
 func (x *Picks) Reset() {
 	*x = Picks{}
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[4]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +574,7 @@ func (x *Picks) String() string {
 func (*Picks) ProtoMessage() {}
 
 func (x *Picks) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_snapshot_proto_msgTypes[4]
+	mi := &file_rowlock_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +587,7 @@ func (x *Picks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Picks.ProtoReflect.Descriptor instead.
 func (*Picks) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Picks) GetId() uint64 {
@@ -508,7 +639,18 @@ const file_rowlock_wire_snapshot_proto_rawDesc = "" +
 	"\x06caller\x182 \x01(\tH\x00R\x06caller\x88\x01\x01\x12/\n" +
 	"\akilling\x18< \x01(\v2\x15.rowlock.wire.KillingR\akilling\x12\x19\n" +
 	"\blease_ns\x18\" \x01(\x03R\aleaseNsB\t\n" +
-	"\a_caller\"g\n" +
+	"\a_caller\"\x81\x01\n" +
+	"\n" +
+	"LastLeases\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12/\n" +
+	"\x06leases\x18\x04 \x03(\v2\x17.rowlock.wire.LastLeaseR\x06leases\"f\n" +
+	"\tLastLease\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\"\n" +
+	"\rlease_left_ns\x18\x02 \x01(\x03R\vleaseLeftNs\x12\x1d\n" +
+	"\n" +
+	"silence_ns\x18\x03 \x01(\x03R\tsilenceNs\"g\n" +
 	"\aKilling\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x15\n" +
 	"\x06age_ns\x18\x02 \x01(\x03R\x05ageNs\x12\x17\n" +
@@ -534,26 +676,29 @@ func file_rowlock_wire_snapshot_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_snapshot_proto_rawDescData
 }
 
-var file_rowlock_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_rowlock_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rowlock_wire_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),    // 0: rowlock.wire.Snapshot
 	(*Record)(nil),      // 1: rowlock.wire.Record
-	(*Killing)(nil),     // 2: rowlock.wire.Killing
-	(*WaitingCall)(nil), // 3: rowlock.wire.WaitingCall
-	(*Picks)(nil),       // 4: rowlock.wire.Picks
-	(*TxnID)(nil),       // 5: rowlock.wire.TxnID
+	(*LastLeases)(nil),  // 2: rowlock.wire.LastLeases
+	(*LastLease)(nil),   // 3: rowlock.wire.LastLease
+	(*Killing)(nil),     // 4: rowlock.wire.Killing
+	(*WaitingCall)(nil), // 5: rowlock.wire.WaitingCall
+	(*Picks)(nil),       // 6: rowlock.wire.Picks
+	(*TxnID)(nil),       // 7: rowlock.wire.TxnID
 }
 var file_rowlock_wire_snapshot_proto_depIdxs = []int32{
 	1, // 0: rowlock.wire.Snapshot.records:type_name -> rowlock.wire.Record
-	5, // 1: rowlock.wire.Record.id:type_name -> rowlock.wire.TxnID
-	3, // 2: rowlock.wire.Record.waiting:type_name -> rowlock.wire.WaitingCall
-	4, // 3: rowlock.wire.Record.picks:type_name -> rowlock.wire.Picks
-	2, // 4: rowlock.wire.Record.killing:type_name -> rowlock.wire.Killing
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 1: rowlock.wire.Record.id:type_name -> rowlock.wire.TxnID
+	5, // 2: rowlock.wire.Record.waiting:type_name -> rowlock.wire.WaitingCall
+	6, // 3: rowlock.wire.Record.picks:type_name -> rowlock.wire.Picks
+	4, // 4: rowlock.wire.Record.killing:type_name -> rowlock.wire.Killing
+	3, // 5: rowlock.wire.LastLeases.leases:type_name -> rowlock.wire.LastLease
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_snapshot_proto_init() }
@@ -569,7 +714,7 @@ func file_rowlock_wire_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_snapshot_proto_rawDesc), len(file_rowlock_wire_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,6 +87,15 @@ func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch 
 	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &struct{}{})
 }
 
+// SendLastLeases follows the HandOver of a heavy shard. A node of 0.1.0 does not know the path.
+func (c Client) SendLastLeases(ctx context.Context, to record.Owner, last *wire.LastLeases) error {
+	encoded, err := last.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return c.do(ctx, http.MethodPost, to.Addr, "/v1/node/last-leases?to="+url.QueryEscape(to.ID), bytes.NewReader(encoded), &struct{}{})
+}
+
 // AskForSweep has the node at addr look for deadlocks on all owners soon.
 func (c Client) AskForSweep(ctx context.Context, addr string) error {
 	return c.do(ctx, http.MethodPost, addr, "/v1/node/sweep", nil, &struct{}{})

@@ -211,6 +211,17 @@ func (s *Server) Stage(encoded []byte) (err error) {
 	return err
 }
 
+// LastLeases is owner.Owner.LastLeases.
+func (s *Server) LastLeases(shard int) (last *wire.LastLeases) {
+	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { last = o.LastLeases(shard, now) })
+	return last
+}
+
+// StageLeases is owner.Owner.StageLeases.
+func (s *Server) StageLeases(last *wire.LastLeases) {
+	s.workerOf(int(last.Shard)).with(func(o *owner.Owner, now clock.Time) { o.StageLeases(last, now) })
+}
+
 // Drop forgets a shard, whatever state it is in.
 func (s *Server) Drop(shard int) {
 	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.Drop(shard, now) })

@@ -20,6 +20,7 @@
 //	A           if it is draining and B says that it is full, names another node that has room instead (room.go)
 //	A           freezes it, and sends B the snapshot
 //	B           stages it, and answers
+//	A           if it is heavy, stops renewing, and sends B what is left of each lease; it waits for no answer
 //	A           swaps the record to (B, epoch+1, inherit), or to (A, epoch+1, inherit) if B did not answer
 //	A or B      whichever the record then names asks for its lease, which waits for nothing, and opens the shard; the other drops it
 //

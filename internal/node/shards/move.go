@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/owner"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/renewal"
 )
 
@@ -55,6 +56,9 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	if err := a.freezeAndSend(shard, s, memory); err != nil {
 		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "lock_memory", memory, "why", err)
 		return nil
+	}
+	if last := a.Server.LastLeases(shard); last != nil {
+		go a.sendLastLeases(s.Next, last)
 	}
 	if err := a.apply(placement.HandOver(shard, s, s.Next)); err != nil {
 		return err
@@ -107,6 +111,16 @@ func (a *Agent) freezeAndSend(shard int, s record.Shard, memory int64) error {
 		return err
 	}
 	return a.send(shard, s, snapshot, min(stageWithin*time.Duration(1+memory/maxLight), longestMove))
+}
+
+// sendLastLeases is not waited for, since the clients' leases are running out. It has one way to go, and the swap has several round trips.
+// If it loses that race, the receiver goes by the snapshot, which is safe.
+func (a *Agent) sendLastLeases(to record.Owner, last *wire.LastLeases) {
+	ctx, cancel := context.WithTimeout(a.ctx, stageWithin)
+	defer cancel()
+	if err := a.Peers.SendLastLeases(ctx, to, last); err != nil {
+		a.Log.Debug("a heavy shard's receiver was not told its clients' leases", "shard", last.Shard, "to", to.Name, "err", err)
+	}
 }
 
 // MovingHeavy reports whether a shard is on its way that may take many seconds to arrive.

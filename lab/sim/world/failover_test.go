@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // settle has a transaction lock as many rows of a table as make it a settlement.
@@ -150,13 +151,24 @@ func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
 	}
 }
 
+// holdingUpLastLeases has a move's last word on leases arrive after the shard has opened.
+func (d *bed) holdingUpLastLeases() func(from, to *Node) {
+	steps := 0
+	return func(from, to *Node) {
+		if steps++; steps == 2 { // the receiver's answer is on its way
+			d.Partition(from.Host, to.Host, time.Second)
+		}
+	}
+}
+
 // Only the end of its lease breaks a cycle that a dead client is on, and the cycle may close as the shard opens.
+// Here the next owner has only the snapshot to go by.
 func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	dead, table := d.Clients[0], 0
 	d.begin(dead).lock(table, keyspace.Exclusive, 0, ignore)
 	d.run(10 * time.Millisecond)
-	d.MoveHeavy(time.Second, table, d.Nodes[1], func(_, _ *Node) {})
+	d.MoveHeavy(time.Second, table, d.Nodes[1], d.holdingUpLastLeases())
 	d.run(500 * time.Millisecond)
 	d.Crash(&dead.Process, true)
 
@@ -166,6 +178,44 @@ func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 	d.run(5 * time.Second)
 	if lasted := freed - opened; lasted < dead.Lease-100*time.Millisecond || lasted > dead.Lease+200*time.Millisecond {
 		t.Errorf("its lock lasted %v after the move, under a lease of %v", lasted, dead.Lease)
+	}
+}
+
+// The client is cut off before, during or after the move, and may have been renewed up to its last instant.
+func TestAHeavyMoveNeitherShortensNorLengthensALease(t *testing.T) {
+	const table, freezeAt, underWay = 0, 500 * time.Millisecond, 600 * time.Millisecond
+	for cut := 100 * time.Millisecond; cut <= freezeAt+underWay+200*time.Millisecond; cut += 100 * time.Millisecond {
+		d := newBed(1, time.Millisecond)
+		away := d.Clients[0]
+		held := d.begin(away)
+		d.take(held, table, 0)
+		d.After(freezeAt, func() { d.MoveHeavy(underWay, table, d.Nodes[1], func(_, _ *Node) {}) })
+		d.run(cut)
+		d.Partition(away.Host, ^away.Host, time.Minute)
+		since, granted := d.Now, false
+		d.begin(d.Clients[1]).lock(table, keyspace.Exclusive, 0, func(err error) { granted = must(true, err) })
+		for !granted {
+			d.Step()
+		}
+		if lasted := d.Now - since; held.Cause() == nil || lasted < away.Lease-wire.RenewEvery || lasted > away.Lease+100*time.Millisecond {
+			t.Errorf("cut off at %v, its lock lasted %v, and it has ended with %v", cut, lasted, held.Cause())
+		}
+	}
+}
+
+// Rule 17. The snapshot, or the last word on leases, finds the client as silent as a dead one.
+func TestAPauseOfASecondCostsNoLockInAHeavyMove(t *testing.T) {
+	const table, freezeAt, underWay = 0, time.Second, 600 * time.Millisecond
+	for paused := 50 * time.Millisecond; paused <= freezeAt+underWay+100*time.Millisecond; paused += 110 * time.Millisecond {
+		d := newBed(1, time.Millisecond)
+		held := d.begin(d.Clients[0])
+		d.take(held, table, 0)
+		d.After(freezeAt, func() { d.MoveHeavy(underWay, table, d.Nodes[1], func(_, _ *Node) {}) })
+		d.run(paused)
+		d.Pause(&held.client.Process, wire.LongestBreak)
+		if d.run(3 * time.Second); !held.Trusted(held.client.Clock()) || d.etcd.shards[table].owner.node != d.Nodes[1] {
+			t.Errorf("paused at %v, it has ended with %v", paused, held.Cause())
+		}
 	}
 }
 

@@ -208,7 +208,6 @@ func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
 }
 
 func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
-	suite.KnownIssue(t)
 	if err := weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
 		t.Errorf("the stronger's call: %v", err)
 	}
@@ -219,6 +218,14 @@ func TestNorDoSevenOrdinaryMovesInARow(t *testing.T) {
 	suite.KnownIssue(t)
 	if err := weakerDiesAndShardsMove(0, 7, false); err != nil {
 		t.Errorf("the stronger's call: %v", err)
+	}
+}
+
+func TestNorDoesAHeavyMoveAtAnyOtherTime(t *testing.T) {
+	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
+		if err := weakerDiesAndShardsMove(after, 1, true); err != nil {
+			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
+		}
 	}
 }
 

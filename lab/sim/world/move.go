@@ -153,6 +153,9 @@ func (m *move) decide(next *incarnation) {
 	if m.isOn() {
 		m.from.Owner.Of(m.shard).StopVouching(m.shard, m.from.Clock())
 		m.from.grantee.Forget(m.shard)
+		if next != m.was.owner {
+			m.sendLastLeases(next)
+		}
 	}
 	n, e, answered := m.from, &m.from.world.etcd, false
 	var ask func()
@@ -167,4 +170,17 @@ func (m *move) decide(next *incarnation) {
 		}
 	}
 	ask()
+}
+
+// sendLastLeases races with the swap, as in a real node.
+func (m *move) sendLastLeases(next *incarnation) {
+	last := m.from.Owner.Of(m.shard).LastLeases(m.shard, m.from.Clock())
+	if last == nil {
+		return
+	}
+	m.from.world.Post(&m.from.Process, &m.to.Process, func() {
+		if m.to.incarnation == next {
+			m.to.Owner.Of(m.shard).StageLeases(last, m.to.Clock())
+		}
+	})
 }
