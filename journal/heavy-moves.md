@@ -44,6 +44,7 @@ A client's lease is 1.5 s, and no speed-up brings 2 GiB across in that time.
 
 The price is that a dead client's locks there last up to 2 s longer. So a shard of under 2 MiB moves as it did. A receiver from before this change counts
 the leases from when it stages the shard, which is too soon. No release was made in between, so the protocol's version stayed.
+The old owner now [follows the snapshot with what it has really promised](bugs/a-stronger-member-is-the-victim-in-a-silent-ones-place.md), so that price is paid only if this message is late.
 
 ## A wrong guess
 

@@ -124,7 +124,7 @@ func (r *run) noteSilent(n *world.Node) {
 }
 
 // movedTo reports whether n has taken part in a heavy move since then, or in a later move that can have passed on what that allowed for.
-// It can stretch any lease, and so make a client silent that rule 14 does not: see the known issue of TestNorDoesAHeavyMoveLongAfterItsDeath.
+// It can stretch any lease, and so make a client silent that rule 14 does not: see the known issue of TestNorDoesAHeavyMoveWhoseLastMessageIsLate.
 func (r *run) movedTo(n *world.Node, since time.Duration) bool {
 	var stretched world.Hosts
 	for _, f := range r.Faults {

@@ -125,6 +125,7 @@ func (r *run) move() {
 	var underWay time.Duration
 	if r.OneIn(8) {
 		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
+		r.LastLeasesLate = oneOf(r.Rand, 0, r.Between(0, 3*time.Second))
 	}
 	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), r.harmMove)
 }

@@ -151,16 +151,6 @@ func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
 	}
 }
 
-// holdingUpLastLeases has a move's last word on leases arrive after the shard has opened.
-func (d *bed) holdingUpLastLeases() func(from, to *Node) {
-	steps := 0
-	return func(from, to *Node) {
-		if steps++; steps == 2 { // the receiver's answer is on its way
-			d.Partition(from.Host, to.Host, time.Second)
-		}
-	}
-}
-
 // Only the end of its lease breaks a cycle that a dead client is on, and the cycle may close as the shard opens.
 // Here the next owner has only the snapshot to go by.
 func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
@@ -168,7 +158,8 @@ func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 	dead, table := d.Clients[0], 0
 	d.begin(dead).lock(table, keyspace.Exclusive, 0, ignore)
 	d.run(10 * time.Millisecond)
-	d.MoveHeavy(time.Second, table, d.Nodes[1], d.holdingUpLastLeases())
+	d.LastLeasesLate = time.Second
+	d.MoveHeavy(time.Second, table, d.Nodes[1], func(_, _ *Node) {})
 	d.run(500 * time.Millisecond)
 	d.Crash(&dead.Process, true)
 

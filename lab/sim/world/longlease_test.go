@@ -171,7 +171,10 @@ func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.
 
 // weakerDiesAndShardsMove closes a cycle as its weaker member dies, moves both its shards so many times after a while, and returns the outcome of the stronger's call.
 func weakerDiesAndShardsMove(after time.Duration, moves int, heavy bool) error {
-	d := newBed(1, time.Millisecond)
+	return newBed(1, time.Millisecond).weakerDiesAndShardsMove(after, moves, heavy)
+}
+
+func (d *bed) weakerDiesAndShardsMove(after time.Duration, moves int, heavy bool) error {
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
 	tables, weaker, stronger := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
@@ -226,6 +229,16 @@ func TestNorDoesAHeavyMoveAtAnyOtherTime(t *testing.T) {
 		if err := weakerDiesAndShardsMove(after, 1, true); err != nil {
 			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
 		}
+	}
+}
+
+// The next owner opens the shard with only the snapshot to go by.
+func TestNorDoesAHeavyMoveWhoseLastMessageIsLate(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.LastLeasesLate = time.Second
+	if err := d.weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
+		t.Errorf("the stronger's call: %v", err)
 	}
 }
 

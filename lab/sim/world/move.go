@@ -178,9 +178,12 @@ func (m *move) sendLastLeases(next *incarnation) {
 	if last == nil {
 		return
 	}
-	m.from.world.Post(&m.from.Process, &m.to.Process, func() {
-		if m.to.incarnation == next {
-			m.to.Owner.Of(m.shard).StageLeases(last, m.to.Clock())
-		}
+	w := m.from.world
+	w.Post(&m.from.Process, &m.to.Process, func() {
+		m.to.After(w.LastLeasesLate, func() {
+			if m.to.incarnation == next {
+				m.to.Owner.Of(m.shard).StageLeases(last, m.to.Clock())
+			}
+		})
 	})
 }

@@ -66,6 +66,8 @@ type World struct {
 	Clients []*Client
 	Faults  []*Fault
 
+	LastLeasesLate time.Duration // how much longer the last message of a heavy move is under way
+
 	observer Observer
 	events   agenda.Agenda[time.Duration, event]
 	etcd     etcd
