@@ -12,7 +12,7 @@ Ids: none (found later). State: open.
 
 It is still open if the other part never left. For that, the first part would have to name the keys of the others. No owner can do without something of the kind. A client that is paused during a `LockAll` for x and y, of which only x has left, has sent just what one for x and a free key z would have. There the holder of y is on no cycle when it asks for x, and rule 13 allows no victim.
 
-Two ways were weighed, and neither was built. To send no part until all its links are open would pass the test and leave the bug, since the client can die between two writes, or one of them can be lost. To name just the other shards would let the owner of x ask those whether the call can have returned, and then take x back. That is [the design for a part whose call still waits](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md), with its risk. Between two calls of one transaction nothing can help: one that has been granted x, and whose call for y never left, is to every node an idle holder that rule 17 protects.
+One way was only weighed. To send no part until all its links are open would pass the test and leave the bug, since the client can die between two writes, or one of them can be lost. Another was built: each part named the other shards, a sweep asked those whether the call can have returned, and the owner of x then took it back. The test passed, and nobody was aborted. It was [left out](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md), because cycles that end in time today then stood for 2.4 s beside a paused node, and a longer lease no longer rode out round trips of 1.7 s. Between two calls of one transaction nothing can help: one that has been granted x, and whose call for y never left, is to every node an idle holder that rule 17 protects.
 
 **Cost.** Under a longer lease, a first call that waits keeps a waiting request in each of its shards, and that takes lock memory. Its passive parts can close soft cycles, which cost probes and end with a part given back.
 
