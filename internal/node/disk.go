@@ -19,6 +19,7 @@ const (
 	diskFile    = "node.json"
 	restoreFile = "restore.json"
 	agreedFile  = "recoveries.json"
+	claimFile   = "init.json"
 	etcdFolder  = "etcd"
 )
 

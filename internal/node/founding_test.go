@@ -613,9 +613,8 @@ func TestOfTwoNodesOfOneNameThatJoinAtOnceOneIsRefused(t *testing.T) {
 	}
 }
 
-// Only the nodes that grant leases call the seeds that all have in common.
+// All the nodes have the same seeds, and the grantors' calls do not get through.
 func TestInitHearsOfAHealthyOwnerThoughItsNodeIsCutOffFromTheGrantors(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	t.Parallel()
 	var seedless atomic.Bool
 	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Wrap: func(_ int, argv []string) []string {
@@ -652,5 +651,112 @@ func TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails(t *testing.T) {
 	}
 	if first, second := <-errs, <-errs; first == nil && second == nil {
 		t.Error("both founded a cluster")
+	}
+}
+
+// A recluse is a node that reaches its seed, and that no other node can reach.
+type recluse struct {
+	*process
+	advertised string
+}
+
+// newRecluses returns n0 and n1, and their seed n2.
+func (c cluster) newRecluses() (a, b recluse, common *process) {
+	common = c.newProcess().run("--cluster", "ledger", "--name", "n2")
+	run := func(name string) recluse {
+		r := recluse{c.newProcess(), c.newProcess().addr}
+		r.run("--cluster", "ledger", "--name", name, "--join", common.addr, "--advertise", r.advertised)
+		return r
+	}
+	a, b = run("n0"), run("n1")
+	c.awaitAnswers(a.addr, b.addr, common.addr)
+	return a, b, common
+}
+
+// init asks again while a node is silent, as the command does.
+func (r recluse) init() (err error) {
+	for begun := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		_, err = r.admin.Init(r.Context(), r.addr, api.Init{Coordinators: []string{r.advertised}, Shards: 1, Closed: true})
+		if err == nil || !strings.Contains(err.Error(), "where a node listens") || time.Since(begun) > patience {
+			return err
+		}
+	}
+}
+
+// Each is the first by name of the nodes that it reaches.
+func TestOfTwoInitsAtOnceThatReachOneNodeInCommonOneFails(t *testing.T) {
+	t.Parallel()
+	a, b, _ := cluster{TB: t}.newRecluses()
+	errs := make(chan error)
+	for _, r := range []recluse{a, b} {
+		go func() { errs <- r.init() }()
+	}
+	if first, second := <-errs, <-errs; first == nil && second == nil {
+		t.Error("both founded a cluster")
+	}
+}
+
+// It never hears of the cluster, and cannot tell whether the first command has succeeded.
+func TestANodeRemembersAnInitThroughARestartUntilItsFolderIsEmptied(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	a, b, common := c.newRecluses()
+	c.must(a.init())
+	restart := func() { c.awaitAnswers(common.run("--cluster", "ledger", "--name", "n2").addr) }
+	common.kill()
+	restart()
+	if err := b.init(); err == nil || !strings.Contains(err.Error(), "may have founded a cluster there") {
+		t.Fatalf("the second command got %v", err)
+	}
+	a.kill()
+	common.kill()
+	c.must(os.RemoveAll(common.dir))
+	restart()
+	c.must(b.init())
+}
+
+// The node that cannot write is the first by name, so the others must not go on waiting for it.
+func TestAnInitThatHasFailedCanBeRepeatedWithoutTheNodeThatFailedIt(t *testing.T) {
+	t.Parallel()
+	for _, file := range []string{"init.json", "node.json"} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			c := cluster{TB: t}
+			bad := c.newProcess().run("--cluster", "ledger", "--name", "n0")
+			good := c.newProcess().run("--cluster", "ledger", "--name", "n1", "--join", bad.addr)
+			c.awaitAnswers(bad.addr, good.addr)
+			c.must(os.Mkdir(filepath.Join(bad.dir, file+".new"), 0o700))
+			localtest.WantMistake(t, "init "+good.addr, file)
+			bad.kill()
+			c.eventually("it is repeated", func() bool {
+				_, err := c.admin.Init(t.Context(), good.addr, api.Init{Coordinators: []string{good.addr}, Shards: 1})
+				return err == nil
+			})
+		})
+	}
+}
+
+// Only grantors and owners call the seeds that all have in common.
+func TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	var seedless atomic.Bool
+	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3,
+		Args: func(i int) []string { return []string{"--capacity", itoa(1 - i/3)} },
+		Wrap: func(_ int, argv []string) []string {
+			if i := slices.Index(argv, "--join"); seedless.Load() {
+				return slices.Delete(argv, i, i+2)
+			}
+			return argv
+		}})
+	c.kill(4)
+	c.empty(4)
+	defer network.apart([]int{4}, []int{0, 1, 2})()
+	time.Sleep(4 * time.Second) // n3 asks one grantor a second for its seeds
+	seedless.Store(true)
+	c.start(4)
+	c.awaitAnswers(c.addr(4))
+	if founded, err := c.admin.Init(t.Context(), c.addr(4), api.Init{Coordinators: []string{c.addr(4)}, Shards: 1}); err == nil {
+		t.Errorf("n4 has founded %s, although n3 has it as a seed and can reach it", founded.Cluster)
 	}
 }

@@ -145,6 +145,9 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	if err := n.reservation.Load(filepath.Join(cfg.Dir, agreedFile), disk.Cluster.ID); err != nil {
 		n.log.Warn("the recoveries that this node has agreed to cannot be read", "why", err)
 	}
+	if err := n.reservation.LoadClaim(filepath.Join(cfg.Dir, claimFile)); err != nil {
+		n.log.Warn("the init that this node has agreed to cannot be read", "why", err)
+	}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}
@@ -154,7 +157,8 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
-		Started: clock.Now(), Draining: n.draining, Underway: n.reservation.Underway, Backup: backup, Map: n.lastMap, Etcd: n.store}
+		Started: clock.Now(), Draining: n.draining, Underway: n.reservation.Underway, Claimed: n.reservation.Claimed,
+		Backup: backup, Map: n.lastMap, Etcd: n.store}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved,
 		Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})

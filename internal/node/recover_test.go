@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -78,7 +80,8 @@ func TestNorIsOneWhoseCallerHasGoneUnheardJustBefore(t *testing.T) {
 	defer network.apart([]int{1}, []int{2})()
 	stats, err := c.admin.Stats(t.Context(), c.addr(1))
 	c.must(err)
-	heldUp := api.Recover{Coordinators: []string{c.addr(1)}, Stopped: []string{"n0"}, SkipEpochs: 1000, Until: stats.Clock + int64(20*time.Second)}
+	heldUp := api.Recover{Coordinators: []string{c.addr(1)}, Stopped: []string{"n0"}, SkipEpochs: 1000, Until: stats.Clock + int64(20*time.Second),
+		ClockID: stats.ClockID}
 	second, err := c.recoverOnto(t.Context(), 2, 2)
 	c.must(err)
 	if first, err := c.admin.Recover(t.Context(), c.addr(1), heldUp); err == nil {
@@ -99,4 +102,39 @@ func TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach(t *testing.T
 	if second, err := c.recoverOnto(t.Context(), 2, 2); err == nil {
 		t.Errorf("n2 has founded %s, and n1 founds another when its disk is back", second.Cluster)
 	}
+}
+
+// n2 would forget at its restart that it has agreed to the first recovery, which n1 would be writing.
+func TestNoRecoveryBeginsThatANodeInReachCannotRemember(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.loseTheOnlyCoordinator()
+	c.stallDisk(c.Nodes()[1].Dir)
+	obstacle := filepath.Join(c.Nodes()[2].Dir, "recoveries.json.new")
+	c.must(os.Mkdir(obstacle, 0o700))
+	c.eventually("the recovery is refused because of n2", func() bool {
+		_, err := c.recoverOnto(t.Context(), 2, 1)
+		if h, _ := c.admin.Hello(t.Context(), c.addr(1), api.Greeting{}); h.Adopting != "" {
+			t.Fatalf("n1 is writing %s, and after a restart n2 would found another cluster beside it", h.Adopting)
+		}
+		return err != nil && strings.Contains(err.Error(), "n2 cannot write to its data folder")
+	})
+}
+
+func TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
+	c.awaitEven()
+	c.loseTheOnlyCoordinator()
+	c.must(os.Mkdir(filepath.Join(c.Nodes()[2].Dir, "recoveries.json.new"), 0o700))
+	c.eventually("the recovery is refused because of n2", func() bool {
+		_, err := c.recoverOnto(t.Context(), 2, 1)
+		if err == nil {
+			t.Fatal("it went through")
+		}
+		return strings.Contains(err.Error(), "n2 cannot write to its data folder")
+	})
+	c.kill(2)
+	c.eventually("it goes through", func() bool { _, err := c.recoverOnto(t.Context(), 1, 1); return err == nil })
 }

@@ -67,6 +67,8 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("GET /v1/overdue", answer(n.getOverdue))
 	mux.Handle("POST /v1/hello", accept(n.greeter.Hello))
 	mux.Handle("POST /v1/reserve", accept(commands.Reserve))
+	mux.Handle("POST /v1/remember", accept(commands.Remember))
+	mux.Handle("POST /v1/claim", accept(commands.Claim))
 	mux.Handle("POST /v1/adopt", acceptUpTo(maxPeerRequest, func(ctx context.Context, first record.Checkpoint) (none struct{}, _ error) {
 		return none, commands.Adopt(ctx, first)
 	}))

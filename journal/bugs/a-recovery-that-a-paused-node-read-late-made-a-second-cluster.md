@@ -17,4 +17,4 @@ A reader of that fix saw that a node's clock starts again with its process, so t
 
 **Test.** `TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster` in `internal/node/coordinators_test.go`, and `TestARecoveryIsNotCarriedOutAfterItsCommandHasTimedOut` in `recover_test.go` beside it. No test pauses a node during its greetings.
 
-**Still open.** A node that reaches no other still carries out a request whose caller has gone unheard, if that is within the deadline, or the node is paused just after its last check. No protocol can end that. Some message of the caller's is the last that the node needs, and a caller that hears nothing after it cannot know whether it arrived. `TestNorIsOneWhoseCallerHasGoneUnheardJustBefore` in `internal/node/recover_test.go` shows it.
+**Still open.** A node that reaches no other still carries out a request whose caller has gone unheard, if that is within the deadline, or the node is paused just after its last check. No protocol can end the doubt. Some message of the caller's is the last that the node needs, and a caller that hears nothing after it cannot know whether it arrived. That a second cluster can follow is [the open case of any recovery that seemed to fail](a-recovery-that-had-failed-took-effect-later.md). `TestNorIsOneWhoseCallerHasGoneUnheardJustBefore` in `internal/node/recover_test.go` shows it.

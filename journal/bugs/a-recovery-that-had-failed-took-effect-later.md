@@ -10,8 +10,14 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Fix.** A node refuses a reservation while it is still writing another cluster, and says so in its greetings, so that `init` refuses too. A reservation names the new coordinators and their first epoch, and the node remembers it until it takes a new ID. The next recovery must reserve each of those coordinators, which then refuses a late checkpoint of the earlier one. One that is silent must be named with `--stopped`, and the new epochs then begin above those that it may have used.
 
-**Cost.** After a failed recovery the operator must wait for the stalled disk, or stop that node for good and name it. That skips twice as many epochs. Greetings and reservations have new fields, and a node of 0.1.0 takes no part. Reservations are saved in a new file, `recoveries.json`, but a node waits only a sixth of a second for that, since the disks may be what is wrong. So an earlier recovery is forgotten if each node that it reserved is out of reach, or could not write and has restarted.
+**Cost.** After a failed recovery the operator must wait for the stalled disk, or stop that node for good and name it. That skips twice as many epochs. Greetings and reservations have new fields, and a node of 0.1.0 takes no part. Reservations are saved in a new file, `recoveries.json`.
 
 **Test.** `TestNoRecoveryIsMadeBesideOneThatHasFailedAndMayYetTakeEffect` and `TestNorIsAClusterFoundedBesideAnInitThatMayYetTakeEffect` in `internal/node/coordinators_test.go`, and `TestACheckpointThatComesAfterALaterReservationIsRefused` in `internal/node/bootstrap/reserve_test.go`.
 
-**Still open.** A reader of the fix pointed out that the forgetting above lets a key be held twice. No protocol that recovers from any node can prevent it. To the second command, nodes that are cut off look exactly as they would if they had died with the coordinators, before any first command, and then it must go through. To ask for every silent node to be named would narrow it, but not end it, since the first command may have named a node that joined later than any folder in reach knows. A node that could not write and has restarted knows no more than one that was never asked. To refuse a reservation that is not saved would end that case, but would let one bad disk in reach forbid every recovery. `TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach` in `internal/node/recover_test.go` shows the first case.
+**A node that forgot.** A reader of the fix pointed out that a node gave its word even if it could not save it, and knew nothing of it after a restart. On real processes, a node whose disk had been full then founded a second cluster beside the one that was still being written. Two twins were found by reading: only nine of the nodes in reach were asked, and a node that belonged to no cluster dropped its saved reservations when it started.
+
+A recovery now hands out nothing until every node that it has reached has saved its word. They are asked all at once, through a new route, and each disk gets 2 s. The price is that one node in reach whose disk is full, read-only or stalled forbids a recovery. The error names it. The operator mends or stops it, and repeats the command 8 s later. A stopped node is out of reach, so the open case below applies to it. With 100 nodes on three cores, 63 saved their word, and one run took 2.3 s where one before it took 2.4 s. A recovery that times out while it hands out now also says that the named nodes may yet start it.
+
+`TestNoRecoveryBeginsThatANodeInReachCannotRemember` and `TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped` are in `internal/node/recover_test.go`. The twins have `TestEveryNodeThatARecoveryReachesIsAskedToRememberIt` and `TestANodeWithoutAClusterRemembersARecoveryThroughARestart` in `internal/node/bootstrap/reserve_test.go`.
+
+**Still open.** A key can be held twice if the second command reaches none of the nodes that the first one did. No protocol among the nodes alone can prevent that, if a cluster can be recovered from any node. To the second command, nodes that are cut off look exactly as they would if they had died with the coordinators, before any first command, and then it must go through. To ask for every silent node to be named would narrow it, but not end it, since the first command may have named a node that joined later than any folder in reach knows. A tester has pointed out two ways that rest on the operator, and neither has been tried: the command could note its doubt on the operator's machine, or ask for a promise that covers every node which a failed recovery has named. `TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach` in `internal/node/recover_test.go` shows it.

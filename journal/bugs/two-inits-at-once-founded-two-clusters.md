@@ -14,4 +14,12 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Test.** `TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails` in `internal/node/founding_test.go`.
 
-**Still open.** Two commands that reach different nodes can both succeed. If they reach none in common, no protocol can prevent it: each sees exactly what it would see if it were the only one and the other nodes had not been started, and must then succeed. `TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails` in `internal/node/founding_test.go` shows that. By reading, both also succeed if they do reach a node in common, but each has another as its first by name. To reserve the nodes in reach, as a recovery does, would mend that, and has not been tried.
+**One node in common.** A reader of the fix saw that both commands still succeeded if they reached a node in common, but each had another as its first by name. On real processes, with the two coordinators cut off from each other, that left two clusters in six runs of six.
+
+So `init` now claims every node in reach before it hands anything out. A node has one claim at a time, which names the command's first node and is saved in `init.json`. No clock ends it, since a command can be paused, and a disk can stall, for any time. A later command replaces a claim only after it has cancelled that at its first node, which refuses if it has taken the checkpoint or is writing it, and otherwise never takes it. A command that fails withdraws its own claims if it can, so it can be repeated at once. `internal/node/bootstrap/claim.go` has the argument. The same six runs now leave one cluster each.
+
+That costs two rounds of requests, and a write on each node. With 100 nodes on three cores, one run took 4.8 s where one before it took 4.7 s. Every node in reach must be able to write, or be stopped. Two commands at once can both fail. If the first node dies in the middle of an `init`, the next waits until a node answers at that address, or the others are started with empty folders. There is a new route, and a new field in greetings. A node of 0.1.0 takes no part, and nor does an `init` with an external etcd, where that etcd decides.
+
+`TestOfTwoInitsAtOnceThatReachOneNodeInCommonOneFails`, `TestANodeRemembersAnInitThroughARestartUntilItsFolderIsEmptied` and `TestAnInitThatHasFailedCanBeRepeatedWithoutTheNodeThatFailedIt` are in `internal/node/founding_test.go`, and `TestAnInitIsEitherCancelledOrTaken` is in `internal/node/bootstrap/claim_test.go`.
+
+**Still open.** Two commands that reach no node in common can both succeed, and by reading so can two whose nodes were given different external etcds. Each sees exactly what it would see if it were the only one and the other nodes had not been started. No protocol can prevent that while `init` goes on beside a seed that is silent. That is a choice: to wait for every seed would end it for nodes that have a seed in common, but a cluster could then not be founded before all its seeds run, which several tests rely on. It has not been tried. `TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails` in `internal/node/founding_test.go` shows it.

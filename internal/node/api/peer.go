@@ -39,6 +39,24 @@ type Hello struct {
 	Adopting string `json:"adopting,omitempty"`
 	// Reserved are the recoveries to which it has given its word. Any of them may have reached its coordinators, though it seemed to fail.
 	Reserved []Recovery `json:"reserved,omitempty"`
+	// Claim, for a Founding greeting while it has no cluster, is that of an init which may still found one.
+	Claim *Claim `json:"claim,omitempty"`
+}
+
+// A Claim is a node's word to one "rowlock init" that it will help no other.
+type Claim struct {
+	ID        string      `json:"id"`    // of the cluster that it would found
+	First     record.Node `json:"first"` // which gets the checkpoint before any other node
+	Cancelled bool        `json:"cancelled,omitempty"`
+}
+
+// Stands reports whether the command may still found its cluster.
+func (c Claim) Stands() bool { return c.ID != "" && !c.Cancelled }
+
+// A ClaimRequest makes a claim, or cancels it.
+type ClaimRequest struct {
+	Claim
+	Replaces []string `json:"replaces,omitempty"` // the IDs of those that the caller has cancelled at their first nodes
 }
 
 // A Recovery is the cluster that one "rowlock recover" would found.
@@ -73,6 +91,20 @@ func (c Client) Adopt(ctx context.Context, addr string, first record.Checkpoint)
 func (c Client) Reserve(ctx context.Context, addr string, next Recovery) error {
 	c.Cluster = nil
 	_, err := post[struct{}](ctx, c, addr, "/v1/reserve", next)
+	return err
+}
+
+// Remember is Reserve, and returns nil only once the node has saved its word.
+func (c Client) Remember(ctx context.Context, addr string, next Recovery) error {
+	c.Cluster = nil
+	_, err := post[struct{}](ctx, c, addr, "/v1/remember", next)
+	return err
+}
+
+// Claim returns nil once the node at addr has saved the claim, or its end.
+func (c Client) Claim(ctx context.Context, addr string, r ClaimRequest) error {
+	c.Cluster = nil
+	_, err := post[struct{}](ctx, c, addr, "/v1/claim", r)
 	return err
 }
 

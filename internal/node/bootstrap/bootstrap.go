@@ -17,9 +17,11 @@
 //  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
 //  6. A command that has failed may still take effect, when a disk that had stalled ends its write. So no cluster is founded or recovered beside
 //     a node that is writing another. Each coordinator of an earlier recovery must give its word to the next, or be given up as in rule 3.
+//     The next may reach just one of the nodes that an earlier one reached, so nothing is handed out before all have saved their word.
 //  7. A command whose caller has gone, or whose node was paused, hears nobody. So a recovery asks the silent nodes again once it has made
 //     its reservations, and hands out nothing unless its request is still alive then. Since a node may not hear that
 //     its caller has gone, the command first reads the node's clock, and sets a deadline by that.
+//  8. Two inits may reach only one node in common, so an init first claims every node in reach (claim.go). An external etcd needs no claims.
 package bootstrap
 
 import (
@@ -131,7 +133,11 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	retired := slices.DeleteFunc(nodesOf(reached), func(n record.Node) bool {
 		return first.Coordinators.Has(n.Addr) || !record.Among(old, n.Addr)
 	})
-	return c.handOut(ctx, first, slices.Concat(retired, first.Coordinators.Nodes))
+	founded, err := c.handOut(ctx, first, slices.Concat(retired, first.Coordinators.Nodes))
+	if err != nil {
+		err = fmt.Errorf("%w; the nodes that you have named may yet start it, so before you recover again, stop for good any of them that is silent", err)
+	}
+	return founded, err
 }
 
 // ClockID names the clock of this process.
@@ -243,7 +249,7 @@ func (c Commands) Adopt(ctx context.Context, first record.Checkpoint) error {
 	if first.Cluster.Name() != c.Cluster || c.External {
 		return api.Invalid(fmt.Errorf("%s %w", c.Self.Name, discovery.ErrOtherCluster))
 	}
-	end, err := c.Reservation.beginAdopt(first.Cluster.ID)
+	end, err := c.Reservation.beginAdopt(first.Cluster)
 	if err == nil {
 		if err = c.Supervisor.Init(first); !errors.Is(err, folder.ErrMayTakeEffect) {
 			end()

@@ -57,7 +57,7 @@ func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
 	if foremost := slices.MinFunc(append(others, named...), byName).Node; foremost != to[0] {
 		to = append([]record.Node{foremost}, to...) // rule 2, for a command that names other coordinators
 	}
-	return c.handOut(ctx, first, to)
+	return c.found(ctx, first, to, append(others, named...))
 }
 
 // inReach returns the answers of all the nodes for this cluster that can be found from addrs.
@@ -107,11 +107,10 @@ func toFoundFrom(hellos []api.Hello) (*record.Backup, error) {
 	var latest api.Hello
 	for _, h := range hellos {
 		if id := h.Disk.Cluster.ID; id != "" {
-			return nil, fmt.Errorf("%s (%s) already belongs to the cluster %s, and a cluster is founded only once", h.Node.Name, h.Node.Addr, id)
+			return nil, alreadyFounded(h.Node, id)
 		}
 		if h.Adopting != "" {
-			return nil, fmt.Errorf("%s (%s) is still writing the cluster %s, and would start that: wait for its disk, or stop it and empty its folder",
-				h.Node.Name, h.Node.Addr, h.Adopting)
+			return nil, stillWriting(h.Node, h.Adopting)
 		}
 		switch {
 		case h.Backup == nil:
@@ -123,6 +122,14 @@ func toFoundFrom(hellos []api.Hello) (*record.Backup, error) {
 		}
 	}
 	return latest.Backup, nil
+}
+
+func alreadyFounded(n record.Node, id string) error {
+	return fmt.Errorf("%s (%s) already belongs to the cluster %s, and a cluster is founded only once", n.Name, n.Addr, id)
+}
+
+func stillWriting(n record.Node, id string) error {
+	return fmt.Errorf("%s (%s) is still writing the cluster %s, and would start that: wait for its disk, or stop it and empty its folder", n.Name, n.Addr, id)
 }
 
 func checkNames(hellos []api.Hello) error {

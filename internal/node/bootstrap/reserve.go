@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -21,51 +20,55 @@ const (
 	// reserveWithin is how long a recovery may take to make its reservations. Each outlasts that, and the handing out.
 	reserveWithin = 3 * time.Second
 	reservedFor   = reserveWithin + handOutWithin
-	// maxReserved is all the coordinators that a cluster can have during a move, and a few others in case none of those answers.
-	maxReserved = 9
-	// saveWithin is how long a reservation waits for its disk. That of any node may be what is wrong, and all must fit in reserveWithin.
-	saveWithin = reserveWithin / maxReserved / 2
+	// maxInOrder is all the coordinators that a cluster can have during a move, and a few others in case none of those answers.
+	maxInOrder = 9
+	// saveWithin is how long a node waits for its disk. It is a very slow one's sync, and leaves time within reserveWithin to say so.
+	saveWithin = 2 * time.Second
 )
 
 var errAbandoned = errors.New("the recovery was cancelled or took too long, and nothing has changed")
 
 // A Reservation is a node's word to one recovery that it will not help another, with what it knows of earlier ones (rule 6).
-// The zero value is free. A word that cannot be saved is given all the same, since a recovery has that of several nodes.
+// It also holds the claim of an init (rule 8). The zero value is free.
 type Reservation struct {
-	path   string // unless empty, where given is saved
-	saving sync.Mutex
+	path, claimPath string // unless empty, where given and claim are saved
+	saving          sync.Mutex
 
 	mu       sync.Mutex
 	given    []api.Recovery // the present one is the last; an admin can add one in reservedFor, until a recovery succeeds
 	until    clock.Time
-	adopting []string // the ID in each Adopt that is still writing
+	claim    api.Claim // the last, which may have been cancelled
+	adopting []string  // the ID in each Adopt that is still writing
 }
 
 // Load reads the recoveries of the cluster with that ID which the node had agreed to before it started, and has later ones saved there too.
 func (r *Reservation) Load(path, cluster string) error {
 	var saved []api.Recovery
 	_, err := folder.Read(path, &saved)
-	r.path, r.given = path, slices.DeleteFunc(saved, func(g api.Recovery) bool { return !g.Replaces(cluster) })
+	r.path, r.given = path, slices.DeleteFunc(saved, func(g api.Recovery) bool { return cluster != "" && !g.Replaces(cluster) })
 	return err
 }
 
-func (r *Reservation) save() error {
-	if r.path == "" {
+// save writes what latest returns once the earlier writes have ended, so that a slow one undoes nothing.
+func (c Commands) save(path string, within time.Duration, latest func() any) (err error) {
+	if path == "" {
 		return nil
 	}
 	done := make(chan error, 1)
 	go func() {
-		r.saving.Lock()
-		defer r.saving.Unlock()
-		_, given := r.Underway()
-		done <- folder.Write(r.path, given)
+		c.Reservation.saving.Lock()
+		defer c.Reservation.saving.Unlock()
+		done <- folder.Write(path, latest())
 	}()
 	select {
-	case err := <-done:
-		return err
-	case <-time.After(saveWithin):
-		return errors.New("the disk is slow")
+	case err = <-done:
+	case <-time.After(within):
+		err = errors.New("the disk is slow")
 	}
+	if err != nil {
+		return fmt.Errorf("%s cannot write to its data folder, so mend or stop it first: %w", c.Self.Name, err)
+	}
+	return nil
 }
 
 // Underway is for the answer to a greeting.
@@ -79,10 +82,14 @@ func (r *Reservation) isFor(id string) bool {
 	return len(r.given) > 0 && r.given[len(r.given)-1].ID == id
 }
 
-// beginAdopt refuses a checkpoint that comes after this node has given its word to a later recovery.
-func (r *Reservation) beginAdopt(id string) (end func(), _ error) {
+// beginAdopt refuses a checkpoint that comes after this node has given its word to a later recovery, or after its init has been cancelled.
+func (r *Reservation) beginAdopt(cluster record.Cluster) (end func(), _ error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	id, isInit := cluster.ID, len(cluster.Former) == 0
+	if isItsClaim := r.claim.Stands() && r.claim.ID == id; isInit && r.claim.ID != "" && !isItsClaim {
+		return nil, errors.New(`another "rowlock init" has taken the place of this one`)
+	}
 	if !r.isFor(id) && slices.ContainsFunc(r.given, func(g api.Recovery) bool { return g.ID == id }) {
 		return nil, errors.New("a later recovery has taken the place of this one")
 	}
@@ -95,15 +102,20 @@ func (r *Reservation) beginAdopt(id string) (end func(), _ error) {
 	}, nil
 }
 
-// Reserve gives this node's word to the recovery that would found next.
+// Reserve gives this node's word to the recovery that would found next. That does not rely on it before Remember.
 func (c Commands) Reserve(_ context.Context, next api.Recovery) (none struct{}, _ error) {
+	return none, c.agreeTo(next)
+}
+
+// Remember is Reserve, and fails unless the word would outlive a restart.
+func (c Commands) Remember(_ context.Context, next api.Recovery) (none struct{}, _ error) {
 	if err := c.agreeTo(next); err != nil {
 		return none, err
 	}
-	if err := c.Reservation.save(); err != nil {
-		c.Log.Warn("this node has agreed to a recovery, and may forget that if it restarts", "why", err)
-	}
-	return none, nil
+	return none, c.save(c.Reservation.path, saveWithin, func() any {
+		_, given := c.Reservation.Underway()
+		return given
+	})
 }
 
 func (c Commands) agreeTo(next api.Recovery) error {
@@ -175,7 +187,7 @@ func (c Commands) checkUnfinished(ctx context.Context, latest record.Cluster, he
 // reserve asks the nodes that have answered, in an order on which all commands agree. So of two that reach a node in common,
 // one is refused at the first such node, before it has changed anything, and the other goes through.
 // To hand out the checkpoint in that order would not do: the first node would start the new cluster before the old members had stopped.
-// Those that are needed are asked even beyond maxReserved.
+// Then all are asked at once to save their word, those beyond maxInOrder too, since the next recovery may reach only one of them.
 func (c Commands) reserve(ctx context.Context, next api.Recovery, old, answering, needed []record.Node) error {
 	if ctx.Err() != nil {
 		return errAbandoned
@@ -189,22 +201,26 @@ func (c Commands) reserve(ctx context.Context, next api.Recovery, old, answering
 	nodes := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(answering, needed)), func(a, b record.Node) int {
 		return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Addr, b.Addr))
 	}))
-	for i, n := range nodes {
-		if i >= maxReserved && !record.Among(needed, n.Addr) {
-			continue
-		}
-		var err error
+	ask := func(n record.Node, here func(context.Context, api.Recovery) (struct{}, error), there func(context.Context, string, api.Recovery) error) (err error) {
 		if n.Addr == c.Self.Addr {
-			_, err = c.Reserve(ctx, next)
+			_, err = here(ctx, next)
 		} else {
-			err = c.Peers.Reserve(ctx, n.Addr, next)
+			err = there(ctx, n.Addr, next)
 		}
-		// Release 0.1.0 has no such route.
-		if refusal, ok := errors.AsType[*api.Error](err); err != nil && (!ok || refusal.Status != http.StatusNotFound) {
+		if err != nil && !isOfLastRelease(err) {
 			return fmt.Errorf("%s did not agree to the recovery, and nothing has changed: %w", n.Name, err)
 		}
+		return nil
 	}
-	return nil
+	for i, n := range nodes {
+		if i >= maxInOrder && !record.Among(needed, n.Addr) {
+			continue
+		}
+		if err := ask(n, c.Reserve, c.Peers.Reserve); err != nil {
+			return err
+		}
+	}
+	return askAll(nodes, func(n record.Node) error { return ask(n, c.Remember, c.Peers.Remember) })
 }
 
 // reserveLate is rule 7. One pause of this node can spoil only one of its two rounds of greetings, so the other reaches whom it can.

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -71,5 +73,35 @@ func TestAnEarlierRecoveryIsHeededThoughItIsReportedLate(t *testing.T) {
 	}
 	if err := c.reserveLate(t.Context(), next, from, witnesses, []api.Hello{{Reserved: []api.Recovery{earlier}}}); err != nil {
 		t.Errorf("beside one that has been checked: %v", err)
+	}
+}
+
+// It was to be a coordinator of the recovery, and had not yet heard of the old cluster.
+func TestANodeWithoutAClusterRemembersARecoveryThroughARestart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "recoveries.json")
+	if err := folder.Write(path, []api.Recovery{{Cluster: record.Cluster{ID: "test/B", Former: []string{"test/A"}}}}); err != nil {
+		t.Fatal(err)
+	}
+	var next Reservation
+	if err := next.Load(path, ""); err != nil || !next.isFor("test/B") {
+		t.Errorf("it has %v, and the error %v", next.given, err)
+	}
+}
+
+func TestEveryNodeThatARecoveryReachesIsAskedToRememberIt(t *testing.T) {
+	var nodes []record.Node
+	var asked atomic.Int64
+	for range maxInOrder + 2 {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/remember" {
+				asked.Add(1)
+			}
+			w.Write([]byte("{}"))
+		}))
+		defer node.Close()
+		nodes = append(nodes, record.Node{Addr: node.Listener.Addr().String()})
+	}
+	if err := emptyNode().reserve(t.Context(), api.Recovery{}, nil, nodes, nil); err != nil || int(asked.Load()) != len(nodes) {
+		t.Errorf("%d of %d were asked, with the error %v", asked.Load(), len(nodes), err)
 	}
 }

@@ -14,6 +14,7 @@
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
 //  5. Every node keeps calling its seeds, which may have come back empty, unless they grant its lease, or one that does calls them.
+//     A few owners at a time call those too, in case the grantors cannot reach them.
 //     A node that has just started does not yet know who has it as a seed, so a command that founds or recovers a cluster waits until it does (reach.go).
 package discovery
 
@@ -58,6 +59,7 @@ type Greeter struct {
 	Etcd       *store.Store // which is left alone while no coordinator serves; it may be nil
 	Draining   func() bool
 	Underway   func() (adopting string, reserved []api.Recovery) // as in api.Hello; it may be nil
+	Claimed    func() *api.Claim                                 // likewise
 	Backup     *record.Backup                                    // what "rowlock restore" has left, or nil
 	Map        func() (record.Cluster, *placement.Map)           // the node's last view of etcd; the map is nil if it has had none
 
@@ -87,6 +89,9 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 		}
 		if from.Founding {
 			h.Known = append(g.Known(), g.callers.list()...)
+			if g.Claimed != nil {
+				h.Claim = g.Claimed()
+			}
 		}
 	} else if cluster, m := g.Map(); m != nil {
 		if seen := m.Checkpoint(cluster); h.Disk.Lacks(seen) {

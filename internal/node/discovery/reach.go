@@ -3,6 +3,7 @@ package discovery
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +43,8 @@ const listenFor = 2 * (coordinator.CallAfter + greetWithin)
 // That a seed answered the last call, or owns a shard in the map, would not do: it may have come back empty since.
 func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grantors func() map[string]uint64) {
 	seedsOf := map[uint64][]string{} // by connection, which lasts no longer than the process that has those seeds
-	for ; ctx.Err() == nil; clock.Sleep(ctx, coordinator.CallAfter) {
+	for round := rand.N(mostInReach); ctx.Err() == nil; clock.Sleep(ctx, coordinator.CallAfter) {
+		round++
 		links, calledAnyway := grantors(), g.seedsOfCoordinator()
 		if !hasQuorum() {
 			calledAnyway = slices.Concat(calledAnyway, g.coordinators()) // by rule 3
@@ -51,12 +53,34 @@ func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grantors
 			return addr == g.Self.Addr || links[addr] != 0 || slices.Contains(calledAnyway, addr)
 		})
 		if grants := links[g.Self.Addr] != 0 || slices.Contains(g.coordinators(), g.Self.Addr); !grants {
-			unseen = g.leaveToGrantors(ctx, unseen, links, seedsOf)
+			inTurn := g.inTurn(round, unseen)
+			unseen = append(g.leaveToGrantors(ctx, unseen, links, seedsOf), inTurn...)
 		}
 		if len(unseen) > 0 {
 			g.compare(ctx, unseen)
 		}
 	}
+}
+
+// ownersPerRound is about how many owners call a seed in each round although the grantors do too. Any cluster can spare that.
+const ownersPerRound = 8
+
+// inTurn returns the seeds that this node calls in that round whoever else does, since they may be cut off from the grantors.
+// Where the owners are many they take turns, and leave the coordinators alone, which have enough to do while one is down.
+func (g *Greeter) inTurn(round int, seeds []string) []string {
+	if len(seeds) == 0 || g.Map == nil {
+		return nil
+	}
+	_, m := g.Map()
+	if m == nil {
+		return nil
+	}
+	owners, coordinators := m.OwnerAddrs(), g.coordinators()
+	turns := (len(owners) + ownersPerRound - 1) / ownersPerRound
+	if !slices.Contains(owners, g.Self.Addr) || round%turns != 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(seeds), func(addr string) bool { return turns > 1 && slices.Contains(coordinators, addr) })
 }
 
 // leaveToGrantors takes out the seeds that a grantor has too, and so calls. Hundreds of nodes with the same --join would keep those busy.

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 )
@@ -65,5 +67,35 @@ func TestASeedIsCalledUnlessItGrantsTheLeaseOrACoordinatorCallsIt(t *testing.T) 
 				}
 			}
 		})
+	}
+}
+
+// Of 300 nodes 64 have shards. The one grantor has their seed too, and they are not connected to that.
+func TestHundredsOfNodesTakeTurnsToCallASeedAndLeaveACoordinatorAlone(t *testing.T) {
+	const rounds = 16
+	var m placement.Map
+	for i := range 64 {
+		m.Shards = append(m.Shards, record.Shard{Owner: record.Owner{Addr: fmt.Sprint("node:", i)}})
+	}
+	for second, want := range map[string]int{"n1:1": rounds * ownersPerRound, "common:1": 0} {
+		log := &callLog{calls: map[string]int{}}
+		disk := membership.Disk{Checkpoint: record.Checkpoint{Coordinators: record.Coordinators{Nodes: []record.Node{{Addr: "n0:1"}, {Addr: second}}}}}
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), rounds*coordinator.CallAfter-time.Millisecond)
+			defer cancel()
+			var nodes sync.WaitGroup
+			for i := range 300 {
+				g := &Greeter{Self: record.Node{Addr: fmt.Sprint("node:", i)}, Seeds: []string{"n0:1", "common:1"}, Peers: api.Client{HTTP: &http.Client{Transport: log}},
+					Draining: func() bool { return false }, Supervisor: coordinator.New(coordinator.Config{Disk: disk}),
+					Map: func() (record.Cluster, *placement.Map) { return record.Cluster{}, &m }}
+				nodes.Go(func() {
+					g.CallSeeds(ctx, func() bool { return true }, func() map[string]uint64 { return map[string]uint64{"n0:1": 1} })
+				})
+			}
+			nodes.Wait()
+		})
+		if got := log.calls["common:1"]; got != want {
+			t.Errorf("with the coordinators n0:1 and %s, common:1 was called %d times, want %d", second, got, want)
+		}
 	}
 }
