@@ -10,7 +10,7 @@ import (
 
 // Each grant of a call reports what its transaction holds in that table once the whole call has been granted.
 
-// addLooks gives c a part for each whole table that it names without a key, if the transaction has locks in its shard.
+// addLooks gives c a part for each whole table that it names without a key, if the transaction may have locks in its shard.
 // Only the owner knows what those are after a rollback or a failed call. Such a part is a peek at no key, so it takes nothing and never waits.
 func (c *Call) addLooks(shards []shard) {
 	had := len(c.parts)
@@ -24,7 +24,7 @@ func (c *Call) addLooks(shards []shard) {
 			continue
 		}
 		shard := a.table.Shard(len(shards))
-		if c.txn.holdsIn(&shards[shard]) && !slices.ContainsFunc(c.parts, func(p part) bool { return p.ask.table == a.table }) {
+		if c.txn.mayHoldIn(&shards[shard]) && !slices.ContainsFunc(c.parts, func(p part) bool { return p.ask.table == a.table }) {
 			c.pack(shard, []keyspace.Key{keyspace.Int(0)}) // a request must name one
 			c.parts = append(c.parts, part{ask: a, shard: shard, from: len(c.chunks) - 1, to: len(c.chunks), looks: true})
 		}
@@ -33,6 +33,12 @@ func (c *Call) addLooks(shards []shard) {
 		slices.SortStableFunc(c.parts, inWaitingOrder)
 		c.pending, c.spans = len(c.parts), true
 	}
+}
+
+// mayHoldIn includes a range that a failed call may have left. Nobody relies on that, so it is not worth a wait for the shard.
+func (t *Txn) mayHoldIn(s *shard) bool {
+	br := t.branchIn(s)
+	return br != nil && (br.hasLocks() || br.asked && s.bound)
 }
 
 func inWaitingOrder(a, b part) int {

@@ -21,6 +21,9 @@ func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 			repeats = s.repeatsInBurst(h, a, p)
 		}
 		absorbs = h.entriesOf(&p.tally) - h.entriesOf(&absorbed)
+		if a.isRange && !p.addRange { // it may be asked for again because its answer was lost
+			absorbs += h.absorbedOnceKept(a.part)
+		}
 	}
 	s.noteAbsorbed(h, &p.cut, p.lost, &p.tally)
 	if o.part != 0 {

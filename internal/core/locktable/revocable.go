@@ -68,6 +68,16 @@ func (s *Shard) KeepBelow(t *Txn, id uint64) {
 	}
 }
 
+// HasRangeToKeep reports whether Work has yet to keep a range of t. Until then t is counted with the locks that this absorbs.
+func (t *Txn) HasRangeToKeep() bool {
+	for i := 0; i < len(t.provisions) && t.provisions[i].id < t.keptBelow; i++ {
+		if p := &t.provisions[i]; p.revocable && p.heldRange() != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // keepWithEffort is Keep. A range goes through those that it overlaps, and may have all keys counted afresh: see cut.tally.
 func (s *Shard) keepWithEffort(t *Txn, p *provision) (effort int) {
 	h := p.holding
@@ -190,6 +200,24 @@ func (c *claim) leaveProvision() {
 // absorbs names the locks that a held range makes redundant, and that range too.
 func (c *claim) absorbs() cut { return cut{mode: c.mode, level: c.level, span: c.span} }
 
+// absorbedOnceKept returns how many entries go when the revocable range of that grant is kept.
+func (h *holding) absorbedOnceKept(id uint64) int {
+	i, found := h.txn.findProvision(id)
+	if !found || h.txn.provisions[i].heldRange() == nil {
+		return 0
+	}
+	c := h.txn.provisions[i].heldRange()
+	x, lost := c.absorbed()
+	after := x.tally(c.holding, lost)
+	return c.holding.entries() - c.holding.entriesOf(&after)
+}
+
+// absorbed returns what a held range makes redundant.
+func (c *claim) absorbed() (x cut, lost []*claim) {
+	x = c.absorbs()
+	return x, slices.DeleteFunc(x.lost(nil, c.holding), func(o *claim) bool { return o == c })
+}
+
 // aboutToBeAbsorbed returns the ranges of h that go once the revocable ones are kept. Of two that are alike, the first stays.
 // There can be thousands that overlap, so it sweeps over them once, from the lowest and widest.
 func (h *holding) aboutToBeAbsorbed() (absorbed map[*claim]bool) {
@@ -269,8 +297,8 @@ func (s *Shard) settle(c *claim) {
 		s.joinOpenClaim(c)
 		return
 	}
-	h, x := c.holding, c.absorbs()
-	if lost := slices.DeleteFunc(x.lost(nil, h), func(o *claim) bool { return o == c }); len(lost) > 0 {
+	h := c.holding
+	if x, lost := c.absorbed(); len(lost) > 0 {
 		after := x.tally(h, lost)
 		s.noteAbsorbed(h, &x, lost, &after)
 		s.apply(&x, h, lost)

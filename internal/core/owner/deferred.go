@@ -6,7 +6,7 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A rollback or a release can be too large for one step. The request is then put off, and taken up again for each further slice.
+// A rollback or a release can be too large for one step, and so can the settling of earlier grants that a call must wait for. The request is then put off, and taken up again for each further slice.
 // Later requests of the same transaction in that shard wait behind it, so they are still handled and answered in order.
 // Nobody else waits.
 type deferred struct {

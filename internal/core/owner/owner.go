@@ -292,6 +292,9 @@ func (o *Owner) step(l *Link, s *shard, r *wire.Request) (done bool) {
 			s.locks.Answer(rec.locks, r.Id)
 		}
 	case wire.Op_LOCK, wire.Op_LOCK_RANGE, wire.Op_LOCK_AVAILABLE, wire.Op_COUNT:
+		if rec != nil && rec.locks.HasRangeToKeep() {
+			return false // it could coarsen or pass a limit for entries that are about to go
+		}
 		o.call(l, s, rec, r)
 	case wire.Op_WITHDRAW:
 		o.answerWithdraw(l, rec, r)

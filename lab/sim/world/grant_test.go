@@ -66,6 +66,60 @@ func TestACallForNoKeysReportsWhatIsHeld(t *testing.T) {
 	d.do(d.begin(d.Clients[1]), lockAllOf(exclusively(3, consecutive(0, 1)))) // none of that has taken a key
 }
 
+func rangeOf(table keyspace.Table, lo, hi int64) func(*holder.Call) error {
+	return func(c *holder.Call) error {
+		return c.SetRange(64, table, keyspace.Exclusive, keyspace.Int(lo), keyspace.Int(hi))
+	}
+}
+
+func TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	a, failed := d.begin(d.Clients[0]), new(holder.Call)
+	tooMany := holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100_000, 20_000)}
+	a.start(failed, failed.SetLockAll(64, []holder.Request{tooMany, exclusively(3, consecutive(0, 10_001))}), ignore)
+	d.run(time.Second)
+	reported := d.do(a, lockAllOf(exclusively(3, nil))).Grant(0).Ranges
+	if free := d.canTake(3, keyspace.Int(5)); free != (len(reported) == 0) {
+		t.Errorf("it reports %v, and a rival can take a key of the failed call: %v", reported, free)
+	}
+}
+
+// Rules 6, 7 and 9. The owner hears with the last call that the others have returned, and they are too many for one step.
+func TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall(t *testing.T) {
+	for _, mode := range []keyspace.Mode{keyspace.Exclusive, keyspace.Shared} {
+		d := newBed(1, 5*time.Millisecond)
+		a, wide := d.begin(d.Clients[0]), new(holder.Call)
+		d.do(a, lockAllOf(exclusively(3, consecutive(0, 9000))))
+		for i := range 300 {
+			a.lock(3, keyspace.Exclusive, 100_000+i, ignore)
+		}
+		a.start(wide, rangeOf(3, 0, 8999)(wide), ignore)
+		d.run(time.Second)
+		later := d.do(a, lockAllOf(holder.Request{Table: 3, Mode: mode, Keys: consecutive(2_000_000, 1200)}))
+		wantReport(t, "the later call", later.Grant(0), 1502, keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(8999)})
+	}
+}
+
+func TestARangeWhoseAnswerWasLostCountsNoKeysThatItAbsorbs(t *testing.T) {
+	d := newBed(1, 10*time.Millisecond)
+	a, wide := d.begin(d.Clients[0]), new(holder.Call)
+	d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000))))
+	a.start(wide, rangeOf(3, 0, 999)(wide), ignore)
+	a.client.After(7*time.Millisecond, func() { d.sever(a.client) })
+	d.run(time.Second)
+	wantReport(t, "the range", wide.Grant(0), 2, keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(999)})
+}
+
+func TestNorDoesACallThatIsOutBesideThatRange(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	a, wide := d.begin(d.Clients[0]), new(holder.Call)
+	d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000))))
+	a.start(wide, rangeOf(3, 0, 999)(wide), ignore)
+	beside := d.do(a, lockAllOf(exclusively(3, consecutive(5000, 1))))
+	wantReport(t, "the call", beside.Grant(0), 3, keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(999)})
+}
+
 func TestAGrantReportsTheLockOnAShardedTable(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	a, table := d.begin(d.Clients[0]), keyspace.Sharded(3)
