@@ -1,0 +1,15 @@
+# Keys that a range had absorbed counted against a later call
+
+Ids: none (found later). State: fixed.
+
+**Found by** a tester of the running system.
+
+**How it showed.** A transaction held 9,000 keys, and made 300 small calls and a `LockRange` over those keys at once. All returned, with 302 entries. Its next call, for 1,200 keys, was coarsened, or in a sharing mode failed with `ErrLimit`, although 1,502 entries are far below the budget. That broke P23 and P28, with no fault.
+
+**Cause.** A range absorbs only when its owner hears that its call has returned, which is with the next request. [One step settles only a slice of such grants](thousands-of-unsettled-calls-make-long-steps.md), and the request was planned straight after that slice.
+
+**Fix.** A call waits while a range that is to be kept is among what is left, as requests wait behind a large rollback.
+
+**Cost.** That call, and the later requests of its transaction in that shard, wait for the remaining slices. If lock memory is scarce and they take over 4 KiB, their link is closed and they are sent again, as behind a rollback.
+
+**Test.** `TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall` in `lab/sim/world/grant_test.go`.
