@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -137,4 +138,67 @@ func TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped(t *testing.T
 	})
 	c.kill(2)
 	c.eventually("it goes through", func() bool { _, err := c.recoverOnto(t.Context(), 1, 1); return err == nil })
+}
+
+// n0 takes the first recovery, and n3 hears of it. n1 and n2 keep the old cluster, and could start that again.
+func TestARecoveryThatHasFailedHalfWayRetiresNobodyForTheNext(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
+	c.kill(0, 1, 2)
+	for _, i := range []int{1, 2} {
+		obstacle := filepath.Join(c.Nodes()[i].Dir, "node.json.new")
+		c.must(os.RemoveAll(obstacle))
+		c.must(os.Mkdir(obstacle, 0o700))
+	}
+	c.start(0, 1, 2)
+	refusal := func(stopped ...string) string {
+		_, err := c.admin.Recover(t.Context(), c.addr(3), api.Recover{Coordinators: []string{c.addr(3)}, Stopped: stopped, SkipEpochs: 1000})
+		if err == nil {
+			return ""
+		}
+		return err.Error()
+	}
+	wantRefusal := func() string {
+		why := refusal()
+		if why == "" {
+			t.Fatal("the cluster was recovered, although n1 and n2 still have the old one")
+		}
+		return why
+	}
+	c.eventually("n3 has the ID of a recovery that has failed", func() bool {
+		wantRefusal()
+		h, _ := c.admin.Hello(t.Context(), c.addr(3), api.Greeting{})
+		return len(h.Disk.Cluster.Former) > 0
+	})
+	c.kill(1, 2)
+	c.eventually("the next asks for n1", func() bool { return strings.Contains(wantRefusal(), "the coordinator n1 does not answer") })
+	c.eventually("it goes through once both are given up", func() bool { return refusal("n1", "n2") == "" })
+}
+
+// The checkpoint of a recovery that failed long ago has reached n3 alone, and the cluster has its quorum back.
+func TestNoRecoveryIsMadeBesideTheQuorumOfAFormerCluster(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
+	p := c.newProcess().run("--cluster", c.ClusterName())
+	c.awaitAnswers(p.addr)
+	hello := func(addr string) api.Hello {
+		h, _ := c.admin.Hello(t.Context(), addr, api.Greeting{})
+		return h
+	}
+	old := hello(c.addr(0)).Disk
+	failed, err := old.Recovered([]record.Node{hello(p.addr).Node}, 1000, 0)
+	c.must(err)
+	failed.Cluster.Retired = old.Coordinators.Nodes
+	c.eventually("n3 has taken it", func() bool {
+		_ = c.admin.Adopt(t.Context(), c.addr(3), failed) // it closes its connections then
+		return hello(c.addr(3)).Disk.Cluster.ID == failed.Cluster.ID
+	})
+	c.eventually("the recovery is refused", func() bool {
+		founded, err := c.admin.Recover(t.Context(), c.addr(3), api.Recover{Coordinators: []string{p.addr}, SkipEpochs: 1000})
+		if err == nil {
+			t.Fatalf("n3 has founded %s beside a live cluster", founded.Cluster)
+		}
+		return strings.Contains(err.Error(), "has a quorum")
+	})
 }

@@ -25,6 +25,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/folder"
 	"rowlock/internal/node/api"
@@ -139,7 +140,7 @@ func (c *Cluster) form(ctx context.Context) error {
 		err = c.found(ctx, true)
 	}
 	if err == nil {
-		err = c.WaitReady(ctx)
+		err = unlessHopeless(ctx, c.WaitReady, c.firstProblem)
 	}
 	if err == nil && (resumed || restored) {
 		err = c.setDefaults(ctx)
@@ -261,6 +262,39 @@ func (c *Cluster) setDefaults(ctx context.Context) error {
 
 // WaitReady returns once every running node has joined, every shard serves and every coordinator votes.
 func (c *Cluster) WaitReady(ctx context.Context) error { return c.until(ctx, c.problem) }
+
+// hopelessAfter is long enough for coordinators that have just been handed their cluster to say so, on a busy machine.
+const hopelessAfter = 10 * time.Second
+
+// unlessHopeless waits, but ends if the coordinators keep saying that they need an operator, as they do after an init that was cut short.
+func unlessHopeless(ctx context.Context, wait func(context.Context) error, problem func(context.Context) string) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		for saidBefore := false; clock.Sleep(ctx, hopelessAfter) == nil; {
+			why := problem(ctx)
+			says := strings.Contains(why, "too few coordinators have their data folders")
+			if says && saidBefore {
+				giveUp(fmt.Errorf("%w: %s", errHopeless, why))
+			}
+			saidBefore = says
+		}
+	}()
+	err := wait(ctx)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, errHopeless) {
+		return cause
+	}
+	return err
+}
+
+var errHopeless = errors.New("the cluster cannot start from its folder, so if it has never served, empty that")
+
+func (c *Cluster) firstProblem(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, hopelessAfter)
+	defer cancel()
+	s, _ := c.cfg.API.Status(ctx, c.Nodes()[0].Addr) // silence is no verdict
+	return s.Problem
+}
 
 // until repeats a call until it succeeds, or is refused as a mistake.
 func (c *Cluster) until(ctx context.Context, call func(context.Context) error) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"rowlock/internal/node/api"
 )
@@ -27,5 +29,21 @@ func TestAClusterThatItsOwnFailedInitHasFoundedIsNoMistake(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAStartEndsIfTheCoordinatorsKeepAskingForAnOperator(t *testing.T) {
+	for problem, want := range map[string]error{
+		"too few coordinators have their data folders to be sure of the last epoch": errHopeless,
+		"the coordinators are about to start etcd afresh":                           context.DeadlineExceeded,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			wait := func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+			if got := unlessHopeless(ctx, wait, func(context.Context) string { return problem }); !errors.Is(got, want) {
+				t.Errorf("after %q it ended with %v", problem, got)
+			}
+		})
 	}
 }

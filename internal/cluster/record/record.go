@@ -26,6 +26,9 @@ type Cluster struct {
 	Shards int      `json:"shards"`
 	Secret []byte   `json:"secret"` // seals deadlock probes
 	Origin Origin   `json:"origin,omitzero"`
+	// Retired are the old coordinators that its recovery found running, and did not name again. They may keep the old cluster
+	// while Generation is 0, since that command may have failed before it came to them.
+	Retired []Node `json:"retired,omitempty"`
 
 	// The coordinators start a new raft group whenever the last has lost its quorum for good.
 	Group      string `json:"group"`      // names it uniquely

@@ -12,6 +12,7 @@
 //     "rowlock init" begins with the first of all the nodes in reach, even if that is to be no coordinator.
 //  3. A cluster is recovered only while no node in reach sees a quorum, and only if the operator says of each old coordinator
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
+//     If the last recovery has not started its cluster, the coordinators that it was to retire still count as old ones.
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
 //     With an external etcd, the first checkpoint is written there, and the nodes find it.
 //  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
@@ -91,20 +92,30 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 			return api.Founded{}, api.Invalid(fmt.Errorf("%s %w (%s)", h.Node.Name, discovery.ErrOtherCluster, id))
 		}
 	}
-	witnesses := slices.Concat(c.Known(), c.Witnesses(), r.Coordinators)
-	reached, _ := c.Greet(ctx, witnesses)
+	witnesses := slices.Concat(c.Known(), c.Witnesses(), r.Coordinators, record.Addrs(mayNotHaveRetired(latest.Cluster)))
+	reached := c.GreetWithFormer(ctx, witnesses)
 	own, _ := c.Hello(ctx, api.Greeting{}) // it never fails
 	reached = append(reached, own)
 	for _, h := range reached {
-		if h.Serves() {
+		if id := h.Disk.Cluster.ID; h.Serves() && latest.Cluster.Replaces(id) {
+			return api.Founded{}, api.Invalid(fmt.Errorf("the cluster %s has a quorum, as %s sees it, although a recovery was to replace it: "+
+				"stop the nodes of one of the two, and empty their folders", id, h.Node.Name))
+		} else if h.Serves() {
 			return api.Founded{}, api.Invalid(fmt.Errorf("the cluster has a quorum, as %s sees it, and needs no recovery", h.Node.Name))
 		}
 		latest = latest.Learn(h.Latest())
-		latest.Epoch = max(latest.Epoch, c.Floor())
+		latest.Epoch = max(latest.Epoch, h.Latest().Epoch, c.Floor()) // a former cluster may have gone on
 	}
 	old := latest.Coordinators.All()
-	if err := checkGivenUp(old, nodesOf(named), nodesOf(slices.Concat(reached, named)), r.Stopped); err != nil {
-		return api.Founded{}, api.Invalid(err)
+	for _, n := range mayNotHaveRetired(latest.Cluster) {
+		if !record.Among(old, n.Addr) {
+			old = append(slices.Clip(old), n)
+		}
+	}
+	for _, list := range [][]record.Node{latest.Coordinators.All(), old} { // the first may be of one, which has a rule of its own
+		if err := checkGivenUp(list, nodesOf(named), nodesOf(slices.Concat(reached, named)), r.Stopped); err != nil {
+			return api.Founded{}, api.Invalid(err)
+		}
 	}
 	earlier, err := c.checkUnfinished(ctx, latest.Cluster, slices.Concat(reached, named), r.Stopped)
 	if err != nil {
@@ -130,14 +141,23 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	}
 	c.Log.Warn("recovering the cluster on an operator's word", "old", latest.Cluster.ID, "new", first.Cluster.ID, "stopped", r.Stopped)
 	// An old coordinator that is not named again must not keep a member either.
-	retired := slices.DeleteFunc(nodesOf(reached), func(n record.Node) bool {
+	slices.SortFunc(reached, byName)
+	first.Cluster.Retired = slices.DeleteFunc(slices.Compact(nodesOf(reached)), func(n record.Node) bool {
 		return first.Coordinators.Has(n.Addr) || !record.Among(old, n.Addr)
 	})
-	founded, err := c.handOut(ctx, first, slices.Concat(retired, first.Coordinators.Nodes))
+	founded, err := c.handOut(ctx, first, slices.Concat(first.Cluster.Retired, first.Coordinators.Nodes))
 	if err != nil {
 		err = fmt.Errorf("%w; the nodes that you have named may yet start it, so before you recover again, stop for good any of them that is silent", err)
 	}
 	return founded, err
+}
+
+// mayNotHaveRetired is the end of rule 3. Only a coordinator that was handed the checkpoint starts a cluster, and those come after the retired.
+func mayNotHaveRetired(c record.Cluster) []record.Node {
+	if c.Generation > 0 {
+		return nil
+	}
+	return c.Retired
 }
 
 // ClockID names the clock of this process.

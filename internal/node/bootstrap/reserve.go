@@ -232,7 +232,7 @@ func (c Commands) reserveLate(ctx context.Context, next api.Recovery, from membe
 		}
 		return r.ID != next.ID && !isOver(r, from.Cluster) && !slices.ContainsFunc(reached, reports)
 	}
-	late, _ := c.Greet(ctx, silent)
+	late := c.GreetWithFormer(ctx, silent)
 	for _, h := range late {
 		if h.Serves() || from.Lacks(h.Latest()) || slices.ContainsFunc(h.Reserved, unchecked) {
 			return api.Invalid(fmt.Errorf("%s has answered late, and knows better: nothing has changed, so look at the status in a few seconds", h.Node.Name))

@@ -159,6 +159,17 @@ func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting
 // Greet learns from the nodes at addrs, and returns the reports of the others that are of its own cluster.
 // The refusal says why one of the rest would have nothing to do with this node. Silence is none.
 func (g *Greeter) Greet(ctx context.Context, addrs []string) (hellos []api.Hello, refusal error) {
+	hellos, _, refusal = g.greet(ctx, addrs)
+	return hellos, refusal
+}
+
+// GreetWithFormer is Greet for a recovery. It also returns the reports of nodes that are still in a cluster which this node's has replaced.
+func (g *Greeter) GreetWithFormer(ctx context.Context, addrs []string) []api.Hello {
+	hellos, former, _ := g.greet(ctx, addrs)
+	return append(hellos, former...)
+}
+
+func (g *Greeter) greet(ctx context.Context, addrs []string) (hellos, former []api.Hello, refusal error) {
 	for a := range g.Ask(ctx, addrs) {
 		err := a.Err
 		if err == nil {
@@ -166,6 +177,9 @@ func (g *Greeter) Greet(ctx context.Context, addrs []string) (hellos []api.Hello
 				continue
 			}
 			err = g.learn(a)
+			if err != nil && g.Supervisor.Disk().Cluster.Replaces(a.Disk.Cluster.ID) {
+				former = append(former, a.Hello)
+			}
 		}
 		switch answered, ok := errors.AsType[*api.Error](err); {
 		case err == nil:
@@ -176,7 +190,7 @@ func (g *Greeter) Greet(ctx context.Context, addrs []string) (hellos []api.Hello
 			refusal = err
 		}
 	}
-	return hellos, refusal
+	return hellos, former, refusal
 }
 
 // learn is rule 2.

@@ -1,0 +1,15 @@
+# A recovery that failed half way made the next one forget the old cluster
+
+Ids: none (found later). State: fixed.
+
+**Found by** a tester of the running system.
+
+**How it showed.** `rowlock recover` handed its checkpoint to one old coordinator, and failed at the next, which could not write. The new coordinators heard of the new ID, and their status advised another recovery. That went through without `--stopped`. When the other old coordinators had room again, they started the old cluster, and one key was held twice, for good. In a second case the old cluster had its quorum back, in full reach, when the second command went through.
+
+**Cause.** A recovery took the old coordinators from the latest checkpoint alone, which was the failed recovery's. And it dropped the answers of nodes with a former ID as those of another cluster, so it did not see their quorum.
+
+**Fix.** A recovery's checkpoint lists the old coordinators that it retires. Until that cluster has started, the next recovery counts them as old coordinators: each takes the new checkpoint, or must be named with `--stopped`. It can only start after all of them have taken it. A recovery also heeds nodes with a former ID. It refuses if one has a quorum, reserves them, and begins above their epochs. The retired are now handed the checkpoint in the order of their names.
+
+**Cost.** The cluster's record has a new field. Release 0.1.0 drops it, so a recovery that runs on such a node, or on one that has learnt the failed recovery from it, can still forget. If the old cluster serves again beside nodes that have the failed recovery's ID, the operator must stop and empty those. The tester also proposed that a cluster with a quorum give way to its successor. That was not tried, since the late write of a failed recovery would then end a live cluster.
+
+**Test.** `TestARecoveryThatHasFailedHalfWayRetiresNobodyForTheNext` and `TestNoRecoveryIsMadeBesideTheQuorumOfAFormerCluster` in `internal/node/recover_test.go`.
