@@ -258,12 +258,38 @@ func (h *holding) meet(p *piece, visit visitor) bool {
 	if h.records > fewClaims && (p.kind == exactKeys || len(h.claims) > fewClaims) {
 		return meetAll(h.table.held[:], p, own(h), visit)
 	}
+	return h.meetEach(p, visit)
+}
+
+func (h *holding) meetEach(p *piece, visit visitor) bool {
 	for _, c := range h.claims {
 		if !c.value.meet(p, visit) {
 			return false
 		}
 	}
 	return true
+}
+
+// meetKeys is meet for a visitor that never stops, and does not mind being shown a place twice. The table's indexes can have thousands
+// of readers at each key. So once it has passed more of others' locks there than h has records, it looks through those instead.
+func (h *holding) meetKeys(p *piece, visit visitor) {
+	if h.records <= fewClaims || !h.bounds.Overlaps(p.span) {
+		h.meet(p, visit)
+		return
+	}
+	left := h.records + len(p.keys)
+	ended := meetAll(h.table.held[:], p, others(nil), func(c *claim, at keyspace.Range) step {
+		if c.holding == h {
+			return visit(c, at)
+		}
+		if left--; left < 0 {
+			return stop
+		}
+		return next
+	})
+	if !ended {
+		h.meetEach(p, visit)
+	}
 }
 
 // blocks reports whether h holds something that conflicts with need.

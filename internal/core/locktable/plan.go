@@ -60,7 +60,7 @@ func (s *Shard) alreadyHeld(h *holding, a *ask, keys []keyspace.Key) (has []poss
 		return nil, fresh
 	}
 	p := keysPiece(keys, a.mode)
-	h.meet(&p, func(c *claim, at keyspace.Range) step {
+	h.meetKeys(&p, func(c *claim, at keyspace.Range) step {
 		if has == nil {
 			has = append(s.scratch.has[:0], make([]possession, len(keys))...)
 		}

@@ -194,6 +194,22 @@ func TestLargeLockAvailableLooksAtNoMoreCandidatesThanItNeeds(t *testing.T) {
 	})
 }
 
+func TestLargeCallerThatDoesNotWaitMeetsFewReadersOfTakenKeys(t *testing.T) {
+	runLarge(t, 2, 2, 10_000, func(l *large) {
+		taken, caller := l.scattered(100), l.begin(l.Clients[1])
+		l.holders(2000, keyspace.Shared, func() []keyspace.Key { return taken })
+		l.await(nil, l.lock(caller, 0, keyspace.Shared, l.scattered(100)...))
+		available, try := new(holder.Call), new(holder.Call)
+		l.await(nil, l.start(caller, available, available.SetAvailable(l.Shards, 0, keyspace.Exclusive, 1, taken)))
+		l.await(holder.ErrConflict, l.start(caller, try, try.SetLock(l.Shards, 0, keyspace.Exclusive, true, taken)))
+		for range 2 { // and it still finds its own among them
+			c := new(holder.Call)
+			l.await(nil, l.start(caller, c, c.SetLock(l.Shards, 0, keyspace.Shared, true, taken)))
+			wantReport(t, "a call for the readers' keys", c.Grant(0), 200)
+		}
+	})
+}
+
 // Both have read a row, and one waits to write it together with a batch. The other passes it, at every key of that batch.
 // These calls are larger than the others here, so that a step which grows with the square of one passes the bound.
 func TestLargeBatchPassesAWaiterForTheSameKeys(t *testing.T) {
