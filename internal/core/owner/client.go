@@ -65,6 +65,7 @@ type client struct {
 	generation  uint64
 	lease       time.Duration
 	expires     clock.Time
+	earned      clock.Time // how far its requests here have renewed it; expires is later only by what a move has brought
 	heard       clock.Time // when its lease was last renewed, here or where a shard of its locks came from
 	missedRoll  bool       // it has not been heard since a sweep gave up waiting for it
 	lateAt      clock.Time // when a sweep last waited in vain for its answer
@@ -130,7 +131,8 @@ func (o *Owner) hello(l *Link, r *wire.Request) {
 // was never told of, and no probe gets through it, so nothing else would end a cycle that it is on.
 func (o *Owner) renew(l *Link, r *wire.Request) {
 	l.echo, l.heard, l.lease = r.Sent, o.now, l.client.lease-time.Duration(max(0, r.UnheardNs))
-	l.client.expires = max(l.client.expires, o.now.Add(l.lease+reapGrace))
+	l.client.earned = max(l.client.earned, o.now.Add(l.lease+reapGrace))
+	l.client.expires = max(l.client.expires, l.client.earned)
 	l.client.heard, l.client.missedRoll = max(l.client.heard, o.now.Add(l.lease-l.client.lease)), false
 	l.client.inquired = 0
 	l.refund = min(l.client.itsClock.Note(clock.Time(r.Sent), o.now), mostRefund)

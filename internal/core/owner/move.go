@@ -77,7 +77,7 @@ func (o *Owner) LastLeases(number int, now clock.Time) *wire.LastLeases {
 	}
 	last, work := &wire.LastLeases{Shard: uint32(number), Epoch: s.epoch, Origin: s.origin}, o.newSlicer()
 	for _, c := range s.vouchedTo {
-		last.Leases = append(last.Leases, &wire.LastLease{Client: c.id, LeaseLeftNs: int64(c.expires.Sub(o.now)), SilenceNs: int64(o.silence(c))})
+		last.Leases = append(last.Leases, &wire.LastLease{Client: c.id, LeaseLeftNs: int64(o.leaseLeftOf(c)), SilenceNs: int64(o.silence(c))})
 		work.did(1)
 	}
 	return last
@@ -151,7 +151,7 @@ func (o *Owner) save(rec *record, work *slicer) *wire.Record {
 	rec.awaitNextEpoch(work)
 	saved := &wire.Record{
 		Id: rec.id().Wire(), Label: rec.label, RecordId: rec.recordID, LastId: rec.lastID, Picks: rec.picks, Settlement: rec.settlement,
-		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(rec.client.expires.Sub(o.now)), LetGo: rec.timesLetGo,
+		AgeNs: int64(o.now.Sub(rec.began)), LeaseLeftNs: int64(o.leaseLeftOf(rec.client)), LetGo: rec.timesLetGo,
 		SilenceNs: int64(o.silence(rec.client)), Killing: o.saveKill(rec), LeaseNs: int64(rec.client.lease),
 	}
 	rec.passing.save(saved, o.now)
@@ -259,6 +259,17 @@ func (o *Owner) resumeLeases(s *shard) {
 	s.leasesLeft, s.lastLeases, s.vouchedTo, o.nextReap = nil, nil, nil, o.now
 	o.resumeKills(s)
 	o.deferKills(s)
+}
+
+// leaseLeftOf is what the next owner is told. What c was promised by an earlier one is passed on without this node's stretch,
+// or each move in a row would add its own. The next owner's covers the difference between its clock and any other.
+func (o *Owner) leaseLeftOf(c *client) time.Duration {
+	left := c.expires.Sub(o.now)
+	if left <= 0 {
+		return left
+	}
+	unstretched := time.Duration(float64(left) * float64(time.Second) / float64(stretch(int64(time.Second))))
+	return max(unstretched, c.earned.Sub(o.now))
 }
 
 // stretch allows for this node's clock running faster than the one that measured the duration.

@@ -194,6 +194,27 @@ func TestAHeavyMoveNeitherShortensNorLengthensALease(t *testing.T) {
 	}
 }
 
+func TestFortyMovesInARowNeitherShortenALeaseNorAddUp(t *testing.T) {
+	const table = 0
+	d := newBed(1, time.Millisecond)
+	away := d.Clients[0]
+	held := d.begin(away)
+	d.take(held, table, 0)
+	d.Partition(away.Host, ^away.Host, time.Minute)
+	since, granted := d.Now, false
+	d.begin(d.Clients[1]).lock(table, keyspace.Exclusive, 0, func(err error) { granted = must(true, err) })
+	for i := range 40 {
+		d.Move(table, d.Nodes[4+i%2], func(_, _ *Node) {})
+		d.run(20 * time.Millisecond)
+	}
+	for !granted {
+		d.Step()
+	}
+	if lasted := d.Now - since; held.Cause() == nil || lasted < away.Lease || lasted > away.Lease+300*time.Millisecond {
+		t.Errorf("its lock lasted %v, and it has ended with %v", lasted, held.Cause())
+	}
+}
+
 // Rule 17. The snapshot, or the last word on leases, finds the client as silent as a dead one.
 func TestAPauseOfASecondCostsNoLockInAHeavyMove(t *testing.T) {
 	const table, freezeAt, underWay = 0, time.Second, 600 * time.Millisecond

@@ -216,9 +216,8 @@ func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
 	}
 }
 
-// Each move adds 2% to what is left of a lease, for the drift of clocks.
+// Each move adds 2% to what is left of a lease, for the drift of clocks. Those must not add up.
 func TestNorDoSevenOrdinaryMovesInARow(t *testing.T) {
-	suite.KnownIssue(t)
 	if err := weakerDiesAndShardsMove(0, 7, false); err != nil {
 		t.Errorf("the stronger's call: %v", err)
 	}
