@@ -89,7 +89,7 @@ func (t Table[ID]) Install(ctx context.Context, db DB) error {
 	return err
 }
 
-// ErrNoRow is Read's error if one of its ids is not in the table.
+// ErrNoRow is Read's error if one of its ids is not in the table, or is there more than once.
 var ErrNoRow = errors.New("pgfence: no such row")
 
 // A Stamp is the right to change the rows that were read, until someone else reads one of them under a later grant.
@@ -137,9 +137,11 @@ const mostReads = 8
 // An id that is given twice counts once. IS TRUE keeps that from becoming a join, for which a generic plan would take a nested loop.
 func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, scan pgx.RowToFunc[Row]) (found []Row, err error) {
 	var batch pgx.Batch
+	var surplus int64 // a second row of one id could pass for that of another
 	batch.Queue(openGuard, s.table.Name, "UPDATE")
-	batch.Queue(fmt.Sprintf(`with stamped as (update %s set fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, false) from %s returning rowlock_own(rowlock_n))
-		select count(*) from stamped`, s.table.Name, s.rows(1)), s.ids, s.fences)
+	batch.Queue(fmt.Sprintf(`with stamped as (update %s set fence = rowlock_fence(coalesce(fence, 0), rowlock_mine, false) from %s returning rowlock_own(rowlock_n), rowlock_id)
+		select count(*) - count(distinct rowlock_id) from stamped`, s.table.Name, s.rows(1)), s.ids, s.fences,
+	).QueryRow(func(row pgx.Row) error { return row.Scan(&surplus) })
 	batch.Queue(fmt.Sprintf(`with stamped as (select %[1]s.*, rowlock_n from %[1]s, %[2]s and fence = rowlock_mine
 			and (rowlock_n in (select min(n) from unnest(%[4]s) with ordinality as ids(id, n) group by id)) is true)
 		select %[3]s from stamped order by rowlock_n`, s.table.Name, s.rows(1), columns, s.keys(1)), s.ids, s.fences,
@@ -149,6 +151,9 @@ func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, 
 	})
 	batch.Queue(closeGuard, s.unstamp())
 	err = db.SendBatch(ctx, &batch).Close() // which is when the stamps have committed
+	if err == nil && surplus > 0 {
+		return nil, fmt.Errorf("%w: an id matches several rows of %s", ErrNoRow, s.table.Name)
+	}
 	return found, err
 }
 
@@ -208,7 +213,8 @@ func Stale(err error) bool {
 	return ok && e.ConstraintName == "rowlock_fence"
 }
 
-// Run is [rowlock.Client.Run] for a function whose last act is to commit. It also retries after a [Stale] error.
+// Run is [rowlock.Client.Run] for a function whose last act is to commit. It also retries after a [Stale] error, but after no other of PostgreSQL's,
+// such as a deadlock or a failure to serialize beside a former holder that has yet to commit.
 // Once f has returned nil, so does Run: the fences have vouched for the commit, whatever Release says afterwards.
 func Run(ctx context.Context, client *rowlock.Client, f func(context.Context, *rowlock.Txn) error, opts ...rowlock.TxnOption) error {
 	committed := false

@@ -506,6 +506,11 @@ var scenes = map[string]func(bank){
 		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
 			b.Errorf("got %v for an id of two rows", err)
 		}
+		for _, ids := range [][]int64{{1, 999_999}, {1, 1}} {
+			if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(ids...), ids, "balance", pgx.RowTo[int64]); !errors.Is(err, pgfence.ErrNoRow) {
+				b.Errorf("got %v for %v, where the first has two rows", err, ids)
+			}
+		}
 	},
 	"a function with no search path may reach a guarded table if it changes no row": func(b bank) {
 		b.exec("create function nothing() returns bigint language plpgsql set search_path = '' as 'begin update public.accounts set balance = 0 where false; return 7; end'")
