@@ -1,13 +1,24 @@
 # Cycles among large `LockAll`s stood for seconds
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
-**How it shows.** A table had a budget of 72,000 and the policy `keep-gaps`. Seven transactions held thousands of keys, and made concurrent `LockAll`s of 112,000 keys in three to five requests. On four shared cores, cycles stood for 3 to 10 s in 5 of 34 groups. At an eighth of that size none of 55 did.
+**How it showed.** A table had a budget of 72,000 and the policy `keep-gaps`. Seven transactions held thousands of keys, and made concurrent `LockAll`s of 112,000 keys in three to five requests. On four shared cores, cycles stood for 3 to 10 s in 5 of 34 groups. At an eighth of that size none of 55 did. When it was run again, one stood for 20 s.
 
-**Cause.** Not established. Such parts are given back and asked for again many times, and a part has no edges while its keys travel, at [a round trip for each 16 KiB](a-big-call-takes-a-round-trip-for-each-chunk.md). The simulator showed late cycles of that kind in a build with one key in each request.
+**Cause.** The first guess, that parts were being swapped, was wrong for the longest stalls. A trace of the owner showed plain cycles in which nothing moved, and a profile showed it busy with sweeps.
 
-**What a fix needs.** No fix has been tried.
+To read a call's edges, the owner looked up each of its keys. That cost probes at least 10 µs of their allowance for a key, so one search through a call of 100,000 keys took over a second. A sweep has 0.4 s to read all waiting calls, and two dozen such calls took longer, each time. The policy has no part in this.
 
-**Test.** `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` in `lab/sim/world/starve_test.go` shows that suspected cause, on a slow route. It does not reproduce the tester's scene.
+**Fix.** A search for more keys than the table has claims asks each claim whether it has any of them (`scan` in `locktable/search.go`). It falls back to the lookups if that costs as much as they would.
+
+That alone made things worse: three of eight groups stood until their calls timed out, after 40 s. A client that has been granted one part does not give it back while the keys of the others are on their way. Meanwhile probes found the cycle through that part hundreds of times a second. Each time a large call was made to pass, which goes through all its keys, and the chunks queued behind that. The slow searches had been holding those probes back. So probes now pay for a pass by the size of its call (`passCost` in `owner/probe.go`).
+
+The measure is the longest time for which no call of a group returned, on three shared cores. It was over 2.5 s in 5 of 12 groups before, and in 2 of 47 afterwards.
+
+**What is left.** A cycle still stands while keys travel, at [a round trip for each 16 KiB](a-big-call-takes-a-round-trip-for-each-chunk.md). Four traced stalls of 2.5 to 3 s had a starved owner, whose steps took up to 0.2 s, and parts that were being sent again. One of the 47 groups stood until its calls timed out, after 7 s, with a cycle through parts. It did not come again with the trace on, so its cause is not known.
+A table with more claims than a call has keys is still searched key by key.
+
+**Cost.** While large calls pass, other probes at that node wait, for at most a round after each pass, and sweeps take their place. The key that a deadlock's report names for a call of over 64 keys need no longer be the lowest on which the two meet.
+
+**Test.** `TestTheEdgesOfACallForManyKeysAreReadInAFewSlices` and `TestACallForManyKeysHasEdgesToJustThoseWhoHoldOne` in `internal/core/locktable/search_test.go`, and `TestALargeCallIsNotMadeToPassForEveryProbe` in `lab/sim/world/starve_test.go`. `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` there shows what is left.

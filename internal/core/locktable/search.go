@@ -10,9 +10,28 @@ import (
 // number of holders, so it stops when its effort is spent, and goes on from there in a later step. It keeps only
 // positions, so the table may change meanwhile. It may then visit a claim twice, or miss one that has moved.
 type search struct {
-	piece, key int // a piece's keys are looked up one at a time
+	piece, key int // a piece's keys are looked up one at a time, unless a scan makes that needless
+	scan       scan
 	lookup     lookup
 }
+
+// A scan asks each claim whether it has any of a piece's many keys. Those mostly meet a few large claims, and to look up
+// each of 100,000 costs more than probes may spend in a second, and for a few dozen such calls more than a sweep waits for.
+type scan struct {
+	state scanState
+	index int    // as in a lookup
+	left  int    // how many of its claims are still to come
+	spare effort // it is given up once it has cost what the lookups would at least
+}
+
+type scanState uint8
+
+const (
+	scanUntried scanState = iota
+	scanUnderWay
+	scanOver
+	scanGivenUp
+)
 
 // A lookup is the part of a search that is about one key or one range.
 type lookup struct {
@@ -46,9 +65,12 @@ type finder func(held *claim, at keyspace.Range)
 
 // run reports whether the search is over. If not, e is spent.
 func (s *search) run(held *layer, need []piece, e *effort, meet finder) bool {
-	for ; s.piece < len(need); s.piece, s.key = s.piece+1, 0 {
+	for ; s.piece < len(need); s.piece, s.key, s.scan = s.piece+1, 0, (scan{}) {
 		p := &need[s.piece]
-		for ; s.key < max(len(p.keys), 1); s.key, s.lookup = s.key+1, (lookup{}) {
+		if s.scan.run(held.against(p.mode), p, e, meet); s.scan.state == scanUnderWay {
+			return false
+		}
+		for ; s.scan.state == scanGivenUp && s.key < max(len(p.keys), 1); s.key, s.lookup = s.key+1, (lookup{}) {
 			span := p.span
 			if p.kind == exactKeys {
 				span = only(p.keys[s.key])
@@ -60,6 +82,78 @@ func (s *search) run(held *layer, need []piece, e *effort, meet finder) bool {
 		}
 	}
 	return true
+}
+
+// run leaves s under way only if e is spent.
+func (s *scan) run(indexes []index, p *piece, e *effort, meet finder) {
+	if s.state == scanUntried {
+		*s = scan{state: scanUnderWay, left: math.MaxInt, spare: effort(len(p.keys))}
+	}
+	if s.state == scanUnderWay && !isWorthScanning(indexes, p) { // at each step, since the need can change too
+		s.state = scanGivenUp
+	}
+	for s.state == scanUnderWay {
+		switch {
+		case s.index >= len(indexes):
+			s.state = scanOver
+		case min(s.left, len(indexes[s.index].claims)) == 0:
+			s.index, s.left = s.index+1, math.MaxInt
+		case s.spare <= 0:
+			s.state = scanGivenUp
+		case *e <= 0:
+			return
+		default:
+			claims := indexes[s.index].claims
+			s.left = min(s.left, len(claims)) - 1
+			spent := offerKeys(claims[s.left], p, meet)
+			*e, s.spare = *e-spent, s.spare-spent
+		}
+	}
+}
+
+func isWorthScanning(indexes []index, p *piece) bool {
+	claims := 0
+	for i := range indexes {
+		claims += len(indexes[i].claims)
+	}
+	return len(p.keys) > max(fewClaims, claims)
+}
+
+// offerKeys shows c to meet if it has any of the keys of p.
+func offerKeys(c *claim, p *piece, meet finder) (spent effort) {
+	if c == nil || c.holding == nil {
+		return 1
+	}
+	common, overlaps := p.clip(c.span)
+	switch {
+	case !overlaps:
+		return 1
+	case c.run:
+		key, found, steps := c.firstInCommon(common.keys)
+		if found {
+			meet(c, only(key))
+		}
+		return effort(1 + steps/8)
+	}
+	c.meet(&common, func(_ *claim, at keyspace.Range) step {
+		meet(c, only(at.Lo))
+		return stop
+	})
+	return effort(1 + c.len()/8)
+}
+
+// firstInCommon is for a run, and ascending keys. It takes no more steps than the shorter of the two has keys.
+func (c *claim) firstInCommon(keys []keyspace.Key) (_ keyspace.Key, found bool, steps int) {
+	for at := 0; len(keys) > 0; steps++ {
+		if at = c.search(at, keys[0]); at == c.len() {
+			break
+		}
+		key := c.key(at)
+		if keys = keys[below(keys, key):]; len(keys) > 0 && keys[0] == key {
+			return key, true, steps
+		}
+	}
+	return keyspace.Key{}, false, steps
 }
 
 func (l *lookup) run(indexes []index, r keyspace.Range, e *effort, meet finder) bool {
@@ -89,9 +183,11 @@ func (l *lookup) metManyKeys(x *index, r keyspace.Range) bool {
 	return r.Lo != r.Hi && l.visited > max(fewClaims, len(x.claims)/4)
 }
 
+var firstPlace = place{key: keyspace.Bytes(nil), age: math.MaxUint64}
+
 func (l *lookup) runStage(x *index, r keyspace.Range, e *effort, meet finder) (over bool) {
 	if !l.paused {
-		l.from, l.left = place{key: keyspace.Bytes(nil), age: math.MaxUint64}, math.MaxInt
+		l.from, l.left = firstPlace, math.MaxInt
 	}
 	switch l.stage {
 	case inRanges:

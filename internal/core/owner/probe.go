@@ -223,7 +223,8 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 		return true
 	case deadlock.Pass:
 		if e.Soft {
-			o.pass(waiter, call)
+			keys := o.pass(waiter, call)
+			o.probes.Spend(passCost(keys), o.now)
 		}
 	case deadlock.Abort:
 		o.abort(waiter, call, p)
@@ -231,12 +232,22 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	return false
 }
 
-func (o *Owner) pass(rec *record, call uint64) {
+// passCost is what probes pay for a pass. They find its cycle again and again until a part has been given back, which can take a round trip
+// for each chunk of the other parts. If passes of large calls were free, they would keep the owner so busy that those took seconds.
+// The bound keeps one pass from stopping all probes for longer than a round.
+func passCost(keys int) time.Duration {
+	const keysPerMessage = 64 // a look at so many takes about as long
+	return min(deadlock.MessageCost*time.Duration(keys/keysPerMessage), wire.Round)
+}
+
+// pass returns about how many keys the next look at the call will go through.
+func (o *Owner) pass(rec *record, call uint64) (keys int) {
 	rec.waitingCall(call).passed = true
-	rec.shard.locks.Pass(rec.locks, call)
+	keys = rec.shard.locks.Pass(rec.locks, call)
 	o.counts.Passes++
 	// If it has to wait all the same, that can be on another cycle.
 	o.noteNewWait(rec, call)
+	return keys
 }
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.

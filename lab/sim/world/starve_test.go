@@ -480,6 +480,30 @@ func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.
 	}
 }
 
+// Rule 12. The job has been granted one part, and cannot tell whether to give it back while the keys of another are on their way.
+// Each pass of the worker's call meanwhile has its owner go through all its keys, and the job's chunks queue behind that.
+func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
+	const keys = 10_000
+	d := newBed(1, time.Millisecond)
+	job, worker, all, large := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call), new(holder.Call)
+	tables := d.apart(2)
+	near, far := keyspace.Table(tables[0]), keyspace.Table(tables[1])
+	d.Reroute(job.client.Host, d.etcd.shards[far].owner.node.Host, 100*time.Millisecond)
+	d.take(worker, tables[0]+64, 0)
+	job.lock(tables[0]+64, keyspace.Exclusive, 0, ignore)
+	job.start(all, all.SetLockAll(64, []holder.Request{exclusively(near, consecutive(0, 1)), exclusively(far, consecutive(0, keys))}), ignore)
+	d.run(5 * time.Millisecond)
+	worker.start(large, large.SetLock(64, near, keyspace.Exclusive, false, consecutive(0, keys)), ignore)
+	d.run(500 * time.Millisecond)
+	node := d.etcd.shards[near].owner.node
+	if passes := node.Owner.Stats(node.Clock()).Passes; passes == 0 || passes > 200 {
+		t.Errorf("it has passed %d times in half a second", passes)
+	}
+	if d.run(1500 * time.Millisecond); job.lost() == worker.lost() {
+		t.Errorf("the job is a victim %t, and the worker %t", job.lost(), worker.lost())
+	}
+}
+
 func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
 	suite.KnownIssue(t)
 	d := newBed(1, 50*time.Millisecond)
