@@ -9,7 +9,7 @@ Keys that were upgraded inside a range and then rolled back, unlocked or revoked
 
 **Cause.** A key went into the sketch when its call was planned, but counted only at the grant. The sketch knows how many of its keys have counted, and not which. So after a failure any key that was named again used up the difference. An upgraded key counted as an exact one, and nothing remembered it once its record had gone.
 
-**Fix.** A call keeps the keys that are new to the sketch, and they go in with its grant (`namedKeys` in `locktable/sketch.go`). It keeps at most a budget of them, since beyond that rule 14 promises no exact weight, and at most 10,000, so [the bug remains for a larger call](asking-again-adds-weight-after-a-large-call-has-failed.md). A key whose record is given back goes into the sketch if a range still holds it (`noteLeftInRange` in `locktable/absorbed.go`).
+**Fix.** A call keeps the keys that are new to the sketch, and they go in with its grant (`namedKeys` in `locktable/sketch.go`). It keeps at most a budget of them, since beyond that rule 14 promises no exact weight, and at most 10,000, so [a larger call needed a fix of its own](asking-again-adds-weight-after-a-large-call-has-failed.md). A key whose record is given back goes into the sketch if a range still holds it (`noteLeftInRange` in `locktable/absorbed.go`).
 
 To count only keys that are new to the sketch would leave those of the failed call without weight when they are asked for again. If lock memory has no room for the call's keys, [the bug remains](asking-again-adds-weight-with-memory-full.md).
 

@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** That fix is undone for all but the first 10,000 new keys of a call. The others go into the sketch as their parts arrive, as they did before. The bystander's slowest transaction now takes 8 ms.
 
-**Cost.** [A larger call that fails can again spoil the weight](asking-again-adds-weight-after-a-large-call-has-failed.md). That is the lesser bug, since a cycle still ends with one victim.
+**Cost.** [A larger call that failed could again spoil the weight](asking-again-adds-weight-after-a-large-call-has-failed.md). That was the lesser bug, since a cycle still ends with one victim, and it has since been mended in another way.
 
 **Test.** `TestAGrantDoesNotNoteARaisedBudgetOfKeysInOneStep` in `internal/core/locktable/sketch_test.go`.

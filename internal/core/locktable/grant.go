@@ -10,6 +10,7 @@ import (
 func (s *Shard) grant(h *holding, a *ask, p *plan) Result {
 	s.noteNamed(h, a, p)
 	s.noteUpgradesInRange(h, a, p)
+	s.endGroupsOf(h.sketch, a.id)
 	p.locked += h.sketch.count(a.inRange)
 	o, absorbs := origin{level: a.level, part: a.part}, 0
 	var repeats []repeat

@@ -80,7 +80,7 @@ func (r *Request) valid() bool {
 }
 
 func (r *Request) ask() ask {
-	a := ask{keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
+	a := ask{id: r.ID, keys: r.Keys, span: r.Range, isRange: r.IsRange, mode: r.Mode, level: r.Level}
 	if (r.Provisional || r.Revocable) && r.ID != 0 {
 		a.part, a.revocable, a.call = r.ID, r.Revocable, r.Call
 	}
@@ -114,7 +114,7 @@ func (s *Shard) Lock(t *Txn, r *Request) Result {
 	a := r.ask()
 	if r.More || continues {
 		if !continues {
-			c = &call{ask: a, id: r.ID, holding: h}
+			c = &call{ask: a, holding: h}
 			c.keys = nil
 			t.addCall(c)
 		}
@@ -243,7 +243,7 @@ func (s *Shard) try(h *holding, a *ask, r *Request) Result {
 	case o.claim == nil || !s.admitWait(h, a, p):
 		return h.result(OverMemory)
 	}
-	c := &call{id: r.ID, holding: h, passes: arrival.passes}
+	c := &call{ask: ask{id: r.ID}, holding: h, passes: arrival.passes}
 	if r.Turn.age != 0 {
 		c.age, c.passed, c.turn = r.Turn.age, s.config.Bounds.passes(), r.Turn
 	}
@@ -257,7 +257,7 @@ func (s *Shard) tryOutside(h *holding, a *ask, p *plan, id uint64) Result {
 	if !s.admitWait(h, a, p) {
 		return h.result(OverMemory)
 	}
-	c := &call{id: id, holding: h}
+	c := &call{ask: ask{id: id}, holding: h}
 	s.enqueue(c)
 	s.keepOut(c, a, p)
 	return c.waitingResult()

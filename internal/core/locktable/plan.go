@@ -15,8 +15,9 @@ type ask struct {
 	locked  int64     // how many keys were folded
 	inRange int64     // and how many lay in a range already held: see sketch.go
 	named   namedKeys // and those of them that inRange does not count yet
-	part    uint64    // its id, if it is to be granted provisionally
-	call    uint64    // as in Request
+	id      uint64
+	part    uint64 // its id, if it is to be granted provisionally
+	call    uint64 // as in Request
 	level   uint32
 	mode    keyspace.Mode
 	isRange bool

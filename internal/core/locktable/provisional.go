@@ -428,7 +428,7 @@ func (s *Shard) tryPassive(h *holding, a *ask, p *plan, id uint64) Result {
 	if !s.admitWait(h, a, p) {
 		return h.result(OverMemory)
 	}
-	c := &call{id: id, holding: h, passive: true}
+	c := &call{ask: ask{id: id}, holding: h, passive: true}
 	s.enqueue(c)
 	s.keepPassive(c, a, p)
 	return c.waitingResult()

@@ -9,7 +9,6 @@ import (
 // A call is a request that is waiting, or whose parts are still arriving.
 type call struct {
 	ask
-	id       uint64
 	holding  *holding
 	age      uint64 // zero while it is staged
 	bytes    int64

@@ -1,7 +1,6 @@
 package locktable
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"unsafe"
@@ -16,11 +15,13 @@ import (
 //
 // That estimate only caps the count, and with a margin of many times its error. So a job that names each key once is weighed exactly.
 type sketch struct {
-	hashes  []uint64            // the smallest, ascending
-	rest    map[uint64]struct{} // the others, while it is whole
-	counted int64               // how many of its keys have added to the weight
-	overlap int                 // at most so many of them are held exact too
+	hashes  []uint64          // the smallest, ascending
+	rest    map[uint64]uint64 // the others, while it is whole, with their marks
+	counted int64             // how many of its keys have added to the weight
+	overlap int               // at most so many of them are held exact too
 	form    sketchForm
+
+	uncounted *grouping // see uncounted.go
 
 	backlog []absorbedClaim // see absorbed.go
 	slot    slot            // in Shard.absorbing
@@ -48,7 +49,7 @@ func (k *sketch) cost() int64 {
 	if k == nil {
 		return 0
 	}
-	return sketchBytes + 8*int64(cap(k.hashes)) + restBytes*int64(len(k.rest))
+	return sketchBytes + 8*int64(cap(k.hashes)) + restBytes*int64(len(k.rest)) + k.uncounted.cost()
 }
 
 func (k *sketch) isWhole() bool { return k != nil && k.form == whole }
@@ -58,8 +59,12 @@ func hashOf(key keyspace.Key) uint64 { return keyspace.Mix(key.Hash()) }
 
 func (k *sketch) isCapping() bool { return k != nil && k.form == capping }
 
+func (k *sketch) belongsInRest(hash uint64) bool {
+	return len(k.hashes) == sketchSize && hash > k.hashes[sketchSize-1]
+}
+
 func (k *sketch) has(hash uint64) bool {
-	if len(k.hashes) == sketchSize && hash > k.hashes[sketchSize-1] {
+	if k.belongsInRest(hash) {
 		_, inRest := k.rest[hash]
 		return inRest
 	}
@@ -86,6 +91,9 @@ func (k *sketch) count(named int64) int64 {
 		return 0
 	}
 	most := k.distinct()
+	if k.uncounted != nil {
+		most -= k.uncounted.keys
+	}
 	switch k.form {
 	case capping:
 		most += most / 4
@@ -118,7 +126,8 @@ func (s *Shard) addToSketch(h *holding, hash uint64, beside *tally) (added bool)
 	case !s.admit(restBytes, h.txn.entries+int(k.distinct())):
 		s.dropRest(k, estimating)
 	default:
-		s.addToRest(k, max(hash, largest))
+		hash = max(hash, largest)
+		s.addToRest(k, hash, s.takeMark(k, hash))
 	}
 	return true
 }
@@ -141,7 +150,10 @@ func (s *Shard) addToSmallSketch(h *holding, hash uint64) (added bool) {
 
 // growSketch is admitted as a short transaction's growth is. All the smallest hashes take less than its keys may.
 func (s *Shard) growSketch(h *holding, room int) (grown bool) {
-	growth := sketchBytes + 8*int64(room) - h.sketch.cost()
+	growth := sketchBytes + 8*int64(room)
+	if h.sketch != nil {
+		growth = 8 * int64(room-cap(h.sketch.hashes))
+	}
 	if !s.admit(growth, 0) {
 		return false
 	}
@@ -159,17 +171,18 @@ func (s *Shard) hasRoomForRest(h *holding, beside *tally, more int) bool {
 	return beside.coarse == 0 && remembered+more <= s.config.Limits(h.table.id).Budget
 }
 
-func (s *Shard) addToRest(k *sketch, hash uint64) {
+func (s *Shard) addToRest(k *sketch, hash, mark uint64) {
 	if k.rest == nil {
-		k.rest = map[uint64]struct{}{}
+		k.rest = map[uint64]uint64{}
 	}
-	k.rest[hash] = struct{}{}
-	s.used += restBytes
+	before := len(k.rest)
+	k.rest[hash] = mark
+	s.used += restBytes * int64(len(k.rest)-before)
 }
 
 func (s *Shard) dropRest(k *sketch, form sketchForm) {
-	s.used -= restBytes * int64(len(k.rest))
-	k.rest, k.form = nil, form
+	s.used -= restBytes*int64(len(k.rest)) + k.uncounted.cost()
+	k.rest, k.uncounted, k.form = nil, nil, form
 }
 
 // boundSketch must follow when the tally of h has changed.
@@ -179,8 +192,8 @@ func (s *Shard) boundSketch(h *holding) {
 	}
 }
 
-// namedKeys are keys inside a range that a call has named, and that are not in the sketch. That knows how many of its keys have counted,
-// and not which. So they go in only with the grant: had the call failed, asking again for others would make up their weight.
+// namedKeys are keys inside a range that a call has named, and that have not counted. They go into the sketch only with the grant:
+// had the call failed, asking again for others would make up their weight. uncounted.go is about calls that name too many for that.
 type namedKeys struct {
 	keys  []keyspace.Key
 	tails int64
@@ -191,11 +204,13 @@ func (n *namedKeys) cost() int64 { return keyBytes*int64(cap(n.keys)) + n.tails 
 // noteInRange follows when a has named a key that h has only in a range. Beyond the budget or mostNoted, or if memory is short, it goes into the sketch at once.
 func (s *Shard) noteInRange(h *holding, a *ask, key keyspace.Key) {
 	k, n := h.sketch, &a.named
-	mayBeNew := k == nil || k.form != capping && !k.has(hashOf(key))
+	mayBeNew := k == nil || k.form != capping && (!k.has(hashOf(key)) || k.isUncounted(hashOf(key)))
 	if mayBeNew && len(n.keys) < min(s.config.Limits(h.table.id).Budget, mostNoted) && s.admit(2*keyBytes+tailBytes(key), h.txn.entries+len(n.keys)) {
 		n.keys, n.tails = append(n.keys, key), n.tails+tailBytes(key)
 	} else if !s.addNamed(h, a, key) {
 		a.locked++
+	} else if mayBeNew && !h.inBacklog(key) {
+		s.putOffCounting(h, hashOf(key), a.id)
 	}
 }
 
@@ -221,6 +236,7 @@ func (s *Shard) noteNamed(h *holding, a *ask, p *plan) {
 		if !s.addNamed(h, a, key) {
 			p.locked++
 		}
+		s.leaveGroup(h.sketch, hashOf(key))
 	}
 }
 
@@ -233,6 +249,9 @@ func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
 	var known []keyspace.Key
 	for keys := range slices.Chunk(p.keys, maxClaim) {
 		known = h.appendRemembered(known[:0], keys, true)
+		for i := 0; i < len(known) && h.sketch.uncounted != nil; i++ {
+			s.leaveGroup(h.sketch, hashOf(known[i]))
+		}
 		for i, n := range s.notExact(h, known) {
 			fresh[i] += n
 		}
@@ -244,7 +263,7 @@ func (s *Shard) noteUpgradesInRange(h *holding, a *ask, p *plan) {
 func (k *sketch) save(saved *savedHolding) {
 	if k != nil {
 		saved.Sketch, saved.Sketched, saved.SketchForm, saved.SketchOverlap = k.hashes, k.counted, k.form, k.overlap
-		saved.SketchRest = slices.Sorted(maps.Keys(k.rest))
+		saved.SketchGroups, saved.SketchRest = k.saveRest()
 		for _, b := range k.backlog {
 			saved.SketchBacklog = b.appendHashes(saved.SketchBacklog, b.left)
 			if b.twice {
@@ -269,11 +288,18 @@ func (s *Shard) restoreSketch(h *holding, saved savedHolding) error {
 	}
 	k := h.sketch
 	k.hashes, k.counted, k.form, k.overlap = append(k.hashes, hashes...), saved.Sketched, saved.SketchForm, saved.SketchOverlap
-	if len(rest) > 0 && !s.admit(restBytes*int64(len(rest)), 0) {
+	inRest := len(rest)
+	for _, g := range saved.SketchGroups {
+		inRest += len(g.Hashes)
+	}
+	if len(hashes) == sketchSize && inRest > 0 && !s.admit(restBytes*int64(inRest), 0) {
 		k.form, rest = estimating, nil
 	}
 	for _, hash := range rest {
-		s.addToRest(k, hash)
+		s.addToRest(k, hash, 0)
+	}
+	for i := 0; i < len(saved.SketchGroups) && k.isWhole(); i++ {
+		s.restoreGroup(h, saved.SketchGroups[i])
 	}
 	s.addCounted(h, saved.SketchBacklog, &h.tally, false)
 	return nil

@@ -1,6 +1,9 @@
 package locktable
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"rowlock/internal/core/keyspace"
@@ -381,7 +384,6 @@ func TestAGrantDoesNotNoteARaisedBudgetOfKeysInOneStep(t *testing.T) {
 
 // Rules 1 and 14. The call that fails names more keys than its grant could note.
 func TestAskingAgainAddsNoWeightAfterALargeCallHasFailed(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 100_000, 1<<30)
 	r.open(Granted, keyspace.Int(1<<41))
 	job := r.Begin()
@@ -390,6 +392,90 @@ func TestAskingAgainAddsNoWeightAfterALargeCallHasFailed(t *testing.T) {
 	r.want(Conflict, r.tryLock(job, keyspace.Exclusive, append(rowsFrom(5000, 50_000), keyspace.Int(1<<41))...))
 	if again := r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked; again != once {
 		t.Errorf("asking again has taken the weight from %d to %d", once, again)
+	}
+}
+
+// Rules 1 and 14. Each call that fails leaves a group, and those are bounded.
+func TestNorDoesItAfterHundredsOfLargeCallsHaveFailed(t *testing.T) {
+	suite.KnownIssue(t)
+	if once, again, _ := weighAroundFailures(t); again != once {
+		t.Errorf("asking again has taken the weight from %d to %d", once, again)
+	}
+}
+
+func TestTheKeysOfHundredsOfFailedCallsCountWhenTheyAreGranted(t *testing.T) {
+	if _, _, all := weighAroundFailures(t); all != 20_002 {
+		t.Errorf("20,000 keys and a range weigh %d", all)
+	}
+}
+
+func weighAroundFailures(t *testing.T) (once, again, all int64) {
+	r := newRig(t, 100_000, 1<<30)
+	r.open(Granted, keyspace.Int(1<<41))
+	job := r.Begin()
+	r.want(Granted, r.lockRange(job, keyspace.Exclusive, 0, 1<<40))
+	once = r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked
+	for i := range int64(mostGroups + 10) {
+		r.want(Conflict, r.tryLock(job, keyspace.Exclusive, append(rowsFrom(2000, mostNoted), keyspace.Int(15_000+i), keyspace.Int(1<<41))...))
+	}
+	again = r.lock(job, keyspace.Exclusive, rowsFrom(0, 2000)...).Locked
+	return once, again, r.lock(job, keyspace.Exclusive, rowsFrom(0, 20_000)...).Locked
+}
+
+// Rule 14. Large calls overlap inside a range, wait side by side, are granted or fail in any order, and their shard moves.
+func TestKeysInsideARangeWeighWhatTheGrantedCallsHaveNamed(t *testing.T) {
+	const rows = 30_000
+	for seed := range uint64(6) {
+		r := newRig(t, 100_000, 1<<30).withoutGates()
+		r.rand = rand.New(rand.NewPCG(seed, 0))
+		r.Begin().ID.Seq = 1
+		find := func(seq uint64) *Txn {
+			return r.txns[slices.IndexFunc(r.txns, func(m member[*Txn]) bool { return m.value.ID.Seq == seq })].value
+		}
+		r.want(Granted, r.lockRange(find(1), keyspace.Shared, 0, 1<<40))
+		named, waiting := map[keyspace.Key]bool{}, map[uint64][]keyspace.Key{}
+		granted := func(keys []keyspace.Key) {
+			for _, k := range keys {
+				named[k] = true
+			}
+		}
+		granted(rowsFrom(0, 100))
+		for step := range 20 {
+			keys, ids := rowsFrom(r.rand.Int64N(rows), 1+r.rand.Int64N(rows)), slices.Sorted(maps.Keys(waiting))
+			switch op := r.rand.IntN(10); {
+			case op == 0:
+				r.move()
+			case op == 1:
+				keys = keys[:len(keys)/4+1]
+				r.want(Granted, r.lock(find(1), keyspace.Modes[r.rand.IntN(keyspace.NumModes)], keys...))
+				granted(keys)
+			case op < 6 || len(ids) == 0:
+				outside := keyspace.Int(int64(-1 - step))
+				rival := r.open(Granted, outside)
+				keys = append([]keyspace.Key{outside}, keys...)
+				res, _ := r.lockInParts(find(1), keyspace.Shared, keys)
+				r.want(Waiting, res)
+				rival.ID.Seq, waiting[r.calls] = r.calls, keys
+			default:
+				id := ids[r.rand.IntN(len(ids))]
+				if op < 9 {
+					r.Withdraw(find(1), id)
+				} else {
+					granted(waiting[id])
+				}
+				r.finish(find(id))
+				delete(waiting, id)
+			}
+			if got := r.lock(find(1), keyspace.Shared, rowsFrom(0, 100)...).Locked; got != int64(len(named))+2 {
+				t.Fatalf("seed %d, step %d: %d keys and a range weigh %d", seed, step, len(named), got)
+			}
+		}
+		for len(r.txns) > 0 {
+			r.finish(r.txns[0].value)
+		}
+		if r.memory.Used() != 0 {
+			t.Errorf("seed %d: %d bytes are left", seed, r.memory.Used())
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ type savedHolding struct {
 
 	Sketch, SketchRest []uint64
 	SketchBacklog      []uint64
+	SketchGroups       []savedGroup
 	Sketched           int64
 	SketchOverlap      int
 	SketchForm         sketchForm
@@ -503,7 +504,7 @@ func (s *Shard) restoreCall(t *Txn, saved savedCall) error {
 	if !s.admit(a.cost()+2*cost(p.need), 0) {
 		return errNoRoom
 	}
-	c := &call{id: saved.ID, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, passive: saved.Aside}
+	c := &call{ask: ask{id: saved.ID}, holding: h, shrunk: saved.Shrunk, passes: saved.Passes, passive: saved.Aside}
 	c.passed, c.longHolders, c.cause.holder = min(saved.Passed, s.config.Bounds.passes()), saved.LongHolders, saved.LongHolder
 	c.causeCounted = true
 	c.passedOutside = min(saved.PassedOutside, maxPasses)
