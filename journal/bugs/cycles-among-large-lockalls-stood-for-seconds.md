@@ -16,7 +16,7 @@ That alone made things worse: three of eight groups stood until their calls time
 
 The measure is the longest time for which no call of a group returned, on three shared cores. It was over 2.5 s in 5 of 12 groups before, and in 2 of 47 afterwards.
 
-**What is left.** A cycle still stands while keys travel, at [a round trip for each 16 KiB](a-big-call-takes-a-round-trip-for-each-chunk.md). Four traced stalls of 2.5 to 3 s had a starved owner, whose steps took up to 0.2 s, and parts that were being sent again. One of the 47 groups stood until its calls timed out, after 7 s, with a cycle through parts. It did not come again with the trace on, so its cause is not known.
+**What is left.** A cycle still stands while keys travel, at [a round trip for each 16 KiB](a-big-call-takes-a-round-trip-for-each-chunk.md). With a trace on, and other work on those cores, 7 of 71 groups stalled for 2.5 to 4.4 s, three of them at under half the size. Each had a starved owner, whose steps took up to 0.2 s, and parts that were being given back and sent again. One of the 47 groups stood until its calls timed out, after 7 s, with a cycle through parts. It did not come again with the trace on, so its cause is not known.
 A table with more claims than a call has keys is still searched key by key.
 
 **Cost.** While large calls pass, other probes at that node wait, for at most a round after each pass, and sweeps take their place. The key that a deadlock's report names for a call of over 64 keys need no longer be the lowest on which the two meet.
