@@ -8,11 +8,19 @@ Ids: none (found later). State: open.
 
 **Cause.** The parts are asked for at once, and a replacement is final as soon as its owner grants it. The other owner's refusal comes too late.
 
-**Fix.** None has landed. Three were worked through on paper, and none was coded.
+**Fix.** None has landed. The first two below were worked through on paper, and the third was coded.
 
 1. Ask the parts that may coarsen last. The client does not know the budgets, and two parts may both coarsen while one fails for memory. Every such call would also take a second round trip, which breaks rule 2.
 2. Keep the replaced keys beside a provisional range. A transaction that is at the budget and already has a range would then retain more than the budget plus two endpoints, and that promise comes first.
 3. Take a replacement back only if it replaced nothing but the call's own keys, as `soleGrant` does for another call's. That mends the case above, but not one in which an earlier call has locked a single key there. Later parts and calls also rely on a coarsened range being final: the client believes in it at once, and pins end because of it.
+
+For the third, a part's replacement that took the place of no claim was made a claim of that part's provisional grant, in `Shard.grant`. This bug's test then passes, as do the lock table's short tests and 3,000 seeds of the simulator, half of them upheavals. It was not kept, because it makes three new wrong answers that those do not look for. A script in the lock table showed each:
+
+- A part is given back whenever someone contests it, and not only when its call fails. Each time that it is asked for again its keys count once more: 21 keys weighed 42 after one time (rule 14).
+- The transaction stays long after the range has gone, though it holds nothing. Others would yield for it (rule 22).
+- Keys that a concurrent call locks inside the range are not absorbed when the part is kept: 7 entries where there should be 2 (rule 7).
+
+It also fails `TestAFirstCallYieldsForARangeThatAFailedCallHasLeft` and `TestAFirstCallYieldsForSuchARangeAfterABreak`, which rely on the range that rule 2 lets a failed call leave. Those could all be mended, but the bug would remain for any transaction that has locked one key in that table before.
 
 The first two show that an owner which answers in one round trip must forget keys before it can know the call's fate. A full fix needs the client to keep all its exact keys and send them back, which is a new protocol.
 

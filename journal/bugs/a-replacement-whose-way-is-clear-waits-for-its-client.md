@@ -20,7 +20,13 @@ A third way was tried: once the answer is late, grant the narrow range for good,
 - Done whenever the answer is late, it passes this bug's test. But those who queued behind the replacement then wait for a holder whose client cannot be reached, where now they are granted after 0.1 s. `TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer` and `TestNorDoesItAfterThreeLateAnswers` fail. So it cannot shorten the 12.8 s: it turns that into a wait for the whole transaction.
 - Done only while no other call waits in the table, it passes all the short tests of replacements in `lab/sim/world`. It was not kept. It helps only where nobody else is held up, and 2,000 seeds of upheavals never reached it, so the simulator cannot vouch for it. The wide range also has the savepoint of the other call, so a rollback would shrink what rule 7 has coarsened.
 
-What is left to try is that second form, with a revocable range that is a coarsened one once it is kept, one for each such call, and scenes in the simulator that reach it.
+The second form was then coded in full, for tables that keep no gaps. Each such call's grant gets a revocable range of its own, which is a coarsened one with no savepoint, and is joined with the final one when it is kept. It was run in three ways, and none was kept:
+
+- Only while no other call waits in the table. This bug's test passes, but `TestAReplacementWhoseAnswersAreLateStandsAsideAtOnceOnlyThreeTimes` fails: a call that comes just after the late answer used to be granted, and now waits for a transaction whose client cannot be reached. So this form too holds others up, only not those who were already waiting. 1,500 seeds of upheavals never reached it.
+- Also at the fourth late answer, in place of the patience that grows. That ends the wait of up to 12.8 s behind no holder, since those calls then wait for a range and can yield. But they wait for the whole transaction, and `TestNorDoesItAfterThreeLateAnswers` fails.
+- In place of every question, so that the simulator would reach it. 4,500 seeds found no violation. But in the 1,500 upheavals among them it made such a range only 13 times, which is too few to vouch for a new kind of claim in moves, rollbacks and beside 0.1.0.
+
+So every form decides the same thing: either the replacement waits while its client cannot be heard, or others wait for it for the rest of its transaction. This bug's test asks for the second, and those two tests for the first. What is left is to make that choice afresh, with scenes in the simulator that reach it often.
 
 The simulator excuses the replacement only while its answer is awaited and a fault lies between its client and that very owner. It gives more time only to calls that queue behind it. It used to excuse a fault at any of the transaction's owners, for a second longer, and every call in the table.
 
