@@ -202,3 +202,29 @@ func TestNoRecoveryIsMadeBesideTheQuorumOfAFormerCluster(t *testing.T) {
 		return strings.Contains(err.Error(), "has a quorum")
 	})
 }
+
+// n2's folder and one old copy of n0's would be enough to start the cluster from before the move.
+func TestARecoveryAsksForACoordinatorThatMissedTheLastMove(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
+	c.kill(2)
+	c.move(0, 2, 3)
+	c.eventually("n0 has saved the move", func() bool {
+		h, _ := c.admin.Hello(t.Context(), c.addr(0), api.Greeting{})
+		return len(h.Disk.Moved.From) > 0
+	})
+	c.kill(1, 3)
+	recoverWithout := func(stopped ...string) error {
+		_, err := c.admin.Recover(t.Context(), c.addr(0), api.Recover{Coordinators: []string{c.addr(0)}, Stopped: stopped, SkipEpochs: 1000})
+		return err
+	}
+	c.eventually("the recovery asks for n2", func() bool {
+		err := recoverWithout("n1", "n3")
+		if err == nil {
+			t.Fatal("the cluster was recovered, although n2 has not heard of its move")
+		}
+		return strings.Contains(err.Error(), "the coordinator n2 does not answer")
+	})
+	c.eventually("it goes through once n2 is given up", func() bool { return recoverWithout("n1", "n2", "n3") == nil })
+}

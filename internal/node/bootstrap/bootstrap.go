@@ -13,6 +13,7 @@
 //  3. A cluster is recovered only while no node in reach sees a quorum, and only if the operator says of each old coordinator
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
 //     If the last recovery has not started its cluster, the coordinators that it was to retire still count as old ones.
+//     So do those that may have missed the last move, since a recovery changes the list a second time.
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
 //     With an external etcd, the first checkpoint is written there, and the nodes find it.
 //  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
@@ -92,7 +93,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 			return api.Founded{}, api.Invalid(fmt.Errorf("%s %w (%s)", h.Node.Name, discovery.ErrOtherCluster, id))
 		}
 	}
-	witnesses := slices.Concat(c.Known(), c.Witnesses(), r.Coordinators, record.Addrs(mayNotHaveRetired(latest.Cluster)))
+	witnesses := slices.Concat(c.Known(), c.Witnesses(), r.Coordinators, record.Addrs(mayNotHaveRetired(latest.Checkpoint)))
 	reached := c.GreetWithFormer(ctx, witnesses)
 	own, _ := c.Hello(ctx, api.Greeting{}) // it never fails
 	reached = append(reached, own)
@@ -107,7 +108,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		latest.Epoch = max(latest.Epoch, h.Latest().Epoch, c.Floor()) // a former cluster may have gone on
 	}
 	old := latest.Coordinators.All()
-	for _, n := range mayNotHaveRetired(latest.Cluster) {
+	for _, n := range mayNotHaveRetired(latest.Checkpoint) {
 		if !record.Among(old, n.Addr) {
 			old = append(slices.Clip(old), n)
 		}
@@ -153,11 +154,11 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 }
 
 // mayNotHaveRetired is the end of rule 3. Only a coordinator that was handed the checkpoint starts a cluster, and those come after the retired.
-func mayNotHaveRetired(c record.Cluster) []record.Node {
-	if c.Generation > 0 {
-		return nil
+func mayNotHaveRetired(c record.Checkpoint) []record.Node {
+	if c.Cluster.Generation > 0 {
+		return c.Moved.Unaware
 	}
-	return c.Retired
+	return c.Cluster.Retired
 }
 
 // ClockID names the clock of this process.
