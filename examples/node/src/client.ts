@@ -22,7 +22,8 @@ export interface TxnOptions {
   /** How long its locks are kept while this process is silent: 1,500 by default. A blocked event loop is silent. */
   leaseMs?: number;
   /**
-   * How long each call for locks may take before it fails with `timeout`.
+   * How long each call for locks may take before it fails with `timeout`. If its node has not answered a second and a round
+   * trip later, it is withdrawn as by a `signal`, and fails with `unavailable`.
    * There is no limit by default, since deadlocks are broken without one. Set it for work that had better fail than be late. Its
    * gain was not measured, and it has no journal entry.
    */
@@ -129,7 +130,7 @@ export class Client {
           this.#replace(connection);
           throw new Moved();
         }
-        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, numbers.lockTimeoutMs, () => this.#hasOpenAt(connection), signal);
+        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, numbers.lockTimeoutMs, performance.now() - sent, () => this.#hasOpenAt(connection), signal);
         this.#open.add(txn);
         if (!begun.cutOff) this.#cutOffSince.delete(connection);
         txn.hasAlternative = this.#connections.length > 1; // also at the last resort, since the others may be back soon

@@ -36,6 +36,47 @@ class Astray extends RowlockError {
   }
 }
 
+/** Whether a request's failure suggests that its node is away. */
+export const mayBeAway = (err: unknown): boolean => err instanceof RowlockError && err.kind === 'unavailable' && !(err instanceof Moved);
+
+const fewestRepeats = 16;
+const mostRepeats = 1024;
+
+/**
+ * Bounds the repeats of Release that are out at one node. At a dead one each fails at once, so thousands would take the whole
+ * event loop. While they fail, few are out, and each keeps its place for a pause. Each answer makes room for one more.
+ */
+class Repeats {
+  #limit = fewestRepeats;
+  #out = 0;
+  readonly #waiting: (() => void)[] = [];
+
+  /** Resolves to false if the attempt has become needless while it waited, and was not made. */
+  async inTurn(attempt: () => Promise<void>, needless: () => boolean): Promise<boolean> {
+    const waits = this.#out >= this.#limit;
+    if (waits) await new Promise<void>((resolve) => this.#waiting.push(resolve));
+    else this.#out++;
+    if (waits && needless()) {
+      this.#leave(this.#limit);
+      return false;
+    }
+    try {
+      await attempt();
+    } catch (err) {
+      if (mayBeAway(err)) setTimeout(() => this.#leave(fewestRepeats), 50).unref();
+      else this.#leave(this.#limit);
+      throw err;
+    }
+    this.#leave(Math.min(this.#limit + 1, mostRepeats));
+    return true;
+  }
+
+  #leave(limit: number): void {
+    this.#limit = limit;
+    for (this.#out--; this.#out < limit && this.#waiting.length > 0; this.#out++) this.#waiting.shift()!();
+  }
+}
+
 // After so long without an answer to any KeepAlive, each also tries a new channel. Once the default lease is over, few do.
 const silentAfterMs = 300;
 const eagerForMs = 1500;
@@ -54,8 +95,10 @@ const redialEveryMs = 1000;
  * `unavailable`, as it would at the node's own address, and only KeepAlives go on looking. A node of 0.1.0 gives no name: see knowsNone.
  */
 export class Connection {
+  readonly repeats = new Repeats();
   #node?: string; // the one that answered the first Begin, or '' if that gave no name
   #astraySince?: number; // since when only nodes of other names have answered
+  #answeredAt = 0; // with a success, by its own node
   #redial?: Promise<void>;
   #channel: Channel;
   readonly #channels = new Set<Channel>(); // also those that are being tried, and those that have been left
@@ -123,6 +166,7 @@ export class Connection {
     try {
       const reply = await channel.call(method, request, limits, this.#node);
       this.#astraySince = undefined;
+      this.#answeredAt = performance.now();
       return reply;
     } catch (err) {
       if (err instanceof Astray) this.#astraySince ??= performance.now();
@@ -198,6 +242,10 @@ export class Connection {
     const reachable = await reach(this.address).then(() => true, () => false);
     this.#probing = false;
     if (reachable && !hasRenewals()) this.startAfresh(sent);
+  }
+
+  heardSince(sent: number): boolean {
+    return this.#answeredAt > sent;
   }
 
   #ignored(sent: number): boolean {

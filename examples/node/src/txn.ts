@@ -1,6 +1,6 @@
 import { setMaxListeners } from 'node:events';
-import { setTimeout as sleep } from 'node:timers/promises';
-import { Moved, patienceMs, unless, type Connection } from './connection.js';
+import { setImmediate, setTimeout as sleep } from 'node:timers/promises';
+import { mayBeAway, Moved, patienceMs, unless, type Connection } from './connection.js';
 import { RowlockError } from './errors.js';
 import { grantFrom, int32, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
 
@@ -23,6 +23,9 @@ export interface Savepoint {
 // A rollback is given up once it has failed between so many answers of its node, which takes 3 s or more.
 const maxRebuffs = 30;
 const noRoom = 'this node has no more room'; // in the node's answer to one that might fit later
+
+// A node's `timeout` may be this late, beyond a round trip, before its call is given up. So a shorter pause or cut changes no outcome.
+const timeoutGraceMs = 1000;
 
 // A call for locks that has not returned.
 interface OpenCall {
@@ -65,6 +68,7 @@ export class Txn {
     begun: Message,
     private readonly leaseMs: number,
     private readonly lockTimeoutMs: number,
+    private readonly roundTripMs: number, // as long as its Begin took
     private readonly hasRenewals: () => boolean, // whether its connection carries KeepAlives, for any transaction
     private readonly whole?: AbortSignal,
   ) {
@@ -185,19 +189,29 @@ export class Txn {
         inBackground = true;
         reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
       };
-      const ask = () => this.#askToRelease();
+      let asked = 0, failure: unknown; // of the last attempt
+      const ask = () => {
+        asked = performance.now();
+        return inBackground ? inNextRound(() => this.#askToRelease(true)) : this.#askToRelease(false);
+      };
+      const askInTurn = async () => {
+        if (!(await this.connection.repeats.inTurn(ask, () => this.#leaseIsOver))) throw failure;
+      };
+      // At a node that answers others, the failure was that of a backlog, and to wait for a turn would only make it later.
+      const attempt = () => (mayBeAway(failure) && !this.connection.heardSince(asked) ? askInTurn() : ask());
       const timer = setTimeout(giveUp, 2 * patienceMs);
-      this.#insist(() => (inBackground ? inNextRound(ask) : ask()), { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
+      this.#insist(() => attempt().catch((err) => Promise.reject((failure = err))), { ref: false }).then(resolve, reject).finally(() => clearTimeout(timer));
     });
   }
 
   // In the background it gets no KeepAlives, which would keep the process alive. So nothing else may find that its channel is dead.
-  async #askToRelease(): Promise<void> {
+  async #askToRelease(inRound: boolean): Promise<void> {
     const sent = performance.now();
     try {
       await this.connection.call('Release', { txn: this.#handle }, { impatient: true, movable: true });
     } catch (err) {
-      void this.connection.startAfreshIfReachable(sent, this.hasRenewals);
+      const probe = this.connection.startAfreshIfReachable(sent, this.hasRenewals);
+      if (inRound) await probe; // a dial keeps the process alive even if its socket does not, so it must not cover the round's pause
       throw err;
     }
   }
@@ -237,7 +251,25 @@ export class Txn {
     return [signal, this.whole].some((given) => given?.aborted && given.reason === err);
   }
 
+  // A node that is silent cannot count the lock timeout. The call is then withdrawn, just as by its caller's signal.
+  // It may have been granted, so it must not fail with `timeout`, which says that it changed nothing.
   async #callForLocks(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
+    if (!this.lockTimeoutMs || signal?.aborted) return this.#lockInTurn(method, request, signal);
+    const limit = new AbortController(), withdraw = () => limit.abort(signal!.reason);
+    const timer = setTimeout(async () => {
+      await setImmediate(); // which lets the socket be read, however late the timer was
+      limit.abort(new RowlockError('unavailable', `node ${this.connection.address} has not answered within the lock timeout`));
+    }, Math.min(this.lockTimeoutMs + this.roundTripMs + timeoutGraceMs, 2 ** 31 - 1));
+    signal?.addEventListener('abort', withdraw);
+    try {
+      return await this.#lockInTurn(method, request, limit.signal);
+    } finally {
+      clearTimeout(timer);
+      signal?.removeEventListener('abort', withdraw);
+    }
+  }
+
+  async #lockInTurn(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
     const tables: string[] = (request.requests ?? [request]).map(nameOf), mayWait = !request.noWait && method !== 'LockAvailable';
     if (!mayWait && [...this.#locking.values()].some((call) => call.holdsUpSavepoint)) {
       this.signal.throwIfAborted();

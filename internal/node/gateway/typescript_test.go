@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -672,6 +673,120 @@ func TestTypeScriptReleasesInTheBackgroundLetTheProcessExit(t *testing.T) {
 		process.once('beforeExit', () => console.log('ok'));
 		await sleep(10_000, undefined, { ref: false });
 		console.log('the process still runs');`)
+}
+
+// machineThatIsDown returns an address at which a dial gets no answer: that of a listener whose backlog is full.
+func machineThatIsDown(t *testing.T) string {
+	if runtime.GOOS != "linux" {
+		t.Skip("other systems may refuse such a dial")
+	}
+	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { l.Close() })
+	must(l.(*net.TCPListener).SyscallConn())(t).Control(func(fd uintptr) { must(0, syscall.Listen(int(fd), 0))(t) })
+	filler := must(net.Dial("tcp", l.Addr().String()))(t)
+	t.Cleanup(func() { filler.Close() })
+	return l.Addr().String()
+}
+
+func TestSoDoTheyIfTheirNodeTakesNoNewConnection(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs });
+		freeze();
+		[balancer, ...sockets].forEach((handle) => handle.unref());
+		txn.connection.address = '`+machineThatIsDown(t)+`';
+		await txn.release().catch(() => {});
+		process.once('beforeExit', () => console.log('ok'));
+		await sleep(20_000, undefined, { ref: false });
+		console.log('the process still runs');`)
+}
+
+func TestATypeScriptProcessExitsAfterCloseThoughAnAddressIsDown(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	nextLine := script(t, machineThatIsDown(t)+","+shared.Nodes()[0].HTTP, 0, `
+		const client = new Client(address.split(','));
+		await client.run(async () => {}, { leaseMs: 60_000 });
+		await client.close();
+		process.once('beforeExit', () => console.log('ok'));
+		await sleep(3000, undefined, { ref: false });
+		console.log('the process still runs');`)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
+// It counts the repeats against the time that they took, so a slow machine only makes it easier.
+func TestTypeScriptRepeatsFewReleasesAtADeadNodeAndAllOnceItAnswers(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		const client = new Client([address]), leaseMs = 60_000, n = 500, { connection } = await client.begin({ leaseMs });
+		const txns = [], released = new Set(), down = new RowlockError('unavailable', 'refused');
+		let dead = true, attempts = 0;
+		connection.keepAlive = () => new Promise(() => {});
+		connection.call = async (method, { txn }) => {
+		  if (method === 'Begin') return { txn: txns.length };
+		  attempts++;
+		  if (dead || txn < 50) throw down; // those that fail for good must not keep the others from their turns
+		  released.add(txn);
+		};
+		while (txns.length < n) txns.push(await client.begin({ leaseMs }));
+		const began = performance.now();
+		txns.forEach((txn) => txn.release().catch(() => {}));
+		await sleep(500);
+		const repeats = attempts - n, pauses = (performance.now() - began) / 50;
+		dead = false;
+		while (released.size < n - 50) await sleep(10);
+		console.log(repeats <= 32 * pauses ? 'ok' : repeats + ' repeats');`)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
+// The requests reach the node after the call has failed, and what they may take there goes with the release.
+func TestTypeScriptsLockTimeoutEndsACallAtASilentNode(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs, lockTimeoutMs: 200 }), caller = new AbortController();
+		freeze();
+		balancer.on('connection', freeze);
+		const calls = [lock(txn, 1), txn.lock(table, 'EXCLUSIVE', [2], { signal: caller.signal })].map((call) => call.catch((err) => err.kind ?? err));
+		caller.abort('withdrawn');
+		const outcomes = String(await Promise.race([Promise.all(calls), sleep(20_000, 'they still wait')]));
+		balancer.off('connection', freeze);
+		thaw();
+		await txn.validate();
+		await txn.release();
+		await client.run((rival) => rival.lock(table, 'EXCLUSIVE', [1, 2]), { leaseMs });
+		console.log(outcomes === 'unavailable,withdrawn' ? 'ok' : outcomes);`)
+}
+
+func TestTypeScriptsCallsWaitThoughTheyUseUpAProxysStreams(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
+		import http2 from 'node:http2';
+		const node = http2.connect('http://' + address), leaseMs = 60_000;
+		const proxy = http2.createServer({ settings: { maxConcurrentStreams: 4 } }).on('stream', (outer, headers) => {
+		  const inner = node.request(headers).on('error', () => {});
+		  let trailers = {};
+		  inner.on('trailers', (got) => (trailers = got)).on('response', (got) => {
+		    if (outer.destroyed) return;
+		    outer.respond(got, { waitForTrailers: true });
+		    inner.pipe(outer.on('wantTrailers', () => outer.sendTrailers(trailers)));
+		  });
+		  outer.on('error', () => {}).on('close', () => inner.close(http2.constants.NGHTTP2_CANCEL)).pipe(inner);
+		}).listen(0, '127.0.0.1');
+		await new Promise((resolve) => proxy.once('listening', resolve));
+		const holder = await new Client([address]).begin({ leaseMs }), client = new Client(['127.0.0.1:' + proxy.address().port]);
+		await holder.lock(table, 'EXCLUSIVE', [1]);
+		const txns = await Promise.all([1, 2, 3, 4, 5].map(() => client.begin({ leaseMs })));
+		sleep(7000).then(() => holder.release());
+		console.log(await Promise.all(txns.map((txn) => txn.lock(table, 'SHARED', [1]))).then(() => 'granted', (err) => err.message));`)
+	if got := nextLine(); got != "granted" {
+		t.Fatal(got)
+	}
 }
 
 func TestTypeScriptsCloseReleasesThoughItsConnectionIsDead(t *testing.T) {
