@@ -167,6 +167,26 @@ func TestAShardTooHeavyToMoveInTimeIsNotFrozen(t *testing.T) {
 	c.eventually("it has moved, now that it is light", func() bool { return c.owner(0, 1).Node == "n0" })
 }
 
+// Release 0.1.0 charged these less than 8 MiB.
+func TestAShardOfThousandsOfSmallTransactionsIsDrained(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 1})
+	client, err := rowlock.Dial(t.Context(), c.Seeds(), rowlock.WithLease(time.Minute))
+	c.must(err)
+	defer client.Close()
+	var last *rowlock.Txn
+	for key := range int64(6000) {
+		last = client.Begin()
+		_, err := last.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(key))
+		c.must(err)
+	}
+	from := c.owner(0, 0).Node
+	go c.admin.Drain(t.Context(), c.addr(index(from)), api.Drain{})
+	c.eventually("the shard has moved", func() bool { return c.owner(0, 0).Node != from })
+	c.must(last.Validate(t.Context()))
+}
+
 func TestAStoppingNodeHandsOverAHeavyShard(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 6, Budget: 10_000_000})

@@ -30,6 +30,8 @@ const (
 	// maxMovable is the most that is worth keeping a shard's calls waiting for. Coarsening keeps shards
 	// far below it. A larger one waits until it is smaller, unless its node is stopping.
 	maxMovable = 8 << 20
+	// txnAllowance of each transaction's charge does not count towards that. Release 0.1.0 charged so much less, and moved the same transactions.
+	txnAllowance = 560
 )
 
 // handOver is the sender's half of a move.
@@ -41,8 +43,8 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 		return a.ctx.Err()
 	}
 	a.awaitKills(shard)
-	memory := a.memoryOf(shard)
-	if err := a.offer(shard, s, memory); err != nil {
+	memory, txns := a.sizeOf(shard)
+	if err := a.offer(shard, s, memory, txns); err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
@@ -76,18 +78,18 @@ func (a *Agent) awaitKills(shard int) {
 	}
 }
 
-func (a *Agent) memoryOf(shard int) int64 {
+func (a *Agent) sizeOf(shard int) (memory int64, txns int) {
 	for _, stats := range a.Server.Stats().Shards {
 		if stats.Shard == shard {
-			return stats.Memory
+			return stats.Memory, stats.Txns
 		}
 	}
-	return 0
+	return 0, 0
 }
 
 // offer returns nil if the move is likely to succeed, and so worth a freeze.
-func (a *Agent) offer(shard int, s record.Shard, memory int64) error {
-	if memory > maxMovable && !a.Stopping() {
+func (a *Agent) offer(shard int, s record.Shard, memory int64, txns int) error {
+	if memory > maxMovable+txnAllowance*int64(txns) && !a.Stopping() {
 		return fmt.Errorf("its calls would wait for too long while its %d MiB of locks moved", memory>>20)
 	}
 	if err := a.checkAbleToOpen(a.ctx, s.Epoch+1); err != nil {
