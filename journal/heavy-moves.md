@@ -43,7 +43,7 @@ A client's lease is 1.5 s, and no speed-up brings 2 GiB across in that time.
 | **The old owner goes on renewing** | Nothing can be granted while the shard is frozen, so the promise stays true. The new owner counts the leases from when it opens the shard, and allows for the most that can have been promised. |
 
 The price is that a dead client's locks there last up to 2 s longer. So a shard of under 2 MiB moves as it did. A receiver from before this change counts
-the leases from when it stages the shard, which is too soon. No release was made in between, so the protocol's version stayed.
+the leases from when it stages the shard, which is too soon. Release 0.1.0 is such a receiver, so [an owner vouches only to one that says that it is not](bugs/a-heavy-move-to-0-1-0-granted-a-key-twice.md).
 The old owner now [follows the snapshot with what it has really promised](bugs/a-stronger-member-is-the-victim-in-a-silent-ones-place.md), so that price is paid only if this message is late.
 
 ## A wrong guess

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -126,6 +128,103 @@ func TestASettingThatWasConfirmedThroughTheLastReleaseOutlivesALateNode(t *testi
 	if got := budget("7"); got != 50 {
 		t.Errorf("the budget is %d, and 50 was confirmed last", got)
 	}
+}
+
+// Release 0.1.0 counts the leases from when it has a snapshot, and here its answer to that takes longer than one of them.
+func TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice(t *testing.T) {
+	suite.Long(t)
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	const lease = time.Second
+	old, ctx, staged := buildCommit(t, previousRelease).node, t.Context(), make(chan struct{}, 1)
+	var slow atomic.Bool
+	c := localtest.Start(t, local.Config{Nodes: 2, Coordinators: 1, Shards: 1, Budget: 10_000_000,
+		Wrap: func(i int, argv []string) []string {
+			if i == 1 {
+				argv[0] = old
+			}
+			return argv
+		},
+		Front: func(i int, ports local.Ports) (_ local.Ports, err error) {
+			if i == 1 {
+				ports.Addr, err = holdAnswersToSnapshots(t, ports.Addr, func() {
+					if slow.Swap(false) {
+						time.Sleep(lease * 5 / 4)
+						staged <- struct{}{}
+					}
+				})
+			}
+			return ports, err
+		}})
+	must(api.Client{}.Drain(ctx, c.Seeds()[1], api.Drain{}))
+	lock := func(lease time.Duration, keys ...rowlock.Key) *rowlock.Txn {
+		client, err := rowlock.Dial(ctx, c.Seeds()[:1], rowlock.WithLease(lease))
+		must(err)
+		t.Cleanup(func() { client.Close() })
+		txn := client.Begin()
+		_, err = txn.Lock(ctx, 0, rowlock.Exclusive, keys...)
+		must(err)
+		return txn
+	}
+	var ballast []rowlock.Key
+	for key := range int64(800_000) {
+		ballast = append(ballast, rowlock.Int(2*key))
+	}
+	rival, holder := lock(time.Minute, ballast...), lock(lease, rowlock.Int(-1))
+	slow.Store(true)
+	must(api.Client{}.Drain(ctx, c.Seeds()[1], api.Drain{Undo: true}))
+	go api.Client{}.Drain(ctx, c.Seeds()[0], api.Drain{})
+	select {
+	case <-staged:
+	case <-time.After(time.Minute):
+		t.Fatal("the shard was not sent")
+	}
+	for end := time.Now().Add(2 * lease); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		_, refusal := rival.TryLock(ctx, 0, rowlock.Exclusive, rowlock.Int(-1))
+		if until, err := holder.HeldUntil(); refusal == nil && err == nil && until.After(time.Now()) {
+			t.Fatal("the key has been granted to another while its holder trusts it")
+		}
+	}
+}
+
+// holdAnswersToSnapshots returns the address of a proxy for a node, which calls hold before it passes such an answer on.
+func holdAnswersToSnapshots(t *testing.T, addr string, hold func()) (string, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	t.Cleanup(func() { l.Close() })
+	pass := func(to, from net.Conn, see func([]byte)) {
+		defer to.Close()
+		for buf := make([]byte, 64<<10); ; {
+			n, err := from.Read(buf)
+			see(buf[:n])
+			if _, unsent := to.Write(buf[:n]); err != nil || unsent != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for caller, err := l.Accept(); err == nil; caller, err = l.Accept() {
+			node, err := net.Dial("tcp", addr)
+			if err != nil {
+				caller.Close()
+				continue
+			}
+			var asked atomic.Bool
+			go pass(node, caller, func(b []byte) { asked.CompareAndSwap(false, bytes.Contains(b, []byte("POST /v1/handover/stage"))) })
+			go pass(caller, node, func([]byte) {
+				if asked.Swap(false) {
+					hold()
+				}
+			})
+		}
+	}()
+	return l.Addr().String(), nil
 }
 
 func fourNodes(t *testing.T) local.Config {

@@ -108,15 +108,22 @@ func (c Client) Claim(ctx context.Context, addr string, r ClaimRequest) error {
 	return err
 }
 
+// Receiver is how a shard's next owner answers.
+type Receiver struct {
+	// CountsFromOpening says that no lease runs out there while the shard is staged. Release 0.1.0 does not say so.
+	CountsFromOpening bool `json:"counts_from_opening,omitempty"`
+}
+
 // HandOver gives the snapshot of a shard, frozen at epoch, to its next owner, and returns nil
 // once that may take over. With no snapshot it only asks whether the next owner is ready for one.
-func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) error {
+func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) (r Receiver, _ error) {
 	step := "stage"
 	if snapshot == nil {
 		step = "offer"
 	}
 	path := fmt.Sprintf("/v1/handover/%s?shard=%d&epoch=%d&to=%s", step, shard, epoch, url.QueryEscape(to.ID))
-	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &struct{}{})
+	err := c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &r)
+	return r, err
 }
 
 // SendLastLeases follows the HandOver of a heavy shard. A node of 0.1.0 does not know the path.
