@@ -108,7 +108,10 @@ func (h *Holder) report(t *Txn, p progress) {
 	for _, br := range t.branches {
 		br.unsure = br.unsure || newRoot && br.reported
 		switch s := br.shard; {
-		case t.releasing || !br.hasLocks() && br.provisional == 0: // nobody waits for it there
+		case t.releasing:
+		case !br.hasLocks() && br.provisional == 0: // nobody waits for it there
+			// But a grant may be on its way. Its owner has then held something all along, and still believes what it was last told.
+			t.reported = t.reported || br.progress != wire.Progress_RUNNING && len(br.requests) > 0
 		case br.progress == p.state && !br.unsure: // that owner knows
 		case s.open(h.now):
 			br.progress, br.reported, br.unsure = p.state, true, false

@@ -4,6 +4,7 @@ package world
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,35 @@ func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
 	x.lock(0, keyspace.Exclusive, 12, func(err error) { outcome = err })
 	d.run(time.Second)
 	if !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("the call has not yielded: %v", outcome)
+	}
+}
+
+// The holder's client gives back its only part in a shard while another grant is on its way from there.
+// So the owner never sees it hold nothing, and must be told that it waits no more.
+func TestACallYieldsToAnIdleHolderThatWasGrantedItsKeyAsItStoppedWaiting(t *testing.T) {
+	const ms = time.Millisecond
+	d := newBed(1, ms)
+	tables, rival, idle, x := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	slices.Sort(tables)
+	d.take(rival, tables[1], 1)
+	var requests []holder.Request
+	for _, table := range tables[:2] {
+		requests = append(requests, holder.Request{Table: keyspace.Table(table), Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(1)}})
+	}
+	both := new(holder.Call)
+	idle.start(both, both.SetLockAll(64, requests), ignore)
+	d.run(10 * ms)
+	idle.lock(tables[0], keyspace.Exclusive, 2, ignore)
+	idle.timeOut(both, ms/10)
+	d.run(10 * ms)
+
+	x.MayYield = true
+	d.take(x, tables[2], 1)
+	var outcome error
+	x.lock(tables[0], keyspace.Exclusive, 2, func(err error) { outcome = err })
+	d.begin(d.Clients[3]).lock(tables[2], keyspace.Exclusive, 1, ignore)
+	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
 		t.Errorf("the call has not yielded: %v", outcome)
 	}
 }
