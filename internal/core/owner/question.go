@@ -42,15 +42,18 @@ func (o *Owner) noteLateAnswers() {
 		q := o.questions[0]
 		o.questions = fifo.Trim(fifo.Delete(o.questions, 0))
 		s := o.shard(q.shard)
-		if s == nil || !s.serving {
+		if s == nil {
 			continue
 		}
 		if rec := o.find(q.txn, s); rec != nil && rec.ending == nil && rec.stillAsks(q.call, q.number) {
-			if again := s.locks.AnswerIsLate(rec.locks, q.call); again {
+			// A frozen shard must not change. But if its move fails it is served here again, with the question still open.
+			if again := !s.serving || s.locks.AnswerIsLate(rec.locks, q.call); again {
 				q.lateAt = o.now.Add(wire.LongAfter)
 				o.questions = append(o.questions, q)
 			}
-			o.schedule(s)
+			if s.serving {
+				o.schedule(s)
+			}
 		}
 	}
 }

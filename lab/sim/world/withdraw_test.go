@@ -526,6 +526,36 @@ func TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer(t *testing.T) 
 	}
 }
 
+// The answer turns late while the shard is frozen. The move fails, so the same lock table serves again, with the question still open.
+func TestNorDoesItAfterAMoveHasFailed(t *testing.T) {
+	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
+	d := newBed(1, ms)
+	d.slowFailovers()
+	x, rival, granted := d.begin(d.AddClient(time.Minute)), d.begin(d.Clients[1]), false
+	owner, next := d.etcd.shards[table].owner.node, d.Nodes[0]
+	if next == owner {
+		next = d.Nodes[1]
+	}
+	d.run(time.Second)
+	d.take(rival, table, 1)
+	x.lockEach(table, 0, budget)
+	d.run(50 * ms)
+	d.Deafen(owner.Host, x.client.Host, 5*time.Second)
+	x.lock(table, keyspace.Exclusive, 1_000_000, ignore)
+	d.run(5 * ms)
+	rival.release()
+	d.begin(d.Clients[2]).lock(table, keyspace.Exclusive, 5, func(err error) { granted = err == nil })
+	d.run(20 * ms)
+	d.Deafen(owner.Host, next.Host, time.Second)
+	d.Move(table, next, func(_, _ *Node) {})
+	if d.run(movePatience - 20*ms); granted {
+		t.Fatal("the call has not waited for the move")
+	}
+	if d.run(200 * ms); !granted || d.etcd.shards[table].owner.node != owner {
+		t.Errorf("a call for a key in its range is granted: %t, and the shard is at %s", granted, d.etcd.shards[table].owner.node.Name)
+	}
+}
+
 // Each time a newcomer takes a gap while the answer is late. The route is too slow for a prompt answer, and must not starve the replacement.
 func TestNorDoesItAfterThreeLateAnswers(t *testing.T) {
 	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
