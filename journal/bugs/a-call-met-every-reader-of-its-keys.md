@@ -9,7 +9,7 @@ Ids: none (found later). State: fixed.
 **Cause.** To learn what it holds already, a transaction with over 64 records searched the table's common indexes, and passed every reader's record there. This is what was left of [an earlier bug](lockavailable-under-many-readers-stalled-its-owner.md).
 
 **Fix.** That search gives up once it has passed more records of others than the transaction has itself, and looks through the transaction's own instead. The tester's 60 calls now take 0.14 s in all.
-By reading, `eachDouble` searches in the same way when a transaction that has a key in two records gives keys back or moves. That was not shown, and is unchanged.
+[A move had the same fault](a-move-compared-every-reader-with-every-other.md).
 
 **Cost.** None was measured.
 

@@ -12,13 +12,13 @@ To read a call's edges, the owner looked up each of its keys. That cost probes a
 
 **Fix.** A search for more keys than the table has claims asks each claim whether it has any of them (`scan` in `locktable/search.go`). It falls back to the lookups if that costs as much as they would.
 
-That alone made things worse: three of eight groups stood until their calls timed out, after 40 s. A client that has been granted one part does not give it back while the keys of the others are on their way. Meanwhile probes found the cycle through that part hundreds of times a second. Each time a large call was made to pass, which goes through all its keys, and the chunks queued behind that. The slow searches had been holding those probes back. So probes now pay for a pass by the size of its call (`passCost` in `owner/probe.go`).
+That alone made things worse: three of eight groups stood until their calls timed out, after 40 s. A client that has been granted one part does not give it back while the keys of the others are on their way. Meanwhile probes found the cycle through that part hundreds of times a second. Each time a large call was made to pass, which goes through all its keys, and the chunks queued behind that. The slow searches had been holding those probes back. So a large pass is now paid for by the size of its call, [from an allowance of its own](passes-of-large-calls-held-up-other-cycles.md) (`paysForPass` in `owner/probe.go`).
 
 The measure is the longest time for which no call of a group returned, on three shared cores. It was over 2.5 s in 5 of 12 groups before, and in 2 of 47 afterwards.
 
 **What is left.** A cycle still stands while keys travel, at [a round trip for each 16 KiB](a-big-call-takes-a-round-trip-for-each-chunk.md). With a trace on, and other work on those cores, 7 of 71 groups stalled for 2.5 to 4.4 s, three of them at under half the size. Each had a starved owner, whose steps took up to 0.2 s, and parts that were being given back and sent again. One of the 47 groups stood until its calls timed out, after 7 s, with a cycle through parts. It did not come again with the trace on, so its cause is not known.
 A table with more claims than a call has keys is still searched key by key.
 
-**Cost.** While large calls pass, other probes at that node wait, for at most a round after each pass, and sweeps take their place. The key that a deadlock's report names for a call of over 64 keys need no longer be the lowest on which the two meet.
+**Cost.** A large pass can be left to a sweep or to the next round. The key that a deadlock's report names for a call of over 64 keys need no longer be the lowest on which the two meet.
 
 **Test.** `TestTheEdgesOfACallForManyKeysAreReadInAFewSlices` and `TestACallForManyKeysHasEdgesToJustThoseWhoHoldOne` in `internal/core/locktable/search_test.go`, and `TestALargeCallIsNotMadeToPassForEveryProbe` in `lab/sim/world/starve_test.go`. `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` there shows what is left.

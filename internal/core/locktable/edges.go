@@ -29,14 +29,19 @@ func (t *Txn) Fork() {
 func (t *Txn) isFork() bool { return t.forked || t.waiting > 1 }
 
 // Pass lets a waiting call ignore the reservations of earlier calls from now on, and asks for the provisional grants in its way.
-// It returns about how many keys the look that follows will go through.
-func (s *Shard) Pass(t *Txn, call uint64) (keys int) {
+func (s *Shard) Pass(t *Txn, call uint64) {
+	if c := t.call(call); c != nil && c.age != 0 {
+		s.insist(c)
+		s.pass(c)
+	}
+}
+
+// KeysToPass returns about how many keys the look that follows a Pass will go through.
+func (t *Txn) KeysToPass(call uint64) (keys int) {
 	c := t.call(call)
-	if c == nil || c.age == 0 {
+	if c == nil {
 		return 0
 	}
-	s.insist(c)
-	s.pass(c)
 	if keys = len(c.keys) + c.joint.size(); len(c.cover) > 0 {
 		keys += c.holding.records
 	}

@@ -270,15 +270,20 @@ func (h *holding) meetEach(p *piece, visit visitor) bool {
 	return true
 }
 
-// meetKeys is meet for a visitor that never stops, and does not mind being shown a place twice. The table's indexes can have thousands
-// of readers at each key. So once it has passed more of others' locks there than h has records, it looks through those instead.
+// meetKeys is meet for a visitor that never stops, and does not mind being shown a place twice.
 func (h *holding) meetKeys(p *piece, visit visitor) {
 	if h.records <= fewClaims || !h.bounds.Overlaps(p.span) {
 		h.meet(p, visit)
 		return
 	}
+	h.searchOwn(p, visit, func(f filter, visit visitor) bool { return meetAll(h.table.held[:], p, f, visit) })
+}
+
+// searchOwn shows such a visitor what a search of the table's indexes for p finds of h. Those can have thousands of readers at each key.
+// So once it has passed more of others' locks there than h has records, it looks through all of those instead.
+func (h *holding) searchOwn(p *piece, visit visitor, search func(filter, visitor) bool) {
 	left := h.records + len(p.keys)
-	ended := meetAll(h.table.held[:], p, others(nil), func(c *claim, at keyspace.Range) step {
+	ended := search(others(nil), func(c *claim, at keyspace.Range) step {
 		if c.holding == h {
 			return visit(c, at)
 		}

@@ -261,7 +261,7 @@ func (h *holding) eachDouble(keys []keyspace.Key, mode keyspace.Mode, beside *cl
 	if x := h.table.held.of(mode); h.records <= fewClaims {
 		h.meet(&p, once)
 	} else if x.size > 0 && h.bounds.Overlaps(p.span) {
-		x.meetKeys(&p, own(h), once)
+		h.searchOwn(&p, once, func(f filter, visit visitor) bool { return x.meetKeys(&p, f, visit) })
 	}
 }
 

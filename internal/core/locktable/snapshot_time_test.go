@@ -120,3 +120,30 @@ func TestAShardMovesQuicklyThoughWaitingCallsNameAKeyOfThousandsOfParts(t *testi
 		t.Errorf("it took %v by the clock", took)
 	}
 }
+
+// Each reader has its keys in two records that interleave. The move takes a second, and over a minute if each passes all the others at each key.
+func TestAMoveDoesNotCompareTheReadersOfTheSameKeysWithEachOther(t *testing.T) {
+	const readers, each = 5000, 200
+	r := newRig(t, 10_000, 1<<30)
+	var saved snapshot
+	h := savedHolding{Table: 1}
+	for half := range 2 {
+		var keys []int
+		for i := range each {
+			keys = append(keys, 2*i+half)
+		}
+		h.Claims = append(h.Claims, savedClaim{Mode: keyspace.Shared, Keys: keyspace.Pack(nil, intKeys(keys))})
+	}
+	for range readers {
+		saved.Txns = append(saved.Txns, savedTxn{Holdings: []savedHolding{h}})
+	}
+	var state bytes.Buffer
+	if err := gob.NewEncoder(&state).Encode(saved); err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	txns := r.takeOver(state.Bytes())
+	if entries := txns[readers-1].Entries(1); entries != 2*each || time.Since(began) > 20*time.Second {
+		t.Errorf("the last reader has %d entries, after %v", entries, time.Since(began))
+	}
+}

@@ -222,9 +222,8 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 		o.forwardProbe(waiter, p)
 		return true
 	case deadlock.Pass:
-		if e.Soft {
-			keys := o.pass(waiter, call)
-			o.probes.Spend(passCost(keys), o.now)
+		if e.Soft && o.paysForPass(waiter.locks.KeysToPass(call)) {
+			o.pass(waiter, call)
 		}
 	case deadlock.Abort:
 		o.abort(waiter, call, p)
@@ -232,22 +231,27 @@ func (o *Owner) confirm(holder *record, p *wire.Probe) (forwarded bool) {
 	return false
 }
 
-// passCost is what probes pay for a pass. They find its cycle again and again until a part has been given back, which can take a round trip
-// for each chunk of the other parts. If passes of large calls were free, they would keep the owner so busy that those took seconds.
-// The bound keeps one pass from stopping all probes for longer than a round.
-func passCost(keys int) time.Duration {
-	const keysPerMessage = 64 // a look at so many takes about as long
-	return min(deadlock.MessageCost*time.Duration(keys/keysPerMessage), wire.Round)
+// paysForPass reports whether a probe may have a call of so many keys pass. Probes find its cycle again and again until a part has been
+// given back, which can take a round trip for each chunk of the other parts. If passes of large calls were free, they would keep the owner
+// so busy that those took seconds. They have an allowance of their own, so that they hold up no other cycle. A sweep makes up for one that is left out.
+func (o *Owner) paysForPass(keys int) bool {
+	const keysPerMessage, few = 64, 1000 // a look at so many takes about as long as a message
+	if keys <= few {
+		return true
+	}
+	if !o.afford(o.largePasses.Allows(o.now)) {
+		return false
+	}
+	o.largePasses.Spend(min(deadlock.MessageCost*time.Duration(keys/keysPerMessage), wire.Round), o.now)
+	return true
 }
 
-// pass returns about how many keys the next look at the call will go through.
-func (o *Owner) pass(rec *record, call uint64) (keys int) {
+func (o *Owner) pass(rec *record, call uint64) {
 	rec.waitingCall(call).passed = true
-	keys = rec.shard.locks.Pass(rec.locks, call)
+	rec.shard.locks.Pass(rec.locks, call)
 	o.counts.Passes++
 	// If it has to wait all the same, that can be on another cycle.
 	o.noteNewWait(rec, call)
-	return keys
 }
 
 // abort fails a victim's call. One that cannot be told would only ask again, so its lease or the next round sees to it.

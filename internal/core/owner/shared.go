@@ -11,8 +11,8 @@ import (
 // Shared is what the Owners of one node have in common, besides lock memory: the limits on their use of its time, and on each client.
 // It is safe for concurrent use.
 type Shared struct {
-	// For searches and confirmations, for each round of blocking notices, and for telling calls again what they wait for.
-	probes, blockingNotices, notices deadlock.Allowance
+	// For searches and confirmations, for the passes of large calls, for each round of blocking notices, and for telling calls again what they wait for.
+	probes, largePasses, blockingNotices, notices deadlock.Allowance
 
 	rations    rations
 	departures departures

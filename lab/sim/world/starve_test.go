@@ -504,6 +504,35 @@ func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
 	}
 }
 
+// No sweep sees a ring whose owners cannot reach each other, so probes must.
+func TestPassesOfLargeCallsHoldUpNoOtherCycle(t *testing.T) {
+	const keys = 10_000
+	d := newBed(1, time.Millisecond)
+	tables := d.apart(3)
+	nodeOf := func(i int) Hosts { return d.etcd.shards[tables[i]].owner.node.Host }
+	d.Reroute(d.Clients[0].Host, nodeOf(1), 100*time.Millisecond)
+	d.Partition(nodeOf(0), nodeOf(2), time.Minute)
+	for i := 1; i <= 12; i++ {
+		job, worker, all, large := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call), new(holder.Call)
+		near, far := keyspace.Table(tables[0]+128*i), keyspace.Table(tables[1]+128*i)
+		d.take(worker, int(near)+64, 0)
+		job.lock(int(near)+64, keyspace.Exclusive, 0, ignore)
+		job.start(all, all.SetLockAll(64, []holder.Request{exclusively(near, consecutive(0, 1)), exclusively(far, consecutive(0, keys))}), ignore)
+		d.run(5 * time.Millisecond)
+		worker.start(large, large.SetLock(64, near, keyspace.Exclusive, false, consecutive(0, keys)), ignore)
+	}
+	for key := range 5 {
+		a, b := d.begin(d.Clients[2]), d.begin(d.Clients[3])
+		d.take(a, tables[0], key)
+		d.take(b, tables[2], key)
+		a.lock(tables[2], keyspace.Exclusive, key, ignore)
+		b.lock(tables[0], keyspace.Exclusive, key, ignore)
+		if d.run(50 * time.Millisecond); a.lost() == b.lost() {
+			t.Errorf("ring %d has no victim after 50 round trips", key)
+		}
+	}
+}
+
 func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
 	suite.KnownIssue(t)
 	d := newBed(1, 50*time.Millisecond)
