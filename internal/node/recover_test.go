@@ -203,6 +203,42 @@ func TestNoRecoveryIsMadeBesideTheQuorumOfAFormerCluster(t *testing.T) {
 	})
 }
 
+// The checkpoint of a recovery that failed before a move reaches n4 after it. To the next recovery, n3 may as well be cut off.
+func TestARecoveryAsksForACoordinatorThatWasMovedInAfterTheLastOneFailed(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
+	p := c.newProcess().run("--cluster", c.ClusterName())
+	c.awaitAnswers(p.addr)
+	hello := func(addr string) api.Hello {
+		h, _ := c.admin.Hello(t.Context(), addr, api.Greeting{})
+		return h
+	}
+	old := hello(c.addr(0)).Disk
+	failed, err := old.Recovered([]record.Node{hello(p.addr).Node}, 1000, 0)
+	c.must(err)
+	failed.Cluster.Retired = old.Coordinators.Nodes
+	c.move(2, 0, 3)
+	c.eventually("n4 has saved the move", func() bool { return hello(c.addr(4)).Disk.Coordinators.Has(c.addr(3)) })
+	c.kill(0, 1, 2, 3)
+	c.eventually("n4 has taken the recovery", func() bool {
+		_ = c.admin.Adopt(t.Context(), c.addr(4), failed) // it closes its connections then
+		return hello(c.addr(4)).Disk.Cluster.ID == failed.Cluster.ID
+	})
+	recoverWithout := func(stopped ...string) error {
+		_, err := c.admin.Recover(t.Context(), c.addr(4), api.Recover{Coordinators: []string{p.addr}, Stopped: stopped, SkipEpochs: 1000})
+		return err
+	}
+	c.eventually("the recovery asks for n3", func() bool {
+		err := recoverWithout("n0", "n1", "n2")
+		if err == nil {
+			t.Fatal("the cluster was recovered, although n3 is a coordinator of the old one")
+		}
+		return strings.Contains(err.Error(), "the coordinator n3 does not answer")
+	})
+	c.eventually("it goes through once n3 is given up", func() bool { return recoverWithout("n0", "n1", "n2", "n3") == nil })
+}
+
 // n2's folder and one old copy of n0's would be enough to start the cluster from before the move.
 func TestARecoveryAsksForACoordinatorThatMissedTheLastMove(t *testing.T) {
 	suite.Long(t)

@@ -23,6 +23,10 @@ type Disk struct {
 func (d Disk) Learn(c record.Checkpoint) Disk {
 	switch own := d.Cluster.ID; {
 	case own == "" || c.Cluster.Replaces(own):
+		if own != "" && c.Cluster.Generation == 0 && d.Coordinators.Version >= c.Coordinators.Version {
+			// That recovery began from an earlier list, so it has not retired these, and the next must know of them.
+			c.Cluster.Retired = slices.Concat(c.Cluster.Retired, d.Coordinators.All())
+		}
 		return Disk{Checkpoint: c}
 	case own == c.Cluster.ID && (c.After(d.Checkpoint) || d.MissedMove(c)):
 		return d.Overwrite(c)

@@ -14,6 +14,7 @@
 //     that does not answer that it has stopped for good. It gets a new ID, and epochs above all that any node in reach has seen.
 //     If the last recovery has not started its cluster, the coordinators that it was to retire still count as old ones.
 //     So do those that may have missed the last move, since a recovery changes the list a second time.
+//     So do any that the former cluster has moved in since that recovery failed, if a node in reach knows of them.
 //  4. A cluster is founded only while no node in reach belongs to one of its name, and from the backup that any of them was given.
 //     With an external etcd, the first checkpoint is written there, and the nodes find it.
 //  5. A node that has just started does not know who is in reach, so "rowlock init" and "rowlock recover" first let it hear from its callers.
@@ -97,6 +98,9 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 	reached := c.GreetWithFormer(ctx, witnesses)
 	own, _ := c.Hello(ctx, api.Greeting{}) // it never fails
 	reached = append(reached, own)
+	movedIn := unknownToRecovery(own.Disk.Checkpoint, reached)
+	unasked := slices.DeleteFunc(record.Addrs(movedIn), func(addr string) bool { return slices.Contains(witnesses, addr) })
+	witnesses, reached = append(witnesses, unasked...), append(reached, c.GreetWithFormer(ctx, unasked)...)
 	for _, h := range reached {
 		if id := h.Disk.Cluster.ID; h.Serves() && latest.Cluster.Replaces(id) {
 			return api.Founded{}, api.Invalid(fmt.Errorf("the cluster %s has a quorum, as %s sees it, although a recovery was to replace it: "+
@@ -108,7 +112,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		latest.Epoch = max(latest.Epoch, h.Latest().Epoch, c.Floor()) // a former cluster may have gone on
 	}
 	old := latest.Coordinators.All()
-	for _, n := range mayNotHaveRetired(latest.Checkpoint) {
+	for _, n := range slices.Concat(mayNotHaveRetired(latest.Checkpoint), movedIn) {
 		if !record.Among(old, n.Addr) {
 			old = append(slices.Clip(old), n)
 		}
@@ -159,6 +163,21 @@ func mayNotHaveRetired(c record.Checkpoint) []record.Node {
 		return c.Moved.Unaware
 	}
 	return c.Cluster.Retired
+}
+
+// unknownToRecovery returns the coordinators that these nodes know a former cluster to have had, if c is of a recovery that has not started.
+// That cluster may have gone on after the recovery failed, and moved them.
+func unknownToRecovery(c record.Checkpoint, hellos []api.Hello) (nodes []record.Node) {
+	for _, h := range hellos {
+		if theirs := (membership.Disk{Checkpoint: h.Latest()}).Learn(c).Cluster; theirs.Generation == 0 {
+			for _, n := range theirs.Retired {
+				if !record.Among(nodes, n.Addr) {
+					nodes = append(nodes, n)
+				}
+			}
+		}
+	}
+	return nodes
 }
 
 // ClockID names the clock of this process.

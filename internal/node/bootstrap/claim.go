@@ -23,7 +23,7 @@ import (
 //   - The first node is claimed before any other, so a cancellation cannot overtake the claim.
 
 // claimWithin is for each round of claims or cancellations. A disk gets as long as it would for the checkpoint, and its node time to say so.
-const claimWithin = handOutWithin + time.Second
+const claimWithin = saveWithin + time.Second
 
 // LoadClaim reads the claim that the node had before it started, and has later ones saved there too.
 func (r *Reservation) LoadClaim(path string) error {
@@ -51,7 +51,7 @@ func (c Commands) Claim(_ context.Context, r api.ClaimRequest) (none struct{}, _
 	if err := c.changeClaim(r); err != nil {
 		return none, err
 	}
-	return none, c.save(c.Reservation.claimPath, handOutWithin, func() any { return c.Reservation.lastClaim() })
+	return none, c.save(c.Reservation.claimPath, func() any { return c.Reservation.lastClaim() })
 }
 
 func (c Commands) changeClaim(request api.ClaimRequest) error {

@@ -1,7 +1,11 @@
 package bootstrap
 
 import (
+	"errors"
+	"net/http"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/membership"
@@ -40,5 +44,26 @@ func TestAnInitIsEitherCancelledOrTaken(t *testing.T) {
 		if !step.ok {
 			t.Fatal("not so:", step.what)
 		}
+	}
+}
+
+// "rowlock up" repeats an init until it succeeds or is refused.
+func TestAClaimThatCannotBeWrittenIsARefusal(t *testing.T) {
+	c := emptyNode()
+	c.Reservation.claimPath = filepath.Join(t.TempDir(), "missing", "init.json")
+	_, err := c.Claim(t.Context(), api.ClaimRequest{Claim: api.Claim{ID: "test/A"}})
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Status != http.StatusBadRequest {
+		t.Fatalf("got %#v", err)
+	}
+}
+
+func TestADiskThatIsQuickEnoughForAnInitIsSoForARecovery(t *testing.T) {
+	t.Parallel()
+	c := emptyNode()
+	c.Reservation.path = filepath.Join(t.TempDir(), "recoveries.json")
+	c.Reservation.saving.Lock()
+	time.AfterFunc(2200*time.Millisecond, c.Reservation.saving.Unlock)
+	if _, err := c.Remember(t.Context(), api.Recovery{Cluster: record.Cluster{ID: "test/A"}}); err != nil {
+		t.Fatal(err)
 	}
 }

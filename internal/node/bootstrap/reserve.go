@@ -18,12 +18,12 @@ import (
 
 const (
 	// reserveWithin is how long a recovery may take to make its reservations. Each outlasts that, and the handing out.
-	reserveWithin = 3 * time.Second
+	reserveWithin = saveWithin + time.Second
 	reservedFor   = reserveWithin + handOutWithin
 	// maxInOrder is all the coordinators that a cluster can have during a move, and a few others in case none of those answers.
 	maxInOrder = 9
-	// saveWithin is how long a node waits for its disk. It is a very slow one's sync, and leaves time within reserveWithin to say so.
-	saveWithin = 2 * time.Second
+	// saveWithin is how long a node waits for its disk. One that could take the checkpoint in time must be able to give its word too.
+	saveWithin = handOutWithin
 )
 
 var errAbandoned = errors.New("the recovery was cancelled or took too long, and nothing has changed")
@@ -50,7 +50,7 @@ func (r *Reservation) Load(path, cluster string) error {
 }
 
 // save writes what latest returns once the earlier writes have ended, so that a slow one undoes nothing.
-func (c Commands) save(path string, within time.Duration, latest func() any) (err error) {
+func (c Commands) save(path string, latest func() any) error {
 	if path == "" {
 		return nil
 	}
@@ -60,15 +60,16 @@ func (c Commands) save(path string, within time.Duration, latest func() any) (er
 		defer c.Reservation.saving.Unlock()
 		done <- folder.Write(path, latest())
 	}()
+	const cannot = "%s cannot write to its data folder, so mend or stop it first: %v"
 	select {
-	case err = <-done:
-	case <-time.After(within):
-		err = errors.New("the disk is slow")
+	case err := <-done:
+		if err != nil {
+			return api.Invalid(fmt.Errorf(cannot, c.Self.Name, err)) // to ask again would not help
+		}
+		return nil
+	case <-time.After(saveWithin):
+		return fmt.Errorf(cannot, c.Self.Name, "the disk is slow")
 	}
-	if err != nil {
-		return fmt.Errorf("%s cannot write to its data folder, so mend or stop it first: %w", c.Self.Name, err)
-	}
-	return nil
 }
 
 // Underway is for the answer to a greeting.
@@ -112,7 +113,7 @@ func (c Commands) Remember(_ context.Context, next api.Recovery) (none struct{},
 	if err := c.agreeTo(next); err != nil {
 		return none, err
 	}
-	return none, c.save(c.Reservation.path, saveWithin, func() any {
+	return none, c.save(c.Reservation.path, func() any {
 		_, given := c.Reservation.Underway()
 		return given
 	})
