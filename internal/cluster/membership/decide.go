@@ -145,7 +145,7 @@ func awaitMove(self State) Decision {
 	return because(Wait, "it takes the place of %s once a majority of the old coordinators have saved that", self.Disk.Coordinators.Move.From.Name)
 }
 
-// plan is rules 2, 4, 8, 10 and 12. The first party makes the plan, so that there is as a rule only one.
+// plan is rules 2, 4, 8, 10, 12 and 13. The first party makes the plan, so that there is as a rule only one.
 func plan(self State, states []State) Decision {
 	list, p := self.Disk.Coordinators, &Plan{From: self.Disk.Checkpoint}
 	parties := make([]State, 0, len(states))
@@ -168,7 +168,7 @@ func plan(self State, states []State) Decision {
 	if oldCoordinatorIsSpared(list, parties) {
 		omit = 1
 	}
-	switch unheard := unheardSeeds(list, parties); {
+	switch unheard, successors := unheardSeeds(list, parties), unheardSuccessors(list, parties); {
 	case len(missing) > omit:
 		return awaitSilent(list, states, missing)
 	case count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp }) < list.Majority():
@@ -181,6 +181,10 @@ func plan(self State, states []State) Decision {
 			"Start or reach those nodes, with their own folders, or take them out of --join, "+
 			"or if the cluster serves nowhere else, run \"rowlock recover\"",
 			strings.Join(unheard, ", "), strings.Join(empty, ", "))
+	case len(successors) > 0:
+		return because(Wait, "waiting for %s, which --join now names in the place of a coordinator: the data folders may be from before a move. "+
+			"Start or reach those nodes, with their own folders, or if the cluster serves nowhere else, take them out of --join",
+			strings.Join(successors, ", "))
 	case parties[0].Node.Addr != self.Node.Addr:
 		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators", describe(parties[0].Node))
 	}
@@ -205,6 +209,19 @@ func unheardSeeds(list record.Coordinators, parties []State) (addrs []string) {
 	}
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return record.Among(list.All(), addr) })
 	return slices.Compact(slices.Sorted(slices.Values(addrs)))
+}
+
+// unheardSuccessors is rule 13. Flags do not go back with a folder, and after a move an operator puts the new coordinator in the old one's place.
+func unheardSuccessors(list record.Coordinators, parties []State) []string {
+	var changed []State
+	for _, s := range parties {
+		wasSeed := func(addr string) bool { return slices.Contains(s.Disk.LastSeeds, addr) }
+		if slices.ContainsFunc(list.Nodes, func(n record.Node) bool { return wasSeed(n.Addr) && !slices.Contains(s.Seeds, n.Addr) }) {
+			s.Unheard = slices.DeleteFunc(slices.Clone(s.Unheard), wasSeed)
+			changed = append(changed, s)
+		}
+	}
+	return unheardSeeds(list, changed)
 }
 
 // mayOmit is how many coordinators a plan may leave out: what is left over by one more than a majority.

@@ -42,6 +42,8 @@
 //     A disk never goes back over such a move, and a member stops once it learns of one that its group has missed.
 //  12. The target of a move saves it when it sees that a majority of the old list have the move on disk while they vote.
 //     From then on, a plan whose parties are all of the new list may leave out the coordinator that is being replaced.
+//  13. If a party's --join has lost a coordinator of its list since it last started a member, a plan waits, as in rule 10, for
+//     the seeds that it has gained. The folder may be from before a move to one of them. Like rule 8, this is no part of the proofs.
 //
 // # There is one group at a time
 //

@@ -17,6 +17,8 @@ type Disk struct {
 	SavedList int `json:"saved_list,omitempty"`
 	// SavedMove is the version of the list of a move to this node, once a majority of the old list have had that on disk while they voted.
 	SavedMove int `json:"saved_move,omitempty"`
+	// LastSeeds are from the --join with which it last started a member (rule 13).
+	LastSeeds []string `json:"last_seeds,omitempty"`
 }
 
 // Learn takes in a checkpoint from any source. It ignores one of another cluster, unless that has replaced its own.
@@ -233,12 +235,14 @@ func (s State) Bind(p *Plan) State {
 func (s State) Found() State {
 	s.Disk = s.Disk.Learn(s.Plan.First())
 	s.Disk.CaughtUp, s.Phase, s.New = true, Founding, false
+	s.Disk.LastSeeds = s.Seeds
 	return s
 }
 
 // Join comes before a learner is added to a group, and after its quorum's checkpoint has been saved.
 func (s State) Join(group string) State {
 	s.Disk.CaughtUp, s.Phase, s.Group, s.New = true, Joining, group, false
+	s.Disk.LastSeeds = s.Seeds
 	return s
 }
 
