@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"os"
@@ -500,6 +501,59 @@ func TestASecondClusterGivesWayOnceItMeetsTheRealOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each --join is changed after the moves, as docs/operations.md says, and does not go back with the folders.
+func TestOldFoldersWaitForTheCoordinatorsThatTheirJoinNowNames(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	var seeds []string
+	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 2, Wrap: func(i int, argv []string) []string {
+		if argv = joinOnly(3)(i, argv); seeds != nil {
+			argv[slices.Index(argv, "--join")+1] = strings.Join(seeds, ",")
+		}
+		return argv
+	}})
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+	for i := range 2 {
+		c.move(2, i, 3+i)
+		c.status()
+	}
+	seeds = []string{c.addr(2), c.addr(3), c.addr(4)}
+	heal := network.apart(everyNode(3), []int{3, 4})
+	c.kill(0, 1, 2)
+	for _, restore := range goBack {
+		restore()
+	}
+	c.start(0, 1, 2)
+	c.eventually("n0 waits for the new coordinators", func() bool {
+		h, _ := c.admin.Hello(t.Context(), c.addr(0), api.Greeting{})
+		if h.Serves() {
+			t.Fatal("a second cluster has started")
+		}
+		return strings.Contains(h.Waiting, "in the place of a coordinator")
+	})
+	heal()
+	c.eventually("n0 has heard of the moves", func() bool {
+		h, err := c.admin.Hello(t.Context(), c.addr(0), api.Greeting{})
+		return err == nil && h.Disk.Coordinators.Has(c.addr(4))
+	})
+	c.wantCoordinators("n2 n3 n4")
+}
+
+// Release 0.1.0 notes that a folder has caught up only if it is a coordinator's.
+func TestOneEmptyFolderIsEnoughBesideASeedThatHasOnlyRunTheLastRelease(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
+	c.kill(everyNode(4)...)
+	var fields map[string]json.RawMessage
+	path := filepath.Join(c.Nodes()[3].Dir, "node.json")
+	_, err := folder.Read(path, &fields)
+	delete(fields, "caught_up")
+	c.must(errors.Join(err, folder.Write(path, fields), os.RemoveAll(c.Nodes()[2].Dir)))
+	c.start(everyNode(4)...)
+	c.status()
 }
 
 func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {

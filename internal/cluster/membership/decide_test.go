@@ -54,6 +54,29 @@ func TestWhenTheCoordinatorsStartAfterAFullStop(t *testing.T) {
 	}
 }
 
+func TestOnlyASeedThatHasTakenACoordinatorsPlaceIsWaitedFor(t *testing.T) {
+	for _, c := range []struct {
+		before, now, unheard string
+		want                 Action
+	}{
+		{"a b c", "a b x", "x", Wait},
+		{"a b c", "a b x", "", Accept},
+		{"a b c", "a b c x", "x", Accept},
+		{"a b c y", "a b c x", "x", Accept},
+		{"a b c x", "a b x", "x", Accept},
+		{"a b y", "a b x", "x", Accept},
+		{"", "a b x", "x", Accept}, // as in a folder of release 0.1.0
+	} {
+		states := coordinators("ggg")
+		states[1].Seeds = strings.Fields(c.before)
+		states[1] = states[1].Join("last").Stop("next")
+		states[1].Seeds, states[1].Unheard = strings.Fields(c.now), strings.Fields(c.unheard)
+		if d := Decide(states[0], states[1:], time.Hour); d.Action != c.want {
+			t.Errorf("%+v: got %+v", c, d)
+		}
+	}
+}
+
 func TestALiveQuorumIsJoinedWhateverTheDisk(t *testing.T) {
 	for _, disks := range []string{"gg-", "og-", "eg-"} {
 		states := coordinators(disks)
