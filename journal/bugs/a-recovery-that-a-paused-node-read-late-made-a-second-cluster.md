@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Cause.** The caller had hung up, so every greeting failed at once, and that was taken for nobody being in reach. The node's answers to itself, and the handing out, do not depend on the request. A pause during the greetings makes everyone look silent too.
 
-**Fix.** A recovery reserves nobody and hands out nothing once its request has ended, or its reservations have taken over 3 s. After those it greets the silent nodes again. It fails if one now has a quorum or a later checkpoint, and reserves the others.
+**Fix.** A recovery reserves nobody and hands out nothing once its request has ended, or its reservations have taken over 6 s. After those it greets the silent nodes again. It fails if one now has a quorum or a later checkpoint, and reserves the others.
 A reader of the fix noticed that a node which reaches no other, and does not hear that its caller has gone, still carried the request out, however late. So the command now first reads the node's clock, and sends nothing to one that is silent. The request has a deadline by that clock, which is never after the command's timeout, and at most 20 s away. The node checks it on arrival, and again before it hands anything out.
 
 A reader of that fix saw that a node's clock starts again with its process, so that a restart lengthened the deadline. The request now also names the process, and another refuses it.

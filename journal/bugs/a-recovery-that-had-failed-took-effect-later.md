@@ -16,8 +16,14 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **A node that forgot.** A reader of the fix pointed out that a node gave its word even if it could not save it, and knew nothing of it after a restart. On real processes, a node whose disk had been full then founded a second cluster beside the one that was still being written. Two twins were found by reading: only nine of the nodes in reach were asked, and a node that belonged to no cluster dropped its saved reservations when it started.
 
-A recovery now hands out nothing until every node that it has reached has saved its word. They are asked all at once, through a new route, and each disk gets 2 s. The price is that one node in reach whose disk is full, read-only or stalled forbids a recovery. The error names it. The operator mends or stops it, and repeats the command 8 s later. A stopped node is out of reach, so the open case below applies to it. With 100 nodes on three cores, 63 saved their word, and one run took 2.3 s where one before it took 2.4 s. A recovery that times out while it hands out now also says that the named nodes may yet start it.
+A recovery now hands out nothing until every node that it has reached has saved its word. They are asked all at once, through a new route, and each disk gets 5 s. The price is that one node in reach whose disk is full, read-only or stalled forbids a recovery. The error names it. The operator mends or stops it, and repeats the command 11 s later. A stopped node is out of reach, so the open case below applies to it. With 100 nodes on three cores, 63 saved their word, and one run took 2.3 s where one before it took 2.4 s. A recovery that times out while it hands out now also says that the named nodes may yet start it.
 
 `TestNoRecoveryBeginsThatANodeInReachCannotRemember` and `TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped` are in `internal/node/recover_test.go`. The twins have `TestEveryNodeThatARecoveryReachesIsAskedToRememberIt` and `TestANodeWithoutAClusterRemembersARecoveryThroughARestart` in `internal/node/bootstrap/reserve_test.go`.
 
-**Still open.** A key can be held twice if the second command reaches none of the nodes that the first one did. No protocol among the nodes alone can prevent that, if a cluster can be recovered from any node. To the second command, nodes that are cut off look exactly as they would if they had died with the coordinators, before any first command, and then it must go through. To ask for every silent node to be named would narrow it, but not end it, since the first command may have named a node that joined later than any folder in reach knows. A tester has pointed out two ways that rest on the operator, and neither has been tried: the command could note its doubt on the operator's machine, or ask for a promise that covers every node which a failed recovery has named. `TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach` in `internal/node/recover_test.go` shows it.
+**Still open.** A key can be held twice if the second command reaches none of the nodes that the first one did. No protocol among the nodes alone can prevent that, if a cluster can be recovered from any node. To the second command, nodes that are cut off look exactly as they would if they had died with the coordinators, before any first command, and then it must go through. To ask for every silent node to be named would narrow it, but not end it, since the first command may have named a node that joined later than any folder in reach knows. `TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach` in `internal/node/recover_test.go` shows it.
+
+**Tried, and not kept.** A tester proposed two ways that rest on the operator. Both were built, and each narrows the case without ending it.
+
+The first made a recovery refuse until every silent seed and owner that it knew of was named with `--stopped`. Both open tests were then refused at their first recovery, and so showed nothing. Four other tests broke, among them `TestSettingsComeBackWithANodeThatMissedARecovery` and `TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped`. `--stopped` promises that a folder is never used again, so an owner that was merely away could not come back, with the settings that only it has. A weaker promise, only about the nodes of failed recoveries, would need a new flag, and was not built.
+
+The second had the command write the nodes that it names to a file on the operator's machine before it sent anything, and made the next refuse unless those were named again or given up. With real processes, in the case of the open test, the second command was refused if it had the same home folder. From another it founded a second cluster. With no home folder it could not recover at all, and the Kubernetes manifests run the command where it can write to none. The open tests use the admin API, which such a file does not guard.

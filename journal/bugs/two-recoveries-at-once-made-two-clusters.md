@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The commands were kept apart only by the nodes that both handed a checkpoint to. Those were not taken in one order, and with every old coordinator dead there need be no such node at all.
 
-**Fix.** Before it changes anything, a recovery reserves up to nine of the nodes that have answered it, the old coordinators first, in the order of their addresses. A node keeps a reservation for 8 s, and refuses another meanwhile. So the second command fails at the first node that both reach. Two commands that reach no node in common cannot be kept apart; each then rests on the operator's promise.
+**Fix.** Before it changes anything, a recovery reserves up to nine of the nodes that have answered it, the old coordinators first, in the order of their addresses. A node keeps a reservation for 11 s, and refuses another meanwhile. So the second command fails at the first node that both reach. Two commands that reach no node in common cannot be kept apart; each then rests on the operator's promise.
 
-**Cost.** After a recovery that fails while it hands out its checkpoint, the next may be refused for up to 8 s. There is one new route between nodes. A node of 0.1.0 lacks it, and is passed over.
+**Cost.** After a recovery that fails while it hands out its checkpoint, the next may be refused for up to 11 s. There is one new route between nodes. A node of 0.1.0 lacks it, and is passed over.
 
 **Test.** `TestOfTwoRecoveriesAtOnceOnlyOneTakesEffect` in `internal/node/coordinators_test.go`.
