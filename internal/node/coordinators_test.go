@@ -553,7 +553,9 @@ func TestOneEmptyFolderIsEnoughBesideASeedThatHasOnlyRunTheLastRelease(t *testin
 	delete(fields, "caught_up")
 	c.must(errors.Join(err, folder.Write(path, fields), os.RemoveAll(c.Nodes()[2].Dir)))
 	c.start(everyNode(4)...)
-	c.status()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	c.must(c.WaitReady(ctx))
 }
 
 func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
