@@ -268,10 +268,11 @@ func (c *call) setLaterRanges(n uint8) {
 }
 
 // bindsRanges reports whether later calls for ranges in a mode must leave alone all that c needs. Whatever changes that wakes its followers.
+// While its answer is late it binds nobody: see question.go.
 func (c *call) bindsRanges(mode keyspace.Mode) bool {
 	waitsLong := c.stuck() && !c.outOfPatience()
 	passesSeal := c.scope.sealed() && !c.scope.seal.Conflicts(mode) // as a foreign-key check does
-	return c.starved() && !c.scope.coarse && !waitsLong && !passesSeal
+	return c.starved() && !c.scope.coarse && !waitsLong && !passesSeal && c.question != late
 }
 
 // starvedAhead returns what an earlier call that is starved wants of a range in need, if anything. c is to reserve nothing

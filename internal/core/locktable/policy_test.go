@@ -428,6 +428,30 @@ func TestAReplacementWhoseAnswersAreLateStandsAsideAtOnceOnlyThreeTimes(t *testi
 	}
 }
 
+// Rule 4. Ranges have stopped it in turn, so later ones wait for all that it needs, and not for a reservation.
+func TestAStarvedReplacementHoldsUpNoRangeWhileItsAnswerIsLate(t *testing.T) {
+	r := newRig(t, 3, 1<<20)
+	txn, reader := r.Begin(), r.Begin()
+	r.want(Granted, r.lockRange(reader, keyspace.Shared, 1, 1))
+	r.want(Waiting, r.lock(txn, keyspace.Exclusive, keysEvery(1, 1, 4)...))
+	replacement := r.calls
+	r.want(Granted, r.Lock(txn, &Request{ID: 100, Table: 1, Mode: keyspace.Exclusive, Keys: keysEvery(1, 1000, 1000), Revocable: true}))
+	r.drain()
+	for pass := range int64(maxLaterRanges) {
+		next, key := r.Begin(), 4-pass%2*3
+		r.want(Granted, r.lockRange(next, keyspace.Shared, key, key))
+		r.finish(reader)
+		reader = next
+	}
+	r.finish(reader)
+	heldUp := r.Begin()
+	r.want(Waiting, r.lockRange(heldUp, keyspace.Shared, 2, 3))
+	r.AnswerIsLate(txn, replacement)
+	if r.drain(); !slices.Equal(r.granted, []*Txn{heldUp}) {
+		t.Error("the range waits, and no holder is in its way")
+	}
+}
+
 // A joint need that outlasted its cause would invent a wait, and a cycle. Only the rollback lets the two parts fit.
 func TestAPartWaitsForAJointReplacementJustAsLongAsItsCallNeedsThat(t *testing.T) {
 	r := newRig(t, 4, 1<<20)
