@@ -4,15 +4,33 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator.
 
-None of them breaks exclusion or a fence, and no fix has been tried. Any change to the core can give a seed another course, so their tests are marked as able to pass by chance.
+None of them breaks exclusion or a fence, and no fix has been tried for those in the tables. Any change to the core can give a seed another course, so their tests are marked as able to pass by chance.
 
 | seed | how it shows | cause, by reading | test in `lab/sim/sim_test.go` |
 | --- | --- | --- | --- |
 | 53100631 | A cycle stands for just over 2 s beside a dead node. | The simulated sweeper waits again for an owner that has missed a step. The real one does not, so the fault may be the model's. | `TestNoSeedHasACycleThatStandsTooLong` |
 | 4079006971 | A call is refused as overload during its owner's second pause, of 0.21 s, after one of 0.29 s. | The owner had said that it was overloaded, and neither pause was long enough for the client to take it for away. So both counted as time in the credit queue. | `TestTwoShortPausesOfABusyOwnerMakeNoCallUnavailable` |
-| 2094700312, 7055500033, 7062000029 | A call waits where no holder is in its way, for longer than the checker excuses. | In all three the lock table showed [a replacement that waits for its own client's answer](a-replacement-whose-way-is-clear-waits-for-its-client.md). In the first that client has yet to connect again, and in the others the call queues behind it. Why their answers were late was not traced. | `TestNoSeedHasACallThatWaitsForNobody` |
+| 2094700312 | A call waits where no holder is in its way, for longer than the checker excuses. | It is [a replacement that waits for its own client's answer](a-replacement-whose-way-is-clear-waits-for-its-client.md), and that client has yet to connect again. | `TestNoSeedHasACallThatWaitsForNobody` |
+| 2007700604 | The same, for just over 0.2 s. | The call queues behind such a replacement, whose client is cut off. The shard moves twice in 60 ms, and each owner asks afresh, so the 0.1 s after which the replacement stands aside never run out. | `TestNoSeedHasACallThatWaitsForNobody` |
 | 7095700703 | Over a route of 0.24 s, a cycle of two stands for just over 2 s. | Not traced. | `TestNoSeedHasACycleThatStandsTooLong` |
-| 8094701083 | A transaction has a `LockAll` and a `LockTable` out on one sharded table, among endless short transactions, and is not served in 30 s. | Not traced. Its parts are given back again and again. | `TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve` |
+| 8094701083 | A transaction has a `LockAll` and a `LockTable` out on one sharded table, among endless short transactions, and is not served in 30 s. | Not traced. Its parts are given back again and again. It failed at `05892596`, and has since taken another course. | `TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve` |
+| 8070010945, 8088001302 | A cycle of two stands for over 2 s, in the first with no fault. | One edge leads from a passive part to a provisional grant of a call that has stepped aside. Owners [leave that edge out on purpose](a-call-that-spans-shards-can-still-starve.md) (`stepsAsideInTime`), and the checker counts it. In the first seed the passive part's call waits for an idle holder all the while, so to give the grant back would let nobody go on. But rule 12 makes no such exception. | `TestNoSeedHasACycleThatStandsThroughAPartThatHasSteppedAside` |
+| 70026681, 3070006371 | A cycle has two victims. | The first has a longer lease than the default and two calls out, and the owner of the cycle's other edges cannot hear that it has given in. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md). | `TestNoSeedHasTwoVictimsForOneCycle` |
+| 8070010073 | With no fault, no owner knows for 0.2 s that a `LockTable` waits for a holder. | Its 64 parts wait for a credit of one call, among thousands of probes. The part arrives 5 ms after the checker has given up. With that check off the seed passes, and its longest cycle takes 37 ms. | `TestNoSeedHidesAWaitBehindPartsThatWaitForCredit` |
+| 8070016001, 8070021944, 8070038471, 8070063735 | A call is refused as overload, with no fault that excuses it. | The fault is the checker's. These seeds tell owners that they read every request 20 ms late, and give a credit of one or two calls to a crowd that never ends. So the owner reports overload and the client sheds calls, as both should. The checker knows only faults as an excuse. | `TestNoSeedHasACallOfACrowdRefusedAsOverload` |
+| 4088001483 | A call yields to a shard that is well. | Its client has woken 20 ms before from a pause of 2.2 s, in which the shard moved and its connection to the new owner was cut. It takes the shard for away while it dials. | `TestNoSeedHasAYieldToAShardThatIsWell` |
+
+These failed at the commit that is named, and have since taken another course. Their causes have not been fixed.
+
+| seed | commit | how it showed, and why |
+| --- | --- | --- |
+| 8070038745 | `05892596` | As 8070010945, also behind an idle holder. |
+| 8070061996 | `5b977eeb` | The same edge is left out, beside a slow route. |
+| 8070026553 | `05892596` | The same edge is left out, but no holder is idle. A `LockTable` and a `LockAll` in 64 shards contest each other's parts for 2 s, and step aside about 100 times. Clients send about 210,000 probes meanwhile, and every cycle that those confirm is soft. Why the two calls do not settle sooner was not traced. |
+| 8070051544 | `05892596` | Three `LockTable`s and a `LockAll` on one table of 64 shards, with one client behind a route of 0.6 s, give their parts back and ask again for 30 s, and no call returns. None of them steps aside in that time. It was traced no further. |
+| 8070024185 | `0c64b4ab` | A cycle closed 3 ms before its shard was frozen for a heavy move of 2 s. Nothing can break it while the shard is frozen, and the checker allows nothing for a single fault. |
+
+Others had causes that are fixed: [2070030164](an-owner-went-on-believing-that-an-idle-holder-waits.md), [6070030898, 8070050554, 7055500033 and 7062000029](after-a-failed-move-a-replacement-never-stood-aside.md), and [7070062261](a-starved-replacement-held-ranges-up-while-its-answer-was-late.md).
 
 At `0c64b4ab`, seed 6121003292 has a call that waits for no holder too. Its shard had moved and the last owner had crashed, and its client was still being given the old route. It was traced no further.
 

@@ -116,11 +116,42 @@ func TestNoSeedHasACycleThatStandsTooLong(t *testing.T) {
 func TestNoSeedHasACallThatWaitsForNobody(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 2094700312, 1)
+	sweep(t, 2007700604, 1)
 }
 
 func TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 8094701083, 1)
+}
+
+func TestNoSeedHasACycleThatStandsThroughAPartThatHasSteppedAside(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 8070010945, 1)
+	sweep(t, 8088001302, 1)
+}
+
+func TestNoSeedHasTwoVictimsForOneCycle(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 70026681, 1)
+	sweep(t, 3070006371, 1)
+}
+
+func TestNoSeedHidesAWaitBehindPartsThatWaitForCredit(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 8070010073, 1)
+}
+
+func TestNoSeedHasACallOfACrowdRefusedAsOverload(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 8070016001, 1)
+	sweep(t, 8070021944, 1)
+	sweep(t, 8070038471, 1)
+	sweep(t, 8070063735, 1)
+}
+
+func TestNoSeedHasAYieldToAShardThatIsWell(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	sweep(t, 4088001483, 1)
 }
 
 func TestASeedRepeatsItself(t *testing.T) {
