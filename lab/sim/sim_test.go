@@ -111,6 +111,9 @@ func TestNoSeedHasACycleThatStandsTooLong(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 53100631, 1)
 	sweep(t, 7095700703, 1)
+	sweep(t, 8073002917, 1)
+	sweep(t, 7070076793, 1)
+	sweep(t, 5073005490, 1)
 }
 
 func TestNoSeedHasACallThatWaitsForNobody(t *testing.T) {
@@ -134,6 +137,7 @@ func TestNoSeedHasTwoVictimsForOneCycle(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 70026681, 1)
 	sweep(t, 3070006371, 1)
+	sweep(t, 2070067813, 1)
 }
 
 func TestNoSeedHidesAWaitBehindPartsThatWaitForCredit(t *testing.T) {
@@ -147,6 +151,8 @@ func TestNoSeedHasACallOfACrowdRefusedAsOverload(t *testing.T) {
 	sweep(t, 8070021944, 1)
 	sweep(t, 8070038471, 1)
 	sweep(t, 8070063735, 1)
+	sweep(t, 8070072323, 1)
+	sweep(t, 8073011007, 1)
 }
 
 func TestNoSeedHasAYieldToAShardThatIsWell(t *testing.T) {
