@@ -17,11 +17,11 @@ None of them breaks exclusion or a fence, and no fix has been tried for those in
 | 7070076793 | A cycle of two stands through a heavy move of 2.3 s. | It closes as the shard is frozen, and nothing breaks it until that is served again. The checker allows nothing for the move. | `TestNoSeedHasACycleThatStandsTooLong` |
 | 5073005490 | A cycle of two stands for just over 2 s, while two one-way partitions hit one client and a node is cut off. | Not traced. No verdict is given. | `TestNoSeedHasACycleThatStandsTooLong` |
 | 8094701083 | A transaction has a `LockAll` and a `LockTable` out on one sharded table, among endless short transactions, and is not served in 30 s. | Not traced. Its parts are given back again and again. It failed at `05892596`, and has since taken another course. | `TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve` |
-| 8070010945, 8088001302 | A cycle of two stands for over 2 s, in the first with no fault. | One edge leads from a passive part to a provisional grant of a call that has stepped aside. Owners [leave that edge out on purpose](a-call-that-spans-shards-can-still-starve.md) (`stepsAsideInTime`), and the checker counts it. In the first seed the passive part's call waits for an idle holder all the while, so to give the grant back would let nobody go on. But rule 12 makes no such exception. | `TestNoSeedHasACycleThatStandsThroughAPartThatHasSteppedAside` |
+| 8070010945, 8070080328, 8088001302 | A cycle of two stands for over 2 s, in the first two with no fault. | One edge leads from a passive part to a provisional grant of a call that has stepped aside. Owners [leave that edge out on purpose](a-call-that-spans-shards-can-still-starve.md) (`stepsAsideInTime`), and the checker counts it. In the first two seeds the passive part's call waits for an idle holder all the while, so to give the grant back would let nobody go on. But rule 12 makes no such exception. | `TestNoSeedHasACycleThatStandsThroughAPartThatHasSteppedAside` |
 | 70026681, 3070006371, 2070067813 | A cycle has two victims. | The first has several calls out, and the owner of the cycle's other edges cannot hear that it has given in. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md). | `TestNoSeedHasTwoVictimsForOneCycle` |
 | 8070010073 | With no fault, no owner knows for 0.2 s that a `LockTable` waits for a holder. | Its 64 parts wait for a credit of one call, among thousands of probes. The part arrives 5 ms after the checker has given up. With that check off the seed passes, and its longest cycle takes 37 ms. | `TestNoSeedHidesAWaitBehindPartsThatWaitForCredit` |
-| 8070016001, 8070021944, 8070038471, 8070063735, 8070072323, 8073011007 | A call is refused as overload, with no fault that excuses it. | The fault is the checker's. These seeds tell owners that they read every request 20 ms late, and give a credit of one or two calls to a crowd that never ends. So the owner reports overload and the client sheds calls, as both should. The checker knows only faults as an excuse. | `TestNoSeedHasACallOfACrowdRefusedAsOverload` |
-| 4088001483 | A call yields to a shard that is well. | Its client has woken 20 ms before from a pause of 2.2 s, in which the shard moved and its connection to the new owner was cut. It takes the shard for away while it dials. | `TestNoSeedHasAYieldToAShardThatIsWell` |
+| 8070016001, 8070021944, 8070038471, 8070063735, 8070072323, 8073011007, 8073013758 | A call is refused as overload, with no fault that excuses it. | The fault is the checker's. These seeds tell owners that they read every request 20 ms late, and give a credit of one or two calls to a crowd that never ends. So the owner reports overload and the client sheds calls, as both should. The checker knows only faults as an excuse. | `TestNoSeedHasACallOfACrowdRefusedAsOverload` |
+| 4088001483, 2070081040 | A call yields to a shard that is well. | Its client has woken 20 ms before from a pause of seconds, in which the shard moved and its connection to the new owner was cut. It takes the shard for away while it dials. | `TestNoSeedHasAYieldToAShardThatIsWell` |
 
 These failed at the commit that is named, and have since taken another course. Their causes have not been fixed.
 

@@ -131,6 +131,7 @@ func TestNoSeedHasACycleThatStandsThroughAPartThatHasSteppedAside(t *testing.T) 
 	suite.KnownIssueByTiming(t)
 	sweep(t, 8070010945, 1)
 	sweep(t, 8088001302, 1)
+	sweep(t, 8070080328, 1)
 }
 
 func TestNoSeedHasTwoVictimsForOneCycle(t *testing.T) {
@@ -153,11 +154,13 @@ func TestNoSeedHasACallOfACrowdRefusedAsOverload(t *testing.T) {
 	sweep(t, 8070063735, 1)
 	sweep(t, 8070072323, 1)
 	sweep(t, 8073011007, 1)
+	sweep(t, 8073013758, 1)
 }
 
 func TestNoSeedHasAYieldToAShardThatIsWell(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 4088001483, 1)
+	sweep(t, 2070081040, 1)
 }
 
 func TestASeedRepeatsItself(t *testing.T) {
