@@ -10,6 +10,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A call waits while a range that is to be kept is among what is left, as requests wait behind a large rollback.
 
-**Cost.** That call, and the later requests of its transaction in that shard, wait for the remaining slices. If lock memory is scarce and they take over 4 KiB, their link is closed and they are sent again, as behind a rollback.
+**Cost.** That call, and the later requests of its transaction in that shard, wait for the remaining slices. After thousands of ranges that can take seconds. If lock memory is scarce and the later requests take over 4 KiB, their link is closed, as behind a rollback, and calls of that client can fail with `ErrUnavailable`.
 
-**Test.** `TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall` in `lab/sim/world/grant_test.go`.
+At first the call itself counted towards those 4 KiB, so one large call closed the link. A second tester showed that, and saw by reading that after a move the wait ended only if the request named the same grants again. Both are mended.
+
+**Test.** `TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall` and `TestThatLaterCallClosesNoLinkThoughMemoryIsScarce` in `lab/sim/world/grant_test.go`, and `TestWhatAMoveHasLeftUnkeptIsKeptAtAnyRequest` in `internal/core/locktable/revocable_test.go`.

@@ -55,7 +55,7 @@ func (s *Shard) Revoke(t *Txn, id uint64) {
 func (s *Shard) KeepBelow(t *Txn, id uint64) {
 	t.keptBelow = max(t.keptBelow, id)
 	i, effort := 0, s.slice()
-	for i < len(t.provisions) && t.provisions[i].id < id {
+	for i < len(t.provisions) && t.provisions[i].id < t.keptBelow {
 		switch p := &t.provisions[i]; {
 		case !p.revocable:
 			i++

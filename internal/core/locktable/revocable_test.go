@@ -335,3 +335,20 @@ func TestAGrantWithNoIDIsFinalInABurstToo(t *testing.T) {
 	}
 	r.want(Conflict, r.tryLock(r.Begin(), keyspace.Exclusive, keyspace.Int(1)))
 }
+
+// A call waits for that, so it must not depend on what the request says that comes next.
+func TestWhatAMoveHasLeftUnkeptIsKeptAtAnyRequest(t *testing.T) {
+	const calls = 1000
+	r := newRig(t, 10_000, 1<<30)
+	txn := r.Begin()
+	for i := range int64(calls) {
+		span := keyspace.Range{Lo: keyspace.Int(i), Hi: keyspace.Int(i + calls)}
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(1 + i), Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Revocable: true}))
+	}
+	r.KeepBelow(txn, calls)
+	txn = r.move()[0]
+	r.KeepBelow(txn, 0)
+	if r.drain(); txn.HasRangeToKeep() {
+		t.Error("a range is still to be kept")
+	}
+}

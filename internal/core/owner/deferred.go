@@ -23,13 +23,16 @@ type deferredRequest struct {
 
 // freeDeferredBytes are not charged to lock memory, for a release must succeed when that is full.
 // They are room for a few requests, and no more than a transaction of over one slice is about to free.
+// Nor is the first request, which may be a call that asks for nothing new, and has at most one chunk of keys.
 const freeDeferredBytes = 4 << 10
 
 func (o *Owner) putOff(l *Link, r *wire.Request) {
 	d, request := o.deferredOf(l.client, recordKey(r.Txn, int(r.Shard))), deferredRequest{link: l}
 	request.encoded, _ = r.MarshalVT()
 	bytes := 2*int64(unsafe.Sizeof(request)) + int64(len(request.encoded))
-	if d.bytes+bytes > freeDeferredBytes {
+	if len(d.requests) == 0 {
+		bytes = 0
+	} else if d.bytes+bytes > freeDeferredBytes {
 		if fits := o.reserve(bytes); !fits {
 			o.refuse(l, "the node has no lock memory left for requests that wait for a large rollback or release")
 			return

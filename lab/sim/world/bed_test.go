@@ -22,6 +22,7 @@ type bed struct {
 	*World
 	messages, bytes int
 	waits, locks    int
+	refusals        int
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
 	onVerdict       func(*Node, *Client)
@@ -99,6 +100,9 @@ func (d *bed) Replied(n *Node, c *Client, r *wire.Reply) {
 	}
 	if r.Kind == wire.Kind_BLOCKING || r.Kind == wire.Kind_PROBED {
 		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
+	}
+	if r.Kind == wire.Kind_REFUSED {
+		d.refusals++
 	}
 	if r.WaitedNs > 0 {
 		d.waits++

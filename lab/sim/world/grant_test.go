@@ -100,6 +100,22 @@ func TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall(t *testing.T) {
 	}
 }
 
+func TestThatLaterCallClosesNoLinkThoughMemoryIsScarce(t *testing.T) {
+	d := newBed(1, 5*time.Millisecond)
+	a, wide := d.begin(d.Clients[0]), new(holder.Call)
+	d.do(a, lockAllOf(exclusively(3, consecutive(0, 9000))))
+	for i := range 300 {
+		a.lock(3, keyspace.Exclusive, 100_000+i, ignore)
+	}
+	a.start(wide, rangeOf(3, 0, 8999)(wide), ignore)
+	d.run(time.Second)
+	memory := d.etcd.shards[keyspace.Table(3).Shard(64)].owner.node.memory
+	memory.Reserve(1<<20 - memory.AboveScarce())
+	if d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000)))); d.refusals > 0 {
+		t.Error("the owner has closed the link")
+	}
+}
+
 func TestARangeWhoseAnswerWasLostCountsNoKeysThatItAbsorbs(t *testing.T) {
 	d := newBed(1, 10*time.Millisecond)
 	a, wide := d.begin(d.Clients[0]), new(holder.Call)

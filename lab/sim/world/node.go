@@ -27,8 +27,9 @@ type Node struct {
 	askAt       clock.Time           // when it next asks, or 0
 	placement   placement            // as it last heard
 	epochs      []uint64             // by shard: of the state that it has, or 0
-	busyWith    map[int]func()       // the shards that are being frozen or staged, and how to finish that at once
-	suspend     func()               // set while that runs
+	memory      *locktable.Memory
+	busyWith    map[int]func() // the shards that are being frozen or staged, and how to finish that at once
+	suspend     func()         // set while that runs
 
 	alarm        clock.Time // when it next ticks, or 0
 	working      bool
@@ -40,8 +41,9 @@ type Node struct {
 func (w *World) startNode(machine int) {
 	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
+	n.memory = locktable.NewMemory(w.Memory)
 	n.Owner = newOwners(n, max(w.Owners, 1), owner.Config{
-		Cluster: "sim", Shards: w.Shards, Memory: locktable.NewMemory(w.Memory), Secret: []byte("sim"), Seed: w.Rand.Uint64(),
+		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Secret: []byte("sim"), Seed: w.Rand.Uint64(),
 		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Concurrently: n.concurrently,
 	}, w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
