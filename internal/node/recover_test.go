@@ -205,6 +205,15 @@ func TestNoRecoveryIsMadeBesideTheQuorumOfAFormerCluster(t *testing.T) {
 
 // The checkpoint of a recovery that failed before a move reaches n4 after it. To the next recovery, n3 may as well be cut off.
 func TestARecoveryAsksForACoordinatorThatWasMovedInAfterTheLastOneFailed(t *testing.T) {
+	recoverAfterAFailureAndAMove(t, true)
+}
+
+func TestSoItDoesIfNoNodeInReachHasHeardOfThatMove(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	recoverAfterAFailureAndAMove(t, false)
+}
+
+func recoverAfterAFailureAndAMove(t *testing.T, heard bool) {
 	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
@@ -218,9 +227,16 @@ func TestARecoveryAsksForACoordinatorThatWasMovedInAfterTheLastOneFailed(t *test
 	failed, err := old.Recovered([]record.Node{hello(p.addr).Node}, 1000, 0)
 	c.must(err)
 	failed.Cluster.Retired = old.Coordinators.Nodes
-	c.move(2, 0, 3)
-	c.eventually("n4 has saved the move", func() bool { return hello(c.addr(4)).Disk.Coordinators.Has(c.addr(3)) })
-	c.kill(0, 1, 2, 3)
+	if heard {
+		c.move(2, 0, 3)
+		c.eventually("n4 has saved the move", func() bool { return hello(c.addr(4)).Disk.Coordinators.Has(c.addr(3)) })
+		c.kill(0, 1, 2, 3)
+	} else {
+		c.kill(4)
+		c.move(2, 0, 3)
+		c.kill(0, 1, 2, 3)
+		c.start(4)
+	}
 	c.eventually("n4 has taken the recovery", func() bool {
 		_ = c.admin.Adopt(t.Context(), c.addr(4), failed) // it closes its connections then
 		return hello(c.addr(4)).Disk.Cluster.ID == failed.Cluster.ID

@@ -1,6 +1,6 @@
 # A heavy move to a node of 0.1.0 granted a key twice
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, at a cost that is open.
 
 **Found by** a tester of the running system.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** The answer has a new field. A heavy shard that needs longer is not drained to a node of 0.1.0 until it is lighter. If its node is stopped, and the move takes about a lease, its holders are aborted, as they are between nodes of 0.1.0.
 
 **Test.** `TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice` in `lab/chaos/upgrade_test.go`.
+
+**Still open.** A second tester showed those aborts with no fault, for ten million exact keys, while a newer node was free. To prefer that node has not been tried. `TestAStopAbortsNobodyThoughItsHeavyShardGoesToTheLastRelease` shows the aborts.

@@ -1,6 +1,6 @@
 # Keys that a range had absorbed counted against a later call
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, at a cost that is open.
 
 **Found by** a tester of the running system.
 
@@ -14,4 +14,4 @@ Ids: none (found later). State: fixed.
 
 At first the call itself counted towards those 4 KiB, so one large call closed the link. A second tester showed that, and saw by reading that after a move the wait ended only if the request named the same grants again. Both are mended.
 
-**Test.** `TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall` and `TestThatLaterCallClosesNoLinkThoughMemoryIsScarce` in `lab/sim/world/grant_test.go`, and `TestWhatAMoveHasLeftUnkeptIsKeptAtAnyRequest` in `internal/core/locktable/revocable_test.go`.
+**Test.** `TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall` and `TestThatLaterCallClosesNoLinkThoughMemoryIsScarce` in `lab/sim/world/grant_test.go`, and `TestWhatAMoveHasLeftUnkeptIsKeptAtAnyRequest` in `internal/core/locktable/revocable_test.go`. `TestNorDoSeveralSuchCallsAtOnce` shows the link that is still closed.

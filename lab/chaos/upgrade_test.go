@@ -132,6 +132,18 @@ func TestASettingThatWasConfirmedThroughTheLastReleaseOutlivesALateNode(t *testi
 
 // Release 0.1.0 counts the leases from when it has a snapshot, and here its answer to that takes longer than one of them.
 func TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice(t *testing.T) {
+	moveSlowlyToTheLastRelease(t, func(c *local.Cluster) { _ = api.Client{}.Drain(t.Context(), c.Seeds()[0], api.Drain{}) })
+}
+
+func TestAStopAbortsNobodyThoughItsHeavyShardGoesToTheLastRelease(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	if err := moveSlowlyToTheLastRelease(t, func(c *local.Cluster) { _ = stopGently(t.Context(), c, 0) }).Err(); err != nil {
+		t.Error(err)
+	}
+}
+
+// moveSlowlyToTheLastRelease returns a transaction that held a key throughout, and fails the test if another did too.
+func moveSlowlyToTheLastRelease(t *testing.T, move func(*local.Cluster)) *rowlock.Txn {
 	suite.Long(t)
 	must := func(err error) {
 		t.Helper()
@@ -142,7 +154,7 @@ func TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice(t *testing.T) {
 	const lease = time.Second
 	old, ctx, staged := buildCommit(t, previousRelease).node, t.Context(), make(chan struct{}, 1)
 	var slow atomic.Bool
-	c := localtest.Start(t, local.Config{Nodes: 2, Coordinators: 1, Shards: 1, Budget: 10_000_000,
+	c := localtest.Start(t, local.Config{Nodes: 3, Coordinators: 3, Shards: 1, Budget: 10_000_000,
 		Wrap: func(i int, argv []string) []string {
 			if i == 1 {
 				argv[0] = old
@@ -161,6 +173,7 @@ func TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice(t *testing.T) {
 			return ports, err
 		}})
 	must(api.Client{}.Drain(ctx, c.Seeds()[1], api.Drain{}))
+	must(api.Client{}.Drain(ctx, c.Seeds()[2], api.Drain{}))
 	lock := func(lease time.Duration, keys ...rowlock.Key) *rowlock.Txn {
 		client, err := rowlock.Dial(ctx, c.Seeds()[:1], rowlock.WithLease(lease))
 		must(err)
@@ -177,7 +190,7 @@ func TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice(t *testing.T) {
 	rival, holder := lock(time.Minute, ballast...), lock(lease, rowlock.Int(-1))
 	slow.Store(true)
 	must(api.Client{}.Drain(ctx, c.Seeds()[1], api.Drain{Undo: true}))
-	go api.Client{}.Drain(ctx, c.Seeds()[0], api.Drain{})
+	go move(c)
 	select {
 	case <-staged:
 	case <-time.After(time.Minute):
@@ -189,6 +202,7 @@ func TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice(t *testing.T) {
 			t.Fatal("the key has been granted to another while its holder trusts it")
 		}
 	}
+	return holder
 }
 
 // holdAnswersToSnapshots returns the address of a proxy for a node, which calls hold before it passes such an answer on.

@@ -101,16 +101,29 @@ func TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall(t *testing.T) {
 }
 
 func TestThatLaterCallClosesNoLinkThoughMemoryIsScarce(t *testing.T) {
+	askAgainWhileMemoryIsScarce(t, 1)
+}
+
+func TestNorDoSeveralSuchCallsAtOnce(t *testing.T) {
+	suite.KnownIssue(t)
+	askAgainWhileMemoryIsScarce(t, 2)
+}
+
+func askAgainWhileMemoryIsScarce(t *testing.T, calls int) {
 	d := newBed(1, 5*time.Millisecond)
 	a, wide := d.begin(d.Clients[0]), new(holder.Call)
 	d.do(a, lockAllOf(exclusively(3, consecutive(0, 9000))))
-	for i := range 300 {
-		a.lock(3, keyspace.Exclusive, 100_000+i, ignore)
+	for i := range 300 * calls * calls {
+		a.lock(3, keyspace.Exclusive, 100_000+i%900, ignore)
 	}
 	a.start(wide, rangeOf(3, 0, 8999)(wide), ignore)
 	d.run(time.Second)
 	memory := d.etcd.shards[keyspace.Table(3).Shard(64)].owner.node.memory
 	memory.Reserve(1<<20 - memory.AboveScarce())
+	for range calls - 1 {
+		c := new(holder.Call)
+		a.start(c, c.SetLock(64, 3, keyspace.Exclusive, false, consecutive(1000, 500)), ignore)
+	}
 	if d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000)))); d.refusals > 0 {
 		t.Error("the owner has closed the link")
 	}
