@@ -1,6 +1,6 @@
 # A call for no keys did not report the range that a failed call had left
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -8,8 +8,10 @@ Ids: none (found later). State: fixed.
 
 **Cause.** [Such a call](a-grant-reports-less-than-is-held.md) asked the owner only if the client had been granted something there.
 
-**Fix.** It also asks if the transaction has sent that shard anything, and the client is connected to its owner. It does not wait for a connection, since nothing relies on such a range, so during a break it can still leave that out.
+**Fix.** It also asks if the transaction has sent that shard anything, and the client is connected to its owner.
+
+**What remains.** It does not wait for a connection, so during a break it still leaves that range out. No fix was tried. To wait would make such a call block, or fail, for a shard in which its transaction may hold nothing.
 
 **Cost.** A round trip for such a call after one that failed.
 
-**Test.** `TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft` in `lab/sim/world/grant_test.go`.
+**Test.** `TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft` in `lab/sim/world/grant_test.go`. `TestSoDoesOneForNoKeysWhileItsConnectionIsBroken` beside it shows what remains.

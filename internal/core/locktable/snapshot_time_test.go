@@ -147,3 +147,23 @@ func TestAMoveDoesNotCompareTheReadersOfTheSameKeysWithEachOther(t *testing.T) {
 		t.Errorf("the last reader has %d entries, after %v", entries, time.Since(began))
 	}
 }
+
+// The transaction's next call waits for this, and so does the search for a cycle through that.
+func TestThousandsOfRangesAreKeptQuicklyThoughAKeyHasBeenUpgraded(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	const ranges = 2400
+	r := newRig(t, 10_000, 1<<30)
+	txn, keys := r.Begin(), keysEvery(10, 0, 49_990)
+	r.want(Granted, r.lock(txn, keyspace.Shared, keys...))
+	r.want(Granted, r.lock(txn, keyspace.Exclusive, keyspace.Int(49_990)))
+	for i := range int64(ranges) {
+		span := keyspace.Range{Lo: keyspace.Int(10 * i), Hi: keyspace.Int(10*i + 5)}
+		r.want(Granted, r.Lock(txn, &Request{ID: uint64(100 + i), Table: 1, Mode: keyspace.Exclusive, IsRange: true, Range: span, Revocable: true}))
+	}
+	began := time.Now()
+	r.KeepBelow(txn, 100+ranges)
+	r.drain()
+	if took := time.Since(began); took > 500*time.Millisecond {
+		t.Errorf("it took %v to keep them", took)
+	}
+}

@@ -73,14 +73,30 @@ func rangeOf(table keyspace.Table, lo, hi int64) func(*holder.Call) error {
 }
 
 func TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft(t *testing.T) {
+	askForNoKeysAfterAFailedCall(t, false)
+}
+
+func TestSoDoesOneForNoKeysWhileItsConnectionIsBroken(t *testing.T) {
+	suite.KnownIssue(t)
+	askForNoKeysAfterAFailedCall(t, true)
+}
+
+func askForNoKeysAfterAFailedCall(t *testing.T, broken bool) {
 	d := newBed(1, time.Millisecond)
 	a, failed := d.begin(d.Clients[0]), new(holder.Call)
 	tooMany := holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100_000, 20_000)}
 	a.start(failed, failed.SetLockAll(64, []holder.Request{tooMany, exclusively(3, consecutive(0, 10_001))}), ignore)
 	d.run(time.Second)
+	if broken {
+		d.sever(a.client)
+		d.run(2 * time.Millisecond) // the client has noticed, and has no new connection yet
+	}
 	reported := d.do(a, lockAllOf(exclusively(3, nil))).Grant(0).Ranges
-	if free := d.canTake(3, keyspace.Int(5)); free != (len(reported) == 0) {
-		t.Errorf("it reports %v, and a rival can take a key of the failed call: %v", reported, free)
+	if d.canTake(3, keyspace.Int(5)) {
+		t.Fatal("the failed call has left no range, so this shows nothing")
+	}
+	if len(reported) != 1 || !reported[0].Covers(keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(10_000)}) {
+		t.Errorf("it reports %v, though a rival is refused a key of the failed call", reported)
 	}
 }
 
