@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Each release was repeated every 50 ms for its whole lease. At a dead node each repeat fails at once, and costs about 0.1 ms.
 
-**Fix.** While a node answers nothing, the repeats take turns: 16 are out at once, and one that fails keeps its place for 50 ms. Each answer makes room for one more. In the same trial all runs now ended within 11 s, and the ten lived.
+**Fix.** While a node answers nothing, the repeats take turns: 16 are out at once, and one that fails keeps its place for 50 ms. Any answer makes room for 1,024, since [one more for each answer was too slow](typescript-releases-waited-for-turns-after-their-node-was-back.md). In the same trial all runs now ended within 11 s, and the ten lived.
 
 In that trial 39 runs still ended in `ReleaseError`. To fail and repeat 1,000 runs a second was itself more than the process could do on three shared cores, and releases then took over 3 s. The old library did that under the default lease too, with 1,382.
 

@@ -8,9 +8,9 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Only the node counted the timeout.
 
-**Fix.** The library counts it too. If the node has not answered a second after it, plus the time that `Begin` took, the call is withdrawn by the same code as for a caller's `signal`. It fails with `unavailable`, because it may have been granted, and `timeout` says that a call changed nothing. Such a grant goes with `release`.
+**Fix.** The library counts it too. If the node has not answered two seconds after it, plus the time that `Begin` took, the call is withdrawn by the same code as for a caller's `signal`. It fails with `unavailable`, because it may have been granted, and `timeout` says that a call changed nothing. Such a grant goes with `release`.
 
-**Cost.** Such a call is still a second late, so that a shorter pause or cut changes no outcome. `run` repeats work after `unavailable`, so only its `signal` bounds the whole.
+**Cost.** Such a call is still two seconds late, so that TCP can get over a cut of a second. The first version [blamed healthy nodes](typescripts-lock-timeout-blamed-a-healthy-node.md). `run` repeats work after `unavailable`, so only its `signal` bounds the whole.
 
 **Left as it is.** Without a lock timeout, a first call at a silent node waits for the whole lease, although the transaction holds nothing and another address works. A long lease is how a caller asks to outlast a silence.
 

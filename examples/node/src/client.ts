@@ -22,8 +22,8 @@ export interface TxnOptions {
   /** How long its locks are kept while this process is silent: 1,500 by default. A blocked event loop is silent. */
   leaseMs?: number;
   /**
-   * How long each call for locks may take before it fails with `timeout`. If its node has not answered a second and a round
-   * trip later, it is withdrawn as by a `signal`, and fails with `unavailable`.
+   * How long each call for locks may take before it fails with `timeout`. If its node has not answered two seconds and a round
+   * trip later, it is withdrawn as by a `signal`, and fails with `unavailable`. A wait behind a savepoint or rollback is counted apart.
    * There is no limit by default, since deadlocks are broken without one. Set it for work that had better fail than be late. Its
    * gain was not measured, and it has no journal entry.
    */

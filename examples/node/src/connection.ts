@@ -44,7 +44,7 @@ const mostRepeats = 1024;
 
 /**
  * Bounds the repeats of Release that are out at one node. At a dead one each fails at once, so thousands would take the whole
- * event loop. While they fail, few are out, and each keeps its place for a pause. Each answer makes room for one more.
+ * event loop. While they fail, few are out, and each keeps its place for a pause. Any answer of the node makes room for many.
  */
 class Repeats {
   #limit = fewestRepeats;
@@ -67,13 +67,21 @@ class Repeats {
       else this.#leave(this.#limit);
       throw err;
     }
-    this.#leave(Math.min(this.#limit + 1, mostRepeats));
+    this.#leave(mostRepeats);
     return true;
   }
 
+  answered(): void {
+    this.#admit(mostRepeats);
+  }
+
   #leave(limit: number): void {
-    this.#limit = limit;
-    for (this.#out--; this.#out < limit && this.#waiting.length > 0; this.#out++) this.#waiting.shift()!();
+    this.#out--;
+    this.#admit(limit);
+  }
+
+  #admit(limit: number): void {
+    for (this.#limit = limit; this.#out < limit && this.#waiting.length > 0; this.#out++) this.#waiting.shift()!();
   }
 }
 
@@ -95,7 +103,7 @@ const redialEveryMs = 1000;
  * `unavailable`, as it would at the node's own address, and only KeepAlives go on looking. A node of 0.1.0 gives no name: see knowsNone.
  */
 export class Connection {
-  readonly repeats = new Repeats();
+  readonly repeats = { awaited: new Repeats(), background: new Repeats() }; // apart, since the latter keep their places while they wait for a round
   #node?: string; // the one that answered the first Begin, or '' if that gave no name
   #astraySince?: number; // since when only nodes of other names have answered
   #answeredAt = 0; // with a success, by its own node
@@ -167,6 +175,8 @@ export class Connection {
       const reply = await channel.call(method, request, limits, this.#node);
       this.#astraySince = undefined;
       this.#answeredAt = performance.now();
+      this.repeats.awaited.answered();
+      this.repeats.background.answered();
       return reply;
     } catch (err) {
       if (err instanceof Astray) this.#astraySince ??= performance.now();

@@ -24,8 +24,8 @@ export interface Savepoint {
 const maxRebuffs = 30;
 const noRoom = 'this node has no more room'; // in the node's answer to one that might fit later
 
-// A node's `timeout` may be this late, beyond a round trip, before its call is given up. So a shorter pause or cut changes no outcome.
-const timeoutGraceMs = 1000;
+// A node's `timeout` may be this late, beyond a round trip, before its call is given up. TCP is by then over a cut of a second.
+const timeoutGraceMs = 2000;
 
 // A call for locks that has not returned.
 interface OpenCall {
@@ -190,12 +190,14 @@ export class Txn {
         reject(new RowlockError('unavailable', `node ${this.connection.address} has not confirmed the release`));
       };
       let asked = 0, failure: unknown; // of the last attempt
-      const ask = () => {
+      const ask = (nodeIsBack = false) => {
         asked = performance.now();
-        return inBackground ? inNextRound(() => this.#askToRelease(true)) : this.#askToRelease(false);
+        return inBackground && !nodeIsBack ? inNextRound(() => this.#askToRelease(true)) : this.#askToRelease(false);
       };
       const askInTurn = async () => {
-        if (!(await this.connection.repeats.inTurn(ask, () => this.#leaseIsOver))) throw failure;
+        const awaited = !inBackground, repeats = this.connection.repeats[awaited ? 'awaited' : 'background'];
+        const needless = () => this.#leaseIsOver || (awaited && inBackground); // the latter is repeated in the other queue
+        if (!(await repeats.inTurn(() => ask(this.connection.heardSince(asked)), needless))) throw failure;
       };
       // At a node that answers others, the failure was that of a backlog, and to wait for a turn would only make it later.
       const attempt = () => (mayBeAway(failure) && !this.connection.heardSince(asked) ? askInTurn() : ask());
@@ -253,30 +255,48 @@ export class Txn {
 
   // A node that is silent cannot count the lock timeout. The call is then withdrawn, just as by its caller's signal.
   // It may have been granted, so it must not fail with `timeout`, which says that it changed nothing.
+  // The node counts from the request's arrival, so the count begins anew once that has left. One that never left fails with `timeout`.
   async #callForLocks(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
     if (!this.lockTimeoutMs || signal?.aborted) return this.#lockInTurn(method, request, signal);
     const limit = new AbortController(), withdraw = () => limit.abort(signal!.reason);
-    const timer = setTimeout(async () => {
-      await setImmediate(); // which lets the socket be read, however late the timer was
-      limit.abort(new RowlockError('unavailable', `node ${this.connection.address} has not answered within the lock timeout`));
-    }, Math.min(this.lockTimeoutMs + this.roundTripMs + timeoutGraceMs, 2 ** 31 - 1));
+    const allowedMs = Math.min(this.lockTimeoutMs + this.roundTripMs + timeoutGraceMs, 2 ** 31 - 1);
+    let timer: NodeJS.Timeout | undefined, sent = false, returned = false;
+    const giveUpIn = (ms: number, mayExtend = true) => {
+      clearTimeout(timer);
+      if (returned) return;
+      const due = performance.now() + ms;
+      const mine = (timer = setTimeout(async () => {
+        if (mayExtend && performance.now() - due > 100) return giveUpIn(timeoutGraceMs, false); // this process was busy, which says nothing of the node
+        await setImmediate(); // which lets the socket be read, however late the timer was
+        if (timer !== mine) return;
+        if (sent) limit.abort(new RowlockError('unavailable', `node ${this.connection.address} has not answered within the lock timeout`));
+        else limit.abort(new RowlockError('timeout', 'the call waited for an earlier savepoint or rollback for longer than the lock timeout'));
+      }, ms));
+    };
+    const sending = () => {
+      sent = true;
+      giveUpIn(allowedMs);
+      void setImmediate().then(() => giveUpIn(allowedMs)); // a request leaves only when the event loop turns
+    };
+    giveUpIn(allowedMs);
     signal?.addEventListener('abort', withdraw);
     try {
-      return await this.#lockInTurn(method, request, limit.signal);
+      return await this.#lockInTurn(method, request, limit.signal, sending);
     } finally {
+      returned = true;
       clearTimeout(timer);
       signal?.removeEventListener('abort', withdraw);
     }
   }
 
-  async #lockInTurn(method: string, request: Message, signal?: AbortSignal): Promise<Message> {
+  async #lockInTurn(method: string, request: Message, signal?: AbortSignal, sending?: () => void): Promise<Message> {
     const tables: string[] = (request.requests ?? [request]).map(nameOf), mayWait = !request.noWait && method !== 'LockAvailable';
     if (!mayWait && [...this.#locking.values()].some((call) => call.holdsUpSavepoint)) {
       this.signal.throwIfAborted();
       throw new RowlockError('invalid', 'a call that may not wait cannot follow a savepoint that waits for an earlier call: await the savepoint first');
     }
     const turn = unless([signal, this.whole], Promise.all([this.#rollbacks, this.#savepoints]));
-    const call = turn.then(([rollbacks]) => this.#call(method, { ...request, rollbacks }, signal));
+    const call = turn.then(([rollbacks]) => (sending?.(), this.#call(method, { ...request, rollbacks }, signal)));
     this.#locking.set(call, { tables, mayWait, holdsUpSavepoint: false });
     try {
       const reply = await call;

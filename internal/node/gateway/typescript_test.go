@@ -762,6 +762,86 @@ func TestTypeScriptsLockTimeoutEndsACallAtASilentNode(t *testing.T) {
 		console.log(outcomes === 'unavailable,withdrawn' ? 'ok' : outcomes);`)
 }
 
+// Timers fire in the order in which they are due, so a slow machine does not change the outcomes.
+func TestTypeScriptCountsTheLockTimeoutFromWhenTheRequestLeaves(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		const client = new Client([address]), options = { leaseMs: 60_000, lockTimeoutMs: 1 }, { connection } = await client.begin(options);
+		connection.keepAlive = () => new Promise(() => {});
+		connection.call = async (method, { txn }, { signals = [] } = {}) => {
+		  if (method === 'Begin') return { txn: 1 };
+		  if (method === 'Savepoint') return savepointMs ? sleep(savepointMs, {}) : new Promise(() => {});
+		  await new Promise(setImmediate);
+		  await sleep(1500);
+		  signals.forEach((signal) => signal?.throwIfAborted());
+		  return { grant: { fence: 1, fences: [], ranges: [], waitedMs: 0 } };
+		};
+		let savepointMs;
+		const lock = (txn) => txn.lockTable(1, 'SHARED').then(() => 'granted', (err) => err.kind ?? err);
+		const [behind, stuck, busy] = await Promise.all([1, 2, 3].map(() => client.begin(options))), calls = [];
+		for (const txn of [behind, stuck]) {
+		  savepointMs = txn === behind ? 800 : 0;
+		  txn.savepoint();
+		  calls.push(lock(txn));
+		  await new Promise(setImmediate);
+		}
+		await calls[0];
+		calls.push(lock(busy));
+		for (const end = performance.now() + 1100; performance.now() < end; );
+		console.log(String(await Promise.all(calls)));`)
+	if got := nextLine(); got != "granted,timeout,granted" {
+		t.Fatal(got)
+	}
+}
+
+// No answer but the first comes before all the releases are out, as on a long route.
+func TestOneAnswerLetsTypeScriptsWaitingReleasesGo(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		const client = new Client([address]), leaseMs = 60_000, n = 200, { connection } = await client.begin({ leaseMs });
+		const txns = [], failed = new Set(), out = new Set();
+		connection.keepAlive = () => new Promise(() => {});
+		connection.call = async (method, { txn }) => {
+		  if (method === 'Begin') return { txn: txns.length };
+		  if (!failed.has(txn)) throw (failed.add(txn), new RowlockError('unavailable', 'refused'));
+		  await (out.add(txn).size === 1 ? sleep(200) : new Promise(() => {}));
+		};
+		while (txns.length < n) txns.push(await client.begin({ leaseMs }));
+		txns.forEach((txn) => txn.release().catch(() => {}));
+		for (let i = 0; i < 1000 && out.size < n; i++) await sleep(10);
+		console.log(out.size === n ? 'ok' : out.size + ' releases are out');`)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
+func TestAnAwaitedTypeScriptReleaseDoesNotQueueBehindThoseInTheBackground(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import { RowlockError } from '../index.js';
+		const client = new Client([address]), leaseMs = 60_000, n = 40, { connection } = await client.begin({ leaseMs });
+		const txns = [];
+		let stuck = false, attempts = 0;
+		connection.keepAlive = () => new Promise(() => {});
+		connection.call = async (method, { txn }) => {
+		  if (method === 'Begin') return { txn: txns.length };
+		  if (txn === n && attempts++ > 0) return;
+		  if (txn < n && stuck) await new Promise(() => {}); // and so is their round
+		  throw new RowlockError('unavailable', 'refused');
+		};
+		while (txns.length <= n) txns.push(await client.begin({ leaseMs }));
+		setInterval(() => {}, 1000);
+		await Promise.allSettled(txns.slice(0, n).map((txn) => txn.release()));
+		await sleep(200);
+		stuck = true;
+		await sleep(300);
+		console.log(await txns[n].release().then(() => 'ok', (err) => err.message));`)
+	if got := nextLine(); got != "ok" {
+		t.Fatal(got)
+	}
+}
+
 func TestTypeScriptsCallsWaitThoughTheyUseUpAProxysStreams(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
