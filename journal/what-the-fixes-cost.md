@@ -68,6 +68,18 @@ The same runs were made once more with `f45833a3`, three times each in turn. A f
 
 This time the ranges of `uniform` do not overlap: all the fixes together cost 16% of its rate. The new figure is within the range of `e725dcb`, and it is `01b90d7` that ran faster, so these runs do not say how much of that the latest fixes caused.
 
+The last runs were of `ddbcfc4d`, again three times each in turn. The few fixes after it were not measured.
+
+| | `01b90d7` | `ddbcfc4d` |
+| --- | --- | --- |
+| night: bystanders' p99, ms | 2.56 (2.54 to 2.56) | 3.26 (3.06 to 3.55) |
+| rough night: p99 of all bystanders, ms | 246 (202 to 268) | 303 (232 to 315) |
+| uniform: thousands of transactions a second | 210 (210 to 256) | 167 (167 to 182) |
+| its nodes' CPU for a transaction, µs | 18.3 (15.0 to 18.4) | 22.8 (20.8 to 23.0) |
+| failover of one node in eight, s | 0.54 (0.51 to 0.54) | 0.55 (0.55 to 0.63) |
+
+So all the fixes together cost a fifth of the rate of `uniform`, and add a quarter to the night's p99.
+
 ## Lock memory
 
 The same lock memory holds 6% to 7% fewer transactions of one key than at `50c960f1`. Each is now charged 1,560 bytes, and was charged 1,460, so one client fits 10,110 in 16 MiB where it fitted 10,797.
@@ -92,8 +104,13 @@ These are per transaction and per claim, so a large transaction hardly notices t
 - A yield for a caller in HTTP/2 takes up to three more round trips. A call of no keys takes one if its transaction has locks in that shard, and so does a victim's `LockAll` before it returns.
 - After a recovery has failed, the next must wait for its coordinators, or name them with `--stopped`. `rowlock status` is not ready while any node cannot reach etcd, and writes an entry to the log of an external one.
 - With three of five coordinators stopped and two of those back, the other two stop after 10 s. Locks are then lost even if the fifth was only cut off.
+- `rowlock init` and `rowlock recover` refuse while any node in reach cannot write its folder. A recovery also asks for coordinators that a failed one was to retire, or that missed their move.
+- After a full stop, a coordinator whose `--join` has a new address in a coordinator's place waits for that seed.
+- No lease is renewed while a heavy shard moves to a node of 0.1.0. A slow drain to it does not finish, and a slow stop aborts the holders.
+- A call waits until the ranges of its transaction's earlier calls have absorbed their keys. Staging two million keys inside a range takes 1.1 s instead of 0.7.
 
 ## Formats and the protocol
 
 The protocol is still version 6. The link, a shard's snapshot, the public API, greetings, the records in etcd and a node's folder have all gained fields, which 0.1.0 ignores.
 So an upgrade and its reversal need no stop, but several fixes take effect only once both the nodes and the clients are new.
+Nodes have three new routes among themselves: for an `init`'s claim, for saving a recovery's reservation, and for a heavy shard's last leases. A folder can have the new file `init.json`.

@@ -14,4 +14,4 @@ Ids: none (found later). State: fixed, at a cost that is open.
 
 **Test.** `TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice` in `lab/chaos/upgrade_test.go`.
 
-**Still open.** A second tester showed those aborts with no fault, for ten million exact keys, while a newer node was free. To prefer that node has not been tried. `TestAStopAbortsNobodyThoughItsHeavyShardGoesToTheLastRelease` shows the aborts.
+**Still open.** A second tester showed those aborts with no fault, for ten million exact keys, while a newer node was free. To prefer that node has not been tried. That tester's trial renewed the leases until the snapshot was ready, and kept the holder in four runs of four. It came too late to be checked, and was not kept. `TestAStopAbortsNobodyThoughItsHeavyShardGoesToTheLastRelease` shows the aborts.
