@@ -14,4 +14,4 @@ when it finds a long holder at the next, and that count begins again. It does so
 
 **Cost.** None yet.
 
-**Test.** `TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn` in `lab/sim/world/fair_test.go`.
+**Test.** `TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn` in `lab/sim/world/fair_test.go`. Another fix gave its first seed a course that passes, so it now tries eight.

@@ -64,12 +64,14 @@ func TestWritersDoNotStarveAmongReadersThatMakeTheSameLockAll(t *testing.T) {
 // Each has its first part, so all go first at the others.
 func TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn(t *testing.T) {
 	suite.KnownIssue(t)
-	d := newBed(1, time.Millisecond)
-	d.Jitter = time.Millisecond
-	most := d.readersAndWriters(3*time.Minute, func(worker int, mode keyspace.Mode) []holder.Request {
-		return append(inTwoShardedTables(mode, 30), holder.Request{Table: 1, Mode: mode, Keys: consecutive(worker, 1)})
-	})
-	if most > 13*64+2*3 {
-		t.Errorf("three readers were granted %d times during one call", most)
+	for seed := uint64(1); seed <= 8; seed++ {
+		d := newBed(seed, time.Millisecond)
+		d.Jitter = time.Millisecond
+		most := d.readersAndWriters(3*time.Minute, func(worker int, mode keyspace.Mode) []holder.Request {
+			return append(inTwoShardedTables(mode, 30), holder.Request{Table: 1, Mode: mode, Keys: consecutive(worker, 1)})
+		})
+		if most > 13*64+2*3 {
+			t.Fatalf("with seed %d, three readers were granted %d times during one call", seed, most)
+		}
 	}
 }

@@ -1,0 +1,20 @@
+# A rolling restart at full load gets calls refused where CPU is short
+
+Ids: none (found later). State: open.
+
+**Found by** `rowlock-lab chaos rolling`, with its defaults: eight nodes, 40,000 transactions a second and a settlement, all on one machine.
+
+**How it showed.** These are all the runs that were made. The machine's other cores were busy.
+
+| cores | `01b90d7` | `a43d2587` |
+| --- | --- | --- |
+| 16 | 3 of 3 passed | 3 of 5 passed. In two, 5% and 10% of the transactions failed, the first with a refusal as overload. The settlement kept its locks. |
+| 8 | 0 of 1: 14% failed, and the settlement did not finish | 0 of 1, and 0 of 1 at `5b977eeb`. The process that makes the load fell behind, and grew until it was killed, once at 125 GB. |
+
+**Cause.** Not traced. The fixes [take a quarter more CPU for a transaction](../what-the-fixes-cost.md), which leaves less room for the backlog of a move. The load is an open loop with no bound on its transactions.
+
+**Fix.** Not tried.
+
+**Cost.** None yet.
+
+**Test.** None that is marked, since that load could take all the memory of the machine that runs the tests. `TestRollingRestartAbortsNothing` in `lab/chaos/drill_test.go` passes with four nodes and a lower rate.
