@@ -94,7 +94,7 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 	}
 	var records []record
 	p := keysPiece(keys, keyspace.Exclusive)
-	h.meet(&p, func(c *claim, at keyspace.Range) step {
+	h.meetKeys(&p, func(c *claim, at keyspace.Range) step {
 		if c.kind == exactKeys && c.level > level {
 			records = append(records, record{c, at.Lo})
 		}
@@ -111,7 +111,8 @@ func (s *Shard) Unlock(t *Txn, table keyspace.Table, keys []keyspace.Key, level 
 		for ; len(records) > 0 && records[0].claim == c; records = records[1:] {
 			gone = append(gone, records[0].key)
 		}
-		lost := keysPiece(sorted(gone), c.mode)
+		gone = slices.Compact(sorted(gone)) // meetKeys can show a record twice
+		lost := keysPiece(gone, c.mode)
 		if h.remembersKeysInRanges() {
 			unlocked = append(unlocked, gone...)
 		}
