@@ -11,6 +11,9 @@ Ids: none (found later). State: fixed.
 **Fix.** That search gives up once it has passed more records of others than the transaction has itself, and looks through the transaction's own instead. The tester's 60 calls now take 0.14 s in all.
 [A move had the same fault](a-move-compared-every-reader-with-every-other.md).
 
+That first fix left `Unlock`, and `RollbackTo` once a key was in two records, as another tester found. When 60 such callers gave those 1,600 keys back at once, all were aborted. Both now use the same search, and the 60 calls take under 0.2 s in all.
+Other searches for a transaction's own records (`holding.meet`) still go through the common indexes. No harm has been shown from those.
+
 **Cost.** None was measured.
 
-**Test.** `TestLargeCallerThatDoesNotWaitMeetsFewReadersOfTakenKeys` in `lab/sim/world/large_test.go`, which `TestNoStepIsAsLargeAsItsInput` runs.
+**Test.** `TestLargeCallerThatDoesNotWaitMeetsFewReadersOfTakenKeys` in `lab/sim/world/large_test.go`, and `TestLargeCallerThatGivesKeysBackMeetsFewOfTheirReaders` beside it, which `TestNoStepIsAsLargeAsItsInput` runs.

@@ -210,6 +210,25 @@ func TestLargeCallerThatDoesNotWaitMeetsFewReadersOfTakenKeys(t *testing.T) {
 	})
 }
 
+func TestLargeCallerThatGivesKeysBackMeetsFewOfTheirReaders(t *testing.T) {
+	for _, unlocks := range []bool{false, true} {
+		runLarge(t, 2, 2, 10_000, func(l *large) {
+			read, own, caller := l.scattered(100), l.scattered(100), l.begin(l.Clients[1])
+			l.holders(2000, keyspace.Shared, func() []keyspace.Key { return read })
+			l.await(nil, l.lock(caller, 0, keyspace.Shared, own...))
+			l.await(nil, l.lock(caller, 0, keyspace.Exclusive, own[0])) // with a key in two records, a rollback must look keys up
+			level, giveBack, after := caller.Savepoint(), new(holder.Call), new(holder.Call)
+			l.await(nil, l.lock(caller, 0, keyspace.Shared, read...))
+			if giveBack.SetRollback(level); unlocks {
+				must(0, giveBack.SetUnlock(l.Shards, 0, level, read))
+			}
+			l.await(nil, l.start(caller, giveBack, nil))
+			l.await(nil, l.start(caller, after, after.SetLock(l.Shards, 0, keyspace.Shared, false, own[:1])))
+			wantReport(t, "the next call", after.Grant(0), 100)
+		})
+	}
+}
+
 // Both have read a row, and one waits to write it together with a batch. The other passes it, at every key of that batch.
 // These calls are larger than the others here, so that a step which grows with the square of one passes the bound.
 func TestLargeBatchPassesAWaiterForTheSameKeys(t *testing.T) {
