@@ -259,7 +259,9 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	}
 	// Another call that has met those keys has not counted them. If it has been granted, it still has them,
 	// unless it has let go of them or folded them into a range.
-	hasMetThem := func(c *call) bool { return c.holding == h && !c.passive && (c.age != 0 || len(c.folded) > 0) }
+	hasMetThem := func(c *call) bool {
+		return c.holding == h && !c.passive && (c.age != 0 || len(c.folded) > 0) && !c.isOtherPartApart(&p, lost)
+	}
 	uncounts := p.shed == t.shed && h.tally.coarse == 0 && !slices.ContainsFunc(t.calls, hasMetThem)
 	var unknown []keyspace.Key
 	someKnown, noted := false, 0
@@ -296,6 +298,17 @@ func (s *Shard) takeBack(t *Txn, id uint64) {
 	}
 	s.replan(h)
 	s.reclassify(h)
+}
+
+// isOtherPartApart reports whether c is another part of the call that p is a part of, and is sure to have named no key of those claims.
+func (c *call) isOtherPartApart(p *provision, claims []*claim) bool {
+	if p.revocable || !c.isPart() || c.call != p.call || c.isRange || len(c.keys) == 0 || len(c.folded) > 0 || c.locked > 0 {
+		return false
+	}
+	named := keysPiece(c.keys, c.mode)
+	return !slices.ContainsFunc(claims, func(held *claim) bool {
+		return held.kind != exactKeys || !held.meet(&named, func(*claim, keyspace.Range) step { return stop })
+	})
 }
 
 // isNext reports whether c is a part that waits only for a holder, and for one that will soon let go.

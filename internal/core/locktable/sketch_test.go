@@ -306,6 +306,43 @@ func TestAFailedCallLeavesTheWeightOfKeysThatHadBeenGivenBack(t *testing.T) {
 	}
 }
 
+func TestAFailedLockAllLeavesNoWeightThoughItsOtherPartStillWaits(t *testing.T) {
+	failLockAll(t, rowsFrom(9000, 1))
+}
+
+func TestNorDoesOneWhosePartsOverlap(t *testing.T) {
+	suite.KnownIssue(t)
+	failLockAll(t, rowsFrom(4999, 4002))
+}
+
+func failLockAll(t *testing.T, awaited []keyspace.Key) {
+	r := newRig(t, 10_000, 1<<30)
+	job, rival := r.Begin(), r.Begin()
+	r.want(Granted, r.lock(rival, keyspace.Exclusive, keyspace.Int(9000)))
+	r.want(Granted, r.lock(job, keyspace.Exclusive, keyspace.Int(9001)))
+	r.want(Granted, r.Lock(job, &Request{ID: 100, Call: 100, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(0, 5000), Provisional: true}))
+	r.want(Waiting, r.Lock(job, &Request{ID: 101, Call: 100, Table: 1, Mode: keyspace.Exclusive, Keys: awaited, Provisional: true}))
+	r.Withdraw(job, 100)
+	r.Withdraw(job, 101)
+	if got := r.lock(job, keyspace.Exclusive, keyspace.Int(9002)).Locked; got != 2 {
+		t.Errorf("two keys weigh %d", got)
+	}
+}
+
+func TestAPartThatIsGivenBackAndGrantedAgainCountsOnce(t *testing.T) {
+	r := newRig(t, 10_000, 1<<30)
+	job, rival := r.Begin(), r.Begin()
+	r.want(Granted, r.lock(rival, keyspace.Exclusive, keyspace.Int(9000)))
+	r.want(Granted, r.Lock(job, &Request{ID: 100, Call: 100, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(0, 50), Provisional: true}))
+	r.want(Waiting, r.Lock(job, &Request{ID: 101, Call: 100, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(9000, 1), Provisional: true}))
+	r.WithdrawPart(job, 100, 101)
+	r.Release(rival)
+	r.drain()
+	if got := r.Lock(job, &Request{ID: 102, Call: 100, Table: 1, Mode: keyspace.Exclusive, Keys: rowsFrom(0, 50), Provisional: true}).Locked; got != 51 {
+		t.Errorf("51 keys weigh %d", got)
+	}
+}
+
 func TestAFailedCallLeavesTheWeightOfKeysThatHadCountedInsideARange(t *testing.T) {
 	r := newRig(t, 10_000, 1<<30)
 	job := r.Begin()
