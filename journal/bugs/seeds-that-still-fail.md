@@ -40,6 +40,8 @@ At `0c64b4ab`, seed 6121003292 has a call that waits for no holder too. Its shar
 
 Seed 1079001728 has two victims, because the first falls silent once it has been told. [That cannot be prevented](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md).
 
+Four more came last, and were not traced. In 8073025500 no call returns for 30 s on a route of 0.6 s, and it is in `TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve`. 7070086367 and 6073024870 have two victims, of which the first is cut off and has several calls out, as in 70026681. 6073016734 had a call that waited for no holder at `e0107e3a`, and now passes.
+
 [Five older seeds](seeds-that-fail-and-were-not-traced.md) were never traced. Seed 8391000511 has had a refusal like that of 4079006971, and 6191001209 two victims like 1079001728.
 
 Three more failed on earlier commits, were not traced, and have since taken another course: in 3078005882 a yield came late, 4079002767 had two victims, and in 6085001789 the victim was not the weakest.

@@ -125,6 +125,7 @@ func TestNoSeedHasACallThatWaitsForNobody(t *testing.T) {
 func TestTwoCallsOfOneTransactionThatSpanShardsDoNotStarve(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	sweep(t, 8094701083, 1)
+	sweep(t, 8073025500, 1)
 }
 
 func TestNoSeedHasACycleThatStandsThroughAPartThatHasSteppedAside(t *testing.T) {
