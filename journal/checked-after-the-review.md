@@ -315,3 +315,38 @@ Three testers also attacked `90bf4139` with loads and checks of their own, and t
 | The fixes | Each tester had about half an hour | Three more ways for a failed recovery to make a second cluster, a lost update through a rule, and about twenty regressions. One of those broke the upgrade from 0.1.0. Four fixes were undone for them, and one in part. |
 
 Nobody attacked the last mends on real processes: the deadline of a recovery, the stop of the last two of five coordinators, the rounds of TypeScript's background releases, the common fence of a `LockAll`'s requests, and the last changes to `LockAvailable` and to pgfence's `Read`. The cases that had shown most of them were run again.
+
+## The last check
+
+A tester who wrote none of the code ran all 52 scenarios of the unchanged checker on `840e251a`, with no excuses and seeds 81000 to 81003: 5,027,041 transactions under 2,339 faults. The figures here are from the testers' reports. No key was held twice, no fence fell and no setting was lost.
+
+| promise | reports | verdict |
+| --- | --- | --- |
+| P37 | 5 | **Broken**, by up to 0.53 s, under stalls that add up. It is [a known issue](bugs/no-bound-on-a-cycle-under-heavy-loss.md). |
+| P72 | 816 | The checker asks too much, as above. For five, the record does not say which call was copied. |
+| P24 | 1 | The checker judged a correct range again after a rollback. |
+| P56, P57 | 3 and 78 | **Broken in one run** of `memory`, beside another load on the same cores. Three runs on idle cores had none. |
+
+The checker's own rules excused 9,364 observations for P18 and 795 for P88, which were not traced. That tester's own scripts showed P15 and P28 broken, as known. P59's wall clock, P86 and P95 were not checked, and P64, P87, P89 and P92 to P94 only in part.
+
+FINAL
+
+Three testers attacked `840e251a` with loads and checks of their own, and eight more then attacked the fixes.
+
+| part | what ran | what broke |
+| --- | --- | --- |
+| Locks, queues and deadlocks | About 300,000 transactions, and 118,000 calls of `LockAvailable` against an oracle | A call coarsened or was refused far below the budget (P23, P28). Readers stalled an owner (P47). Grants reported wrongly in two ways (P29). |
+| Clients and connectors | About 450,000 runs in Go under 31 faults, 8,580 commits through pgfence, and hostile links and JSON | Five faults of TypeScript's liveness, and one wrong row from pgfence. |
+| Operation | About 1,200 operations, partly with TLS, 0.1.0 and an external etcd | **A key was held twice in three ways around `recover`** (P1). There were two lesser bugs. |
+| The fixes | Each tester had 15 to 30 minutes | **A key was held twice in a heavy move to 0.1.0, and in one more way around `recover`.** There were four older bugs of the lock table, and nine regressions. Five of those are mended, and one in part. Three stay, since the bugs that they replaced were worse. |
+
+Nobody attacked the last repairs of TypeScript's lock timeout and releases, of `Unlock` among readers, or of a failed `LockAll`'s weight.
+
+| check | code | result |
+| --- | --- | --- |
+| The simulator, 1,095,000 new seeds across its nine families | seven commits from `840e251a` to `a43d2587` | [32 failed](bugs/seeds-that-still-fail.md), none of exclusion or fences. Only 122,000 ran after the fixes that those failures led to. |
+| The review's 121 tests | `5d6d373e` | 115 passed. That of d1 showed [a regression](bugs/a-shard-of-5000-small-transactions-was-not-drained.md), and passes now. m6 is open. Those of m1, m8, m12 and m15 have successors: `TestInitUsesABackupInAnyNode`, `TestAMemberStopsThoughAReadIsUnderWay` and `TestFencesRiseWhenABackupFromBeforeARecoveryIsRestored`. |
+| `chaos`, `chaos --sharded --run`, and three minutes of `chaos audit --crowds --api --restore`, with seeds 91001 to 91003 | `5b977eeb` | They passed. |
+| `chaos rolling` | `a43d2587` | [It failed in two runs of five.](bugs/a-rolling-restart-at-full-load-refuses-calls.md) |
+| `chaos flood` | `a43d2587` | [It failed in four runs of six.](bugs/breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
+| The README's two commands and its first program, from a fresh clone on two cores | `840e251a` | They worked. |

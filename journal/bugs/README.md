@@ -19,6 +19,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
 |  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
 |  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
+|  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
 |  | [A call that spans shards can still starve, among statements that span shards or if a part is large](a-call-that-spans-shards-can-still-starve.md) |
 |  | [A call took a round trip for each of its shards after all had come free](a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) |
 |  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
@@ -30,6 +31,9 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A cycle of nothing but stranded parts has no victim, though its members can be told](a-cycle-of-stranded-parts-has-no-victim.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A dead client's last requests arrive late, and lengthen a cycle through it](a-dead-clients-late-requests-lengthen-a-cycle.md) |
+|  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
+|  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |
+|  | [A heavy move to a node of 0.1.0 granted a key twice](a-heavy-move-to-0-1-0-granted-a-key-twice.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A key that is given back and locked again counts twice](a-key-that-is-given-back-and-locked-again-counts-twice.md) |
 |  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
@@ -40,10 +44,12 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
+|  | [A recovery that failed half way made the next one forget the old cluster](a-recovery-that-failed-half-way-made-the-next-forget-the-old-cluster.md) |
 |  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
 |  | [A replacement that has no room otherwise takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
 |  | [A replacement whose way is clear waits for its own client](a-replacement-whose-way-is-clear-waits-for-its-client.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
+|  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -55,19 +61,26 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
 |  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
 |  | [A call yields for a waiter that a caller of the public API has cancelled](a-yield-for-a-call-that-its-caller-has-cancelled.md) |
+|  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |
+|  | [After an upgrade across a full stop, an owner's folder from 0.1.0 counts as empty](an-owners-folder-from-0-1-0-counts-as-empty.md) |
 |  | [Another cluster at a dead coordinator's address kept the others out](another-cluster-at-a-dead-coordinators-address-kept-others-out.md) |
 |  | [Under a raised budget, asking again adds weight after a large call has failed](asking-again-adds-weight-after-a-large-call-has-failed.md) |
 |  | [With lock memory full, asking again inside a range adds weight](asking-again-adds-weight-with-memory-full.md) |
+|  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
+|  | [`Grant.Entries` counts keys that a range in the same grant absorbs](entries-count-keys-that-a-reported-range-absorbs.md) |
 |  | [Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
+|  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
+|  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
 |  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
+|  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
 
 ## Fixed
 
@@ -186,11 +199,13 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A call at many owners hung for ever when its round trips took nearly all of its lease](a-call-at-many-owners-hung-while-their-trust-kept-lapsing.md) |
 |  | [A call hung for ever on a route that had grown too slow for its lease by degrees](a-call-hung-on-a-route-that-had-grown-slow-by-degrees.md) |
 |  | [A call of a transaction in doubt waited for as long as its route was too slow](a-call-in-doubt-waits-while-its-route-is-too-slow.md) |
+|  | [A call that does not wait met every reader of every key that it named](a-call-met-every-reader-of-its-keys.md) |
 |  | [A call that found lock memory full never reserved its keys again, and starved](a-call-that-found-memory-full-never-reserved-again.md) |
 |  | [A call that waits for credit yields to a shard that is well](a-call-that-waits-for-credit-yields-to-a-shard-that-is-well.md) |
 |  | [A caller with many clients gets a new ration of lock memory when its shard moves](a-caller-of-many-clients-gains-a-ration-by-a-move.md) |
 |  | [A caller of the public API pays for links that an earlier caller opened](a-caller-pays-for-an-earlier-callers-links.md) |
 |  | [A client went to and fro between two addresses of one node](a-client-went-to-and-fro-between-two-addresses-of-a-node.md) |
+|  | [A cluster on slow disks could be founded, but not recovered](a-cluster-on-slow-disks-could-not-be-recovered.md) |
 |  | [A dialer's connection that had no local address crashed the client](a-connection-without-a-local-address-crashed-the-client.md) |
 |  | [A coordinator whose disk stalls does not end on SIGTERM](a-coordinator-whose-disk-stalls-does-not-stop.md) |
 |  | [A cursor hid a cycle through a call that waited for a range](a-cursor-hid-a-cycle-through-a-range.md) |
@@ -230,6 +245,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A silent member that had come back went on being passed over](a-member-that-came-back-went-on-being-passed-over.md) |
 |  | [A member that is back from a silence is passed over in cycles that close afterwards](a-member-that-is-back-is-passed-over-in-new-cycles.md) |
 |  | [The weakest member was spared if it had nothing but a stranded part, though it had made several calls](a-member-with-only-a-stranded-part-is-spared.md) |
+|  | [A stop aborted thousands of readers of the same keys](a-move-compared-every-reader-with-every-other.md) |
 |  | [A move was slow when thousands of waiting calls named a key that thousands of their transaction's parts had been granted](a-move-is-slow-when-waiting-calls-name-a-key-of-thousands-of-parts.md) |
 |  | [A move left the cycle of a member that had been passed over without a victim](a-move-left-a-protected-members-cycle-without-a-victim.md) |
 |  | [A node that started after one record was deleted from an external etcd granted keys that others held](a-new-node-took-a-deleted-shard-for-a-new-one.md) |
@@ -240,6 +256,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A panic in a scrape ended the node, and one in a kill or a move did not](a-panic-had-the-wrong-cost.md) |
 |  | [A part stays pinned after its call has its replacement, and makes a victim](a-part-stays-pinned-after-its-replacement.md) |
 |  | [A paused client's calls hid a live waiter, so nobody yielded for it](a-paused-clients-calls-hid-a-waiter.md) |
+|  | [A release in the background still kept a TypeScript process alive if its node's packets were dropped](a-probe-kept-a-typescript-process-alive.md) |
 |  | [One coordinator's read-only disk kept the others from starting after a full stop](a-read-only-disk-kept-the-others-from-starting.md) |
 |  | [A recovery ignored an earlier one that a node reported late](a-recovery-ignored-an-earlier-one-that-was-reported-late.md) |
 |  | [`rowlock recover` undid a drain](a-recovery-undid-a-drain.md) |
@@ -256,6 +273,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
+|  | [A shard of 5,000 small transactions was no longer drained](a-shard-of-5000-small-transactions-was-not-drained.md) |
 |  | [A shard that fills its new owner above 95% spends the ration of a whole fleet](a-shard-that-fills-its-new-owner-spends-a-fleets-ration.md) |
 |  | [A cut of 0.9 s failed a TypeScript release](a-short-cut-failed-a-typescript-release.md) |
 |  | [After a short pause of its owner, a call could fail as if its route were too slow](a-short-pause-can-use-up-a-calls-tries.md) |
@@ -266,6 +284,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [On a slow route, a link that woke from idleness lost a round trip of its lease](a-slow-route-was-taken-off-the-lease.md) |
 |  | [A short stall of a node cost a client its lease if its calls spanned thousands of shards](a-stall-under-very-wide-calls-cost-the-lease.md) |
 |  | [One coordinator's stalled log stops all moves](a-stalled-log-stops-all-moves.md) |
+|  | [A starved replacement held up calls for ranges while its client's answer was late](a-starved-replacement-held-ranges-up-while-its-answer-was-late.md) |
 |  | [Beside an etcd that is over its quota the status is ready, and a stop aborts the node's transactions](a-stop-beside-a-full-etcd-hands-nothing-over.md) |
 |  | [A node that was told to stop while etcd stalled handed nothing over](a-stop-during-a-stall-of-etcd-handed-nothing-over.md) |
 |  | [SIGTERM to a node that was still writing a recovery let a second one through](a-stop-lifted-the-refusal-of-a-second-recovery.md) |
@@ -287,9 +306,11 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A victim's LockAll returns before its parts are free](a-victims-lockall-returns-before-its-parts-are-free.md) |
 |  | [Nobody yielded for a waiter among tens of thousands of paused calls](a-waiter-among-very-many-paused-calls.md) |
 |  | [A `LockAvailable` that waited for a shard held up those who wanted the keys that it had taken elsewhere](a-waiting-lockavailable-holds-others-up.md) |
+|  | [After a failed move, a replacement whose client did not answer never stood aside](after-a-failed-move-a-replacement-never-stood-aside.md) |
 |  | [After three late answers, a replacement held others up for as long as its client was deaf](after-three-late-answers-a-replacement-held-others-up.md) |
 |  | [A table that pgfence has installed cannot be attached as a partition](an-installed-table-cannot-be-attached-as-a-partition.md) |
 |  | [An owner whose disk is full does not follow a recovery](an-owner-that-cannot-write-does-not-follow-a-recovery.md) |
+|  | [An owner went on believing that an idle holder waits, so nobody yielded to it](an-owner-went-on-believing-that-an-idle-holder-waits.md) |
 |  | [Through the public API, an Unlock failed a call in another table](an-unlock-failed-a-call-in-another-table.md) |
 |  | [An unlock that could never fit was repeated for ever](an-unlock-that-never-fitted-was-repeated-for-ever.md) |
 |  | [Through the public API, an Unlock was refused for a call that had been cancelled](an-unlock-was-refused-for-a-cancelled-call.md) |
@@ -326,14 +347,17 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [For a while, no shard with a waiting call could move from 0.1.0 to this release](no-shard-with-a-waiting-call-could-move-from-0-1-0.md) |
 |  | [A stuck holder does not yield for a call at the back of a long queue](nobody-yields-for-a-call-in-a-tail.md) |
 |  | [Behind a proxy and over a long route, the one early dial was lost in the break, and the next came too late](one-early-dial-was-lost-in-a-break-beyond-a-proxy.md) |
+|  | [After a move and a recovery, one old folder started a second cluster](one-old-folder-started-a-cluster-after-a-move-and-a-recovery.md) |
 |  | [One transaction's burst of calls kept the deadlocks of its client's other transactions from being broken](one-transactions-burst-held-up-the-deadlocks-of-others.md) |
 |  | [Only a node's first owner asked whether a waiter still waits](only-the-first-owner-asked-waiters.md) |
+|  | [The passes of large calls held up other cycles](passes-of-large-calls-held-up-other-cycles.md) |
 |  | [pgfence's Install failed when several processes called it at once](pgfence-could-not-be-installed-twice-at-once.md) |
 |  | [pgfence cut an id that was too long, and changed a row that it had not locked](pgfence-cut-an-id-into-another.md) |
 |  | [pgfence failed on an updatable view](pgfence-failed-on-a-view.md) |
 |  | [pgfence left a row unusable after its key had changed](pgfence-left-a-row-unusable-after-its-key-changed.md) |
 |  | [A rule let a stale holder's write through pgfence, so a committed update was lost](pgfence-let-a-rule-write-for-a-stale-holder.md) |
 |  | [pgfence let triggers and cascades write without a fence, so a committed update was lost](pgfence-let-triggers-and-cascades-write.md) |
+|  | [pgfence's `Read` returned one id's second row as that of a missing id](pgfence-read-one-ids-second-row-as-anothers.md) |
 |  | [pgfence took a disabled guard for a guard, so a committed update was lost](pgfence-took-a-disabled-guard-for-a-guard.md) |
 |  | [pgfence took a fence of NULL for its own, so a committed update was lost](pgfence-took-a-null-fence-for-its-own.md) |
 |  | [pgfence took a row that a trigger had skipped for a lost lock](pgfence-took-a-skipped-row-for-a-lost-lock.md) |
@@ -343,6 +367,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Readers that held nothing passed writers, if their `LockAll` had two parts in one shard](readers-of-two-tables-passed-writers.md) |
 |  | [A paused caller keeps its locks for a minute, because the node has taken in its flood of health checks](reading-ahead-takes-in-what-only-the-throttle-holds-up.md) |
 |  | [Releases in the background kept a TypeScript process alive for their whole lease](releases-in-the-background-kept-a-typescript-process-alive.md) |
+|  | [Repeats of Release at a dead node took a TypeScript process's whole event loop](repeats-of-release-took-a-typescript-process-whole-event-loop.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [TypeScript's `run` repeated a long unlock at a busy node for ever](run-repeated-a-long-unlock-at-a-busy-node-for-ever.md) |
 |  | [A client was taken for silent where it had just been heard, and a call hid its wait in the credit queue](seeds-that-fail-and-were-not-traced.md) |
@@ -367,12 +392,17 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [The ledger's twophase committed a part although `Do` failed](twophase-committed-a-part-whose-begin-had-not-run.md) |
 |  | [Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good](typescript-believed-another-node-behind-a-balancer.md) |
 |  | [TypeScript locked what a buffer held later](typescript-locked-what-a-buffer-held-later.md) |
+|  | [TypeScript's releases waited for their turns long after their node was back](typescript-releases-waited-for-turns-after-their-node-was-back.md) |
 |  | [TypeScript's `run` reported success for work whose locks `close` had taken away](typescript-reported-success-after-close.md) |
 |  | [TypeScript rolled back a lock that was asked for before the savepoint](typescript-rolled-back-a-lock-from-before-the-savepoint.md) |
 |  | [TypeScript said `limit` when something had changed](typescript-said-limit-when-something-had-changed.md) |
 |  | [TypeScript stayed with a node that was cut off from its cluster](typescript-stayed-with-a-node-that-was-cut-off.md) |
 |  | [In TypeScript, a call that another transaction's signal withdrew aborted its own healthy transaction](typescript-took-a-signals-reason-for-the-nodes-answer.md) |
 |  | [TypeScript's KeepAlives piled up, and cost 20,000 transactions their leases](typescripts-keepalives-piled-up.md) |
+|  | [TypeScript's lock timeout blamed a healthy node](typescripts-lock-timeout-blamed-a-healthy-node.md) |
+|  | [TypeScript's lock timeout did not end a call at a silent node](typescripts-lock-timeout-did-not-end-a-call-at-a-silent-node.md) |
 |  | [A local cluster failed to start because it had just been founded](up-failed-on-the-cluster-that-it-had-just-founded.md) |
+|  | [`rowlock up` hung without a word after an init that was cut short](up-hung-after-an-init-that-was-cut-short.md) |
+|  | [`rowlock up` hung without a word on a full disk](up-hung-on-a-full-disk.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
 |  | [Waiting for far clients made a stopping node give up or be killed](waiting-for-far-clients-made-stops-fail.md) |

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** Ranges can pass a starved replacement while its answer is late, as calls for keys could already. Its patience grows after three late answers, so they do not starve it.
 
 **Test.** `TestAStarvedReplacementHoldsUpNoRangeWhileItsAnswerIsLate` in `internal/core/locktable/policy_test.go`.
+
+On real nodes a tester saw only about one queued range pass for each late answer, since that range is then an obstacle and the question is asked afresh. The others go on waiting, which is part of the open bug above.

@@ -17,6 +17,7 @@ That alone made things worse: three of eight groups stood until their calls time
 The measure is the longest time for which no call of a group returned, on three shared cores. It was over 2.5 s in 5 of 12 groups before, and in 2 of 47 afterwards.
 
 **What is left.** A cycle still stands while keys travel, at [a round trip for each 16 KiB](a-big-call-takes-a-round-trip-for-each-chunk.md). With a trace on, and other work on those cores, 7 of 71 groups stalled for 2.5 to 4.4 s, three of them at under half the size. Each had a starved owner, whose steps took up to 0.2 s, and parts that were being given back and sent again. One of the 47 groups stood until its calls timed out, after 7 s, with a cycle through parts. It did not come again with the trace on, so its cause is not known.
+Those counts are from before large passes had their own allowance, which very probably gave up much of the gain. On two cores, one knot has since stood for 2.9 to 5.5 s in 6 of 15 runs, and in none of 15 just before. The allowance stays, since without it small cycles under the default budget stood for as long, and before either fix 12 of 29 groups stalled. To charge the probes too, but never into their overdraft, has not been tried.
 A table with more claims than a call has keys is still searched key by key.
 
 **Cost.** A large pass can be left to a sweep or to the next round. The key that a deadlock's report names for a call of over 64 keys need no longer be the lowest on which the two meet.

@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Passes of calls with over 1,000 keys have an allowance of their own. While that is spent, a probe leaves such a pass to a sweep or to the next round.
 
-**Cost.** Such calls still hold up one another's passes.
+**Cost.** Such calls still hold up one another's passes, and [knots of very large calls stall more often again](cycles-among-large-lockalls-stood-for-seconds.md).
 
 **Test.** `TestPassesOfLargeCallsHoldUpNoOtherCycle` in `lab/sim/world/starve_test.go`.

@@ -23,7 +23,7 @@ None of them breaks exclusion or a fence, and no fix has been tried for those in
 | 8070016001, 8070021944, 8070038471, 8070063735, 8070072323, 8073011007, 8073013758 | A call is refused as overload, with no fault that excuses it. | The fault is the checker's. These seeds tell owners that they read every request 20 ms late, and give a credit of one or two calls to a crowd that never ends. So the owner reports overload and the client sheds calls, as both should. The checker knows only faults as an excuse. | `TestNoSeedHasACallOfACrowdRefusedAsOverload` |
 | 4088001483, 2070081040 | A call yields to a shard that is well. | Its client has woken 20 ms before from a pause of seconds, in which the shard moved and its connection to the new owner was cut. It takes the shard for away while it dials. | `TestNoSeedHasAYieldToAShardThatIsWell` |
 
-These failed at the commit that is named, and have since taken another course. Their causes have not been fixed.
+These failed at the commit that is named, and have since taken another course. Their causes have not been fixed. Since `f8fc3c74` the simulator draws more for each heavy move, so every seed that has one has changed, and a seed that a test keeps for an old bug may no longer show it.
 
 | seed | commit | how it showed, and why |
 | --- | --- | --- |

@@ -1,9 +1,13 @@
 package chaos
 
 import (
+	"io"
+	"runtime"
 	"testing"
 
+	"rowlock/lab/cores"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func config(t *testing.T, nodes int) Config {
@@ -34,6 +38,25 @@ func TestRollingRestartAbortsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !r.Held() || r.Settled != 8_000_000 {
+		t.Error(r)
+	}
+}
+
+func TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	suite.Long(t)
+	if runtime.GOOS != "linux" || runtime.NumCPU() < 16 {
+		t.Skip("it needs Linux, and 16 cores")
+	}
+	sets, err := cores.Parse("0-15")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Flood{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Live: io.Discard}, Cores: cores.Union(sets)}.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Held() {
 		t.Error(r)
 	}
 }
