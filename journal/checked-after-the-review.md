@@ -329,7 +329,8 @@ A tester who wrote none of the code ran all 52 scenarios of the unchanged checke
 
 The checker's own rules excused 9,364 observations for P18 and 795 for P88, which were not traced. That tester's own scripts showed P15 and P28 broken, as known. P59's wall clock, P86 and P95 were not checked, and P64, P87, P89 and P92 to P94 only in part.
 
-FINAL
+After the last fix, another tester ran the 27 default scenarios on `fffc0d71`, and `rolls` as an upgrade from 0.1.0, with seeds 95000 to 95300: 2,547,965 transactions under 976 faults. No key was held twice, no fence fell, no setting was lost and no node crashed.
+P72 was reported 434 times, of which four could not be traced, and P13 five times, through nodes of 0.1.0. **P88 [broke once](bugs/kill-returned-early-when-the-owner-died.md).**
 
 Three testers attacked `840e251a` with loads and checks of their own, and eight more then attacked the fixes.
 

@@ -75,6 +75,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
+|  | [`rowlock kill` returned early when the owner died](kill-returned-early-when-the-owner-died.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
