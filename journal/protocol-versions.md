@@ -4,7 +4,7 @@
 - **Options.** One version for the whole cluster, which an operator raises in etcd; or a range that each process names to each peer.
 - **Choice.** Ranges, under one number for all that crosses between processes. A node checks the members before it joins.
 - **Deciding number.** None: only the second was built. With it, four nodes changed binaries under 26,000 transactions of both releases, in either direction, and every promise held.
-- **Status.** It stands, but no second version exists yet, so no code that keeps an old behaviour has ever run.
+- **Status.** The greeting and the refusal stand. The promise that a release works beside the one before [has been withdrawn](#one-version-at-a-time), so each range holds one version.
 
 *The code of what lost.* A cluster version was not built, so it has no commit.
 
@@ -45,3 +45,13 @@ The test of a rolling upgrade builds an earlier commit, and took three attempts:
 No container engine could be run here. A test runs each pod's command line in a user namespace, confined to the image's files, with a hosts file for DNS.
 Go keeps that file for 5 s, which stood in for a stale DNS by chance: a pod that came back at a new address took up to 5.6 s to become ready, and nobody lost a lock.
 A client with staler DNS than the coordinators' would lose some, so [the guide](../docs/operations.md#on-kubernetes) asks for a short time to live.
+
+## One version at a time
+
+Until ae9974d2 this tree and 0.1.0 both spoke version 6, and each told from missing fields what the other could not do. That cost code in the client, the owner, snapshots, moves and the coordinators,
+and an excuse in five places of the checker. It also left bugs that only 0.1.0 could have mended: [a lost setting](bugs/a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md),
+[aborts in a heavy move](bugs/a-heavy-move-to-0-1-0-granted-a-key-twice.md), and a key granted twice between two old nodes.
+
+So the rule changed: the version is 7, nothing older is spoken, and the upgrade is one full stop and a rebuild of Go clients. The number had to rise.
+Under 6 a node of 0.1.0 would still have joined, with nothing left to make up for it.
+The test of a rolling upgrade and its reversal went too. It is in `lab/chaos/upgrade_test.go` at ae9974d2.

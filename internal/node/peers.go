@@ -28,7 +28,7 @@ func (n *node) serveLease(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (n *node) receiveShard(r *http.Request) (none api.Receiver, err error) {
+func (n *node) receiveShard(r *http.Request) (none struct{}, err error) {
 	query := r.URL.Query()
 	a := n.agent.Load()
 	if a == nil || a.In.ID != query.Get("to") {
@@ -47,7 +47,7 @@ func (n *node) receiveShard(r *http.Request) (none api.Receiver, err error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), placement.CallLimit)
 	defer cancel()
-	return api.Receiver{CountsFromOpening: true}, a.Receive(ctx, shard, epoch, snapshot)
+	return none, a.Receive(ctx, shard, epoch, snapshot)
 }
 
 func (n *node) receiveLastLeases(r *http.Request) (none struct{}, err error) {

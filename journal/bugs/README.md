@@ -33,7 +33,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A dead client's last requests arrive late, and lengthen a cycle through it](a-dead-clients-late-requests-lengthen-a-cycle.md) |
 |  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
 |  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |
-|  | [A heavy move to a node of 0.1.0 granted a key twice](a-heavy-move-to-0-1-0-granted-a-key-twice.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A key that is given back and locked again counts twice](a-key-that-is-given-back-and-locked-again-counts-twice.md) |
 |  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
@@ -51,7 +50,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
-|  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
@@ -82,6 +80,13 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
 |  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
+
+## Ended by a changed rule
+
+| ids | what went wrong |
+| --- | --- |
+|  | [A heavy move to a node of 0.1.0 granted a key twice](a-heavy-move-to-0-1-0-granted-a-key-twice.md) |
+|  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 
 ## Fixed
 

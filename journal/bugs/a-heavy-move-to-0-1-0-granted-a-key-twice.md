@@ -1,6 +1,6 @@
 # A heavy move to a node of 0.1.0 granted a key twice
 
-Ids: none (found later). State: fixed, at a cost that is open.
+Ids: none (found later). State: the double grant was fixed. The aborts that this cost were ended by a changed rule, not fixed.
 
 **Found by** a tester of the running system.
 
@@ -12,6 +12,8 @@ Ids: none (found later). State: fixed, at a cost that is open.
 
 **Cost.** The answer has a new field. A heavy shard that needs longer is not drained to a node of 0.1.0 until it is lighter. If its node is stopped, and the move takes about a lease, its holders are aborted, as they are between nodes of 0.1.0.
 
-**Test.** `TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice` in `lab/chaos/upgrade_test.go`.
+**Test.** `TestAHeavyMoveToTheLastReleaseGrantsNoKeyTwice` in `lab/chaos/upgrade_test.go` at ae9974d2.
 
-**Still open.** A second tester showed those aborts with no fault, for ten million exact keys, while a newer node was free. To prefer that node has not been tried. That tester's trial renewed the leases until the snapshot was ready, and kept the holder in four runs of four. It came too late to be checked, and was not kept. `TestAStopAbortsNobodyThoughItsHeavyShardGoesToTheLastRelease` shows the aborts.
+**What stayed open.** A second tester showed those aborts with no fault, for ten million exact keys, while a newer node was free. To prefer that node has not been tried. That tester's trial renewed the leases until the snapshot was ready, and kept the holder in four runs of four. It came too late to be checked, and was not kept. `TestAStopAbortsNobodyThoughItsHeavyShardGoesToTheLastRelease` showed the aborts.
+
+**Changed rule.** [A release no longer runs beside an earlier one](../protocol-versions.md#one-version-at-a-time), so no shard moves to a node of 0.1.0. The field in the answer is gone, with both tests, and the sender of a heavy shard always vouches.

@@ -1,6 +1,6 @@
 # A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a reader of the code.
 
@@ -12,7 +12,9 @@ The late node then [brings its setting back](a-late-node-does-not-bring-lost-set
 **Fix.** None is possible outside 0.1.0. The command leaves nothing in etcd or in any folder, so the late node sees exactly the same whether or not it was given. If it was not, 70 is the last confirmed value and must come back. No rule can be right in both cases.
 The node logs each table that it brings back. It cannot happen once every node has been upgraded.
 
-**Cost.** None.
+**Changed rule.** [A release no longer runs beside an earlier one](../protocol-versions.md#one-version-at-a-time), so no node of 0.1.0 can confirm a setting in this cluster.
 
-**Test.** `TestASettingThatWasConfirmedThroughTheLastReleaseOutlivesALateNode` in `lab/chaos/upgrade_test.go` is expected to fail.
+**Cost.** The upgrade is a full stop.
+
+**Test.** `TestASettingThatWasConfirmedThroughTheLastReleaseOutlivesALateNode` showed it, and is in `lab/chaos/upgrade_test.go` at ae9974d2. `TestAnUnknownVersionGetsOneErrorAndCostsNoLock` covers the refusal.
 `TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile` in `internal/node/heal_test.go` covers this release.

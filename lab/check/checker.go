@@ -43,8 +43,6 @@ type Config struct {
 	// Moves is set if shards were handed over meanwhile. That is no fault, and excuses no wait. But a shard that moves is
 	// away for a moment, which is a reason to yield.
 	Moves bool
-	// OldOwners is set if some node ran version 0.1.0, which cannot take a grant back, nor tell which call a part is of.
-	OldOwners bool
 	// From is set if the events begin only RunUp before it. Earlier violations are then not counted.
 	From clock.Time
 	// List, if set, is given a line on each violation and each excused cycle, as it is found.

@@ -130,10 +130,8 @@ func (c *Checker) isGone(cl *claim, by clock.Time) bool {
 		return false
 	}
 	switch k.answer.Outcome {
-	case history.Conflict:
+	case history.Conflict, history.Limit:
 		return c.wasAnswered(k) || c.hasAnsweredSince(k, by)
-	case history.Limit:
-		return !c.config.OldOwners && c.wasAnswered(k) || c.hasAnsweredSince(k, by)
 	case history.Yield:
 		return c.ownerAnswered(k, period{k.asked, k.answer.At.Latest}) && c.wasAnswered(k) || c.hasAnsweredSince(k, by)
 	case history.Timeout, history.Unavailable:

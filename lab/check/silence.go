@@ -51,7 +51,7 @@ func (c *Checker) leaseOf(p *pulse) time.Duration {
 // mayBeSilent reports whether an owner can have kept t's locks during p, and by a given time, though it had not heard its client for the
 // default lease (rule 14). That takes a longer lease, and a death or faults that have by then outlasted a harmless break.
 //
-// The move of a heavy shard, or one through a node of 0.1.0, stretches any lease. That is the known issue of TestNorDoesAHeavyMoveWhoseLastMessageIsLate.
+// The move of a heavy shard stretches any lease. That is the known issue of TestNorDoesAHeavyMoveWhoseLastMessageIsLate.
 // A history does not show moves, and a node's fault can cause them. But the client itself must then have failed for that long.
 func (c *Checker) mayBeSilent(t *txn, p period, by clock.Time) bool {
 	pulse := c.pulses[t.source]
@@ -74,7 +74,7 @@ func (c *Checker) mayBeSilent(t *txn, p period, by clock.Time) bool {
 		return outlasts(own + nodes)
 	}
 	mayHaveMoved := nodes > 0 || c.config.Moves
-	return outlasts(own) && mayHaveMoved && (c.config.OldOwners || c.bulk.mayBeHeavySince(p.from.Add(-linger)))
+	return outlasts(own) && mayHaveMoved && c.bulk.mayBeHeavySince(p.from.Add(-linger))
 }
 
 // A bulk is an upper bound on the lock memory of any one shard: all that the running transactions have ever asked for.

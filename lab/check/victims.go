@@ -87,10 +87,10 @@ func (c *Checker) waitFor(t *txn, id history.TxnID, by clock.Time) (holder *txn,
 
 // possiblyOut is when k may have been on the cycle of a victim that was told by a given time.
 // By rule 13 that ends when it returns, though its owner may hear of that later.
-// A silent client is not asked, an owner of version 0.1.0 does not ask, and a caller of the public API is not its transaction's client.
+// A silent client is not asked, and a caller of the public API is not its transaction's client.
 func (c *Checker) possiblyOut(k *call, by clock.Time) period {
 	p := k.possiblyWaiting()
-	if k.answer != nil && k.answer.At.Latest < p.to && !c.config.OldOwners && k.txn.via == "" && !c.mayBeSilent(k.txn, p, by) {
+	if k.answer != nil && k.answer.At.Latest < p.to && k.txn.via == "" && !c.mayBeSilent(k.txn, p, by) {
 		p.to = k.answer.At.Latest
 	}
 	return p
@@ -141,7 +141,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 // possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
 // A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
 // But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another waits for the replacement
-// during the victim's wait. An owner of version 0.1.0 keeps that request for longer.
+// during the victim's wait.
 func (c *Checker) possiblyHeldDuring(cl *claim, k *call, wait period) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
@@ -150,9 +150,9 @@ func (c *Checker) possiblyHeldDuring(cl *claim, k *call, wait period) bool {
 		return false
 	case k.joined() && cl.together == k.together:
 		pins := func(o *call) bool {
-			return o != cl.call && o.holding == cl.holding && (c.config.OldOwners || c.mayStillWait(o, wait))
+			return o != cl.call && o.holding == cl.holding && c.mayStillWait(o, wait)
 		}
-		return (slices.ContainsFunc(*k.together, pins) || c.config.OldOwners && cl.overlapped) && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
+		return slices.ContainsFunc(*k.together, pins) && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
 	}
 	return cl.asked <= k.possiblyWaiting().to
 }

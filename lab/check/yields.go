@@ -98,9 +98,9 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 }
 
 // hadReturned reports whether an owner that asked could not have been told after some instant that w still waits.
-// Version 0.1.0 does not ask. And behind the public API in HTTP/1, which the traffic uses, a call that has failed for its caller can go on.
+// Behind the public API in HTTP/1, which the traffic uses, a call that has failed for its caller can go on.
 func (c *Checker) hadReturned(w *call, by clock.Time) bool {
-	return !c.config.OldOwners && w.txn.via == "" && w.answer != nil && w.answer.At.Latest < by
+	return w.txn.via == "" && w.answer != nil && w.answer.At.Latest < by
 }
 
 // wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.

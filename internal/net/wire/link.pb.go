@@ -1199,7 +1199,7 @@ type Hello struct {
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	LeaseNs    int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	WantRoutes bool   `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
-	// The client answers DOES_IT_WAIT. The calls of one that does not, as in version 0.1.0, are taken to wait.
+	// The client answers DOES_IT_WAIT. The calls of one that does not are taken to wait.
 	SaysItWaits   bool `protobuf:"varint,220,opt,name=says_it_waits,json=saysItWaits,proto3" json:"says_it_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -121,21 +121,21 @@ type Record struct {
 	Picks       []*Picks       `protobuf:"bytes,7,rep,name=picks,proto3" json:"picks,omitempty"`
 	LastId      uint64         `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	Settlement  bool           `protobuf:"varint,20,opt,name=settlement,proto3" json:"settlement,omitempty"`
-	// As in Place. Version 0.1.0 drops it.
+	// As in Place.
 	LetGo uint32 `protobuf:"varint,21,opt,name=let_go,json=letGo,proto3" json:"let_go,omitempty"`
-	// For how long its client had not been heard. Version 0.1.0 drops it.
+	// For how long its client had not been heard.
 	SilenceNs int64 `protobuf:"varint,30,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
-	// For how much longer it must not be a victim, since a sweep has passed it over. Version 0.1.0 drops it.
+	// For how much longer it must not be a victim, since a sweep has passed it over.
 	ProtectedNs int64 `protobuf:"varint,31,opt,name=protected_ns,json=protectedNs,proto3" json:"protected_ns,omitempty"`
-	// And for how much longer sweeps pass it over though it is back. Version 0.1.0 drops it.
+	// And for how much longer sweeps pass it over though it is back.
 	OutranksNs int64 `protobuf:"varint,32,opt,name=outranks_ns,json=outranksNs,proto3" json:"outranks_ns,omitempty"`
 	// The cycles to which those two apply, as in Sighting.members. With none, or with a 0, they apply to all.
 	PassedOverIn []uint64 `protobuf:"fixed64,33,rep,packed,name=passed_over_in,json=passedOverIn,proto3" json:"passed_over_in,omitempty"`
-	// Whose client it is, in the first record of each client, if that caller has drawn on a ration. Version 0.1.0 drops it.
+	// Whose client it is, in the first record of each client, if that caller has drawn on a ration.
 	Caller *string `protobuf:"bytes,50,opt,name=caller,proto3,oneof" json:"caller,omitempty"`
-	// Set if an operator has killed it. Version 0.1.0 drops it, and begins again when it is next told.
+	// Set if an operator has killed it.
 	Killing *Killing `protobuf:"bytes,60,opt,name=killing,proto3" json:"killing,omitempty"`
-	// The lease that its client has asked for, or 0 if that is not known. Version 0.1.0 drops it.
+	// The lease that its client has asked for, or 0 if that is not known.
 	LeaseNs       int64 `protobuf:"varint,34,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -290,7 +290,7 @@ func (x *Record) GetLeaseNs() int64 {
 	return 0
 }
 
-// Where the clients of a heavy shard stood once its owner had stopped renewing their trust in it. Version 0.1.0 neither sends nor takes it.
+// Where the clients of a heavy shard stood once its owner had stopped renewing their trust in it.
 type LastLeases struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the snapshot that it follows.

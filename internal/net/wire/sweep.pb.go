@@ -324,7 +324,7 @@ type Sighting struct {
 	PassedOver bool `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// In a check or a verdict: the waiter is to be the victim of a cycle on which another is passed over.
 	StandsIn bool `protobuf:"varint,5,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
-	// In a check: a hash of all the edges, stamps included, of the cycles that it is for. Version 0.1.0 leaves it 0.
+	// In a check: a hash of all the edges, stamps included, of the cycles that it is for.
 	Edges uint64 `protobuf:"fixed64,6,opt,name=edges,proto3" json:"edges,omitempty"`
 	// In a check, with passed_over: a hash of the members of its cycle.
 	Members uint64 `protobuf:"fixed64,7,opt,name=members,proto3" json:"members,omitempty"`

@@ -5,8 +5,8 @@ import "fmt"
 // The versions of the protocol that this build speaks. One number covers all that crosses between processes: the link,
 // the calls between nodes, a shard's snapshot, and the records in etcd. CONTRIBUTING.md says how to change any of those.
 const (
-	OldestVersion = 6
-	Version       = 6
+	OldestVersion = 7
+	Version       = 7
 )
 
 // Spoken is what this build says of itself to a peer.
@@ -20,7 +20,7 @@ func (v Versions) Agree(peer Versions) (uint8, error) {
 	if newest := min(v.Newest, peer.Newest); newest >= max(v.Oldest, peer.Oldest) {
 		return newest, nil
 	}
-	return 0, fmt.Errorf("one side speaks protocol version %v and the other version %v: upgrade the older, one release at a time", v, peer)
+	return 0, fmt.Errorf("one side speaks protocol version %v and the other version %v: upgrade the older. All nodes must stop for that, and Go clients must be rebuilt", v, peer)
 }
 
 func (v Versions) String() string {

@@ -108,25 +108,18 @@ func (c Client) Claim(ctx context.Context, addr string, r ClaimRequest) error {
 	return err
 }
 
-// Receiver is how a shard's next owner answers.
-type Receiver struct {
-	// CountsFromOpening says that no lease runs out there while the shard is staged. Release 0.1.0 does not say so.
-	CountsFromOpening bool `json:"counts_from_opening,omitempty"`
-}
-
 // HandOver gives the snapshot of a shard, frozen at epoch, to its next owner, and returns nil
 // once that may take over. With no snapshot it only asks whether the next owner is ready for one.
-func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) (r Receiver, _ error) {
+func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) error {
 	step := "stage"
 	if snapshot == nil {
 		step = "offer"
 	}
 	path := fmt.Sprintf("/v1/handover/%s?shard=%d&epoch=%d&to=%s", step, shard, epoch, url.QueryEscape(to.ID))
-	err := c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &r)
-	return r, err
+	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &struct{}{})
 }
 
-// SendLastLeases follows the HandOver of a heavy shard. A node of 0.1.0 does not know the path.
+// SendLastLeases follows the HandOver of a heavy shard.
 func (c Client) SendLastLeases(ctx context.Context, to record.Owner, last *wire.LastLeases) error {
 	encoded, err := last.MarshalVT()
 	if err != nil {

@@ -13,17 +13,17 @@ type Stats struct {
 	Leader      bool   `json:"leader"`      // it leads etcd
 	Controller  bool   `json:"controller"`  // it places shards
 
-	CutOff  bool   `json:"cut_off,omitempty"`  // it has joined, but etcd has not lately answered it; release 0.1.0 does not say
+	CutOff  bool   `json:"cut_off,omitempty"`  // it has joined, but etcd has not lately answered it
 	ClockID string `json:"clock_id,omitempty"` // another in each process, since the clock starts with that
 
-	Clock int64 `json:"clock,omitempty"` // its own, in nanoseconds, for Recover.Until; release 0.1.0 does not say
+	Clock int64 `json:"clock,omitempty"` // its own, in nanoseconds, for Recover.Until
 
 	Moves           uint64  `json:"moves"`             // shards that it handed over
 	LongestFreezeMs float64 `json:"longest_freeze_ms"` // the longest that one of them stood still here
 
 	Memory     int64 `json:"memory"` // lock memory in use, in bytes
 	PeakMemory int64 `json:"peak_memory"`
-	LockMemory int64 `json:"lock_memory,omitempty"` // the most that it may use; release 0.1.0 does not say
+	LockMemory int64 `json:"lock_memory,omitempty"` // the most that it may use
 	Txns       int   `json:"txns"`
 	Waiters    int   `json:"waiters"`
 	Outside    int   `json:"outside"` // of the waiters, those that have yet to be admitted to their table

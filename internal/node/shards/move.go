@@ -13,7 +13,6 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/node/api"
 	"rowlock/internal/node/renewal"
 )
 
@@ -24,7 +23,7 @@ const (
 	// freeze, and the swap and the opening must fit in what is left of it.
 	stageWithin = 500 * time.Millisecond
 	// maxLight is the most lock memory that moves in that time on a busy machine. A shard with more is heavy: it gets that time
-	// for each such amount, and its owner vouches for its locks meanwhile, if the receiver allows for that.
+	// for each such amount, and its owner vouches for its locks meanwhile.
 	maxLight = 2 << 20
 	// longestMove is half of what the systemd unit and the Kubernetes manifests give a node to stop.
 	longestMove = time.Minute
@@ -45,8 +44,7 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	}
 	a.awaitKills(shard)
 	memory, txns := a.sizeOf(shard)
-	receiver, err := a.offer(shard, s, memory, txns)
-	if err != nil {
+	if err := a.offer(shard, s, memory, txns); err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
@@ -57,7 +55,7 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 		}
 	}
 	began := time.Now()
-	if err := a.freezeAndSend(shard, s, memory, receiver); err != nil {
+	if err := a.freezeAndSend(shard, s, memory); err != nil {
 		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "lock_memory", memory, "why", err)
 		return nil
 	}
@@ -90,20 +88,19 @@ func (a *Agent) sizeOf(shard int) (memory int64, txns int) {
 }
 
 // offer succeeds if the move is likely to succeed, and so worth a freeze.
-func (a *Agent) offer(shard int, s record.Shard, memory int64, txns int) (none api.Receiver, _ error) {
+func (a *Agent) offer(shard int, s record.Shard, memory int64, txns int) error {
 	if memory > maxMovable+txnAllowance*int64(txns) && !a.Stopping() {
-		return none, fmt.Errorf("its calls would wait for too long while its %d MiB of locks moved", memory>>20)
+		return fmt.Errorf("its calls would wait for too long while its %d MiB of locks moved", memory>>20)
 	}
 	if err := a.checkAbleToOpen(a.ctx, s.Epoch+1); err != nil {
-		return none, err
+		return err
 	}
 	return a.send(shard, s, nil, stageWithin)
 }
 
 // freezeAndSend ends the shard's epoch here, whatever it returns.
-func (a *Agent) freezeAndSend(shard int, s record.Shard, memory int64, to api.Receiver) error {
-	// Without vouching a long move costs the holders their locks. It is then worth a try only if they would lose them anyway.
-	heavy, within := memory > maxLight && (to.CountsFromOpening || a.Stopping()), stageWithin
+func (a *Agent) freezeAndSend(shard int, s record.Shard, memory int64) error {
+	heavy, within := memory > maxLight, stageWithin
 	if heavy {
 		within = min(stageWithin*time.Duration(1+memory/maxLight), longestMove)
 		a.heavyMoves.Add(1)
@@ -112,12 +109,11 @@ func (a *Agent) freezeAndSend(shard int, s record.Shard, memory int64, to api.Re
 	a.slots[shard].phase = frozen
 	defer a.Lease.Forget(shard)
 	defer a.Server.StopVouching(shard) // while the lease still covers the shard
-	snapshot, err := a.Server.Freeze(shard, heavy && to.CountsFromOpening)
+	snapshot, err := a.Server.Freeze(shard, heavy)
 	if err != nil {
 		return err
 	}
-	_, err = a.send(shard, s, snapshot, within)
-	return err
+	return a.send(shard, s, snapshot, within)
 }
 
 // sendLastLeases is not waited for, since the clients' leases are running out. It has one way to go, and the swap has several round trips.
@@ -133,7 +129,7 @@ func (a *Agent) sendLastLeases(to record.Owner, last *wire.LastLeases) {
 // MovingHeavy reports whether a shard is on its way that may take many seconds to arrive.
 func (a *Agent) MovingHeavy() bool { return a.heavyMoves.Load() > 0 }
 
-func (a *Agent) send(shard int, s record.Shard, snapshot []byte, within time.Duration) (api.Receiver, error) {
+func (a *Agent) send(shard int, s record.Shard, snapshot []byte, within time.Duration) error {
 	ctx, cancel := context.WithTimeout(a.ctx, within)
 	defer cancel()
 	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, snapshot)

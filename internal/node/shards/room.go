@@ -23,7 +23,7 @@ func (a *Agent) roomierThan(next record.Owner, slot *slot, memory int64) (_ reco
 	defer cancel()
 	first, stop := context.WithTimeout(ctx, stageWithin)
 	defer stop()
-	if stats, err := a.Peers.Stats(first, next.Addr); err != nil || stats.LockMemory == 0 || hasRoom(stats, memory) {
+	if stats, err := a.Peers.Stats(first, next.Addr); err != nil || hasRoom(stats, memory) {
 		return next, false
 	}
 	list, _ := placement.ReadMemberList(ctx, a.In.Store()) // without it, next is tried
