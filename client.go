@@ -2,11 +2,8 @@ package rowlock
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +25,7 @@ type Client struct {
 
 // Dial connects to a cluster through any of the seeds, each the host:port of a node. It learns where the shards
 // are from the first that answers. It fails with ErrUnavailable once all have failed. From then on it follows only nodes
-// with that cluster's id, or with the id that "rowlock recover" has given it.
+// with that cluster's id, or with a new id that "rowlock recover" has given it, unless WithCluster pins the id.
 func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) {
 	o := options{lease: holder.DefaultLease}
 	for _, opt := range opts {
@@ -84,68 +81,4 @@ func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
 		opt(t)
 	}
 	return t
-}
-
-// A failed attempt waits this long for its release, which is longer than a busy owner takes. A shard that is away gets it in the background.
-const releasePatience = 250 * time.Millisecond
-
-// Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted
-// or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
-// the keys locked so far, so it does not lose every deadlock. A victim that had to queue for the locks it got
-// is likely one of a crowd, and pauses longer: up to 2 s.
-//
-// The transaction may yield (see WithYield). If f fails with ErrYield, Run releases, waits holding nothing until the
-// obstacle has gone, and calls f again. That wait counts as a call for locks under WithLockTimeout.
-//
-// Once f has returned nil it may have committed, so it is never called again. Run then returns what Release does.
-func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
-	t := c.begin(true, opts)
-	var backoff holder.Backoff
-	for {
-		err := attempt(ctx, t, f)
-		var pause time.Duration
-		switch {
-		case err == nil:
-			return t.Release(ctx)
-		case !retryable(err):
-			return err
-		case errors.Is(err, ErrDeadlock):
-			pause = backoff.AfterDeadlock(time.Duration(t.waited.Load()))
-		case !errors.Is(err, ErrYield):
-			pause = backoff.AfterOutage()
-		}
-		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(t)))
-		if ended := t.awaitTurn(ctx, pause); ended != nil {
-			return fmt.Errorf("%w, after: %w", ended, err)
-		}
-	}
-}
-
-// awaitTurn holds back a retry that has made no call: for up to pause, and until what the last attempt gave way to has gone.
-func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
-	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state.Awaits() {
-		return err
-	}
-	_, err := t.Lock(ctx, 0, Exclusive) // a call for no keys only waits
-	return err
-}
-
-// attempt releases t unless f succeeds.
-func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) error {
-	succeeded := false
-	defer func() {
-		if !succeeded {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releasePatience)
-			defer cancel()
-			_ = t.Release(ctx) // f's own error says more
-		}
-	}()
-	err := f(ctx, t)
-	succeeded = err == nil
-	return err
-}
-
-func retryable(err error) bool {
-	return !errors.Is(err, holder.ErrClosed) &&
-		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrYield))
 }

@@ -29,12 +29,15 @@ type options struct {
 // Whatever the lease, no owner is trusted for longer than the cluster's own, 0.5 s by default. After that a transaction is in doubt: see Txn.Err.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
-// WithCluster makes the client ignore any seed that is not a node of the cluster with this name, the nodes' --cluster.
-// Without it, a wrong seed that answers first decides which cluster the client locks in.
+// WithCluster makes the client ignore any node that is not of this cluster. Without it, a wrong seed that answers first
+// decides which cluster the client locks in.
 //
-// It is off by default because only the caller knows the name. Give it wherever more than one cluster can be reached. It gains
-// safety, so there is no figure. journal/named-coordinators.md tells why clusters have names; none is about this option.
-func WithCluster(name string) Option { return func(o *options) { o.cluster = name } }
+// It takes a name, the nodes' --cluster, or a whole id as "rowlock status" shows it, such as "ledger/7KQ2M4XWZ5RB". An id also keeps out
+// a second cluster of the same name. The client then follows to no other id, not even after a recovery that has changed it.
+//
+// It is off by default because only the caller knows the cluster. Give it wherever more than one can be reached. It gains
+// safety, so there is no figure (journal/pinning-the-cluster.md).
+func WithCluster(nameOrID string) Option { return func(o *options) { o.cluster = nameOrID } }
 
 // WithTLS makes the client connect with TLS. Unless config names a server, each node's host must be in its certificate.
 // A nil config is the default one, as in crypto/tls.

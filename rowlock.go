@@ -103,6 +103,9 @@ type Grant struct {
 	// refusing a smaller one, and accepts the write only while that stamp is still there.
 	// On a sharded table, use FenceOf.
 	Fence int64
+	// Cluster is the id of the cluster that made the grant, and is empty for a call of no keys. Two clusters know nothing of
+	// each other's locks and fences, so storage should accept those of one id only.
+	Cluster string
 	// Ranges are those that the transaction now holds in the table in the writing modes: the lowest 16.
 	Ranges []Range
 	// RangeModes has the mode of each of Ranges: NoKeyUpdate or Exclusive.

@@ -135,7 +135,7 @@ func (t *Txn) grant(table Table, g *holder.Grant) Grant {
 		t.waited.Add(int64(g.Waited))
 	}
 	return Grant{
-		Fence: g.Fence, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
+		Fence: g.Fence, Cluster: g.Cluster, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
 		table: table, shards: t.driver.Shards(), fences: g.Fences,
 	}
 }
@@ -262,8 +262,13 @@ func (t *Txn) Validate(ctx context.Context) error {
 // If ctx ends first, releasing goes on in the background. It returns ErrAborted if the transaction had been aborted
 // or had lost a lock. Only a deadlock's victim that still has its locks gets nil. Calling it again is harmless.
 func (t *Txn) Release(ctx context.Context) error {
+	return t.release(ctx, 0)
+}
+
+// release waits for no longer than timeout, unless that is 0.
+func (t *Txn) release(ctx context.Context, timeout time.Duration) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRelease()
-	return t.driver.Do(ctx, &t.state, call)
+	return t.driver.DoWithin(ctx, &t.state, call, timeout)
 }

@@ -70,9 +70,9 @@ func Retry(ctx context.Context, c Client, o Options, attempt func(Txn) error) er
 	}
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, 100*time.Millisecond) {
 		txn := c.Begin(o)
-		err := cmp.Or(attempt(txn), txn.Release(ctx))
+		err, released := attempt(txn), txn.Release(ctx)
 		if !errors.Is(err, rowlock.ErrDeadlock) || !Sleep(ctx, rand.N(backoff)) {
-			return err
+			return cmp.Or(err, released) // an attempt that has succeeded is not repeated, whatever its release says
 		}
 	}
 }

@@ -257,6 +257,7 @@ func (h *Holder) granted(r *request, reply *wire.Reply) (whole bool) {
 	br, c, p, t := r.branch, r.call, r.part, r.branch.txn
 	p.answer = answer{recordID: reply.RecordId, fence: reply.Fence, locked: reply.Locked, entries: int(reply.Entries), picked: slices.Clone(reply.Picked)}
 	p.answer.ranges, p.answer.modes, _ = br.unpackRanges(reply)
+	p.ask.Cluster = h.cluster
 	p.ask.Waited += time.Duration(reply.WaitedNs)
 	if p.ask.table.IsSharded() {
 		br.noteEntries(p.ask.table, p.answer.entries)

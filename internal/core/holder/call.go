@@ -67,6 +67,7 @@ type Request struct {
 
 // A Grant is the outcome of one Request.
 type Grant struct {
+	Cluster    string // the id of the one that gave the fences
 	Fence      int64
 	Fences     map[int]int64 // by shard, for a sharded table
 	Ranges     []keyspace.Range

@@ -165,8 +165,8 @@ func (h *Holder) welcome(r *wire.Reply) error {
 	switch {
 	case r.Kind != wire.Kind_WELCOME || shards < 1 || shards > keyspace.MaxShards:
 		return errors.New("the node's welcome makes no sense")
-	case h.config.Cluster != "" && !strings.HasPrefix(r.Cluster.Id, h.config.Cluster+"/"):
-		return fmt.Errorf("the node belongs to the cluster %s, and the client is for %q", r.Cluster.Id, h.config.Cluster)
+	case h.config.Cluster != "" && !strings.HasPrefix(r.Cluster.Id+"/", h.config.Cluster+"/"): // a name, or a whole id
+		return fmt.Errorf("the node belongs to the cluster %s, and the client is for %q: correct the seeds, or WithCluster", r.Cluster.Id, h.config.Cluster)
 	case len(h.shards) == 0:
 		h.join(r.Cluster.Id, shards)
 	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.shards):

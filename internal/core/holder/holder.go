@@ -45,7 +45,7 @@ type Env interface {
 type Config struct {
 	Token            []byte // wire.TokenLen secret bytes
 	Seeds            []string
-	Cluster          string // the name that its cluster must have; if empty, that of the first seed to answer
+	Cluster          string // the name or the id that its cluster must have; if empty, that of the first seed to answer
 	Lease            time.Duration
 	Slice            int  // unless 0, how many calls one step may fail; the simulator narrows it
 	StepsAsideAtOnce bool // for the simulator, where hardly a call would reach maxGiveWays

@@ -1,0 +1,110 @@
+package rowlock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+)
+
+// How long Run waits for a release, whatever its context says. A shard that is away for longer gets it in the background.
+const (
+	releaseAfterFailure = 250 * time.Millisecond // longer than a busy owner takes
+	releaseAfterSuccess = 3 * time.Second        // longer than a failover, and than any doubt under the default lease
+)
+
+// Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted
+// or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
+// the keys locked so far, so it does not lose every deadlock. A victim that had to queue for the locks it got
+// is likely one of a crowd, and pauses longer: up to 2 s.
+//
+// The transaction may yield (see WithYield). If f fails with ErrYield, Run releases, waits holding nothing until the
+// obstacle has gone, and calls f again. That wait counts as a call for locks under WithLockTimeout.
+//
+// Once f has returned nil it may have committed, so it is never called again. Run then releases even if ctx has ended,
+// waits up to 3 s for that, and returns nil or a *ReleaseError. Any other error means that f has not returned nil.
+// If f fails with the ReleaseError of a nested Run, Run returns that, and does not call f again either.
+func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
+	t := c.begin(true, opts)
+	var backoff holder.Backoff
+	for {
+		err := attempt(ctx, t, f)
+		var pause time.Duration
+		switch {
+		case err == nil:
+			return t.releaseCommitted()
+		case !retryable(err):
+			return err
+		case errors.Is(err, ErrDeadlock):
+			pause = backoff.AfterDeadlock(time.Duration(t.waited.Load()))
+		case !errors.Is(err, ErrYield):
+			pause = backoff.AfterOutage()
+		}
+		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(t)))
+		if ended := t.awaitTurn(ctx, pause); ended != nil {
+			return fmt.Errorf("%w, after: %w", ended, err)
+		}
+	}
+}
+
+// awaitTurn holds back a retry that has made no call: for up to pause, and until what the last attempt gave way to has gone.
+func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
+	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state.Awaits() {
+		return err
+	}
+	_, err := t.Lock(ctx, 0, Exclusive) // a call for no keys only waits
+	return err
+}
+
+// attempt releases t unless f succeeds.
+func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) error {
+	succeeded := false
+	defer func() {
+		if !succeeded {
+			_ = t.release(context.Background(), releaseAfterFailure) // f's own error says more
+		}
+	}()
+	err := f(ctx, t)
+	succeeded = err == nil
+	return err
+}
+
+func (t *Txn) releaseCommitted() error {
+	switch err := t.release(context.Background(), releaseAfterSuccess); err {
+	case nil:
+		return nil
+	case context.DeadlineExceeded:
+		return &ReleaseError{errUnconfirmed}
+	default:
+		return &ReleaseError{err}
+	}
+}
+
+var errUnconfirmed = fmt.Errorf("%w: an owner has not confirmed the release within %v", ErrUnavailable, releaseAfterSuccess)
+
+// A ReleaseError from [Client.Run] says that the function returned nil, and then Err went wrong.
+// The work may have committed, so do not repeat it, and do not report it as failed.
+//
+// Under errors.Is it is ErrAborted if locks had been lost before the release, and never anything else.
+// So look for it with errors.As before you retry after ErrAborted.
+type ReleaseError struct{ Err error }
+
+func (e *ReleaseError) Error() string {
+	return fmt.Sprintf("rowlock: the function has succeeded, so do not repeat it, but its release has failed: %v", e.Err)
+}
+
+// Is stands in for Unwrap, by which the error would pass for a timeout or an outage, and invite a retry.
+func (e *ReleaseError) Is(target error) bool {
+	return target == ErrAborted && errors.Is(e.Err, ErrAborted)
+}
+
+func retryable(err error) bool {
+	_, committed := errors.AsType[*ReleaseError](err)
+	return !committed && !errors.Is(err, holder.ErrClosed) &&
+		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrYield))
+}
