@@ -46,6 +46,9 @@ func (m Mode) Against() []Mode { return Modes[modes[m].against.Index():] }
 // Conflicts reports whether two transactions cannot hold one key in modes m and o.
 func (m Mode) Conflicts(o Mode) bool { return o >= modes[m].against }
 
+// Covers reports whether a lock in mode m does for one in mode o: it conflicts with all that o does.
+func (m Mode) Covers(o Mode) bool { return m >= o }
+
 // Writes reports whether only one transaction at a time can hold a key in mode m. Such keys can be coarsened.
 func (m Mode) Writes() bool { return m.Conflicts(m) }
 

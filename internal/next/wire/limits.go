@@ -1,0 +1,53 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
+const (
+	MaxKeyBytes = 16 << 10 // the packed keys of one request: 2,000 integers, or 15 of the longest
+	MaxRequest  = MaxKeyBytes + 1<<10
+	MaxReply    = 4 << 20 // the routes of 4,096 shards, with long host names
+	MaxLabel    = 128     // it is sent with every call
+	TokenLen    = 16      // too many to guess
+)
+
+const (
+	// MaxTables is how many tables one transaction may use in one shard. It bounds the time that a release or a rollback takes.
+	MaxTables = 4096
+	// MaxWaiting is how many calls one transaction may have waiting in one shard.
+	MaxWaiting = 1 << 16
+	// MaxResumed is how many transactions one RESUME lists. Each takes up to ten bytes.
+	MaxResumed = 1024
+	// ShownRanges is how many of a transaction's ranges a grant lists.
+	ShownRanges = 16
+)
+
+// A call steps aside for a long holder, or for a range that was asked for, only so many times. Otherwise it could starve.
+// Past the second number it is firm: its parts are no longer recalled, and count as held.
+const RetreatsForLongHolders, RetreatsForRanges = 3, 16
+
+// A fence is the shard's epoch above a count of its grants, so it rises across owners with no disk or clock.
+const (
+	FenceCountBits = 43                         // three months at a million grants a second in one shard, which leaves a million epochs
+	MaxEpoch       = 1<<(63-FenceCountBits) - 1 // the last whose fences fit an int64
+)
+
+// CallCost is what a request costs beside its keys. An owner spends as long on a short call as on so many bytes of a long one.
+const CallCost = 1 << 10
+
+// Cost returns the credit that r spends.
+func (r *Request) Cost() uint64 {
+	if len(r.Keys) == 0 {
+		return 0
+	}
+	return CallCost + uint64(len(r.Keys))
+}
+
+// ClientID returns the public id of the client that knows token.
+func ClientID(token []byte) uint64 {
+	sum := sha256.Sum256(token)
+	return binary.BigEndian.Uint64(sum[:])
+}
