@@ -42,10 +42,9 @@ import (
 	"rowlock/internal/node/discovery"
 	"rowlock/internal/node/gateway"
 	"rowlock/internal/node/renewal"
-	"rowlock/internal/node/server"
 	"rowlock/internal/node/shards"
-	"rowlock/internal/node/sweeper"
 	"rowlock/internal/notify"
+	"rowlock/internal/selected/server"
 )
 
 var errRecovered = errors.New("its cluster has been recovered under a new ID")
@@ -61,7 +60,7 @@ type node struct {
 	greeter     *discovery.Greeter
 	reservation bootstrap.Reservation
 	lease       *renewal.Renewer
-	sweeper     *sweeper.Sweeper
+	detector    *detector
 	tasks       sync.WaitGroup
 	restart     context.CancelCauseFunc
 	backupUsed  bool // its cluster was founded from the backup in its folder; only save touches this
@@ -165,7 +164,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	n.greeter.Supervisor = n.supervisor
 	n.epochs.sawOnDisk(disk.Checkpoint, saved.Earlier)
 	n.earlier = append(slices.Concat(earlier, saved.Earlier), disk.Checkpoint)
-	n.sweeper = sweeper.New(sweeper.Config{Addr: n.self.Addr, Peers: n.network.peers, Server: n.server.Load, Owners: n.owners})
+	n.detector = n.newDetector()
 
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
 	n.restart = end
@@ -223,7 +222,7 @@ func (n *node) run(ctx context.Context) error {
 	n.server.Store(srv)
 	n.tasks.Go(func() { n.lease.TellServer(ctx, srv, n.log) })
 	n.tasks.Go(func() { n.measureLoads(ctx, srv) })
-	n.tasks.Go(func() { n.sweeper.Run(ctx) })
+	n.tasks.Go(func() { n.detector.Run(ctx) })
 
 	for {
 		if err := n.runIncarnation(ctx, srv, cluster); err != nil {
@@ -265,16 +264,6 @@ func (n *node) lastMap() (record.Cluster, *placement.Map) {
 	}
 	m, _ := in.View.Map()
 	return in.Cluster(), m
-}
-
-// owners lists the addresses of the nodes that have shards, in an order that all agree on.
-func (n *node) owners() []string {
-	in := n.incarnation()
-	if in == nil {
-		return nil
-	}
-	m, _ := in.View.Map()
-	return m.OwnerAddrs()
 }
 
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }

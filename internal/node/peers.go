@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"rowlock/internal/cluster/placement"
-	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 )
 
@@ -48,44 +47,4 @@ func (n *node) receiveShard(r *http.Request) (none struct{}, err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), placement.CallLimit)
 	defer cancel()
 	return none, a.Receive(ctx, shard, epoch, snapshot)
-}
-
-func (n *node) receiveLastLeases(r *http.Request) (none struct{}, err error) {
-	a := n.agent.Load()
-	if a == nil || a.In.ID != r.URL.Query().Get("to") {
-		return none, errors.New("the move is for another incarnation")
-	}
-	var last wire.LastLeases
-	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxPeerRequest))
-	if err == nil {
-		err = last.UnmarshalVT(body)
-	}
-	if err == nil && int64(last.Shard) >= int64(a.In.Cluster().Shards) {
-		err = errors.New("no such shard")
-	}
-	if err != nil {
-		return none, api.Invalid(err)
-	}
-	a.Server.StageLeases(&last)
-	return none, nil
-}
-
-func (n *node) sweepSoon(*http.Request) (none struct{}, err error) {
-	if n.incarnation() == nil {
-		return none, api.ErrNotJoined
-	}
-	n.sweeper.SweepSoon()
-	return none, nil
-}
-
-func (n *node) sweepStep(r *http.Request) ([]byte, error) {
-	var request wire.SweepRequest
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxPeerRequest))
-	if err == nil {
-		err = request.UnmarshalVT(body)
-	}
-	if err != nil {
-		return nil, api.Invalid(err)
-	}
-	return n.sweeper.Step(r.Context(), &request).MarshalVT()
 }

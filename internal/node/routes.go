@@ -73,9 +73,7 @@ func (n *node) routes() *http.ServeMux {
 		return none, commands.Adopt(ctx, first)
 	}))
 	mux.Handle("POST /v1/handover/{step}", answer(n.receiveShard))
-	mux.Handle("POST /v1/node/last-leases", answer(n.receiveLastLeases))
-	mux.Handle("POST /v1/node/sweep", answer(n.sweepSoon))
-	mux.Handle("POST /v1/node/sweep/step", answer(n.sweepStep))
+	n.mountCore(mux)
 	mux.Handle("POST /v1/node/kill", accept(inspector.KillHere))
 	mux.HandleFunc("GET /v1/node/report/{parts}", func(w http.ResponseWriter, r *http.Request) {
 		query(func(ctx context.Context, q api.Query) (api.Report, error) {

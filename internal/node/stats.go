@@ -19,7 +19,7 @@ import (
 	"rowlock/internal/node/gctune"
 	"rowlock/internal/node/metrics"
 	"rowlock/internal/node/renewal"
-	"rowlock/internal/node/server"
+	"rowlock/internal/selected/server"
 )
 
 // What a node says of itself.

@@ -26,10 +26,10 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/sync/singleflight"
 
-	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
-	"rowlock/internal/node/server"
+	"rowlock/internal/selected/owner"
+	"rowlock/internal/selected/server"
 )
 
 // A Node is what the lock server does not know about its node.

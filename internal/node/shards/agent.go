@@ -13,10 +13,10 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/renewal"
-	"rowlock/internal/node/server"
+	"rowlock/internal/selected/owner"
+	"rowlock/internal/selected/server"
 )
 
 // Config is what an Agent needs from its node.
@@ -177,18 +177,18 @@ func (a *Agent) ForgetHeard() {
 	}
 }
 
-func limits(tables record.Tables) func(keyspace.Table) locktable.Limits {
-	of := func(table string) locktable.Limits {
+func limits(tables record.Tables) func(keyspace.Table) owner.Limits {
+	of := func(table string) owner.Limits {
 		s := tables.Of(table)
-		return locktable.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps}
+		return owner.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps}
 	}
-	fallback, special := of(record.Default), map[keyspace.Table]locktable.Limits{}
+	fallback, special := of(record.Default), map[keyspace.Table]owner.Limits{}
 	for name := range tables {
 		if table, err := keyspace.ParseTable(name); err == nil {
 			special[table] = of(name)
 		}
 	}
-	return func(table keyspace.Table) locktable.Limits {
+	return func(table keyspace.Table) owner.Limits {
 		if l, ok := special[table]; ok {
 			return l
 		}

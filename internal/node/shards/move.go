@@ -3,16 +3,12 @@ package shards
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/core/owner"
-	"rowlock/internal/net/wire"
 	"rowlock/internal/node/renewal"
 )
 
@@ -22,16 +18,6 @@ const (
 	// stageWithin bounds the wait for the receiver, at a third of a client's lease. That is not renewed during a
 	// freeze, and the swap and the opening must fit in what is left of it.
 	stageWithin = 500 * time.Millisecond
-	// maxLight is the most lock memory that moves in that time on a busy machine. A shard with more is heavy: it gets that time
-	// for each such amount, and its owner vouches for its locks meanwhile.
-	maxLight = 2 << 20
-	// longestMove is half of what the systemd unit and the Kubernetes manifests give a node to stop.
-	longestMove = time.Minute
-	// maxMovable is the most that is worth keeping a shard's calls waiting for. Coarsening keeps shards
-	// far below it. A larger one waits until it is smaller, unless its node is stopping.
-	maxMovable = 8 << 20
-	// txnAllowance of each transaction's charge does not count towards that. Release 0.1.0 charged so much less, and moved the same transactions.
-	txnAllowance = 560
 )
 
 // handOver is the sender's half of a move.
@@ -42,9 +28,8 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	case <-a.ctx.Done():
 		return a.ctx.Err()
 	}
-	a.awaitKills(shard)
-	memory, txns := a.sizeOf(shard)
-	if err := a.offer(shard, s, memory, txns); err != nil {
+	memory, err := a.offer(shard, s)
+	if err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
@@ -54,28 +39,20 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 			return a.apply(placement.Propose(shard, s, to))
 		}
 	}
-	began := time.Now()
-	if err := a.freezeAndSend(shard, s, memory); err != nil {
+	frozenAt, err := a.transfer(shard, s, memory)
+	switch {
+	case err != nil && a.slots[shard].phase != frozen:
+		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
+		return a.apply(placement.Propose(shard, s, record.Owner{}))
+	case err != nil:
 		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "lock_memory", memory, "why", err)
 		return nil
-	}
-	if last := a.Server.LastLeases(shard); last != nil {
-		go a.sendLastLeases(s.Next, last)
 	}
 	if err := a.apply(placement.HandOver(shard, s, s.Next)); err != nil {
 		return err
 	}
-	a.Moves.note(time.Since(began))
+	a.Moves.note(time.Since(frozenAt))
 	return nil
-}
-
-// awaitKills lets the kills finish that a move would prolong. It has a limit, or one kill after another could keep a node from stopping.
-func (a *Agent) awaitKills(shard int) {
-	ctx, cancel := context.WithTimeout(a.ctx, owner.LongestKillWait)
-	defer cancel()
-	for ctx.Err() == nil && a.Server.FinishesKill(shard) {
-		clock.Sleep(ctx, retryAfter)
-	}
 }
 
 func (a *Agent) sizeOf(shard int) (memory int64, txns int) {
@@ -87,43 +64,15 @@ func (a *Agent) sizeOf(shard int) (memory int64, txns int) {
 	return 0, 0
 }
 
-// offer succeeds if the move is likely to succeed, and so worth a freeze.
-func (a *Agent) offer(shard int, s record.Shard, memory int64, txns int) error {
-	if memory > maxMovable+txnAllowance*int64(txns) && !a.Stopping() {
-		return fmt.Errorf("its calls would wait for too long while its %d MiB of locks moved", memory>>20)
+// offer succeeds if the move is likely to succeed, and so worth a freeze. It returns the shard's lock memory.
+func (a *Agent) offer(shard int, s record.Shard) (memory int64, err error) {
+	if memory, err = a.checkMovable(shard); err != nil {
+		return 0, err
 	}
 	if err := a.checkAbleToOpen(a.ctx, s.Epoch+1); err != nil {
-		return err
+		return 0, err
 	}
-	return a.send(shard, s, nil, stageWithin)
-}
-
-// freezeAndSend ends the shard's epoch here, whatever it returns.
-func (a *Agent) freezeAndSend(shard int, s record.Shard, memory int64) error {
-	heavy, within := memory > maxLight, stageWithin
-	if heavy {
-		within = min(stageWithin*time.Duration(1+memory/maxLight), longestMove)
-		a.heavyMoves.Add(1)
-		defer a.heavyMoves.Add(-1)
-	}
-	a.slots[shard].phase = frozen
-	defer a.Lease.Forget(shard)
-	defer a.Server.StopVouching(shard) // while the lease still covers the shard
-	snapshot, err := a.Server.Freeze(shard, heavy)
-	if err != nil {
-		return err
-	}
-	return a.send(shard, s, snapshot, within)
-}
-
-// sendLastLeases is not waited for, since the clients' leases are running out. It has one way to go, and the swap has several round trips.
-// If it loses that race, the receiver goes by the snapshot, which is safe.
-func (a *Agent) sendLastLeases(to record.Owner, last *wire.LastLeases) {
-	ctx, cancel := context.WithTimeout(a.ctx, stageWithin)
-	defer cancel()
-	if err := a.Peers.SendLastLeases(ctx, to, last); err != nil {
-		a.Log.Debug("a heavy shard's receiver was not told its clients' leases", "shard", last.Shard, "to", to.Name, "err", err)
-	}
+	return memory, a.send(shard, s, nil, stageWithin)
 }
 
 // MovingHeavy reports whether a shard is on its way that may take many seconds to arrive.
@@ -187,12 +136,7 @@ func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot [
 		}
 		return a.checkAbleToOpen(ctx, epoch+1)
 	}
-	a.drop(shard)
-	if err := a.Server.Stage(snapshot); err != nil {
-		return err
-	}
-	a.slots[shard].phase, a.slots[shard].epoch = staged, epoch
-	return nil
+	return a.take(shard, epoch, snapshot)
 }
 
 // MoveStats counts the shards that a node has handed over, in all its incarnations.

@@ -1,3 +1,5 @@
+//go:build !next
+
 // Package sweeper gives a deadlock.Sweep its connections and its clock. A sweep collects the wait-for graph from all owners
 // and chooses the victims in one place. It is for the cycles that probes find too slowly: see package deadlock.
 //
