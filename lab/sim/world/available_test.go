@@ -16,6 +16,7 @@ import (
 // That answer is 300 ms late, and the call's context ends meanwhile. It returns nil and the first key.
 // B then wants the third key, and A wants one of B's. By all that either has been told, there is no cycle.
 func TestLockAvailableHoldsNoKeyThatItDidNotReturn(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	shards := d.apart(3)
 	keys := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
@@ -51,6 +52,7 @@ func TestLockAvailableHoldsNoKeyThatItDidNotReturn(t *testing.T) {
 // LockAvailable returns the first keys that are free, up to its limit, or fails. Here nobody holds or awaits any but the first,
 // the call has no deadline, and its transaction has made no other. So it must wait for the shard, as any first call does.
 func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.slowFailovers() // so that the pause is no failover; a failover that takes over 1.25 s has the same effect
 	shards := d.apart(3)
@@ -72,6 +74,7 @@ func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
 
 // A LockAvailable takes one key in its first round, and its next round waits for a paused shard. By rules 2 and 4 it holds up nobody meanwhile.
 func TestALockAvailableThatWaitsForAShardHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.slowFailovers()
 	shards := d.apart(3)
@@ -92,6 +95,7 @@ func TestALockAvailableThatWaitsForAShardHoldsNobodyUp(t *testing.T) {
 
 // It has given back its first key meanwhile. It takes that again if it is still free, and otherwise the next that is.
 func TestALockAvailableStartsOverWhenItsShardIsBack(t *testing.T) {
+	t.Parallel()
 	for _, rivalStays := range []bool{false, true} {
 		for _, awayFor := range []time.Duration{0, 500 * time.Millisecond} { // before the call begins
 			d := newBed(1, time.Millisecond)

@@ -12,6 +12,7 @@ import (
 
 // One client begins 1,000 transactions a second at a shard whose owner is lost.
 func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*bed, *Node){
 		"killed": func(d *bed, n *Node) { d.Crash(&n.Process, false) },
 		"paused": func(d *bed, n *Node) { d.Pause(&n.Process, time.Hour) },
@@ -52,6 +53,7 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 
 // Calls that stand in a queue get no reply, so only ticks move a backlog of them. Its owner is idle all the while.
 func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
+	t.Parallel()
 	for name, gap := range map[string]time.Duration{"a burst": time.Microsecond, "a stream": 200 * time.Microsecond} {
 		t.Run(name, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
@@ -97,6 +99,7 @@ func (d *bed) stream(c *Client, table int, length time.Duration, granted *[]time
 }
 
 func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	client, first := d.Clients[0], d.begin(d.Clients[0])
 	first.lock(0, keyspace.Exclusive, 0, ignore)
@@ -117,6 +120,7 @@ func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
 
 // Holders that come later go straight to the shard, so those in its backlog are passed for as long as they stay there.
 func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	client, holder := d.Clients[0], d.begin(d.Clients[0])
 	holder.MayYield = true
@@ -136,6 +140,7 @@ func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
 
 // An owner that was only silent announces nothing when it is back. Its backlog must be paced from then all the same.
 func TestABacklogIsPacedAfterAPauseToo(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.slowFailovers()
 	d.Pause(&d.Nodes[0].Process, 550*time.Millisecond)

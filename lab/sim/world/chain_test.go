@@ -13,6 +13,7 @@ import (
 
 // The clients run for 3 ms in every 33, as on a machine with far more work than cores.
 func TestAStarvedClientSpendsLessOnAChainAndStillHearsOfItsRing(t *testing.T) {
+	t.Parallel()
 	const n = 1000
 	d := newBed(1, time.Millisecond)
 	clients, members := d.Clients[:2], make([]*txn, n)

@@ -87,6 +87,7 @@ func (c *convoy) holdRows(table int, rows int64) *txn {
 }
 
 func TestBystandersDoNotFeelALongWait(t *testing.T) {
+	t.Parallel()
 	// Each sets up an obstacle, and returns its table and how to end it.
 	for name, obstruct := range map[string]func(*convoy) (int, func()){
 		"a settlement":   func(c *convoy) (int, func()) { return c.journal, c.holdRows(c.journal, 20_000).release },

@@ -22,6 +22,7 @@ func (o *overload) offer(clients []*Client, rate int, length time.Duration) (cou
 
 // Each has a share of less than one call. The owner can carry 2,500 transactions a second.
 func TestAThousandThinClientsAreNotRefusedWhileThereIsCapacity(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(1000)
 	o.Nodes[1].Cost = 100 * time.Microsecond
 	count := o.offer(o.Clients, 1800, overloadLasts)
@@ -33,6 +34,7 @@ func TestAThousandThinClientsAreNotRefusedWhileThereIsCapacity(t *testing.T) {
 
 // It needs 2,000 calls under way, and an equal share is ten.
 func TestABusyClientFarAwayIsNotHeldBackByIdleOnes(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(200)
 	far := o.Clients[1:2]
 	o.holdIdly()
@@ -47,6 +49,7 @@ func TestABusyClientFarAwayIsNotHeldBackByIdleOnes(t *testing.T) {
 }
 
 func TestAFloodFromOneClientDelaysAnotherByLittle(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(4)
 	o.Nodes[1].Cost = 100 * time.Microsecond
 	o.offer(o.Clients[:1], 10_000, overloadLasts)
@@ -61,6 +64,7 @@ func TestAFloodFromOneClientDelaysAnotherByLittle(t *testing.T) {
 
 // Either takes seconds to drain, beside a load that goes on.
 func TestABacklogThatShrinksIsNotRefused(t *testing.T) {
+	t.Parallel()
 	for name, pile := range map[string]func(*overload){
 		"a burst": func(o *overload) {
 			for i := range 5000 {
@@ -101,6 +105,7 @@ func (f *frames) Replied(_ *Node, _ *Client, r *wire.Reply) {
 }
 
 func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
+	t.Parallel()
 	f := &frames{bed: newBed(1, time.Millisecond)}
 	txn := f.begin(f.Clients[0])
 	for table := range 64 {
@@ -117,6 +122,7 @@ func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
 
 // The first key is held, so each call needs a later round, which may come to the overloaded owner with a key in hand.
 func TestAnOverloadNeverCutsALockAvailableShort(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(4)
 	o.Nodes[1].Cost = 100 * time.Microsecond
 	for range 30_000 {
@@ -145,6 +151,7 @@ func TestAnOverloadNeverCutsALockAvailableShort(t *testing.T) {
 
 // Each burst is 0.4 s of the owner's work, and they take two thirds of its time. Each keeps the links overloaded for a moment.
 func TestBurstsAreServedAgainAfterAnOverload(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(4)
 	o.Nodes[1].Cost = 100 * time.Microsecond
 	o.offer(o.Clients, 10_000, 2*time.Second)

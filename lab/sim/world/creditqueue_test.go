@@ -27,6 +27,7 @@ func newNarrow(lease time.Duration) (*overload, *Client) {
 
 // A call is granted while its connection is down, and withdrawn before its turn has come to be sent again.
 func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
+	t.Parallel()
 	o, c := newNarrow(holder.DefaultLease)
 	blocker := o.begin(o.Clients[0])
 	blocker.lock(o.slow, keyspace.Exclusive, -1, func(error) {})
@@ -50,6 +51,7 @@ func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
 }
 
 func TestAPausedClientDoesNotBlameTheOwnerForItsWaitInTheCreditQueue(t *testing.T) {
+	t.Parallel()
 	o, c := newNarrow(time.Minute)
 	var txns []*txn
 	for key := range 10 {
@@ -121,6 +123,7 @@ func (o *overload) lockAtOnce(t *txn, tables ...int) {
 
 // The calls that pile up while a connection is away for a second meet a link whose credit has been cut while a wake queue was let go.
 func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond} {
 		o := &overload{bed: newBed(1, roundTrip)}
 		o.slowFailovers() // or the pause below would be one
@@ -153,6 +156,7 @@ func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testin
 
 // The holders in the credit queue came after the shard was back, so one that has sat out its time in the backlog goes first.
 func TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain(t *testing.T) {
+	t.Parallel()
 	o, c := newNarrow(holder.DefaultLease)
 	holders := make([]*txn, 80)
 	o.Partition(c.Host, o.Nodes[1].Host, 3*time.Second)
@@ -184,6 +188,7 @@ func TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain(t *testing.T) {
 
 // Rule 12. The owner is not overloaded: the route is slow, and others have asked first for the one call of credit.
 func TestACycleEndsInTimeThoughItsClosingCallWaitsForCreditOnASlowRoute(t *testing.T) {
+	t.Parallel()
 	o, c := newNarrow(holder.DefaultLease)
 	a, b := o.begin(c), o.begin(c)
 	o.take(b, o.slow, 1)

@@ -14,6 +14,7 @@ import (
 // The answer to a rollback says that nothing is left in the shard. It is read after the owner's promise has ended, while a Release
 // waits for the doubt to be over.
 func TestARollbackThatEmptiesAShardInDoubtLeavesNoCallWaiting(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) { // what falls due during the pause comes in any order
 		d := newBed(seed, time.Millisecond)
 		client := d.Clients[0]
@@ -39,6 +40,7 @@ func TestARollbackThatEmptiesAShardInDoubtLeavesNoCallWaiting(t *testing.T) {
 // A transaction frees all that it has in a shard, and its client reads the answer only after a pause: in doubt, or so late that
 // it must ask again. Later that shard is lost. By rule 18 the transaction carries on, unless it has locked something there since.
 func TestAShardThatWasEmptiedInDoubtCanBeLost(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{0, 600 * time.Millisecond, 2500 * time.Millisecond} {
 		for variant := range uint64(8) { // it is also the seed, since what falls due during the pause comes in any order
 			unlocks, locksAgain := variant&1 != 0, variant&2 != 0
@@ -76,6 +78,7 @@ func TestAShardThatWasEmptiedInDoubtCanBeLost(t *testing.T) {
 
 // Whatever the call and wherever it goes, it waits for a lease and no longer. Until it is made, the transaction keeps its lock.
 func TestEveryCallGivesUpADoubtThatOutlastsTheLease(t *testing.T) {
+	t.Parallel()
 	const far, near, lease = 3, 4, 10 * time.Second
 	key := []keyspace.Key{keyspace.Int(2)}
 	for name, set := range map[string]func(*holder.Call, uint32) error{
@@ -112,6 +115,7 @@ func TestEveryCallGivesUpADoubtThatOutlastsTheLease(t *testing.T) {
 
 // Rule 17. Each doubt is shorter than the lease, though together they hold the call up for longer.
 func TestACallOutlastsShortBreaksToOneOwnerAfterAnother(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	x, tables, outcome := d.begin(d.Clients[0]), d.apart(9), errors.New("it has not returned")
 	for _, table := range tables {
@@ -130,6 +134,7 @@ func TestACallOutlastsShortBreaksToOneOwnerAfterAnother(t *testing.T) {
 
 // Each owner is trusted only for a moment after its answer, and a call needs all of them to be trusted at one instant.
 func TestACallEndsThoughItsOwnersAreInDoubtByTurns(t *testing.T) {
+	t.Parallel()
 	for roundTrip := 1020 * time.Millisecond; roundTrip <= 1200*time.Millisecond; roundTrip += 30 * time.Millisecond {
 		d := newBed(1, time.Millisecond)
 		client := d.AddClient(3 * time.Second)

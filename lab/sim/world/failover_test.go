@@ -35,6 +35,7 @@ func (d *bed) failovers() int {
 
 // Each seed strikes at another point between two renewals.
 func TestLostShardsAreBackInTime(t *testing.T) {
+	t.Parallel()
 	kill := func(d *bed, n *Node) { d.Crash(&n.Process, false) }
 	cutPower := func(d *bed, n *Node) { d.Crash(&n.Process, true) }
 	for _, c := range []struct {
@@ -77,6 +78,7 @@ func TestLostShardsAreBackInTime(t *testing.T) {
 }
 
 func TestShortTroubleAbortsNobody(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name       string
 		trouble    func(*bed)
@@ -109,6 +111,7 @@ func TestShortTroubleAbortsNobody(t *testing.T) {
 
 // No reply can be believed at the default lease, so the owner must take a longer one.
 func TestAClientFarAwayIsServed(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	far, granted := d.Clients[0], 0
 	d.Slow(far.Host, Everyone, 500*time.Millisecond, time.Hour)
@@ -131,6 +134,7 @@ func TestAClientFarAwayIsServed(t *testing.T) {
 // A kill takes back the locks of a client that is cut off, though that client's own lease is longer.
 // The shard's next promise then says nothing about them.
 func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	away := d.AddClient(time.Minute)
 	d.run(time.Second)
@@ -154,6 +158,7 @@ func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
 // Only the end of its lease breaks a cycle that a dead client is on, and the cycle may close as the shard opens.
 // Here the next owner has only the snapshot to go by.
 func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead, table := d.Clients[0], 0
 	d.begin(dead).lock(table, keyspace.Exclusive, 0, ignore)
@@ -174,6 +179,7 @@ func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 
 // The client is cut off before, during or after the move, and may have been renewed up to its last instant.
 func TestAHeavyMoveNeitherShortensNorLengthensALease(t *testing.T) {
+	t.Parallel()
 	const table, freezeAt, underWay = 0, 500 * time.Millisecond, 600 * time.Millisecond
 	for cut := 100 * time.Millisecond; cut <= freezeAt+underWay+200*time.Millisecond; cut += 100 * time.Millisecond {
 		d := newBed(1, time.Millisecond)
@@ -195,6 +201,7 @@ func TestAHeavyMoveNeitherShortensNorLengthensALease(t *testing.T) {
 }
 
 func TestFortyMovesInARowNeitherShortenALeaseNorAddUp(t *testing.T) {
+	t.Parallel()
 	const table = 0
 	d := newBed(1, time.Millisecond)
 	away := d.Clients[0]
@@ -217,6 +224,7 @@ func TestFortyMovesInARowNeitherShortenALeaseNorAddUp(t *testing.T) {
 
 // Rule 17. The snapshot, or the last word on leases, finds the client as silent as a dead one.
 func TestAPauseOfASecondCostsNoLockInAHeavyMove(t *testing.T) {
+	t.Parallel()
 	const table, freezeAt, underWay = 0, time.Second, 600 * time.Millisecond
 	for paused := 50 * time.Millisecond; paused <= freezeAt+underWay+100*time.Millisecond; paused += 110 * time.Millisecond {
 		d := newBed(1, time.Millisecond)
@@ -233,6 +241,7 @@ func TestAPauseOfASecondCostsNoLockInAHeavyMove(t *testing.T) {
 
 // The oracle excuses a call that fails while a recovery lasts, and none after it. So a recovery must end as its shards are back.
 func TestARecoveryLastsUntilItsShardsAreBack(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 4 * time.Second} {
 		d := newBed(1, time.Millisecond)
 		d.LoseQuorum(pause)
@@ -249,6 +258,7 @@ func TestARecoveryLastsUntilItsShardsAreBack(t *testing.T) {
 
 // So must a restart of the coordinators that holds up a failover.
 func TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 4 * time.Second} {
 		d := newBed(1, time.Millisecond)
 		d.LoseQuorum(pause)

@@ -55,6 +55,7 @@ func inTwoShardedTables(mode keyspace.Mode, keys int) []holder.Request {
 
 // Both tables have keys in the shard of the first part. Nobody holds anything else, so nobody goes first.
 func TestWritersDoNotStarveAmongReadersThatMakeTheSameLockAll(t *testing.T) {
+	t.Parallel()
 	same := func(_ int, mode keyspace.Mode) []holder.Request { return inTwoShardedTables(mode, 100) }
 	if most := newBed(1, time.Millisecond).readersAndWriters(6*time.Second, same); most > 2*3 {
 		t.Errorf("three readers were granted %d times during one call", most)
@@ -64,6 +65,7 @@ func TestWritersDoNotStarveAmongReadersThatMakeTheSameLockAll(t *testing.T) {
 // Each has its first part, so all go first at the others.
 func TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	for seed := uint64(1); seed <= 8; seed++ {
 		d := newBed(seed, time.Millisecond)
 		d.Jitter = time.Millisecond

@@ -50,12 +50,14 @@ func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Mil
 // The owner is slow but all but idle, until every client needs a new connection at once.
 func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	breakOfAllClients(t, 200)
 }
 
 // One connection for each takes the owner longer than any of their leases has left.
 func TestNorDoesOneOfMoreClientsThanItCanAcceptInTime(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	breakOfAllClients(t, 300)
 }
 
@@ -102,6 +104,7 @@ func breakInAFlood(t *testing.T, length time.Duration) {
 
 // No one of them has many waiters, but granting all at once would put three seconds' work in front of every renewal.
 func TestSmallHoldersThatEndTogetherDoNotBuryASlowOwner(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(200)
 	idle, holders := o.holdIdly(), o.holdUp(100)
 	o.Nodes[1].Cost, o.dialled = 50*time.Microsecond, -o.World.dialled
@@ -175,6 +178,7 @@ func ringsInAFlood(seed uint64, lease time.Duration) (stood []time.Duration) {
 
 func TestABreakInAFloodLeavesEveryCycleItsBound(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for seed := range uint64(4) {
 		stood := ringsInAFlood(1+seed, holder.DefaultLease)
 		if t.Logf("seed %d: the slowest of %d cycles stood for %v", 1+seed, len(stood), stood[:3]); stood[0] > wire.CycleBound {
@@ -185,6 +189,7 @@ func TestABreakInAFloodLeavesEveryCycleItsBound(t *testing.T) {
 
 func TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases(t *testing.T) {
 	suite.KnownIssueByTiming(t)
+	t.Parallel()
 	for seed := range uint64(4) {
 		if stood := ringsInAFlood(1+seed, 30*time.Second); stood[0] > wire.CycleBound {
 			t.Errorf("seed %d: the slowest of %d cycles stood for %v", 1+seed, len(stood), stood[:3])

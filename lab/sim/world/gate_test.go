@@ -12,6 +12,7 @@ import (
 
 // 150 transactions hold a row each of one table, and never end. Each of their statements locks three of 12 rows of another, in order, and gives them back.
 func TestLongTransactionsThatQueueElsewhereDoNotShutATable(t *testing.T) {
+	t.Parallel()
 	const theirOwn, hot = 3, 4
 	d := newBed(1, time.Millisecond)
 	for worker := range 150 {
@@ -52,6 +53,7 @@ func TestLongTransactionsThatQueueElsewhereDoNotShutATable(t *testing.T) {
 
 // Each of 500 workers claims a row of its own by TryLock, as in a job queue. It ends after ten such statements on average, and begins again.
 func TestNorDoThoseThatEnterByTryLockAndEndNowAndThen(t *testing.T) {
+	t.Parallel()
 	const theirOwn, hot = 3, 4
 	d := newBed(1, time.Millisecond)
 	var work func(row int)

@@ -39,6 +39,7 @@ func wantReport(t *testing.T, of string, g *holder.Grant, entries int, ranges ..
 }
 
 func TestEveryGrantOfALockAllReportsWhatIsHeldAfterTheWholeCall(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	c := d.do(d.begin(d.Clients[0]), lockAllOf(exclusively(3, consecutive(0, 6000)), exclusively(3, nil), exclusively(3, consecutive(100_000, 6000))))
 	for i := range 3 {
@@ -51,6 +52,7 @@ func TestEveryGrantOfALockAllReportsWhatIsHeldAfterTheWholeCall(t *testing.T) {
 }
 
 func TestACallForNoKeysReportsWhatIsHeld(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, span := d.begin(d.Clients[0]), keyspace.Range{Lo: keyspace.Int(10), Hi: keyspace.Int(20)}
 	wantReport(t, "a first call", d.do(a, lockAllOf(exclusively(3, nil))).Grant(0), 0)
@@ -73,11 +75,13 @@ func rangeOf(table keyspace.Table, lo, hi int64) func(*holder.Call) error {
 }
 
 func TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft(t *testing.T) {
+	t.Parallel()
 	askForNoKeysAfterAFailedCall(t, false)
 }
 
 func TestSoDoesOneForNoKeysWhileItsConnectionIsBroken(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	askForNoKeysAfterAFailedCall(t, true)
 }
 
@@ -102,6 +106,7 @@ func askForNoKeysAfterAFailedCall(t *testing.T, broken bool) {
 
 // Rules 6, 7 and 9. The owner hears with the last call that the others have returned, and they are too many for one step.
 func TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall(t *testing.T) {
+	t.Parallel()
 	for _, mode := range []keyspace.Mode{keyspace.Exclusive, keyspace.Shared} {
 		d := newBed(1, 5*time.Millisecond)
 		a, wide := d.begin(d.Clients[0]), new(holder.Call)
@@ -117,11 +122,13 @@ func TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall(t *testing.T) {
 }
 
 func TestThatLaterCallClosesNoLinkThoughMemoryIsScarce(t *testing.T) {
+	t.Parallel()
 	askAgainWhileMemoryIsScarce(t, 1)
 }
 
 func TestNorDoSeveralSuchCallsAtOnce(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	askAgainWhileMemoryIsScarce(t, 2)
 }
 
@@ -146,6 +153,7 @@ func askAgainWhileMemoryIsScarce(t *testing.T, calls int) {
 }
 
 func TestARangeWhoseAnswerWasLostCountsNoKeysThatItAbsorbs(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, 10*time.Millisecond)
 	a, wide := d.begin(d.Clients[0]), new(holder.Call)
 	d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000))))
@@ -157,6 +165,7 @@ func TestARangeWhoseAnswerWasLostCountsNoKeysThatItAbsorbs(t *testing.T) {
 
 func TestNorDoesACallThatIsOutBesideThatRange(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, wide := d.begin(d.Clients[0]), new(holder.Call)
 	d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000))))
@@ -166,6 +175,7 @@ func TestNorDoesACallThatIsOutBesideThatRange(t *testing.T) {
 }
 
 func TestAGrantReportsTheLockOnAShardedTable(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, table := d.begin(d.Clients[0]), keyspace.Sharded(3)
 	level := a.Savepoint()
@@ -202,6 +212,7 @@ func failVictimsLockAll(t *testing.T, roundTrip time.Duration) {
 
 // Rule 2.
 func TestAVictimsLockAllLeavesNothingWhenItReturns(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
 		failVictimsLockAll(t, roundTrip)
 	}
@@ -210,6 +221,7 @@ func TestAVictimsLockAllLeavesNothingWhenItReturns(t *testing.T) {
 // Rules 9 and 11.
 func TestALockAllThatPassesALimitLeavesNoRange(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, all, try := d.begin(d.Clients[0]), new(holder.Call), new(holder.Call)
 	tooMany := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(0, 20_000)}
@@ -225,6 +237,7 @@ func TestALockAllThatPassesALimitLeavesNoRange(t *testing.T) {
 }
 
 func TestARequestForNoKeysIsAnsweredThoughItsCallWaitsAndItsShardMoves(t *testing.T) {
+	t.Parallel()
 	for _, table := range []keyspace.Table{2, 3 + 64, 4} {
 		d := newBed(1, time.Millisecond)
 		a, b, all, done := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call), false

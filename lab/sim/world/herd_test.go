@@ -50,6 +50,7 @@ func (h *herd) timed(key int) {
 }
 
 func TestBystandersDoNotStandBehindAHerd(t *testing.T) {
+	t.Parallel()
 	h := newHerd(20_000, 8*time.Second)
 	for i := range 20_000 {
 		h.After(h.Between(0, 2*time.Second), func() { h.timed(-1 - i) })
@@ -64,6 +65,7 @@ func TestBystandersDoNotStandBehindAHerd(t *testing.T) {
 }
 
 func TestAHerdIsHeldBackNoLongerThanItNeeds(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		waiters       int
 		waited, limit time.Duration
@@ -83,6 +85,7 @@ func TestAHerdIsHeldBackNoLongerThanItNeeds(t *testing.T) {
 }
 
 func TestANewcomerHurriesTheOneOfAHerdThatItQueuesBehind(t *testing.T) {
+	t.Parallel()
 	h := newHerd(20_000, 8*time.Second)
 	h.settlement.release()
 	h.run(10 * time.Millisecond)
@@ -95,6 +98,7 @@ func TestANewcomerHurriesTheOneOfAHerdThatItQueuesBehind(t *testing.T) {
 
 // Its lease has taken 1.5 of the 2 s in which a cycle through a dead member must end.
 func TestTheHerdBehindADeadClientGoesAtOnce(t *testing.T) {
+	t.Parallel()
 	h := newHerd(8000, 8*time.Second)
 	waiter, granted := h.begin(h.Clients[1]), false
 	waiter.lock(h.slow, keyspace.Exclusive, 1e6, func(err error) { granted = err == nil })
@@ -107,6 +111,7 @@ func TestTheHerdBehindADeadClientGoesAtOnce(t *testing.T) {
 
 // The waiter was confined to a range that has gone, and another blocks it now.
 func TestOneOfAHerdDoesNotKeepAFreeKeyFromThoseWhoCannotWait(t *testing.T) {
+	t.Parallel()
 	for _, skipping := range []bool{false, true} {
 		h := newHerd(8000, 8*time.Second)
 		table, free, far := keyspace.Table(h.slow), keyspace.Int(1e6), keyspace.Int(2e6)
@@ -130,6 +135,7 @@ func TestOneOfAHerdDoesNotKeepAFreeKeyFromThoseWhoCannotWait(t *testing.T) {
 }
 
 func TestAShortRangeThatEndsMeanwhileDoesNotStampedeAHerd(t *testing.T) {
+	t.Parallel()
 	h := newHerd(20_000, 8*time.Second)
 	for i := range 2000 {
 		h.After(h.Between(0, 200*time.Millisecond), func() { h.timed(-1 - i) })

@@ -50,6 +50,7 @@ func (s *stranger) send(requests ...*wire.Request) {
 // It sends each the other's probes before the other does, with the rounds that are to come: 1, 2, 3 and so on.
 // Every client learns the id of whom it waits for, by asking for BLOCKED_BY.
 func TestForgedProbesHideNoCycleOfOthers(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	pair, tables := []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}, d.apart(2)
 	var strangers []*stranger
@@ -147,6 +148,7 @@ func stoodBesideAStranger(overdraw, knot bool) time.Duration {
 }
 
 func TestOneClientCannotStopBothProbesAndSweeps(t *testing.T) {
+	t.Parallel()
 	probes, sweeps, both := stoodBesideAStranger(true, false), stoodBesideAStranger(false, true), stoodBesideAStranger(true, true)
 	t.Logf("the others' cycle stood for %v with the allowance overdrawn, %v beside the knot, and %v with both", probes, sweeps, both)
 	if max(probes, sweeps, both) > wire.CycleBound {

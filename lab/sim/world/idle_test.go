@@ -13,6 +13,7 @@ import (
 func (t *txn) aborted() bool { return t.client.Holder.Err(&t.Txn, t.client.Clock()) != nil }
 
 func TestTheIdleLimitEndsAHolderThatOthersHaveYieldedTo(t *testing.T) {
+	t.Parallel()
 	d := newBedWithIdleLimit(1, time.Millisecond, 3*time.Second)
 	tables, forgotten, harmless, back := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[0]), false
 	d.take(forgotten, tables[0], 1)
@@ -34,6 +35,7 @@ func TestTheIdleLimitEndsAHolderThatOthersHaveYieldedTo(t *testing.T) {
 // One more holder is waited for only now and then.
 func TestTheIdleLimitEndsManyIdleHolders(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	const holders, limit = 30_000, 8 * time.Second
 	d := newBedWithIdleLimit(1, time.Millisecond, limit)
 	idle := make([]*txn, holders)

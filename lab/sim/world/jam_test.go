@@ -318,6 +318,7 @@ func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
 // A holder counts at the gate that it came by. So these jam the one that the table's other users come by.
 func TestAJamAmongAFewKeysSparesTheRestIfSomeBeginWithAnotherKey(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	jamAmongAFewKeys(t, func(transfer int64) []statement {
 		if transfer%2 == 0 {
 			return nil

@@ -15,6 +15,7 @@ import (
 // A client with a long lease is paused through a kill, for longer than the owner's patience.
 // As it wakes, two of its other transactions close a cycle at that owner.
 func TestAClientThatMissedAKillCarriesOnAtOnce(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	client := d.AddClient(time.Minute)
 	d.run(time.Second)
@@ -48,6 +49,7 @@ func TestAClientThatMissedAKillCarriesOnAtOnce(t *testing.T) {
 // An operator kills a deadlock's victim. Its client says that it knows, and is then paused. The owner takes the locks
 // and grants them to another. When the client wakes, Release is the first thing that it does.
 func TestAVictimWhoseLocksWereTakenIsNotToldNil(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	client := d.AddClient(5 * time.Second)
 	d.run(time.Second)

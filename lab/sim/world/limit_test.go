@@ -48,6 +48,7 @@ func TestManyCallsAtTheLimitOfAShardedTableDoNotStallTheirClient(t *testing.T) {
 
 // The calls have all their keys in one shard, so nothing would take back their grants if they were refused.
 func TestACallWhoseGrantWasLostIsGrantedAgainUnderALowerLimit(t *testing.T) {
+	t.Parallel()
 	table := keyspace.Sharded(1)
 	for name, size := range map[string]int{"small": 20, "in parts": 5000, "available": 20} {
 		d := newBed(1, time.Millisecond)
@@ -82,6 +83,7 @@ func TestACallWhoseGrantWasLostIsGrantedAgainUnderALowerLimit(t *testing.T) {
 }
 
 func TestALockAllWhoseRequestsNameTheSameKeysIsServed(t *testing.T) {
+	t.Parallel()
 	const limit, repeats = 10_000, 50
 	keys := make([]keyspace.Key, limit)
 	for i := range keys {

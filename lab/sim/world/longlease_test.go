@@ -18,6 +18,7 @@ import (
 // The brief: "Every real deadlock is broken within 2 seconds by aborting one member", also while processes crash or pause.
 // Both waits stand at owners that are well.
 func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) {
+	t.Parallel()
 	pause := func(d *bed, c *Client) { d.Pause(&c.Process, 20*time.Second) }
 	kill := func(d *bed, c *Client) { d.Crash(&c.Process, false) }
 	for name, c := range map[string]struct {
@@ -53,6 +54,7 @@ func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) 
 
 // Rule 17: a longer lease delays rule 12 only "for that client's failures". Here nobody fails: a heavy shard is moved.
 func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
+	t.Parallel()
 	for name, lease := range map[string]time.Duration{"the default lease": holder.DefaultLease, "a long lease": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
@@ -106,6 +108,7 @@ func cycleInAFrozenShard(lease time.Duration) time.Duration {
 }
 
 func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
+	t.Parallel()
 	for _, lease := range []time.Duration{wire.DefaultLease, time.Minute} {
 		stood := cycleInAFrozenShard(lease)
 		if t.Logf("with a lease of %v, the cycle stood for %v", lease, stood); stood > wire.CycleBound {
@@ -116,6 +119,7 @@ func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
 
 // The dead client has the default lease. An owner that has never heard from it allows for a longer one, and every move adds to that.
 func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -145,6 +149,7 @@ func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 
 // Rule 14 passes a member over only if its client has a longer lease than the default.
 func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -203,6 +208,7 @@ func (d *bed) weakerDiesAndShardsMove(after time.Duration, moves int, heavy bool
 }
 
 func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
 		if err := weakerDiesAndShardsMove(after, 1, false); err != nil {
 			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
@@ -211,6 +217,7 @@ func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
 }
 
 func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
+	t.Parallel()
 	if err := weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
 		t.Errorf("the stronger's call: %v", err)
 	}
@@ -218,12 +225,14 @@ func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
 
 // Each move adds 2% to what is left of a lease, for the drift of clocks. Those must not add up.
 func TestNorDoSevenOrdinaryMovesInARow(t *testing.T) {
+	t.Parallel()
 	if err := weakerDiesAndShardsMove(0, 7, false); err != nil {
 		t.Errorf("the stronger's call: %v", err)
 	}
 }
 
 func TestNorDoesAHeavyMoveAtAnyOtherTime(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
 		if err := weakerDiesAndShardsMove(after, 1, true); err != nil {
 			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
@@ -234,6 +243,7 @@ func TestNorDoesAHeavyMoveAtAnyOtherTime(t *testing.T) {
 // The next owner opens the shard with only the snapshot to go by.
 func TestNorDoesAHeavyMoveWhoseLastMessageIsLate(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.LastLeasesLate = time.Second
 	if err := d.weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
@@ -244,6 +254,7 @@ func TestNorDoesAHeavyMoveWhoseLastMessageIsLate(t *testing.T) {
 // Rule 12 for a dead client. Its last renewals are held up on their way, and arrive a second after its death.
 func TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
 	d.run(time.Second)
@@ -299,17 +310,20 @@ func cyclesEndThoughRequestsArriveLate(t *testing.T, lease time.Duration) {
 
 func TestNoStallOfADeadClientsRequestsLengthensACycle(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	cyclesEndThoughRequestsArriveLate(t, holder.DefaultLease)
 }
 
 func TestNorDoesOneIfThatClientHasALongerLease(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	cyclesEndThoughRequestsArriveLate(t, 30*time.Second)
 }
 
 // The choice that rule 14 makes for a silent member, seen from the side that loses by it.
 func TestTheWeakerIsTheVictimThoughItsClientIsSilent(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -328,6 +342,7 @@ func TestTheWeakerIsTheVictimThoughItsClientIsSilent(t *testing.T) {
 
 // Rule 14: the victim is a member that can be told. The silent one is the weaker, keeps its locks, and is granted when it is back.
 func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
+	t.Parallel()
 	for _, scene := range []string{"two shards", "one shard", "a key of a LockAll", "a node is down", "cut off where it waits"} {
 		t.Run(scene, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
@@ -379,6 +394,7 @@ func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
 
 // The weaker has two calls on the cycle, and is paused while the verdict on one is under way.
 func TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -402,6 +418,7 @@ func TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim(t *testing.T) {
 
 // Over this route every verdict is older than the default lease when it arrives, though its client is never silent.
 func TestAVerdictIsAcceptedOverARouteThatMakesEveryOneLate(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for _, roundTrip := range []time.Duration{1350 * time.Millisecond, 1600 * time.Millisecond, 2 * time.Second} {
 		d := newBed(1, time.Millisecond)
@@ -456,6 +473,7 @@ func (s *passing) closeCycle(i int) {
 
 // Each sweep that passes a member over protects it for a while longer, which must not be why the next one passes it over.
 func TestAMemberThatIsBackIsSoonRankedAsItIs(t *testing.T) {
+	t.Parallel()
 	s := newPassing()
 	s.Nodes[0].sweepEagerly()
 	s.run(s.back - s.Now)
@@ -473,6 +491,7 @@ func TestAMemberThatIsBackIsSoonRankedAsItIs(t *testing.T) {
 
 // Rule 14. The second cycle closes when the weaker can be told again, and could wait out its protection within rule 12.
 func TestAMemberThatIsBackIsTheVictimOfACycleThatClosesAfterwards(t *testing.T) {
+	t.Parallel()
 	s := newPassing()
 	s.Nodes[0].sweepEagerly()
 	s.run(s.back + 100*time.Millisecond - s.Now)
@@ -485,6 +504,7 @@ func TestAMemberThatIsBackIsTheVictimOfACycleThatClosesAfterwards(t *testing.T) 
 
 // The next owner knows too in which cycle the weaker was passed over.
 func TestAMemberThatIsBackIsTheVictimOfANewCycleThoughItsShardHasMoved(t *testing.T) {
+	t.Parallel()
 	s := newPassing()
 	s.Nodes[0].sweepEagerly()
 	s.run(s.back + 50*time.Millisecond - s.Now)
@@ -499,6 +519,7 @@ func TestAMemberThatIsBackIsTheVictimOfANewCycleThoughItsShardHasMoved(t *testin
 
 // The node that leads the sweep is paused just before it sends its verdict, and meanwhile the silent member comes back.
 func TestASweepThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
+	t.Parallel()
 	rehearsal, verdict := newPassing(), time.Duration(0)
 	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
 	rehearsal.run(wire.CycleBound)
@@ -525,6 +546,7 @@ func TestASweepThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
 
 // Two transactions of a silent client wait for each other. A third is on a cycle with one of them, whichever that is.
 func TestACycleOfSilentMembersHidesNoOther(t *testing.T) {
+	t.Parallel()
 	for shared := range 2 {
 		d := newBed(1, time.Millisecond)
 		patient := d.AddClient(30 * time.Second)
@@ -550,6 +572,7 @@ func TestACycleOfSilentMembersHidesNoOther(t *testing.T) {
 
 // The weaker is still heard, but has stopped hearing before the cycle closes. A verdict would only withdraw its call.
 func TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond} {
 		d := newBed(1, time.Millisecond)
 		patient := d.AddClient(30 * time.Second)
@@ -578,6 +601,7 @@ func TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear(t *testing.T)
 // The verdict has withdrawn the victim's call, but only its lease frees its locks.
 func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -600,6 +624,7 @@ func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
 // The same choice from its other side. The weaker has accepted the verdict on one call, and is cut off before it can withdraw another.
 func TestACycleHasOneVictimThoughThatFallsSilentOnceItIsTold(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -655,6 +680,7 @@ func newStrandedPart(t *testing.T) *strandedPart {
 
 // The other asks for the part, which a live client would give back.
 func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"dead", "paused"} {
 		t.Run(fault, func(t *testing.T) {
 			s := newStrandedPart(t)
@@ -677,6 +703,7 @@ func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
 // The client has no link to the second owner yet, so it dies before the part that would wait there has left.
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -695,6 +722,7 @@ func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t 
 // A waiting call holds none of its keys (rule 2), so the other waits for no holder. It should get the key, and be no victim.
 func TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	s := newStrandedPart(t)
 	s.Pause(&s.silent.client.Process, 2500*time.Millisecond)
 	outcome := errors.New("it has not returned")
@@ -706,6 +734,7 @@ func TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent(t *testi
 
 // The LockAll has returned, but one of its owners is cut off from the client before it hears of that. The next call waits at another.
 func TestACycleThroughAPartThatIsKeptUnheardEndsInTime(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -729,6 +758,7 @@ func TestACycleThroughAPartThatIsKeptUnheardEndsInTime(t *testing.T) {
 
 // Rule 2. Until its client is silent, the cycle is left for that to end.
 func TestACycleThroughAPartHasNoVictimIfItsClientIsBackInTime(t *testing.T) {
+	t.Parallel()
 	s := newStrandedPart(t)
 	s.Pause(&s.silent.client.Process, 1400*time.Millisecond)
 	outcome := errors.New("it has not returned")
@@ -743,6 +773,7 @@ func TestACycleThroughAPartHasNoVictimIfItsClientIsBackInTime(t *testing.T) {
 
 // Rule 2. It is heard where it waits and could be told, but it has made just one call.
 func TestATransactionThatHasOnlyAStrandedPartIsNoVictim(t *testing.T) {
+	t.Parallel()
 	s := newStrandedPart(t)
 	s.Partition(s.silent.client.Host, s.etcd.shards[s.tables[0]].owner.node.Host, 2500*time.Millisecond)
 	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.other.release() })
@@ -753,6 +784,7 @@ func TestATransactionThatHasOnlyAStrandedPartIsNoVictim(t *testing.T) {
 
 // Its client has the grant, and so keeps its place at the other owner after it has lost its way to the first.
 func TestACycleThroughAStrandedPartEndsInTimeThoughItsClientIsHeardWhereItWaits(t *testing.T) {
+	t.Parallel()
 	s := newStrandedPart(t)
 	s.run(time.Millisecond)
 	s.Deafen(s.etcd.shards[s.tables[0]].owner.node.Host, s.silent.client.Host, 5*time.Second)
@@ -767,6 +799,7 @@ func TestACycleThroughAStrandedPartEndsInTimeThoughItsClientIsHeardWhereItWaits(
 
 // The other waits for its part, and for a key that another of its calls has been granted. So rule 2 does not spare it.
 func TestAStrandedPartDoesNotSpareAMemberThatHoldsAnotherKeyInTheWay(t *testing.T) {
+	t.Parallel()
 	s := newStrandedPart(t)
 	s.run(time.Millisecond)
 	s.take(s.other, s.tables[1], 2, 3)
@@ -782,6 +815,7 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAnotherKeyInTheWay(t *testing.
 
 // Rule 14. It is heard where it waits, and holds a key that is in nobody's way. So it has made two calls, and has its true rank.
 func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -799,11 +833,13 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
 
 // It is heard where it waits, and has made two calls, so rule 2 does not protect it.
 func TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart(t *testing.T) {
+	t.Parallel()
 	closeCycleThroughAStrandedPart(t, func(*bed, *txn, int) {})
 }
 
 // Rule 14 spares only a member that has not yet been granted a key.
 func TestSoItIsIfItWasGrantedAKeyWhileItWaited(t *testing.T) {
+	t.Parallel()
 	closeCycleThroughAStrandedPart(t, func(d *bed, weaker *txn, table int) { d.take(weaker, table, 1) })
 }
 
@@ -851,6 +887,7 @@ func strand(d *bed, table, busy int, x *txn) {
 
 // Each is heard where it waits, and has made two calls, so rule 2 protects neither.
 func TestACycleOfTwoStrandedPartsEndsInTime(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	clients := []*Client{d.AddClient(30 * time.Second), d.AddClient(30 * time.Second)}
 	d.run(time.Second)
@@ -869,6 +906,7 @@ func TestACycleOfTwoStrandedPartsEndsInTime(t *testing.T) {
 // Each makes one call, for the same two keys, and is granted the one that is nearer. It is then cut off from that owner.
 func TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	clients := []*Client{d.AddClient(30 * time.Second), d.AddClient(30 * time.Second)}
 	d.run(time.Second)
@@ -895,6 +933,7 @@ func TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall(t *testing.T
 
 // Both keys were taken, so the LockAll waits only for the first. That is granted unheard, and the holder of the second asks for it.
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
@@ -915,6 +954,7 @@ func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack
 
 // Each reply renews the client's lease, and comes too late to end its doubt.
 func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
+	t.Parallel()
 	const table, lease = 3, 10 * time.Second
 	d := newBed(1, time.Millisecond)
 	far := d.AddClient(lease)
@@ -932,6 +972,7 @@ func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
 
 // Rule 15: a victim keeps its locks for at most 1 s after it is told, also if its release is waiting for the end of a doubt.
 func TestAVictimsReleaseInDoubtLeavesWithinItsSecond(t *testing.T) {
+	t.Parallel()
 	const table, roundTrip = 3, 1600 * time.Millisecond
 	d := newBed(1, time.Millisecond)
 	far := d.AddClient(time.Minute)
@@ -955,6 +996,7 @@ func TestAVictimsReleaseInDoubtLeavesWithinItsSecond(t *testing.T) {
 // The first sweep passes the silent member over, but its leader is paused before the verdict leaves, and the victim's shard moves.
 // Then the silent one is back, and cannot be a victim yet.
 func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.T) {
+	t.Parallel()
 	rehearsal, verdict := newPassing(), time.Duration(0)
 	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
 	rehearsal.run(wire.CycleBound)
@@ -979,6 +1021,7 @@ func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.
 
 // As above, but the leader stays paused.
 func TestACycleEndsInTimeThoughItsShardsMoveAndItsSweepsLeaderStaysPaused(t *testing.T) {
+	t.Parallel()
 	rehearsal, verdict := newPassing(), time.Duration(0)
 	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
 	rehearsal.run(wire.CycleBound)
@@ -1001,6 +1044,7 @@ func TestACycleEndsInTimeThoughItsShardsMoveAndItsSweepsLeaderStaysPaused(t *tes
 
 // No answer comes in time to be believed, and each renews the client's lease.
 func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
+	t.Parallel()
 	const table, lease = 3, 10 * time.Second
 	d := newBed(1, time.Millisecond)
 	far := d.AddClient(lease)
@@ -1017,6 +1061,7 @@ func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
 
 // In each ring of two the weaker stops hearing as it closes. Sweeps find the younger rings too, and get no answer from those.
 func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		d := newBed(1+seed, time.Millisecond)
 		tables, rings := d.apart(2), make([][2]*txn, 12)

@@ -168,6 +168,7 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 
 // Rule 13. A's withdrawal is held up for 0.4 s, which leaves time to ask its client within rule 12.
 func TestASweepAtAnOverloadedOwnerChoosesNoVictimForACallThatHasReturned(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(4)
 	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[1])
 	o.take(a, o.other, -1)
@@ -201,6 +202,7 @@ func TestASweepAtAnOverloadedOwnerChoosesNoVictimForACallThatHasReturned(t *test
 // The weaker's link is overloaded, so a sweep does not wait for its answer. It stops hearing just as the cycle closes.
 func TestNoVerdictGoesToAMemberThatHasJustStoppedHearingOnAnOverloadedLink(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	o := newCrowd(4)
 	patient := o.AddClient(30 * time.Second)
 	o.run(time.Second)

@@ -16,6 +16,7 @@ import (
 // The client is paused just after it has sent a rollback or an unlock, for longer than 2 s but well within its lease.
 // Both return nil. Rule 25 says that the freed keys no longer count.
 func TestKeysFreedDuringAPauseNoLongerCount(t *testing.T) {
+	t.Parallel()
 	const limit = 100
 	table := keyspace.Sharded(1)
 	var first, second []keyspace.Key
@@ -70,6 +71,7 @@ func TestKeysFreedDuringAPauseNoLongerCount(t *testing.T) {
 // Rule 22 lets a call yield only if it is stuck behind something long. This one asks for a free key, at an owner that answers
 // within a millisecond. All that happens is that its own client pauses for 0.3 s, which rule 17 says costs no transaction.
 func TestNobodyYieldsToAShardThatHasAnswered(t *testing.T) {
+	t.Parallel()
 	const tries = 20 // the client reads its two connections in either order
 	var yields []error
 	d := newBed(1, time.Millisecond)
@@ -120,6 +122,7 @@ func newPair(seed uint64) *bed {
 // Then its own client stands still, or is slow to read. Rule 22 allows a yield only behind something long,
 // and rule 17 says that a pause of up to a second costs no transaction.
 func TestAClientThatIsBehindDoesNotYieldToALiveShard(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"paused", "slow to read"} {
 		t.Run(how, func(t *testing.T) {
 			yields, example := 0, error(nil)

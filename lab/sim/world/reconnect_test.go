@@ -70,6 +70,7 @@ func TestWaitersThatAreSentAgainDoNotBuryTheirOwner(t *testing.T) {
 
 // A busy owner of hundreds of clients stalls for just long enough to seem silent. Their dials must not keep it so.
 func TestClientsDoNotDialASlowOwnerToDeath(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(200)
 	node := o.Nodes[1]
 	node.Cost, o.dialled = 100*time.Microsecond, -o.World.dialled
@@ -90,6 +91,7 @@ func TestClientsDoNotDialASlowOwnerToDeath(t *testing.T) {
 
 // A stalled owner cannot say that it is behind. What its clients send meanwhile must not take it a lease to read.
 func TestAFloodThatMeetsAStallCostsNoLease(t *testing.T) {
+	t.Parallel()
 	o := newCrowd(200)
 	node := o.Nodes[1]
 	node.Cost = 100 * time.Microsecond
@@ -106,6 +108,7 @@ func TestAFloodThatMeetsAStallCostsNoLease(t *testing.T) {
 
 // Replies are then as late as a stalled owner's, but there is no overload.
 func TestASlowerRouteRefusesNobody(t *testing.T) {
+	t.Parallel()
 	for _, extra := range []time.Duration{60 * time.Millisecond, 120 * time.Millisecond, 200 * time.Millisecond} {
 		o := newCrowd(4)
 		for i := range 24_000 {
@@ -134,6 +137,7 @@ func (o *overload) holdIdly() (lost func() int) {
 
 // Rule 17 holds for a client that has just become reluctant to dial, wherever its renewals fall.
 func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 10 * time.Millisecond {
 		o := newCrowd(4)
 		node, idle := o.Nodes[1], o.holdIdly()
@@ -161,6 +165,7 @@ func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
 // A grant that is heard of late is asked for again. Until then its owner says that the key is wanted, which must not make
 // the call yield: it waits for nobody, and its transaction holds nothing else.
 func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		d := newBed(seed, time.Millisecond)
 		late, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -179,6 +184,7 @@ func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
 
 // The same, if the call was stuck before it was granted: that obstacle has gone.
 func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		d := newBed(seed, time.Millisecond)
 		late, idle, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
@@ -207,6 +213,7 @@ func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
 
 // A holder waits in the backlog of a shard that is away, and then makes a second call. Neither may be started twice.
 func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
+	t.Parallel()
 	o := &overload{bed: newBed(1, time.Millisecond)}
 	client, here, away := o.Clients[0], o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
 	blocker, newcomer, holder, granted := o.begin(o.Clients[1]), o.begin(client), o.begin(client), 0
@@ -235,6 +242,7 @@ func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
 
 // A shard is not away just because a new client takes a few round trips to reach it.
 func TestAFirstConnectionIsNoObstacle(t *testing.T) {
+	t.Parallel()
 	for roundTrip := 10 * time.Millisecond; roundTrip <= 24*time.Millisecond; roundTrip += time.Millisecond {
 		o := &overload{bed: newBed(1, roundTrip)}
 		here, there := o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
@@ -286,6 +294,7 @@ func stoodAfterAMove(waiters int) time.Duration {
 }
 
 func TestACycleThroughAProvisionalGrantEndsInTimeAfterAMove(t *testing.T) {
+	t.Parallel()
 	for _, waiters := range []int{0, 2000, 10_000} {
 		stood := stoodAfterAMove(waiters)
 		if t.Logf("beside %d waiters, the cycle stood for %v", waiters, stood); stood > wire.CycleBound {
@@ -320,6 +329,7 @@ func (d *breakingBed) Requested(c *Client, r *wire.Request) {
 // The connection breaks as that part is sent, and is back at once. A's client has 30,000 other calls that wait at that owner
 // behind a settlement, and the owner takes 100 µs for a message.
 func TestAPassivePartThatABreakLostHidesNoCycle(t *testing.T) {
+	t.Parallel()
 	d := &breakingBed{bed: newBed(1, time.Millisecond)}
 	d.observer = d
 	tables, c := d.apart(3), d.Clients[0]

@@ -17,6 +17,7 @@ import (
 // Two transactions have read one row, and both go on to update it: the commonest deadlock there is. The larger of them has read
 // 9,000 rows of a sharded table, and its 32 workers upgrade them, each in one call. There is no fault, and a round trip takes 2 ms.
 func TestACycleThroughACallThatIsCountedIsBrokenWithin2s(t *testing.T) {
+	t.Parallel()
 	const rows, workers = 9000, 32
 	d := newBed(1, 2*time.Millisecond)
 	large, small := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -51,6 +52,7 @@ func TestACycleThroughACallThatIsCountedIsBrokenWithin2s(t *testing.T) {
 
 // Rule 2: uncontended, a call takes one round trip, however many shards it spans. This allows ten.
 func TestAnUncontendedUpgradeTakesFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 40 * time.Millisecond
 	d := newBed(1, roundTrip)
 	x := d.begin(d.Clients[0])
@@ -67,6 +69,7 @@ func TestAnUncontendedUpgradeTakesFewRoundTrips(t *testing.T) {
 // Rule 4: nobody starves. Nobody else is in the cluster. While one worker upgrades the transaction's rows, another tries
 // things in a different table, ten times a second, and rolls each back.
 func TestACallThatIsCountedDoesNotStarve(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, 2*time.Millisecond)
 	x := d.begin(d.Clients[0])
 	x.lockSpread(keyspace.Shared, func(err error) { must(0, err) }, consecutive(0, 6000)...)
@@ -120,6 +123,7 @@ func cycleBehindUpgrades(t *testing.T, roundTrip time.Duration, perCall int) tim
 }
 
 func TestARecountHidesNoCycle(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		roundTrip time.Duration
 		perCall   int
@@ -132,6 +136,7 @@ func TestARecountHidesNoCycle(t *testing.T) {
 
 // Calls share a count only if all of them fit. The one that does not must cost neither the earlier nor the later ones anything.
 func TestOfCallsThatAreCountedTogetherOnlyTheOneThatDoesNotFitIsRefused(t *testing.T) {
+	t.Parallel()
 	const calls, perCall, tooMany = 30, 300, 17
 	d := newBed(1, 2*time.Millisecond)
 	x, outcomes := d.begin(d.Clients[0]), map[int]error{}

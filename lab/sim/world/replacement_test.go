@@ -47,6 +47,7 @@ func (d *bed) waitingJob(t *testing.T, table keyspace.Table, reads, updates int)
 // Rule 10, and the brief: a key outside a coarsened range is never blocked by it, "and not through a third transaction's call that
 // is waiting for the range either". Rule 2: "A waiting call holds none of its keys."
 func TestALockAllThatWaitsForARangeBlocksNothingOutsideIt(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for name, c := range map[string]struct {
 		reads, updates int
@@ -85,6 +86,7 @@ func TestALockAllThatWaitsForARangeBlocksNothingOutsideIt(t *testing.T) {
 }
 
 func TestALockAllThatWaitsForARangeFailsNoTryLockOutsideIt(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.waitingJob(t, 3, 1, 10_001)
 	if !d.canTake(3, keyspace.Int(1)) {
@@ -93,6 +95,7 @@ func TestALockAllThatWaitsForARangeFailsNoTryLockOutsideIt(t *testing.T) {
 }
 
 func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.waitingJob(t, 3, 6000, 6000)
 	for _, key := range []int64{1, 90_000} {
@@ -104,6 +107,7 @@ func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
 
 // No request reaches over the settlement by itself, or passes the budget with just one other.
 func TestNorDoesItInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
+	t.Parallel()
 	const table, k, s, n, x = 3, keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
 	starts := []int{1, 200_000, 300_000}
 	for _, modes := range [][3]keyspace.Mode{{x, x, x}, {x, x, s}, {n, n, x}, {n, n, k}} {
@@ -148,6 +152,7 @@ func TestNorDoesItInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
 
 // The settlement comes to need keys of both requests. Whichever the LockAll gives back, it then holds the other.
 func TestACycleThroughRequestsThatPassTheBudgetTogetherEndsInTime(t *testing.T) {
+	t.Parallel()
 	withEitherOwner(t, cycleThroughRequestsThatPassTogether)
 }
 
@@ -210,6 +215,7 @@ func (d *bed) scanningJob(step func(*txn, int, func(error)), length time.Duratio
 }
 
 func TestACycleThroughSuchRequestsEndsInTimeWhileTheirTransactionScans(t *testing.T) {
+	t.Parallel()
 	for name, step := range scans {
 		for _, after := range []time.Duration{50 * time.Millisecond, 1980 * time.Millisecond} {
 			d := newBed(1, time.Millisecond)
@@ -231,6 +237,7 @@ func TestACycleThroughSuchRequestsEndsInTimeWhileTheirTransactionScans(t *testin
 }
 
 func TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.scanningJob(scans["rollbacks"], 100*time.Millisecond)
 	if d.run(2200 * time.Millisecond); !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
@@ -240,6 +247,7 @@ func TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain(t *testing.T) {
 
 // No other call changes the job's locks. But each time that its replacement comes free, another idle holder takes a key in the gap.
 func TestALockAllThatWaitsForOneHolderOfAGapAfterAnotherHoldsNothing(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	job, idle, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
 	d.take(idle, 3, 100_000)
@@ -283,6 +291,7 @@ func (d *bed) threeParts() (job, inGap *txn) {
 }
 
 func TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.threeParts()
 	for range 10 {
@@ -300,6 +309,7 @@ func TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing(t 
 
 // An owner that is short of memory forgets the parts that were given back, though it has said that it heeds the lead.
 func TestACycleThroughSuchALockAllEndsInTime(t *testing.T) {
+	t.Parallel()
 	for _, forgets := range []bool{false, true} {
 		d := newBed(1, time.Millisecond)
 		d.forgetsParts = forgets
@@ -316,6 +326,7 @@ func TestACycleThroughSuchALockAllEndsInTime(t *testing.T) {
 }
 
 func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.scanningJob(scans["rollbacks"], time.Minute)
 	for _, key := range []int{1, 130_000, 1, 130_000} {
@@ -330,6 +341,7 @@ func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
 }
 
 func TestDuringSuchAScanItFailsNoTryLock(t *testing.T) {
+	t.Parallel()
 	for name, step := range scans {
 		d := newBed(1, time.Millisecond)
 		d.scanningJob(step, time.Minute)
@@ -341,6 +353,7 @@ func TestDuringSuchAScanItFailsNoTryLock(t *testing.T) {
 
 // The job's LockAll swaps its parts for one bystander after another, faster than a probe goes round the cycle that its other call is on.
 func TestACycleBesideALockAllThatSwapsItsPartsEndsInTime(t *testing.T) {
+	t.Parallel()
 	withEitherOwner(t, cycleBesideSwaps)
 }
 
@@ -384,6 +397,7 @@ func cycleBesideSwaps(t *testing.T, oldOwner bool) {
 // The job's replacement leaves one gap open, and prefers the lowest that another holds. Wherever that is, the other member is in its way.
 // The cycle closes half a round trip after that one has asked.
 func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
+	t.Parallel()
 	for _, visited := range []bool{false, true} {
 		d := newBed(1, time.Millisecond)
 		d.etcd.shards[3].owner.node.Owner.Of(3).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 6, KeepGaps: true} })
@@ -425,6 +439,7 @@ func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
 
 // Rule 13. The job is granted once the first holder has gone, whatever the second does: it leaves open the gap that the second has taken.
 func TestTheHolderOfAGapThatWouldBeLeftOpenIsOnNoCycle(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for _, elsewhere := range []int{table, 4} {
 		d := newBed(1, time.Millisecond)
@@ -452,6 +467,7 @@ func TestTheHolderOfAGapThatWouldBeLeftOpenIsOnNoCycle(t *testing.T) {
 
 // Rules 2 and 4, through a rolling restart. It waits for one holder all the time.
 func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d, granted := newBed(1, time.Millisecond), false
 	job, idle, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
@@ -479,6 +495,7 @@ func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
 
 // The LockAll reads a row and coarsens in one table, after a short wait for a gap. It then waits in another, for a transaction that wants that row.
 func TestAPartIsGivenBackOnACycleOnceItsCallHasItsReplacement(t *testing.T) {
+	t.Parallel()
 	const row, gap = 1, 15_000
 	d := newBed(1, time.Millisecond)
 	tables := []int{3, 3 + 64} // in one shard, where the cycle is seen before the wait is known to be long

@@ -23,6 +23,7 @@ import (
 // The way between the clients and the nodes becomes slow, and stays so: a round trip takes 0.42 s. Nothing is lost.
 // A client that connects afterwards is served. One that was connected before must be served too.
 func TestAClientIsStillServedOnceItsRouteHasBecomeSlow(t *testing.T) {
+	t.Parallel()
 	d := new(bed)
 	d.World = New(Config{
 		Nodes: 2, Shards: 64, Latency: 500 * time.Microsecond, Memory: 2 << 30,
@@ -72,6 +73,7 @@ func (d *bed) slowRoute(c *Client, table int, roundTrip, lasts time.Duration) {
 
 // The owner answers every request, and takes a longer lease. Some clients connect before the route turns slow, and some after.
 func TestEveryRoundTripThatTheLeasesAllowIsServed(t *testing.T) {
+	t.Parallel()
 	const table, asked = 3, 20
 	for _, roundTrip := range []time.Duration{350 * time.Millisecond, 450 * time.Millisecond, 600 * time.Millisecond, 800 * time.Millisecond} {
 		for _, later := range []bool{false, true} {
@@ -113,6 +115,7 @@ func TestEveryRoundTripThatTheLeasesAllowIsServed(t *testing.T) {
 
 // Every grant is older than its lease when it arrives, and to ask again would never end.
 func TestACallFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for _, c := range []struct{ lease, roundTrip time.Duration }{
 		{500 * time.Millisecond, 650 * time.Millisecond}, {holder.DefaultLease, 1400 * time.Millisecond}, {time.Minute, 2500 * time.Millisecond},
@@ -134,6 +137,7 @@ func TestACallFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
 
 // The replies never cease for long enough to seem a silence, so the client never measures the route.
 func TestSoDoesOneWhoseRouteHasGrownSlowByDegrees(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for _, c := range []struct{ lease, roundTrip time.Duration }{
 		{500 * time.Millisecond, 650 * time.Millisecond}, {holder.DefaultLease, 1400 * time.Millisecond}, {time.Minute, 2500 * time.Millisecond},
@@ -158,6 +162,7 @@ func TestSoDoesOneWhoseRouteHasGrownSlowByDegrees(t *testing.T) {
 
 // A link that wakes from idleness hears nothing for a round trip. That is no deafness, and must not come out of its lease.
 func TestALinkThatWakesOverASlowRouteKeepsItsLease(t *testing.T) {
+	t.Parallel()
 	const table, roundTrip = 3, 750 * time.Millisecond
 	for idle := 3 * time.Second; idle < 4*time.Second; idle += 100 * time.Millisecond {
 		d := newBed(1, time.Millisecond)
@@ -185,6 +190,7 @@ func TestALinkThatWakesOverASlowRouteKeepsItsLease(t *testing.T) {
 // A link that is in use has renewals under way, so it needs no round trip to tell that it is deaf. Its client is granted a key
 // and never hears of it, so only its lease can end the cycle.
 func TestACycleThroughADeafClientEndsInTimeOverASlowRoute(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for _, roundTrip := range []time.Duration{450 * time.Millisecond, 750 * time.Millisecond} {
 		for phase := time.Duration(0); phase < wire.RenewEvery; phase += wire.RenewEvery / 2 {
@@ -211,6 +217,7 @@ func TestACycleThroughADeafClientEndsInTimeOverASlowRoute(t *testing.T) {
 
 // Each part of the call takes a round trip. An owner that let the lease end in between would never get to answer it.
 func TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	client := d.AddClient(500 * time.Millisecond)
@@ -231,6 +238,7 @@ func TestACallInPartsFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
 // The lease covers a round trip, but not the wait for the next renewal too. So the trust in each owner lapses again and again,
 // and a call needs all its owners to be trusted at one instant.
 func TestACallAtManyOwnersEndsThoughTheirTrustKeepsLapsing(t *testing.T) {
+	t.Parallel()
 	for roundTrip := 440 * time.Millisecond; roundTrip <= 480*time.Millisecond; roundTrip += 10 * time.Millisecond {
 		for _, spread := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
 			d := newBed(1, time.Millisecond)
@@ -257,6 +265,7 @@ func TestACallAtManyOwnersEndsThoughTheirTrustKeepsLapsing(t *testing.T) {
 // A LockAll has been granted its key nearby, and its part far away waits for credit to be asked for again. The holder of that
 // part's key then wants the nearby one. One of them must get on within three round trips for each.
 func TestACycleIsSeenThroughAPartThatWaitsForCredit(t *testing.T) {
+	t.Parallel()
 	const near, far, calls, roundTrip = 2, 3, 8, 400 * time.Millisecond
 	d := newBed(1, time.Millisecond)
 	d.MostCredit = 1
@@ -309,6 +318,7 @@ func TestACycleIsSeenThroughAPartThatWaitsForCredit(t *testing.T) {
 // The parts of a call were given back while another transaction had their keys, and are now free. Asked for one after another,
 // they would take a round trip each, and a cycle through the first of them can get no victim until the call has returned.
 func TestACycleThroughACallThatIsFetchingItsPartsEndsInTime(t *testing.T) {
+	t.Parallel()
 	const table, roundTrip = 3, 100 * time.Millisecond
 	d := newBed(1, time.Millisecond)
 	client := d.AddClient(holder.DefaultLease)
@@ -340,6 +350,7 @@ func TestACycleThroughACallThatIsFetchingItsPartsEndsInTime(t *testing.T) {
 
 // Each connection fences the other, and its client may see the old one end before the new one is welcomed.
 func TestAClientSettlesOnOneOfTwoAddressesOfANode(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	for seed := range uint64(4) {
 		roundTrip := []time.Duration{time.Millisecond, 400 * time.Millisecond}[seed%2]
@@ -361,6 +372,7 @@ func TestAClientSettlesOnOneOfTwoAddressesOfANode(t *testing.T) {
 
 // Had the client gone on expecting late replies, it would wait too long before it replaced a connection that has died.
 func TestADeadConnectionIsNoticedAsSoonAsEverOnceTheRouteIsFastAgain(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	x := d.begin(d.AddClient(5 * time.Second))
@@ -379,6 +391,7 @@ func TestADeadConnectionIsNoticedAsSoonAsEverOnceTheRouteIsFastAgain(t *testing.
 // A node without a lease welcomes a client, and says so. That connection then dies without a word, as when the node loses power.
 // Nothing is bound to it, so the client has no lease to renew there, and does not ask it for routes.
 func TestAClientNoticesADeadConnectionToANodeThatHadNoLease(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	client, node := d.Clients[0], d.etcd.shards[table].owner.node
@@ -405,6 +418,7 @@ func TestAClientNoticesADeadConnectionToANodeThatHadNoLease(t *testing.T) {
 // Two calls for the same two keys have waited for long, and the keys come free at about the same time. Each call can then be granted
 // what the other waits for. If both give that back, they have only changed places. One after the other they need about ten round trips.
 func TestTwoCallsDoNotKeepGivingWayToEachOther(t *testing.T) {
+	t.Parallel()
 	const roundTrip, mostRoundTrips = 150 * time.Millisecond, 30
 	tables, keys := []int{2, 3}, []keyspace.Key{keyspace.Int(1)}
 	for seed := range uint64(144) {
@@ -448,6 +462,7 @@ func TestTwoCallsDoNotKeepGivingWayToEachOther(t *testing.T) {
 // Rule 17. A new connection needs several round trips, and the default lease has half a second to spare.
 func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	x := d.begin(d.Clients[0])
@@ -465,18 +480,21 @@ func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 // The client knows the shard's next owner only once the present one names it.
 func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	moveFromFarClient(t, 400*time.Millisecond, false)
 	moveFromFarClient(t, 500*time.Millisecond, false)
 }
 
 func TestNorOneThatFirstUsesTheShardJustBeforeItMoves(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	moveFromFarClient(t, 400*time.Millisecond, true)
 	moveFromFarClient(t, 500*time.Millisecond, true)
 }
 
 func TestNorOneOnTheLongestRouteThatIsServed(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	moveFromFarClient(t, 700*time.Millisecond, false)
 	moveFromFarClient(t, 750*time.Millisecond, false)
 }
@@ -484,6 +502,7 @@ func TestNorOneOnTheLongestRouteThatIsServed(t *testing.T) {
 // The client has used the next owner, and its connection there is open but idle.
 func TestNorOneThatHasConnectedToTheNextOwnerBeforehand(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
 	from, to, c := d.etcd.shards[shard].owner.node, d.etcd.shards[4].owner.node, d.AddClient(holder.DefaultLease)
 	d.Reroute(c.Host, from.Host|to.Host, 750*time.Millisecond)

@@ -127,6 +127,7 @@ func (o *overload) wantCycleAheadBroken(t *testing.T) {
 
 // Neither member blocks anyone as far as the owners know, and their client has other calls in the jam.
 func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
+	t.Parallel()
 	for _, jam := range []struct{ clients, calls int }{{1, 0}, {1, 20}, {1, 100}, {8, 70}, {20, 200}} {
 		o, _ := newJam(jam.clients, jam.calls)
 		o.makeOwnersFast()
@@ -141,6 +142,7 @@ func TestAJamHidesNoCycleWhoseEdgesAllLieAhead(t *testing.T) {
 
 // Both wait in the first shard, and find the last one free. Then each is granted the key that the other wants there.
 func TestAGrantThatClosesACycleAheadIsSeen(t *testing.T) {
+	t.Parallel()
 	o, _ := newJam(1, 20)
 	o.makeOwnersFast()
 	c := o.Clients[0]
@@ -176,6 +178,7 @@ func TestACycleIsFoundAfterAJamOfBlockers(t *testing.T) {
 
 // Wave after wave of wide calls block a writer, and are released while they wait.
 func TestACycleIsFoundAfterWavesOfReleases(t *testing.T) {
+	t.Parallel()
 	o, _ := newJam(1, 0)
 	o.makeOwnersFast()
 	keys := keysOfOneOwner()
@@ -263,6 +266,7 @@ func TestNorDoTensOfThousandsOfParts(t *testing.T) {
 
 // The wide call gets its last parts while an owner of the other call is paused.
 func TestACallEndsBesideOneThatWaits(t *testing.T) {
+	t.Parallel()
 	o, bystander := newJam(1, 0)
 	o.makeOwnersFast()
 	x := o.begin(o.Clients[0])
@@ -296,6 +300,7 @@ func newLoneOwner(clients int) (o *overload, keys []keyspace.Key, bystander *txn
 
 // In a long queue, every call looks as if it waited.
 func TestCallsThatMoveOnDoNotBuryTheirOwner(t *testing.T) {
+	t.Parallel()
 	o, keys, bystander := newLoneOwner(16)
 	o.jam(keys, 600)
 	o.run(100 * time.Millisecond)
@@ -329,6 +334,7 @@ func TestBlockingNoticesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
 }
 
 func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
+	t.Parallel()
 	for _, clients := range []int{4, 200} {
 		o := newCrowd(clients)
 		a, b := o.prepareCycleAhead()
@@ -349,6 +355,7 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 
 // Passive parts all go again on a new connection. Thousands of them must not cost an idle holder of that client its lease.
 func TestPassivePartsAreSentAgainWithinALease(t *testing.T) {
+	t.Parallel()
 	keys := keysOfOneOwner()
 	o, bystander := newJamOn(keys, 1, 6000)
 	o.makeOwnersFast()
@@ -385,6 +392,7 @@ func (d *bed) roundTrips(t *testing.T, c *holder.Call, invalid error) int {
 }
 
 func TestHowManyRoundTripsACallThatSpansTakes(t *testing.T) {
+	t.Parallel()
 	d, c := newBed(1, 10*time.Millisecond), new(holder.Call)
 	want := func(what string, trips int, invalid error) {
 		if got := d.roundTrips(t, c, invalid); got != trips {
@@ -408,6 +416,7 @@ func TestHowManyRoundTripsACallThatSpansTakes(t *testing.T) {
 
 func TestAnUncontendedCallOfManyKeysTakesOneRoundTrip(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d, c := newBed(1, 10*time.Millisecond), new(holder.Call)
 	if got := d.roundTrips(t, c, c.SetLock(64, 1, keyspace.Exclusive, false, integers(10_000))); got != 1 {
 		t.Errorf("it took %d round trips", got)
@@ -416,6 +425,7 @@ func TestAnUncontendedCallOfManyKeysTakesOneRoundTrip(t *testing.T) {
 
 // Each of its keys always has a holder and a queue, and the calls for one key are never short of their turn.
 func TestAWideCallAmongHotKeysDoesNotStarve(t *testing.T) {
+	t.Parallel()
 	d, keys, granted := newBed(1, time.Millisecond), keysInEveryShard()[:16], false
 	var take func(keyspace.Key)
 	take = func(k keyspace.Key) {
@@ -436,6 +446,7 @@ func TestAWideCallAmongHotKeysDoesNotStarve(t *testing.T) {
 // The call has all its parts for good, and only doubt about another shard keeps it from returning. It waits for no lock,
 // and if it yielded it would leave its keys behind.
 func TestACallThatIsHeldUpOnlyByDoubtDoesNotYield(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	x, blocker, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
 	x.MayYield = true
@@ -485,6 +496,7 @@ func (d *keepLoser) Requested(c *Client, r *wire.Request) {
 // A reads a key through LockAll, beside many readers who stay, and its owner never hears that the call has returned.
 // Later A waits for B, and B wants to write that key.
 func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
+	t.Parallel()
 	for _, readers := range []struct {
 		before, after int
 		mode          keyspace.Mode // A's
@@ -524,6 +536,7 @@ func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
 // The call has found every shard taken twice, and has given all those places up but the first. Then all of them come free at once.
 func TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	const roundTrip = time.Millisecond
 	d := newBed(1, roundTrip)
 	var keys []keyspace.Key

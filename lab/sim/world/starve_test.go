@@ -33,6 +33,7 @@ func (d *bed) overload(table int) {
 
 // A reader comes every 2 ms and stays for 200. Each holds a lock elsewhere, so it goes first.
 func TestAWriterGetsThroughReadersThatGoFirst(t *testing.T) {
+	t.Parallel()
 	const table, elsewhere = 0, 1
 	d := newBed(1, time.Millisecond)
 	d.overload(table + 64)
@@ -86,6 +87,7 @@ func (d *bed) amongScans(tables []int, starts []int64, ask func(*holder.Call) er
 }
 
 func TestNobodyStarvesUnderAStreamOfShortRanges(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	var settlement []keyspace.Key // none of its keys is ever scanned: the scans lie in its gap
 	for row := range int64(5001) {
@@ -108,6 +110,7 @@ func TestNobodyStarvesUnderAStreamOfShortRanges(t *testing.T) {
 }
 
 func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
+	t.Parallel()
 	key := []keyspace.Key{keyspace.Int(105)}
 	err := newBed(1, time.Millisecond).amongScans([]int{3, 4}, []int64{100}, func(c *holder.Call) error {
 		return c.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: key}, {Table: 4, Mode: keyspace.Exclusive, Keys: key}})
@@ -118,6 +121,7 @@ func TestALockAllDoesNotStarveUnderShortRangesInTwoTables(t *testing.T) {
 }
 
 func TestALockAllOfTwoRequestsInOneTableDoesNotStarve(t *testing.T) {
+	t.Parallel()
 	for name, keys := range map[string][2][]keyspace.Key{
 		"a key under each range":             {consecutive(105, 1), consecutive(305, 1)},
 		"they pass the budget only together": {consecutive(-10_000, 6000), consecutive(10_000, 6000)},
@@ -161,6 +165,7 @@ func (d *bed) starvedLockAll(t *testing.T) (inTheWay *txn) {
 }
 
 func TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.starvedLockAll(t)
 	if d.run(500 * time.Millisecond); !d.canTake(3, keyspace.Int(105)) {
@@ -170,6 +175,7 @@ func TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong(t *testing.T) {
 
 // Rules 2 and 10: the part that it keeps is only reserved. The holder of the range in its way asks for that key.
 func TestAStarvedLockAllGivesItsPartBackToEndACycle(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	inTheWay, try := d.starvedLockAll(t), new(holder.Call)
 	d.begin(d.Clients[5]).start(try, try.SetLock(64, 3, keyspace.Exclusive, true, []keyspace.Key{keyspace.Int(105)}), ignore)
@@ -185,6 +191,7 @@ func TestAStarvedLockAllGivesItsPartBackToEndACycle(t *testing.T) {
 
 // The holder in its way is long already, so the only news is that its range is now a coarsened one.
 func TestAStarvedLockAllHoldsNothingWhileItWaitsForACoarsenedRange(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	holderOfRange, key := d.starvedLockAll(t), keyspace.Int(105)
 	for turn := 0; turn < 16; turn++ { // long ranges in turn use up its patience
@@ -208,6 +215,7 @@ func TestAStarvedLockAllHoldsNothingWhileItWaitsForACoarsenedRange(t *testing.T)
 
 // Rule 4 lets only transactions that hold locks go first. One whose TryLock has failed holds nothing.
 func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
+	t.Parallel()
 	const table, key = 3, 1
 	d := newBed(1, time.Millisecond)
 	first, early, late, try := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), new(holder.Call)
@@ -230,6 +238,7 @@ func TestAFailedCallEarnsNoPlaceInFront(t *testing.T) {
 }
 
 func TestATransactionGoesFirstOnlyWhileItHoldsLocks(t *testing.T) {
+	t.Parallel()
 	const table, elsewhere, key = 3, 4, 1
 	for name, c := range map[string]struct{ rollsBack, locksLater, moves, goesFirst bool }{
 		"it holds a lock":                     {goesFirst: true},
@@ -270,6 +279,7 @@ func TestATransactionGoesFirstOnlyWhileItHoldsLocks(t *testing.T) {
 
 // Twelve readers each scan one of four places for 10 ms, again and again. A writer wants one key in each place.
 func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	var writing, written bool
@@ -374,6 +384,7 @@ func lockInTwoTables(more int) func(*holder.Call) error {
 }
 
 func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *testing.T) {
+	t.Parallel()
 	type asks = []func(*holder.Call) error
 	readSharded := func(c *holder.Call) error { return c.SetTable(64, inSharded(0), keyspace.Shared) }
 	fortyKeys := func(c *holder.Call) error {
@@ -398,12 +409,14 @@ func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *te
 }
 
 func TestNorDoesItIfTheirStatementsSpanShardsToo(t *testing.T) {
+	t.Parallel()
 	if err := (twoSteps{workers: 100, rows: 100_000, keys: 3, table: inSharded}).among(newBed(1, time.Millisecond), lockSharded); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestNorDoesItIfAPartHasThousandsOfKeys(t *testing.T) {
+	t.Parallel()
 	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}
 	if err := w.among(newBed(1, time.Millisecond), lockInTwoTables(2000)); err != nil {
 		t.Error(err)
@@ -412,6 +425,7 @@ func TestNorDoesItIfAPartHasThousandsOfKeys(t *testing.T) {
 
 func TestNorDoesItIfThoseKeysTakeLongToSend(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: time.Second}
 	if err := w.among(newBed(1, 50*time.Millisecond), lockInTwoTables(9500)); err != nil {
 		t.Error(err)
@@ -434,6 +448,7 @@ func (d *bed) steppingAside(keys int, then func(error)) (job *txn, call *holder.
 }
 
 func TestAPartOfThousandsOfKeysThatStepsAsideCountsOnce(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	job, _ := d.steppingAside(5000, ignore)
 	if d.run(time.Second); job.Locked() != 5001 {
@@ -442,6 +457,7 @@ func TestAPartOfThousandsOfKeysThatStepsAsideCountsOnce(t *testing.T) {
 }
 
 func TestItLeavesNothingWheneverItsCallIsWithdrawnOrItsConnectionBreaks(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 25*time.Millisecond; after += 1400 * time.Microsecond {
 		for _, breaks := range []bool{false, true} {
 			d, waits, outcome := newBed(1, time.Millisecond), true, error(nil)
@@ -461,6 +477,7 @@ func TestItLeavesNothingWheneverItsCallIsWithdrawnOrItsConnectionBreaks(t *testi
 
 // A passive part has no edge to the provisional grants of one that steps aside. It must have one when they have been kept.
 func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.T) {
+	t.Parallel()
 	for _, wordIsLost := range []bool{false, true} {
 		d := newBed(1, time.Millisecond)
 		idle, other, call, key := d.begin(d.Clients[2]), d.begin(d.Clients[3]), new(holder.Call), consecutive(0, 1)
@@ -483,6 +500,7 @@ func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.
 // Rule 12. The job has been granted one part, and cannot tell whether to give it back while the keys of another are on their way.
 // Each pass of the worker's call meanwhile has its owner go through all its keys, and the job's chunks queue behind that.
 func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
+	t.Parallel()
 	const keys = 10_000
 	d := newBed(1, time.Millisecond)
 	job, worker, all, large := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call), new(holder.Call)
@@ -506,6 +524,7 @@ func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
 
 // No sweep sees a ring whose owners cannot reach each other, so probes must.
 func TestPassesOfLargeCallsHoldUpNoOtherCycle(t *testing.T) {
+	t.Parallel()
 	const keys = 10_000
 	d := newBed(1, time.Millisecond)
 	tables := d.apart(3)
@@ -535,6 +554,7 @@ func TestPassesOfLargeCallsHoldUpNoOtherCycle(t *testing.T) {
 
 func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, 50*time.Millisecond)
 	job, worker := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	d.take(job, 4, 0)

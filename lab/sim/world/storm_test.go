@@ -89,6 +89,7 @@ func BenchmarkStorm(b *testing.B) {
 
 // With a backoff that only doubles there are over 20,000 victims.
 func TestUpgradersThinOutAfterAPause(t *testing.T) {
+	t.Parallel()
 	if s := newStorm(1, 300*time.Microsecond); s.open > 0 || s.victims > 8000 {
 		t.Fatalf("%d transfers are unfinished, after %d victims", s.open, s.victims)
 	}

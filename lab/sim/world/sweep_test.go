@@ -15,6 +15,7 @@ import (
 // so it has no cycle. Four younger transactions read a key of the first layer each, and then want each other's. There is no fault.
 func TestARingAtTheHeadOfADenseConvoyIsBroken(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	const n, width, keys, reads = 10_000, 100, 25, 3
 	d := newBed(1, time.Millisecond)
 	table := func(layer, key int) int { return 1000 + layer*keys + key }
@@ -95,6 +96,7 @@ func stoodBesideACrowd(crowd int) time.Duration {
 
 func TestASweepReachesTheOldestWaitersOfAFullShard(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	for _, crowd := range []int{30_000, 35_000} {
 		stood := stoodBesideACrowd(crowd)
 		if t.Logf("beside %d waiters, the ring stood for %v", crowd, stood); stood > wire.CycleBound {

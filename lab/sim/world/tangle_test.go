@@ -45,6 +45,7 @@ func (d *bed) tangle(members int) (victims, left int, last time.Duration) {
 }
 
 func TestATangleAndARingBesideItAreBrokenInTime(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	if _, left, last := d.tangle(500); left > 0 || last > time.Second {
 		t.Errorf("%d are left, and the last victim came after %v", left, last)
@@ -56,6 +57,7 @@ func TestATangleAndARingBesideItAreBrokenInTime(t *testing.T) {
 
 // Sixteen owners can send probes far faster than two such clients read them.
 func TestATangleCostsSlowClientsNoLease(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.Clients = d.Clients[:2]
 	for _, c := range d.Clients {
@@ -68,6 +70,7 @@ func TestATangleCostsSlowClientsNoLease(t *testing.T) {
 
 func TestATangleIsBrokenInTimeWhereCPUIsShort(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.Clients = d.Clients[:2]
 	for _, c := range d.Clients {
@@ -81,6 +84,7 @@ func TestATangleIsBrokenInTimeWhereCPUIsShort(t *testing.T) {
 // The closing call is held up for 0.9 s, then the other member's answers, and then the first's again. No stall costs a lease.
 func TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	const stall = 900 * time.Millisecond
 	d := newBed(1, time.Millisecond)
 	tables, pair := d.apart(2), []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}
@@ -140,6 +144,7 @@ func BenchmarkTangleWithoutSweeps(b *testing.B) {
 }
 
 func TestALongRingOnASlowNetworkIsBrokenInTime(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, 10*time.Millisecond)
 	d.ring(1000, atOnce)
 	for end := d.Now + 2*time.Second; len(d.broken) == 0 && d.Now < end; {
@@ -198,6 +203,7 @@ func BenchmarkChain(b *testing.B) {
 }
 
 func TestAStandingChainIsCheap(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, 200*time.Microsecond)
 	d.chain(1000)
 	d.run(time.Second)
@@ -210,6 +216,7 @@ func TestAStandingChainIsCheap(t *testing.T) {
 
 // With the nodes cut off from each other no sweep sees a whole ring, and probes must do.
 func TestALongRingBehindALongChainIsBrokenWithoutSweeps(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		d := newBed(seed, time.Millisecond)
 		nodes := Etcd<<17 - 2

@@ -15,6 +15,7 @@ import (
 
 // A large Unlock leaves in batches. A call for its last key begins after the first of them, and so comes after the whole Unlock.
 func TestACallThatBeginsDuringALargeUnlockKeepsItsKey(t *testing.T) {
+	t.Parallel()
 	const count = 9000
 	d := newBed(1, 10*time.Millisecond)
 	x, keys := d.begin(d.Clients[0]), make([]keyspace.Key, count)
@@ -86,6 +87,7 @@ func scanOnACycle(rollBack, hot bool) (broken bool) {
 }
 
 func TestACycleThroughAScanThatGivesRowsBackEndsInTime(t *testing.T) {
+	t.Parallel()
 	for _, rollBack := range []bool{false, true} {
 		if !scanOnACycle(rollBack, false) {
 			t.Errorf("with rollbacks: %t, the cycle still stands", rollBack)
@@ -94,12 +96,14 @@ func TestACycleThroughAScanThatGivesRowsBackEndsInTime(t *testing.T) {
 }
 
 func TestSoDoesOneThroughAScanWhoseRowsOthersWaitFor(t *testing.T) {
+	t.Parallel()
 	if !scanOnACycle(false, true) {
 		t.Error("the cycle still stands")
 	}
 }
 
 func TestAndOneThroughAScanThatRollsSuchRowsBack(t *testing.T) {
+	t.Parallel()
 	if !scanOnACycle(true, true) {
 		t.Error("the cycle still stands")
 	}
@@ -108,6 +112,7 @@ func TestAndOneThroughAScanThatRollsSuchRowsBack(t *testing.T) {
 // The job gives back rows that others want, in so many tables of one shard that no confirmation fits between two of those.
 // It also makes one LockAll after another with a part in that shard.
 func TestAndOneThroughSuchScansBesideOneLockAllAfterAnother(t *testing.T) {
+	t.Parallel()
 	d, broken := newBed(1, time.Millisecond), false
 	tables, job, rival := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	ended := func(err error) { broken = broken || errors.Is(err, deadlock.Err) }

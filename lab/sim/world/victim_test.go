@@ -44,6 +44,7 @@ func (t *txn) lost() bool {
 
 // A is chosen, but before it hears it gains keys and closes the cycle again through another call. Now B is the weaker.
 func TestAVerdictThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []time.Duration{20, 100, 300, 450} {
 		d := newBed(1, time.Millisecond)
 		a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(3)
@@ -73,6 +74,7 @@ func TestAVerdictThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
 }
 
 func TestMembersThatKeepGainingKeysCannotOutgrowEveryVerdict(t *testing.T) {
+	t.Parallel()
 	for _, n := range []int{2, 3, 8, 50} {
 		d := newBed(1, 10*time.Millisecond)
 		var members []*txn
@@ -104,6 +106,7 @@ func TestMembersThatKeepGainingKeysCannotOutgrowEveryVerdict(t *testing.T) {
 
 // A shows an old weight once it has outgrown a verdict. That must not make it the victim of a call that it begins later.
 func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, b, c, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.apart(3)
 	d.take(a, tables[0], 1)
@@ -136,6 +139,7 @@ func TestAnOldWeightDoesNotCountAgainstALaterCall(t *testing.T) {
 // A client may connect again 1.7 s into a break, if it does not know that it holds anything at that owner.
 // That leaves its cycles one round, and not the two that may pass before their top member's next probe.
 func TestACycleIsBrokenWithinARoundOfABreaksEnd(t *testing.T) {
+	t.Parallel()
 	const deaf = 900 * time.Millisecond
 	d := newBed(1, time.Millisecond)
 	tables := d.apart(2)
@@ -159,6 +163,7 @@ func TestACycleIsBrokenWithinARoundOfABreaksEnd(t *testing.T) {
 
 // What owners remember is what `rowlock deadlocks` and the console show, each with its victim first.
 func TestOnlyDeadlocksThatHadAVictimAreListed(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
 	d.take(a, tables[0], 1)
@@ -200,6 +205,7 @@ func TestOnlyDeadlocksThatHadAVictimAreListed(t *testing.T) {
 // The word that A's LockAll has returned goes with its next request, and is lost with the connection.
 // An owner that took the part to be provisional would find the cycle twice: first to ask for the part, and then for a victim.
 func TestABrokenConnectionDoesNotLengthenALaterCycleThroughALockAll(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 250 * time.Millisecond
 	if with, without := cycleThroughALockAll(roundTrip, true), cycleThroughALockAll(roundTrip, false); with > without+roundTrip/4 {
 		t.Errorf("the cycle stood for %v, and for %v without the break", with, without)

@@ -12,6 +12,7 @@ import (
 
 // Rule 14: the victim has locked the fewest keys. A has all of its keys well before the second cycle closes.
 func TestASettlementOutranksAShortTransactionAfterItHasRefusedAVerdict(t *testing.T) {
+	t.Parallel()
 	t.Run("a settlement", func(t *testing.T) { outrankAfterARefusal(t, 20_000) })
 	t.Run("one that has not doubled", func(t *testing.T) { outrankAfterARefusal(t, 3) })
 }
@@ -53,6 +54,7 @@ func outrankAfterARefusal(t *testing.T, gained int) {
 
 // Rule 1: asking again for what it holds changes nothing. So it must not turn rule 14 against a transaction that has more keys.
 func TestAskingAgainInsideARangeAddsNoWeight(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
 	a.lockRange(tables[0], keyspace.Exclusive, 1, 2, func(err error) { must(0, err) })
@@ -71,6 +73,7 @@ func TestAskingAgainInsideARangeAddsNoWeight(t *testing.T) {
 
 // Rules 1 and 14. A's keys are far fewer than the budget, so an owner may remember them all.
 func TestAskingAgainForThousandsOfKeysInsideARangeAddsNoWeight(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(2)
 	takeRows := func(x *txn, table, n int) {

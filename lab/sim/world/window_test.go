@@ -183,6 +183,7 @@ func TestWideCallsCostTheirClientNoLease(t *testing.T) {
 // The scene does what Run does: after ErrUnavailable it releases, pauses, and begins again.
 // Rule 4 says that nobody starves, and guarantees.md that a burst is served.
 func TestALargeTransactionIsNotRefusedForItsOwnBurst(t *testing.T) {
+	t.Parallel()
 	const workers, tables, attempts = 16, 500, 10
 	d := new(bed)
 	d.World = New(Config{
@@ -252,6 +253,7 @@ func TestALargeTransactionIsNotRefusedForItsOwnBurst(t *testing.T) {
 
 // The same for one call that rule 11 allows: 128 requests, each with a key in all 64 shards.
 func TestALoneCallIsNotRefusedForItsOwnParts(t *testing.T) {
+	t.Parallel()
 	const attempts = 10
 	d := new(bed)
 	d.World = New(Config{
@@ -409,6 +411,7 @@ func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirClientsOtherTransactions(t *testi
 }
 
 func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction(t *testing.T) {
+	t.Parallel()
 	s := newBurst()
 	defer s.Close()
 	if stood := s.deadlockBeside(s.wide); stood > wire.CycleBound {
@@ -418,6 +421,7 @@ func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction(t *testing.T) {
 
 // Its release passes the calls that have yet to leave, and none of them takes a lock afterwards.
 func TestNorDoTheyIfItIsTheVictim(t *testing.T) {
+	t.Parallel()
 	s := newBurst()
 	defer s.Close()
 	s.wide.Priority = -1
@@ -439,6 +443,7 @@ func (s *burst) canTakeAll(table keyspace.Table, keys int64) (granted bool) {
 // Here the call on the cycle goes over the link that the burst fills, and comes after it.
 func TestNorDoTheyIfItsCallOnTheCycleComesAfterThem(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	s := newBurst()
 	defer s.Close()
 	y, broken := s.begin(s.Clients[1]), false
@@ -466,12 +471,14 @@ func (s *burst) burstOfGrants() {
 
 // The burst makes it heavier all the time, so it refuses the first verdict, and must ask again over the link that the burst fills.
 func TestNorDoTheyIfItOutgrowsAVerdictMeanwhile(t *testing.T) {
+	t.Parallel()
 	outgrowAVerdict(t, map[string]int{"one key": 1, "a call in two requests": wire.MaxKeyBytes / 8})
 }
 
 // Each request of the call that is asked again waits for a window of the burst to be read.
 func TestNorDoTheyIfItMustAskAgainForThousandsOfKeys(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	outgrowAVerdict(t, map[string]int{"a call in six requests": 9000})
 }
 
@@ -497,6 +504,7 @@ func outgrowAVerdict(t *testing.T, calls map[string]int) {
 // Y queues behind an upgrade by the wide transaction, and holds what another of its calls wants elsewhere.
 // The first owner lets Y pass once it hears of that other call.
 func TestNorOneThatOnlyTheOrderOfAQueueHasMade(t *testing.T) {
+	t.Parallel()
 	s := newBurst()
 	defer s.Close()
 	y, reader, granted := s.begin(s.Clients[1]), s.begin(s.Clients[1]), false

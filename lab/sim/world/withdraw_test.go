@@ -38,6 +38,7 @@ func (d *bed) canTake(table keyspace.Table, key keyspace.Key) (granted bool) {
 // Rule 2: a call that fails leaves nothing, and what it had asked of a shard that was away "is freed as soon as that shard answers".
 // Each owner here grants the call, and its client does not hear of that in time.
 func TestAFailedCallLeavesNothingOnceItsShardAnswers(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name                        string
@@ -90,6 +91,7 @@ func TestAFailedCallLeavesNothingOnceItsShardAnswers(t *testing.T) {
 
 // What a failed call is granted is taken back, and with it nothing that its transaction holds by another call.
 func TestTakingAGrantBackFreesNothingElse(t *testing.T) {
+	t.Parallel()
 	const ms, table = time.Millisecond, 3
 	for name, fault := range map[string]func(d *bed, owner *Node, c *Client){
 		"answers are held up": func(d *bed, owner *Node, c *Client) { d.Deafen(owner.Host, c.Host, 400*ms) },
@@ -141,6 +143,7 @@ func TestTakingAGrantBackFreesNothingElse(t *testing.T) {
 
 // A caller may rely on Grant.Ranges. So that shows the range of a concurrent call if that has been granted, and not if it is failing.
 func TestAGrantShowsNoRangeThatIsBeingTakenBack(t *testing.T) {
+	t.Parallel()
 	const ms, table = time.Millisecond, 3
 	for _, fails := range []bool{false, true} {
 		d := newBed(1, ms)
@@ -162,6 +165,7 @@ func TestAGrantShowsNoRangeThatIsBeingTakenBack(t *testing.T) {
 
 // An owner remembers which keys it picked for only so many calls. The others must not take further keys when they are sent again.
 func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) {
+	t.Parallel()
 	const ms, table, calls = time.Millisecond, 3, 20
 	d := newBed(1, ms)
 	d.slowFailovers()
@@ -192,6 +196,7 @@ func TestManyUnansweredCallsOfLockAvailableHoldOnlyWhatTheyReturn(t *testing.T) 
 // Rule 13: "Every victim was on a real cycle of two or more transactions at some instant of its wait."
 // A's call has timed out and returned before B's call begins, so at no instant did both wait.
 func TestNobodyIsTheVictimOfACallThatHasReturned(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1]) // B is the younger, and so the weaker
@@ -226,6 +231,7 @@ func TestNobodyIsTheVictimOfACallThatHasReturned(t *testing.T) {
 
 // The same holds when a rollback has failed the call, and there is no fault beyond one packet that is late.
 func TestACallThatARollbackHasFailedIsOnNoCycle(t *testing.T) {
+	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
 	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -252,6 +258,7 @@ func TestACallThatARollbackHasFailedIsOnNoCycle(t *testing.T) {
 
 // A range absorbs those inside it only once its owner hears that its call has returned. No caller sees that: one that is gone does not come back.
 func TestAGrantShowsNoRangeThatAConcurrentCallHasAbsorbed(t *testing.T) {
+	t.Parallel()
 	const ms, table = time.Millisecond, 3
 	for _, c := range []struct {
 		fails, savepoint bool
@@ -282,6 +289,7 @@ func TestAGrantShowsNoRangeThatAConcurrentCallHasAbsorbed(t *testing.T) {
 
 // A grant shows the lowest 16 ranges, and a shorter list has them all. Here a concurrent call absorbs some of the lowest, or its own fail.
 func TestAGrantBesideOtherCallsStillShowsTheLowestRanges(t *testing.T) {
+	t.Parallel()
 	const ms, table, settled = time.Millisecond, 3, 60
 	for _, c := range []struct{ absorbed, failing int64 }{{absorbed: 5}, {absorbed: 40}, {failing: 5}, {failing: 40}} {
 		d := newBed(1, ms)
@@ -314,6 +322,7 @@ func TestAGrantBesideOtherCallsStillShowsTheLowestRanges(t *testing.T) {
 
 // An owner takes many steps to keep so many ranges. The next call is still shown the lowest 16 of those that stand.
 func TestAGrantShowsTheRangesOfABurstThatHasReturned(t *testing.T) {
+	t.Parallel()
 	const ms, table, nested, apart = time.Millisecond, 3, 500, 20
 	d := newBed(1, ms)
 	x, next, out := d.begin(d.Clients[0]), new(holder.Call), nested+apart
@@ -361,6 +370,7 @@ func (t *txn) lockEach(table keyspace.Table, from, to int64) *holder.Call {
 
 // The range has room only in place of a key inside it. Whatever becomes of its call, the transaction stays within its bound and loses no key.
 func TestARangeAtTheBoundNeverPassesIt(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget, lo = time.Millisecond, 3, keyspace.DefaultBudget, 100_000
 	for _, fault := range []string{"none", "a timeout", "a break after the grant"} {
 		d := newBed(1, ms)
@@ -396,6 +406,7 @@ func TestARangeAtTheBoundNeverPassesIt(t *testing.T) {
 
 // Rule 2: a call that fails leaves nothing, not even as the end of a range that another has coarsened meanwhile.
 func TestAReplacementLeavesOutACallThatMayYetFail(t *testing.T) {
+	t.Parallel()
 	const ms, table, elsewhere, budget, far = time.Millisecond, 3, 4, keyspace.DefaultBudget, 1_000_000
 	farKey := []keyspace.Key{keyspace.Int(far)}
 	for _, kind := range []string{"one call", "a LockAll", "a LockAll beside a LockAll"} {
@@ -426,6 +437,7 @@ func TestAReplacementLeavesOutACallThatMayYetFail(t *testing.T) {
 
 // Rule 7: it does cover every call that returned before it began, though an older one still waits, and the word of that is lost or long.
 func TestAReplacementCoversEveryCallThatHasReturned(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
 	for _, c := range []struct {
 		calls  int64
@@ -457,6 +469,7 @@ func TestAReplacementCoversEveryCallThatHasReturned(t *testing.T) {
 
 // And what its transaction gains while it waits, though that makes no further call.
 func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
 	for _, tables := range [][]keyspace.Table{{table}, {table, table + 1}} {
 		d := newBed(1, ms)
@@ -480,6 +493,7 @@ func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
 
 // Rule 2. The far key is granted while the replacement waits, but its caller never hears of that.
 func TestAReplacementThatHasWaitedLeavesOutACallThatFails(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
 	for _, breaks := range []bool{false, true} {
 		d := newBed(1, ms)
@@ -509,6 +523,7 @@ func TestAReplacementThatHasWaitedLeavesOutACallThatFails(t *testing.T) {
 
 // Its owner asks which calls have returned, and the client cannot hear. Those who queued would wait for no holder, and never yield.
 func TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
 	d := newBed(1, ms)
 	d.slowFailovers()
@@ -528,6 +543,7 @@ func TestSuchAReplacementHoldsNobodyUpWhileItsClientDoesNotAnswer(t *testing.T) 
 
 // The answer turns late while the shard is frozen. The move fails, so the same lock table serves again, with the question still open.
 func TestNorDoesItAfterAMoveHasFailed(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
 	d := newBed(1, ms)
 	d.slowFailovers()
@@ -558,6 +574,7 @@ func TestNorDoesItAfterAMoveHasFailed(t *testing.T) {
 
 // Each time a newcomer takes a gap while the answer is late. The route is too slow for a prompt answer, and must not starve the replacement.
 func TestNorDoesItAfterThreeLateAnswers(t *testing.T) {
+	t.Parallel()
 	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
 	for _, last := range []time.Duration{250 * ms, 600 * ms} {
 		d := newBed(1, ms)
@@ -586,6 +603,7 @@ func TestNorDoesItAfterThreeLateAnswers(t *testing.T) {
 // Rule 4. No other transaction holds or awaits anything, and the client could hear the grant.
 func TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient(t *testing.T) {
 	suite.KnownIssue(t)
+	t.Parallel()
 	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
 	d := newBed(1, ms)
 	d.slowFailovers()
@@ -610,6 +628,7 @@ func TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient(t
 
 // A sweep reads its cycles off the owners too. Here A's rollback is held up, and there are sweeps meanwhile.
 func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	tables, a, b := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	d.take(a, tables[0], 1)
@@ -634,6 +653,7 @@ func TestASweepChoosesNoVictimForACallThatHasReturned(t *testing.T) {
 
 // Probes would take 6 s to get round this ring, and no sweep waits as long as the far member's answer takes.
 func TestASweepBreaksALongRingThroughASlowRoute(t *testing.T) {
+	t.Parallel()
 	const n, farTable = 200, 0
 	for _, roundTrip := range []time.Duration{250 * time.Millisecond, 600 * time.Millisecond} {
 		d := newBed(1, 10*time.Millisecond)
@@ -669,6 +689,7 @@ func TestASweepBreaksALongRingThroughASlowRoute(t *testing.T) {
 
 // Rule 13. A's client is well, and its answer would come long before the 2 s of rule 12 are over.
 func TestASweepOverASlowRouteChoosesNoVictimForACallThatHasReturned(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	tables, a, b := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	d.take(a, tables[0], 1)

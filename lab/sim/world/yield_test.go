@@ -33,6 +33,7 @@ func (d *bed) connection(c *Client, n *Node) *conn {
 
 // The range that x queues behind waits for a holder that waits for x. That queue would seem to move for as long as idle stays.
 func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	idle, x, middle, reader := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.begin(d.Clients[3])
 	x.MayYield = true
@@ -61,6 +62,7 @@ func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
 // The holder's client gives back its only part in a shard while another grant is on its way from there.
 // So the owner never sees it hold nothing, and must be told that it waits no more.
 func TestACallYieldsToAnIdleHolderThatWasGrantedItsKeyAsItStoppedWaiting(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	d := newBed(1, ms)
 	tables, rival, idle, x := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
@@ -89,6 +91,7 @@ func TestACallYieldsToAnIdleHolderThatWasGrantedItsKeyAsItStoppedWaiting(t *test
 
 // A connection that ends while it is not in use is made again only when it is needed, and takes as long as a first one.
 func TestNobodyYieldsToAShardThatOnlyHasToBeDialledAgain(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) { // ticks fall differently
 		d := newBed(seed, 22*time.Millisecond)
 		k := d.connection(d.Clients[0], d.etcd.shards[1].owner.node)
@@ -112,6 +115,7 @@ func TestNobodyYieldsToAShardThatOnlyHasToBeDialledAgain(t *testing.T) {
 
 // Nor if its own client pauses meanwhile, for too short a time to matter to a lease.
 func TestNobodyYieldsToAShardForAPauseDuringItsFirstDial(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	for _, pause := range []time.Duration{70 * ms, 100 * ms, 130 * ms, 160 * ms} {
 		d := newBed(1, 10*ms)
@@ -137,6 +141,7 @@ func TestNobodyYieldsToAShardForAPauseDuringItsFirstDial(t *testing.T) {
 
 // The client knows that it hears nothing from the owner, so it has no reason to think that the calls stand in a queue.
 func TestCallsOnASilentConnectionCostNoDetectionMessage(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	client, node := d.Clients[0], d.etcd.shards[0].owner.node
 	d.begin(client).lock(0, keyspace.Exclusive, 0, ignore) // so that renewals are owed
@@ -167,6 +172,7 @@ func TestCallsOnASilentConnectionCostNoDetectionMessage(t *testing.T) {
 // The grant wins the race with the withdrawal, but is too old to be believed when the client reads it. Whoever wants that key
 // is then waiting for the call itself, which is no longer behind anything.
 func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	client := d.Clients[1]
 	idle, x := d.begin(d.Clients[0]), d.begin(client)
@@ -192,6 +198,7 @@ func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
 // All are honest. One client has 70 transactions that have yielded, each to another idle holder in one table.
 // Then 69 of those holders release, and the last unlocks a key.
 func TestAnUnlockIsAnsweredWhileManyYieldersReturn(t *testing.T) {
+	t.Parallel()
 	const n = 70
 	d := newBed(1, time.Millisecond)
 	tables, holders, yielded := d.apart(2), make([]*txn, n), 0
@@ -238,6 +245,7 @@ func TestAnUnlockIsAnsweredWhileManyYieldersReturn(t *testing.T) {
 // Rule 23: after a yield, the retry "waits holding nothing until the obstacle has gone". Here the obstacle is a settlement
 // under READ COMMITTED, which unlocks a row that did not match after each batch. The row that the refund needs stays locked.
 func TestARetryWaitsUntilItsObstacleHasGone(t *testing.T) {
+	t.Parallel()
 	const settled, accounts, row, account = 3, 4, 5000, 42
 	d := newBed(1, time.Millisecond)
 	settlement, call := d.begin(d.Clients[0]), new(holder.Call)
@@ -295,6 +303,7 @@ func TestARetryWaitsUntilItsObstacleHasGone(t *testing.T) {
 }
 
 func TestAllRetriesComeBackWhenTheirObstacleRollsBack(t *testing.T) {
+	t.Parallel()
 	yieldToARollback(t, 2)
 	yieldToARollback(t, 40)
 }
@@ -384,6 +393,7 @@ func waitedBesideBusyRanges(t *testing.T, ranges int) time.Duration {
 }
 
 func TestARetryComesBackOnceItsObstacleHasGone(t *testing.T) {
+	t.Parallel()
 	for _, ranges := range []int{10, 80} {
 		waited := waitedBesideBusyRanges(t, ranges)
 		if t.Logf("beside %d busy ranges, the retry waited %v after its obstacle had gone", ranges, waited); waited > wire.CycleBound {
@@ -415,6 +425,7 @@ func (d *bed) yieldAt(t *testing.T, tables []int, key int) (retry func(back *boo
 }
 
 func TestOnlyTheRetriesWhoseKeyIsFreedComeBack(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	tables, obstacle := d.apart(2), d.begin(d.Clients[0])
 	savepoint := obstacle.Savepoint()
@@ -481,6 +492,7 @@ func waitedForAYield(t *testing.T, waiters int) time.Duration {
 }
 
 func TestOtherCallsNoticesDelayNoYield(t *testing.T) {
+	t.Parallel()
 	for _, waiters := range []int{0, 20_000} {
 		waited := waitedForAYield(t, waiters)
 		if t.Logf("beside %d waiters in another table, the bystander waited %v", waiters, waited); waited > wire.CycleBound {
@@ -491,6 +503,7 @@ func TestOtherCallsNoticesDelayNoYield(t *testing.T) {
 
 // A waiter comes and is released, and the news of it reaches the holder late. The holder's next call began when it held nobody up.
 func TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	tables, idle, waiter, x := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	x.MayYield = true
@@ -508,6 +521,7 @@ func TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan(t *testing.T) {
 
 // As above, but an earlier call of the holder is out all the while, in a queue that is not stuck.
 func TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft(t *testing.T) {
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	tables, idle, waiter, x := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	x.MayYield = true
@@ -534,6 +548,7 @@ func TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft(t *testing.T) {
 
 // A first call is told nothing of what it waits for, as its transaction holds nothing. Here a second fails at once, and leaves a range that it coarsened.
 func TestAFirstCallYieldsForARangeThatAFailedCallHasLeft(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) { // ticks fall differently
 		wantYieldForRangeLeft(t, seed, 200*time.Millisecond, func(*bed, *txn) {})
 	}
@@ -541,6 +556,7 @@ func TestAFirstCallYieldsForARangeThatAFailedCallHasLeft(t *testing.T) {
 
 // The word to the first call's owner is lost with the connection, and what that call waits for turns long only afterwards.
 func TestAFirstCallYieldsForSuchARangeAfterABreak(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		wantYieldForRangeLeft(t, seed, 5*time.Millisecond, func(d *bed, x *txn) {
 			k := d.connection(x.client, d.etcd.shards[1].owner.node)
@@ -585,6 +601,7 @@ func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, 
 
 // The waiter's call has failed before x makes its own, so x holds nobody up. But the owner has yet to read the rollback that failed it.
 func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		for _, delay := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
 			d := newBed(1, time.Millisecond)
@@ -616,6 +633,7 @@ func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
 // Here the holder is stuck first, and the waiter's request is so long on its way that its call has failed before the holder's began.
 // The owner has asked that client before, so it can tell when the request left.
 func TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		d := newBed(1, time.Millisecond)
 		tables := d.apart(2)
@@ -639,6 +657,7 @@ func TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed(t *testing.T) {
 
 // The owner asks the first waiter's client whether it still waits, and gets no answer. The second wants another key.
 func TestAWaiterThatIsPausedDelaysNoYieldForAnother(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		d := newBed(1, time.Millisecond)
 		tables, client := d.apart(2), d.AddClient(time.Minute)
@@ -664,6 +683,7 @@ func TestAWaiterThatIsPausedDelaysNoYieldForAnother(t *testing.T) {
 
 // Rule 22. The owner meets the newest waiters first, and those are all of one client, which is paused.
 func TestTheCallsOfAPausedClientHideNoWaiterForTheSameKey(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		for _, behind := range []int{8, 20, 1000} {
 			wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Exclusive, 0, behind)
@@ -674,15 +694,18 @@ func TestTheCallsOfAPausedClientHideNoWaiterForTheSameKey(t *testing.T) {
 
 func TestNoNumberOfPausedCallsHidesTheFrontOfAQueue(t *testing.T) {
 	suite.Long(t)
+	t.Parallel()
 	wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.KeyShare, 0, 70_000)
 }
 
 func TestNoNumberOfPausedCallsHidesAReaderAmongThem(t *testing.T) {
+	t.Parallel()
 	wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.KeyShare, 1, 70_000)
 }
 
 // Together they use up the looks that their owner has for the waiters of all holders, and the reader is far from both ends of each queue.
 func TestPausedCallsHideNoReaderFromManyStuckHolders(t *testing.T) {
+	t.Parallel()
 	const holders, paused = 200, 600
 	d := newBed(1, time.Millisecond)
 	tables, client := d.apart(2), d.AddClient(time.Minute)
@@ -748,6 +771,7 @@ func wantYieldAmongPausedCalls(t *testing.T, d *bed, mode keyspace.Mode, ahead, 
 
 // Rule 22. The waiter wants a hot key, and one that X holds while it waits for an idle holder.
 func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		const hot, cold = 1, 2
 		for _, ahead := range []int{20, 100} {
@@ -780,6 +804,7 @@ func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
 
 // Here X has long been stuck when the waiter comes.
 func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		const hot, cold = 1, 2
 		d := newBed(1, time.Millisecond)
@@ -805,6 +830,7 @@ func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
 
 // Here X takes the key, or a range around it, only when the waiter already stands in the tail.
 func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		const hot, cold = 1, 2
 		for _, ranged := range []bool{false, true} {
@@ -838,6 +864,7 @@ func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
 
 // The owner reads and answers all the time, but gives little credit, and other calls of the client are ahead in the line for it.
 func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
 		d := newBed(1, roundTrip)
@@ -867,6 +894,7 @@ func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
 
 // The wait for credit excuses an owner only for as long as it answers.
 func TestACallThatWaitsForCreditYieldsToAnOwnerThatHasStopped(t *testing.T) {
+	t.Parallel()
 	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
 		d := newBed(1, 8*time.Millisecond)
 		d.MostCredit = 1
