@@ -1,8 +1,9 @@
+//go:build linux
+
 package chaos
 
 import (
 	"io"
-	"runtime"
 	"testing"
 
 	"rowlock/lab/cores"
@@ -45,14 +46,10 @@ func TestRollingRestartAbortsNothing(t *testing.T) {
 func TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	suite.Long(t)
-	if runtime.GOOS != "linux" || runtime.NumCPU() < 16 {
-		t.Skip("it needs Linux, and 16 cores")
+	if len(cores.Allowed()) < 16 {
+		t.Skip("it needs 16 cores")
 	}
-	sets, err := cores.Parse("0-15")
-	if err != nil {
-		t.Fatal(err)
-	}
-	r, err := Flood{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Live: io.Discard}, Cores: cores.Union(sets)}.Run(t.Context())
+	r, err := Flood{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Live: io.Discard}, Cores: cores.Allowed()[:16]}.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
