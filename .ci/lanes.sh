@@ -1,0 +1,67 @@
+# Runs commands side by side, each on cores that no other has. .ci/run sources this.
+
+waiting=()                  # "CORES COMMAND...", in the order of the calls to lane
+declare -A running=()       # by process id: "FIRST-SECOND CORE,CORE... COMMAND..."
+idle=()                     # the cores of this process's affinity mask that no lane has
+for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
+	mapfile -t -O "${#idle[@]}" idle < <(seq "${range%-*}" "${range#*-}")
+done
+
+# lane CORES COMMAND... adds a lane. A machine with fewer cores gives it all that it has. No word of the command may contain a space.
+lane() { waiting+=("$(($1 < ${#idle[@]} ? $1 : ${#idle[@]})) ${*:2}"); }
+
+# run_lanes runs every lane, prints the output of each as it ends, and fails if any has failed.
+run_lanes() {
+	local pid
+	logs=$(mktemp -d)
+	failed=()
+	trap stop_lanes EXIT
+	while ((${#waiting[@]} + ${#running[@]})); do
+		start_lanes_that_fit # in a condition, this would switch off "set -e" in every lane
+		sleep 0.2
+		for pid in "${!running[@]}"; do
+			kill -0 "$pid" 2>/dev/null || report_lane "$pid"
+		done
+	done
+	((${#failed[@]} == 0)) || { printf '\n'; printf 'FAILED: %s\n' "${failed[@]}"; exit 1; }
+}
+
+start_lanes_that_fit() {
+	local i count command cores
+	for i in "${!waiting[@]}"; do
+		read -r count command <<<"${waiting[i]}"
+		((count <= ${#idle[@]})) || continue
+		cores=$(IFS=,; echo "${idle[*]:0:count}")
+		idle=("${idle[@]:count}")
+		unset 'waiting[i]'
+		start_lane "$cores" "$command"
+	done
+}
+
+start_lane() {
+	set -m # a process group of its own, so that stop_lanes reaches all that it starts
+	(
+		exec >"$logs/$BASHPID" 2>&1 </dev/null
+		taskset -cp "$1" $BASHPID >/dev/null
+		$2
+	) &
+	set +m
+	running[$!]="$SECONDS $1 $2"
+}
+
+report_lane() {
+	local pid=$1 outcome=passed began cores command
+	wait "$pid" || outcome=FAILED
+	read -r began cores command <<<"${running[$pid]}"
+	unset 'running[$pid]'
+	printf '\n== %s: %s in %d s on cores %s (at %d s)\n' "$command" $outcome $((SECONDS - began)) "$cores" "$SECONDS"
+	cat "$logs/$pid"
+	[ $outcome = passed ] || failed+=("$command")
+	idle+=(${cores//,/ })
+}
+
+stop_lanes() {
+	local pid
+	for pid in "${!running[@]}"; do kill -- "-$pid" 2>/dev/null || true; done
+	rm -r "$logs"
+}
