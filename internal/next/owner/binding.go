@@ -1,0 +1,116 @@
+package owner
+
+import "rowlock/internal/clock"
+
+// bind puts b under the lease of ss, and reports whether ss is still open. The mutex of b's shard is held.
+func (o *Owner) bind(b *branch, ss *Session) bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if !ss.is(open) {
+		return false
+	}
+	ss.link(b)
+	if !ss.watched { // once in a lease at the most, so that a short transaction sets no timer
+		ss.watched = true
+		o.agenda.set(&ss.expiry, ss.end())
+	}
+	return true
+}
+
+// rebind is bind for a branch that has a session. If ss has closed meanwhile, b must still end by some lease, so it goes to an heir.
+func (o *Owner) rebind(b *branch, ss *Session) bool {
+	o.unbind(b)
+	if o.bind(b, ss) {
+		return true
+	}
+	heir := o.newHeir(b.id.Client)
+	heir.inherit(b)
+	o.agenda.set(&heir.expiry, heir.end())
+	return false
+}
+
+// newHeir returns a session that never had a connection. It is its caller's alone until its expiry is set.
+func (o *Owner) newHeir(client uint64) *Session {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	heir := &Session{watched: true}
+	heir.state.Store(int32(closed))
+	o.addSession(heir, client, 0)
+	return heir
+}
+
+// inherit binds b to an heir, which lasts at least as long as b's last session would have.
+func (ss *Session) inherit(b *branch) {
+	ss.heard, ss.lease = max(ss.heard, b.heard), max(ss.lease, b.lease)
+	ss.link(b)
+}
+
+func (ss *Session) link(b *branch) {
+	b.session, b.lease, b.prev, b.next = ss, ss.lease, nil, ss.first
+	if ss.first != nil {
+		ss.first.prev = b
+	}
+	ss.first = b
+	ss.client.branches.Add(1)
+}
+
+// unbind is the inverse of bind. b remembers when its client was last heard.
+func (o *Owner) unbind(b *branch) {
+	ss := b.session
+	if ss == nil {
+		return
+	}
+	ss.mu.Lock()
+	if b.prev == nil {
+		ss.first = b.next
+	} else {
+		b.prev.next = b.next
+	}
+	if b.next != nil {
+		b.next.prev = b.prev
+	}
+	b.session, b.prev, b.next, b.heard = nil, nil, nil, ss.heard
+	over := ss.first == nil && ss.is(closed)
+	ss.mu.Unlock()
+	ss.client.branches.Add(-1)
+	if over {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.forgetSession(ss)
+	}
+}
+
+func (ss *Session) end() clock.Time { return ss.heard.Add(ss.lease + reapGrace) }
+
+// expire frees a slice of the branches of ss, if its lease has ended. A client that comes back in the middle keeps those that are left,
+// each of which has lasted without a break.
+func (o *Owner) expire(ss *Session, now clock.Time) {
+	for range o.slice {
+		b := o.nextExpired(ss, now)
+		if b == nil {
+			return
+		}
+		b.shard.reap(b, ss, now)
+	}
+	o.agenda.set(&ss.expiry, now)
+}
+
+// nextExpired closes ss in the same step in which it finds the lease over. A renewal in between would be given trust for locks that then go.
+// A session without branches has nothing to lose, so it stays open and needs no renewals.
+func (o *Owner) nextExpired(ss *Session, now clock.Time) *branch {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	switch {
+	case ss.first == nil:
+		ss.watched = false
+	case now < ss.end():
+		o.agenda.set(&ss.expiry, ss.end())
+	default:
+		o.closeLocked(ss, "the client's lease ran out")
+		return ss.first
+	}
+	return nil
+}
+

@@ -1,0 +1,77 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/wire"
+)
+
+// A node that is sent more than it can read falls further and further behind, until the releases in its queues come too late.
+// So every reply carries credit: a window of bytes beyond those that the node has read. The rest wait at their clients.
+//
+// The window follows one figure: how long the link's requests wait at this node before they are read. One that has waited less than
+// the target widens it by its cost, so it doubles in a round trip. One that has waited longer narrows it, so that in a round trip it
+// shrinks by the factor by which the wait is too long.
+//
+//   - A request waits that long only if the node is never idle meanwhile. So credit holds nobody back while there is time to spare.
+//   - The node measures the wait itself. So a slow route is not taken for a queue.
+//   - Links are read fairly (see transport.Share). So the link that floods is the one that waits and loses its credit.
+//     One that ignores its credit only lengthens its own queue.
+const (
+	mostWindow  = 1 << 20       // a thousand short calls, or 130,000 integers
+	leastWindow = wire.CallCost // any window lets one request go, however large
+	targetWait  = wire.Tick     // far below a lease, and below what makes a wait long
+
+	// A link is overloaded once its requests have kept being late for longer than a stall or a burst explains.
+	overloadedAfter    = 250 * time.Millisecond
+	overloadRemembered = time.Second
+)
+
+// A credit is one session's, in the units of wire.Request.Cost.
+type credit struct {
+	window, most uint64
+	spent        uint64     // by all the requests that have been read
+	told         uint64     // in the latest reply
+	toldAt       clock.Time // when the client had last been heard then
+
+	firstLate, lastLate clock.Time // of the present run of late requests
+}
+
+// NoteWait says how long the requests that follow have waited at this node before they were read.
+func (ss *Session) NoteWait(waited time.Duration) { ss.waited = waited }
+
+func (c *credit) open(most int) { c.window, c.most = uint64(most), uint64(most) }
+
+// spend takes note of a request, and reports whether the link is overloaded.
+func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overloaded bool) {
+	c.spent += cost
+	if waited <= targetWait || cost == 0 {
+		c.window = min(c.window+cost, c.most)
+		return false
+	}
+	excess := cost - cost*uint64(targetWait)/uint64(waited)
+	c.window = min(max(c.window, excess+leastWindow)-excess, c.most)
+	// A link whose window is one request shows its wait only once in each.
+	if now.Sub(c.lastLate) > overloadedAfter/2+min(waited, overloadedAfter) {
+		c.firstLate = now
+	}
+	c.lastLate = now
+	return now.Sub(c.firstLate) >= overloadedAfter
+}
+
+func (c *credit) tell(heard clock.Time) uint64 {
+	c.told, c.toldAt = c.spent+c.window, heard
+	return c.told
+}
+
+// owesReply is for a client whose calls all wait, and so get no replies. It must run out of neither credit nor trust.
+func (c *credit) owesReply(heard clock.Time) bool {
+	return c.spent+c.window/2 >= c.told || heard.Sub(c.toldAt) >= wire.RenewEvery
+}
+
+func (ss *Session) stillOwesReply() bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.credit.owesReply(ss.heard)
+}

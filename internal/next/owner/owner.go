@@ -1,0 +1,161 @@
+package owner
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/locktable"
+	"rowlock/internal/next/wire"
+)
+
+// Config is what never changes while a node runs.
+type Config struct {
+	Cluster string
+	Former  []string // the ids of the clusters that it was recovered from
+	Shards  int
+	Memory  *held.Memory
+	Seed    uint64 // for hashing keys
+	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
+	IdleLimit time.Duration
+	// MaxTxns is how many transactions one client may have at the node, each counted once for each of its shards. 0 is the default.
+	MaxTxns int
+	// Slice is about how many branches one slice of long work deals with. 0 is the default; the simulator narrows it.
+	Slice  int
+	Bounds locktable.Bounds // zero, except in tests
+	// EpochFences is how many fences an epoch is taken to have. It is 0, for all that fit, except in tests.
+	EpochFences int64
+
+	// Wake, unless nil, is told that Due may have come nearer. It must neither block nor call the Owner.
+	Wake func()
+	// Between, unless nil, is called between two slices of Open, Freeze or Drop, with no mutex held. It returns the time.
+	Between func() clock.Time
+}
+
+const (
+	// DefaultMaxTxns lets a client's 100,000 transactions each use ten of a node's shards.
+	DefaultMaxTxns = 1_000_000
+	// defaultSlice is as many branches as are freed in about a tenth of a millisecond.
+	defaultSlice = 128
+)
+
+// An Owner is the lock state of a node.
+type Owner struct {
+	config Config
+	slice  int
+	shards []*shard // by number, served here or not
+	limits atomic.Pointer[func(keyspace.Table) held.Limits]
+
+	leaseEnd        atomic.Int64 // a clock.Time, like the next two
+	slowUntil       atomic.Int64
+	overloadedUntil atomic.Int64
+	settlements     atomic.Int64 // branches that are
+
+	agenda  agenda
+	rations rations
+	history history
+
+	mu          sync.Mutex
+	lease       leaseState
+	stallEnd    clock.Time
+	clients     map[uint64]*client
+	sessions    []*Session // the open ones
+	announced   []uint64   // by shard: the epoch that is served, or 0
+	routes      []*wire.Route
+	unreachable map[string]uint64 // by the address of an owner
+}
+
+// New returns an Owner with no lease and no shards.
+func New(config Config) *Owner {
+	config.MaxTxns = cmp.Or(config.MaxTxns, DefaultMaxTxns)
+	config.EpochFences = cmp.Or(config.EpochFences, 1<<wire.FenceCountBits)
+	o := &Owner{
+		config:      config,
+		slice:       cmp.Or(config.Slice, defaultSlice),
+		agenda:      agenda{wake: config.Wake},
+		rations:     rations{memory: config.Memory, taken: map[drawer]int64{}},
+		clients:     map[uint64]*client{},
+		announced:   make([]uint64, config.Shards),
+		routes:      make([]*wire.Route, config.Shards),
+		unreachable: map[string]uint64{},
+	}
+	o.SetLimits(func(keyspace.Table) held.Limits {
+		return held.Limits{Budget: keyspace.DefaultBudget, ExactLimit: keyspace.DefaultBudget}
+	})
+	for number := range config.Shards {
+		o.shards = append(o.shards, newShard(o, number))
+	}
+	return o
+}
+
+// SetLimits changes the budgets and exact limits of tables. limits is called for every request, and on many threads.
+func (o *Owner) SetLimits(limits func(keyspace.Table) held.Limits) { o.limits.Store(&limits) }
+
+// Receive handles one request, which it only borrows. It had arrived by now. Those of one session must come one at a time.
+// While the node is Stalled they should be left unread.
+func (o *Owner) Receive(ss *Session, r *wire.Request, now clock.Time) {
+	if ss.is(unnamed) != (r.Op == wire.Op_HELLO) {
+		o.refuse(ss, "a link begins with one HELLO")
+		return
+	}
+	if r.Op == wire.Op_HELLO {
+		o.hello(ss, r, now)
+		return
+	}
+	renewed, owesReply := o.renew(ss, r, now)
+	if !renewed {
+		return
+	}
+	switch r.Op {
+	case wire.Op_PING:
+		o.pong(ss, r.Id)
+	case wire.Op_LOOKUP:
+		o.lookup(ss, r)
+	case wire.Op_RESUME, wire.Op_LOCK, wire.Op_UNDO, wire.Op_RELEASE, wire.Op_PROGRESS:
+		if !o.leased(now) {
+			o.refuse(ss, noLease)
+		} else if s := o.shard(int(r.Shard)); s != nil {
+			s.receive(ss, r, now)
+		}
+	default:
+		o.refuse(ss, fmt.Sprintf("unknown operation %d", r.Op))
+	}
+	if owesReply && ss.stillOwesReply() {
+		o.pong(ss, 0)
+	}
+}
+
+// Due returns when Work should next be called, which may be in the past. It is 0 if only a SetLease can give it something to do.
+func (o *Owner) Due() clock.Time {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch o.lease {
+	case lapsed:
+		return 0
+	case stalled:
+		return o.stallEnd
+	}
+	return earlier(o.agenda.due(), clock.Time(o.leaseEnd.Load()))
+}
+
+// Work does one slice of what the time, or an earlier step, has made due. Without a lease everything waits, so that no waiter is granted.
+func (o *Owner) Work(now clock.Time) {
+	if o.Stalled(now) || !o.leased(now) {
+		return
+	}
+	if t := o.agenda.take(now); t != nil {
+		t.run(now)
+	}
+}
+
+func (o *Owner) shard(number int) *shard {
+	if number < 0 || number >= len(o.shards) {
+		return nil
+	}
+	return o.shards[number]
+}

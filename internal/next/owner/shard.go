@@ -1,0 +1,169 @@
+package owner
+
+import (
+	"sync"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/deadlock"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/locktable"
+	"rowlock/internal/next/wire"
+)
+
+// A shardState says what the node has of a shard. epoch.go has the transitions.
+type shardState uint8
+
+const (
+	absent shardState = iota
+	serving
+	frozen // it keeps the branches of an epoch that is over, for the next one to inherit
+)
+
+// A shard is the node's place for one, whether that is here or not.
+type shard struct {
+	o      *Owner
+	number int
+	work   timer
+
+	mu       sync.Mutex
+	now      clock.Time // of the step under way; it never goes back
+	workAt   clock.Time // work is set to run by then, or 0
+	state    shardState
+	epoch    uint64
+	fence    int64
+	frozenAt clock.Time
+
+	locks    *locktable.Shard // nil while it is absent
+	branches map[deadlock.TxnID]*branch
+	list     []*branch // the same, in an order that a replay repeats
+	idle     idleRound
+
+	counts     Counts // since the node started, like the times
+	times      WaitTimes
+	callsEarly uint64 // of the counted calls, those before the shard last came here
+
+	// Scratch space, so that a common request allocates nothing.
+	reply   wire.Reply
+	request locktable.Request
+	keys    []keyspace.Key
+	ends    []keyspace.Key
+	ranges  []held.HeldRange
+	packed  []byte
+	blocks  []locktable.Block
+	label   string // of the latest branch
+}
+
+func newShard(o *Owner, number int) *shard {
+	s := &shard{o: o, number: number}
+	s.work.run = s.onTime
+	return s
+}
+
+// lock begins a step. Threads read the clock before they wait for the mutex, so their times come out of order.
+//
+// A step that changes locks does not defer the unlock. Half of one can leave a key free that is held, so after a panic the mutex is kept.
+func (s *shard) lock(now clock.Time) {
+	s.mu.Lock()
+	s.now = max(s.now, now)
+}
+
+// unlock ends a step that may have changed something. What that has made due begins at once, so that a key is handed over without a timer.
+func (s *shard) unlock() {
+	if s.state == serving {
+		due := s.due()
+		if due != 0 && due <= s.now && s.o.leased(s.now) {
+			s.doWork()
+			due = s.due()
+		}
+		if due != 0 && (s.workAt == 0 || max(due, s.now) < s.workAt) {
+			s.workAt = max(due, s.now)
+			s.o.agenda.set(&s.work, s.workAt)
+		}
+	}
+	s.mu.Unlock()
+}
+
+// look calls f with the shard to itself. f changes no lock, so a panic in it leaves the shard whole.
+func (s *shard) look(now clock.Time, f func()) {
+	s.lock(now)
+	defer s.mu.Unlock()
+	f()
+}
+
+func (s *shard) onTime(now clock.Time) {
+	s.lock(now)
+	s.workAt = 0
+	s.unlock()
+}
+
+// due returns when doWork next has something to do, or 0.
+func (s *shard) due() clock.Time { return earlier(s.locks.Due(), s.idle.next) }
+
+// doWork does one slice of each kind of work that is due.
+func (s *shard) doWork() {
+	if s.isDue(s.locks.Due()) {
+		s.locks.Work(s.now)
+	}
+	if s.isDue(s.idle.next) {
+		s.remindIdle()
+	}
+}
+
+func (s *shard) isDue(at clock.Time) bool { return at != 0 && at <= s.now }
+
+func (s *shard) receive(ss *Session, r *wire.Request, now clock.Time) {
+	s.lock(now)
+	// The session is checked under this mutex. Checked before, it could be fenced meanwhile, and the request land after the next one's RESUME.
+	if s.state == serving && s.epoch == r.Epoch && ss.is(open) {
+		s.serve(ss, r)
+	}
+	s.unlock()
+}
+
+func (s *shard) serve(ss *Session, r *wire.Request) {
+	if r.Op == wire.Op_RESUME {
+		s.resumeAll(ss, r)
+		return
+	}
+	b := s.branches[deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}]
+	if b != nil && b.session != ss && !s.resume(b, ss) {
+		return
+	}
+	switch r.Op {
+	case wire.Op_LOCK:
+		s.lockKeys(ss, b, r)
+	case wire.Op_UNDO:
+		s.undo(ss, b, r)
+	case wire.Op_RELEASE:
+		s.answerRelease(ss, b, r)
+	case wire.Op_PROGRESS:
+		s.noteProgress(b, r)
+	}
+}
+
+// newReply returns scratch space, which any call into the lock table may use again.
+func (s *shard) newReply(kind wire.Kind) *wire.Reply {
+	s.reply = wire.Reply{}
+	s.reply.Kind = kind
+	return &s.reply
+}
+
+func (s *shard) newAnswer(id uint64, status wire.Status) *wire.Reply {
+	reply := s.newReply(wire.Kind_ANSWER)
+	reply.Id, reply.Status = id, status
+	return reply
+}
+
+func (s *shard) newNotice(kind wire.Kind, b *branch) *wire.Reply {
+	reply := s.newReply(kind)
+	reply.Txn, reply.Shard = b.id.Seq, uint32(s.number)
+	return reply
+}
+
+// tell sends the client of b a reply about it. Nothing is said in an epoch that is over: the client asks again in the next.
+func (s *shard) tell(b *branch, r *wire.Reply) {
+	if s.state == serving {
+		s.o.send(b.session, r)
+	}
+}

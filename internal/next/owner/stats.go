@@ -1,0 +1,157 @@
+package owner
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/locktable"
+	"rowlock/internal/next/wire"
+)
+
+// Counts are totals since the node started.
+type Counts struct {
+	Calls       uint64
+	Waits       uint64 // calls that had to wait
+	GapWaits    uint64 // those that waited only because of a coarsened range
+	Coarsenings uint64
+	Refused     uint64 // calls over a limit, or over the lock memory
+	Probes      uint64 // messages to searchers
+	Sweeps      uint64 // always 0
+	Deadlocks   uint64 // victims chosen here
+	Passes      uint64 // cycles resolved by changing the order of a queue
+	Yields      uint64 // holders that yielded to a waiter here
+	Reaped      uint64 // branches whose client's lease ran out
+}
+
+func (c *Counts) add(other *Counts) {
+	c.Calls += other.Calls
+	c.Waits += other.Waits
+	c.GapWaits += other.GapWaits
+	c.Coarsenings += other.Coarsenings
+	c.Refused += other.Refused
+	c.Probes += other.Probes
+	c.Deadlocks += other.Deadlocks
+	c.Passes += other.Passes
+	c.Yields += other.Yields
+	c.Reaped += other.Reaped
+}
+
+// Stats describe a node.
+type Stats struct {
+	Counts
+	Memory, PeakMemory     int64
+	Txns, Waiters, Clients int
+	Outside                int          // of the waiters, those that have yet to be admitted to their table
+	Shards                 []ShardStats // those that it serves
+	Overloaded             bool
+}
+
+// ShardStats describe one shard. Calls are counted from when it came to this node.
+type ShardStats struct {
+	Shard         int
+	Epoch, Calls  uint64
+	Txns, Waiters int
+	Memory        int64
+}
+
+// Stats takes time in proportion to the shards, not the locks.
+func (o *Owner) Stats(now clock.Time) Stats {
+	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: now < clock.Time(o.overloadedUntil.Load())}
+	for _, s := range o.shards {
+		s.look(now, func() { s.addTo(&stats) })
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	stats.Clients = len(o.clients)
+	return stats
+}
+
+func (s *shard) addTo(stats *Stats) {
+	stats.add(&s.counts)
+	if s.state == absent {
+		return
+	}
+	waiters, outside := s.locks.Waiters()
+	stats.Txns += len(s.list)
+	stats.Waiters += waiters
+	stats.Outside += outside
+	if s.state == serving && s.o.leased(s.now) {
+		stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.counts.Calls - s.callsEarly, len(s.list), waiters, s.locks.Store().Bytes()})
+	}
+}
+
+// WaitTimes is a histogram of the waits that have ended in a grant, a withdrawal or a deadlock.
+type WaitTimes struct {
+	Counts [WaitBuckets + 1]uint64 // by WaitBound; the last has no bound
+	Sum    time.Duration
+}
+
+// WaitBuckets is how many buckets of WaitTimes have a bound.
+const WaitBuckets = 22
+
+// WaitBound returns the longest wait in a bucket: from 50 µs, doubling, to 105 s.
+func WaitBound(bucket int) time.Duration { return 50 * time.Microsecond << bucket }
+
+// noteWaited is for a wait that ends.
+func (s *shard) noteWaited(w *locktable.Wait) {
+	if w.Manner == wire.Manner_WAIT {
+		waited := s.now.Sub(w.Since)
+		s.times.Counts[min(bits.Len64(uint64(max(0, waited-1)/WaitBound(0))), WaitBuckets)]++
+		s.times.Sum += waited
+	}
+}
+
+// WaitTimes returns the totals since the node started.
+func (o *Owner) WaitTimes() (sum WaitTimes) {
+	for _, s := range o.shards {
+		s.look(0, func() {
+			sum.Sum += s.times.Sum
+			for i, n := range s.times.Counts {
+				sum.Counts[i] += n
+			}
+		})
+	}
+	return sum
+}
+
+// JamAfter is how long a table must have kept calls outside, without a break, before operators are told of a jam.
+// Any burst closes a gate for some milliseconds. The wait of the oldest call would not do: lock timeouts can keep it short.
+const JamAfter = time.Second
+
+// A Jam is a table that has kept calls outside for JamAfter or more.
+type Jam struct {
+	Shard            int
+	Table            keyspace.Table // as in locktable.ClosedGate, and so are the counts
+	Lasted, Oldest   time.Duration  // Oldest is how long the first call in line has waited
+	Outside          int
+	Holders, Waiting int
+}
+
+// Jams takes time in proportion to the shards. The longest comes first.
+func (o *Owner) Jams(now clock.Time) (jams []Jam) {
+	for _, s := range o.shards {
+		s.look(now, func() { jams = s.appendJams(jams) })
+	}
+	slices.SortStableFunc(jams, func(a, b Jam) int { return cmp.Compare(b.Lasted, a.Lasted) })
+	return jams
+}
+
+func (s *shard) appendJams(jams []Jam) []Jam {
+	if s.state != serving || !s.o.leased(s.now) {
+		return jams
+	}
+	for g := range s.locks.ClosedGates {
+		j := Jam{Shard: s.number, Table: g.Table, Lasted: s.now.Sub(g.Since), Outside: g.Outside, Holders: g.Holders, Waiting: g.Waiting}
+		if g.First != nil {
+			j.Oldest = s.now.Sub(g.First.Since)
+		}
+		if j.Lasted >= JamAfter {
+			jams = append(jams, j)
+		}
+	}
+	return jams
+}

@@ -1,0 +1,70 @@
+package owner
+
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/next/deadlock"
+	"rowlock/internal/next/locktable"
+	"rowlock/internal/next/wire"
+)
+
+// Only a client can make its transaction yield, or tell that it is idle. An owner says who waits for it (WANTED).
+
+// wanting is what a branch keeps for that.
+type wanting struct {
+	stuckCall uint64         // the one that its client has said waits elsewhere
+	heldUp    *deadlock.Wait // what the latest WANTED for that has said
+
+	// For the idle limit: the first and the last of the rounds that have found it in somebody's way, without a break.
+	firstRound, lastRound clock.Time
+}
+
+func (s *shard) noteProgress(b *branch, r *wire.Request) {
+	progress := r.Progress
+	if b == nil || b.verdict != nil || progress < wire.Progress_RUNNING || progress > wire.Progress_YIELDED {
+		return
+	}
+	if progress == wire.Progress_YIELDED {
+		s.noteYield(b, r.Blocker)
+		progress = wire.Progress_RUNNING
+	}
+	b.wanted.stuckCall = r.Call
+	s.locks.SetProgress(b.locks, progress, r.Call, s.now)
+}
+
+// wanted is locktable.Config.Wanted.
+func (s *shard) wanted(holder *locktable.Branch, by locktable.Block) {
+	b := branchOf(holder)
+	b.wanted.heldUp = new(waitOf(&by))
+	reply := s.newNotice(wire.Kind_WANTED, b)
+	reply.Call, reply.Blocker = b.wanted.stuckCall, s.blocker(&by)
+	s.tell(b, reply)
+}
+
+// A Yield is one that a waiter at this node brought about.
+type Yield struct {
+	At     clock.Time
+	HeldUp deadlock.Wait // its Holder is the one that yielded
+	// What it was stuck behind, by its client's word. Stuck has no Holder if the shard was away.
+	Shard int
+	Stuck deadlock.Wait
+}
+
+// shownKeyBytes is how much is kept of a key that is only a client's word.
+const shownKeyBytes = 64
+
+// noteYield believes one YIELDED for each WANTED, so that a client cannot invent yields and push out those of others.
+// Who yielded and who waited are this node's own knowledge. Only the obstacle is the client's word.
+func (s *shard) noteYield(b *branch, obstacle *wire.Blocker) {
+	if b.wanted.heldUp == nil {
+		return
+	}
+	said := obstacle.GetWait()
+	stuck := deadlock.WaitOf(&wire.Wait{
+		Holder: said.GetHolder(), Table: said.GetTable(), Mode: said.GetMode(),
+		Lo: said.GetLo()[:min(len(said.GetLo()), shownKeyBytes)], Hi: said.GetHi()[:min(len(said.GetHi()), shownKeyBytes)],
+	})
+	stuck.Waiter, stuck.Label = b.id, b.label
+	s.counts.Yields++
+	s.o.history.addYield(Yield{At: s.now, HeldUp: *b.wanted.heldUp, Shard: int(obstacle.GetShard()), Stuck: stuck})
+	b.wanted.heldUp = nil
+}

@@ -1,0 +1,221 @@
+package server
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/next/owner"
+	"rowlock/internal/next/wire"
+	"rowlock/internal/node/callers"
+)
+
+const (
+	// A client this far behind with its replies is not read from. Then it is only owed the answers to its waiting calls,
+	// and its lease runs out unless it catches up.
+	congestedBytes = 64 << 10
+	// One turn of a link bounds how long its replies wait to be written, and how long others wait for it. Size says little of what
+	// a request takes: twenty bytes can ask for a look at thousands of locks. So a turn ends by the clock, when it has taken
+	// some twenty times what its two system calls do.
+	longestTurn = 200 * time.Microsecond
+	// The clock is read after the first request of a turn and then after so many. After each, it would take a thirtieth of the time.
+	clockEvery = 4
+	// A link that keeps to its credit has its requests read long before this, even by a node that is starved of CPU.
+	floodWait = 500 * time.Millisecond
+	// silence is how long a link must have been unused to lose its place. One that carries locks is renewed sooner,
+	// unless its client is paused.
+	silence = 2 * wire.LongestBreak
+)
+
+// A link is the owner.Conn of a real connection.
+type link struct {
+	server  *Server
+	conn    *transport.Conn
+	caller  *callers.Link
+	session *owner.Session
+	closing atomic.Bool
+	inTurn  atomic.Bool  // it will be flushed when that ends
+	heard   atomic.Int64 // the clock.Time of its last request
+
+	request wire.Request // belongs to whoever has the turn
+
+	// These belong to Send, until the session is closed.
+	charged int64 // lock memory, for the replies that its client has yet to read
+	unread  owner.Unread
+}
+
+// Send implements owner.Conn.
+func (l *link) Send(r *wire.Reply) {
+	if l.closing.Load() {
+		return
+	}
+	if first := l.conn.Queue(r); first && !l.inTurn.Load() {
+		l.server.unwritten.add(l)
+	}
+	if !l.charge(int64(2 * l.conn.Unsent())) {
+		l.Close()
+	}
+}
+
+// Close implements owner.Conn.
+func (l *link) Close() {
+	if !l.closing.Swap(true) {
+		l.server.unwritten.add(l)
+	}
+}
+
+// String tells an operator where a transaction's client is.
+func (l *link) String() string { return l.conn.Stream().RemoteAddr().String() }
+
+// charge sets the lock memory that l is charged for, and reports whether that fits.
+func (l *link) charge(bytes int64) bool {
+	if bytes != l.charged && !l.server.owner.ChargeUnread(&l.unread, l.caller.Name, bytes-l.charged) {
+		return false
+	}
+	l.charged = bytes
+	return true
+}
+
+func (l *link) flush() {
+	closing := l.closing.Load() // first, so that the reply that says why is written
+	l.conn.Flush()
+	if closing {
+		l.conn.Close()
+	}
+}
+
+// unwritten lists the links that have been sent something outside their own turns. Whoever has called the owner writes them.
+type unwritten struct {
+	any   atomic.Bool
+	mu    sync.Mutex
+	links []*link
+}
+
+func (u *unwritten) add(l *link) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.links = append(u.links, l)
+	u.any.Store(true)
+}
+
+func (u *unwritten) write() {
+	if !u.any.Load() {
+		return
+	}
+	var few [16]*link
+	u.mu.Lock()
+	links := append(few[:0], u.links...)
+	clear(u.links)
+	u.links = u.links[:0]
+	u.any.Store(false)
+	u.mu.Unlock()
+	for _, l := range links {
+		l.flush()
+	}
+}
+
+// unused is above 0 for a link that may be closed. Its client loses nothing, and connects again when it needs to.
+func (l *link) unused() time.Duration { return clock.Now().Sub(clock.Time(l.heard.Load())) - silence }
+
+// Serve runs one link until it ends.
+func (s *Server) Serve(caller *callers.Link) {
+	l := &link{server: s, conn: caller.Conn, caller: caller}
+	l.session = owner.NewSession(l)
+	l.session.Caller, l.session.Footprint = caller.Name, int64(caller.Footprint)
+	l.heard.Store(int64(clock.Now()))
+	caller.WhenUnused(l.unused)
+	var err error = refusal("the node is stopping")
+	if s.join(l) {
+		defer s.leave(l)
+		err = l.read()
+	}
+	if errors.As(err, new(refusal)) || errors.Is(err, transport.ErrTooBig) {
+		s.config.Log.Debug("closing a link", "from", l.conn.Stream().RemoteAddr(), "error", err)
+		l.conn.Queue(&wire.Reply{Kind: wire.Kind_REFUSED, Text: err.Error()})
+	}
+	s.owner.Disconnect(l.session)
+	l.charge(0)
+	l.flush()
+	s.unwritten.write()
+}
+
+func (s *Server) join(l *link) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.links == nil {
+		return false
+	}
+	s.links[l] = struct{}{}
+	s.running.Add(1)
+	return true
+}
+
+func (s *Server) leave(l *link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.links, l)
+	s.running.Done()
+}
+
+// A refusal is an error that the client should hear of.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// errCongested takes a link out of the poller until its client has caught up.
+var errCongested = errors.New("congested")
+
+func (l *link) read() error {
+	err := l.takeTurn(l.caller.Hello)
+	for err == nil || err == errCongested {
+		l.caller.AwaitSent()
+		err = l.server.poller.Each(l.conn, l.caller.Share(), l.takeTurn)
+	}
+	return err
+}
+
+// takeTurn handles one message, and those that arrived with it for as long as there is time. Then it writes the replies.
+func (l *link) takeTurn(message []byte) error {
+	defer endOnPanic()
+	s, began := l.server, clock.Now()
+	for ; s.owner.Stalled(began); began = clock.Now() {
+		s.unwritten.write()
+		time.Sleep(rest)
+	}
+	l.heard.Store(int64(began))
+	waited := l.conn.Waited(began)
+	l.session.NoteWait(waited)
+	if waited > floodWait {
+		l.caller.NoteSlowed()
+	}
+	l.inTurn.Store(true)
+	handled, err := l.handle(message, began)
+	l.inTurn.Store(false)
+	s.unwritten.write() // first, since a grant to another is what more calls wait for
+	l.flush()
+	s.timing.note(clock.Now().Sub(began), handled)
+	if err == nil && l.conn.Unsent() > congestedBytes {
+		return errCongested
+	}
+	return err
+}
+
+func (l *link) handle(message []byte, began clock.Time) (handled int, _ error) {
+	request := &l.request
+	for more := true; more; message, more = l.conn.Next() {
+		*request = wire.Request{}
+		if err := request.UnmarshalVTUnsafe(message); err != nil {
+			return handled, refusal("malformed request: " + err.Error())
+		}
+		l.server.owner.Receive(l.session, request, began)
+		// Six bytes can ask for every route, so what is not yet charged for must go out first.
+		handled++
+		if request.Op == wire.Op_LOOKUP || handled%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
+			break
+		}
+	}
+	return handled, nil
+}

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"runtime"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+)
+
+// Deferred work rests after so long. Giving up a mutex between slices is not enough: on a node with few cores,
+// the thread that polls also needs one to be free when a request comes.
+const (
+	workBeforeRest = time.Millisecond
+	rest           = time.Millisecond // no sleep is shorter
+)
+
+// work gives the owner the time, and the slices of its deferred work.
+func (s *Server) work() {
+	defer endOnPanic()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.closed:
+			return
+		case <-s.kick:
+		case <-timer.C:
+		}
+		switch due, now := s.workAWhile(); {
+		case due == 0:
+			timer.Stop()
+		case due > now:
+			timer.Reset(due.Sub(now))
+		default:
+			time.Sleep(rest)
+			timer.Reset(0)
+		}
+	}
+}
+
+// workAWhile returns when there is more to do.
+func (s *Server) workAWhile() (due, now clock.Time) {
+	defer s.unwritten.write()
+	now = clock.Now()
+	began, wrote := now, now
+	for due = s.owner.Due(); due != 0 && due <= now && now.Sub(began) < workBeforeRest; due = s.owner.Due() {
+		s.owner.Work(now)
+		if now = clock.Now(); now.Sub(wrote) >= longestTurn/2 {
+			s.unwritten.write()
+			runtime.Gosched()
+			now = clock.Now()
+			wrote = now
+		}
+	}
+	return due, now
+}
+
+// between is owner.Config.Between.
+func (s *Server) between() clock.Time {
+	s.unwritten.write()
+	transport.YieldToNetwork()
+	return clock.Now()
+}
