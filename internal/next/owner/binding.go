@@ -113,4 +113,3 @@ func (o *Owner) nextExpired(ss *Session, now clock.Time) *branch {
 	}
 	return nil
 }
-

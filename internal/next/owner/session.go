@@ -172,4 +172,3 @@ func (o *Owner) closeLocked(ss *Session, why string) {
 		o.forgetSession(ss)
 	}
 }
-

@@ -31,7 +31,10 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 	}
 	var retained []*wire.Retained
 	for _, h := range holdings {
-		if !r.OnlyWaits && s.locks.Undo(h, r.Call, r.LastCall, keys, s.now) && h.Table.ID.IsSharded() {
+		if !r.OnlyWaits {
+			s.locks.Undo(h, r.Call, r.LastCall, keys, s.now)
+		}
+		if h.Table.ID.IsSharded() { // changed or not: this may be a repeat
 			retained = append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Entries())})
 		}
 	}
