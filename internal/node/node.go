@@ -266,4 +266,14 @@ func (n *node) lastMap() (record.Cluster, *placement.Map) {
 	return in.Cluster(), m
 }
 
+// owners lists the addresses of the nodes that have shards, in an order that all agree on.
+func (n *node) owners() []string {
+	in := n.incarnation()
+	if in == nil {
+		return nil
+	}
+	m, _ := in.View.Map()
+	return m.OwnerAddrs()
+}
+
 func (n *node) draining() bool { return n.drained.Load() || n.stopping.Load() }

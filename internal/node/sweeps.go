@@ -65,13 +65,3 @@ func (n *node) sweepStep(r *http.Request) ([]byte, error) {
 	}
 	return n.detector.Step(r.Context(), &request).MarshalVT()
 }
-
-// owners lists the addresses of the nodes that have shards, in an order that all agree on.
-func (n *node) owners() []string {
-	in := n.incarnation()
-	if in == nil {
-		return nil
-	}
-	m, _ := in.View.Map()
-	return m.OwnerAddrs()
-}

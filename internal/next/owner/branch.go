@@ -38,6 +38,7 @@ type branchState struct {
 	heard   clock.Time        // while it has no session: when its client was last heard, as of shard.frozenAt
 
 	began, lastCall clock.Time
+	inStream        uint64 // the latest stream that has carried it
 	settlement      bool
 	draw            *draw
 	wanted          wanting
@@ -93,6 +94,7 @@ func (s *shard) release(b *branch) {
 
 // forget is release but for the lock table.
 func (s *shard) forget(b *branch) {
+	s.mirrorEnd(b)
 	s.o.unbind(b)
 	s.setSettlement(b, false)
 	s.o.rations.giveBack(b.draw)

@@ -12,8 +12,9 @@ import (
 )
 
 //	absent ──Open──> serving ──Freeze──> frozen ──Open with inherit──> serving, in the next epoch
-//	   ^────────────────┴───────Drop───────┘
+//	   └──TakeChanges──> copying ──the last──> copied ──────┘
 //
+// Drop makes any shard absent.
 // A shard can be as large as lock memory, so these let other steps in while they work (see Config.Between). Until one has returned,
 // none may be called for the same shard.
 //
@@ -32,10 +33,11 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 	case s.state != absent && s.epoch >= epoch:
 		defer s.unlock()
 		return fmt.Errorf("shard %d is already at epoch %d", number, s.epoch)
-	case inherit && (s.state != frozen || s.epoch != epoch-1):
+	case inherit && (s.state != frozen && s.state != copied || s.epoch != epoch-1):
 		defer s.unlock()
 		return fmt.Errorf("the state of shard %d at epoch %d is not here", number, epoch-1)
 	case inherit:
+		s.endStream()
 		s.thaw()
 	default:
 		s.drop()
@@ -80,7 +82,7 @@ func (s *shard) create() {
 	s.branches, s.callsEarly = map[deadlock.TxnID]*branch{}, s.counts.Calls
 	s.locks = locktable.NewShard(locktable.Config{
 		Held: held.Config{
-			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice,
+			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.mirrorChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
 		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted,
@@ -105,6 +107,7 @@ func (s *shard) drop() {
 	if s.state == absent {
 		return
 	}
+	s.endStream()
 	s.stop()
 	s.inSlices(s.forget)
 	s.locks.Close()
@@ -142,10 +145,15 @@ func (s *shard) thaw() {
 func (s *shard) inSlices(f func(*branch)) {
 	for left, done := len(s.list), 1; left > 0; left, done = min(left-1, len(s.list)), done+1 {
 		f(s.list[left-1])
-		if done%s.o.slice == 0 && s.o.config.Between != nil {
-			s.mu.Unlock()
-			s.lock(s.o.config.Between())
-		}
+		s.endSlice(done)
+	}
+}
+
+// endSlice lets other steps in, if so many items make a whole number of slices.
+func (s *shard) endSlice(done int) {
+	if done%s.o.slice == 0 && s.o.config.Between != nil {
+		s.mu.Unlock()
+		s.lock(s.o.config.Between())
 	}
 }
 

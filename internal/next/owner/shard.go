@@ -17,7 +17,9 @@ type shardState uint8
 const (
 	absent shardState = iota
 	serving
-	frozen // it keeps the branches of an epoch that is over, for the next one to inherit
+	frozen  // it keeps the branches of an epoch that is over, for the next one to inherit
+	copying // it has a part of what another node serves
+	copied  // it has all that another node has frozen, for the next epoch to inherit
 )
 
 // A shard is the node's place for one, whether that is here or not.
@@ -34,10 +36,13 @@ type shard struct {
 	fence    int64
 	frozenAt clock.Time
 
-	locks    *locktable.Shard // nil while it is absent
-	branches map[deadlock.TxnID]*branch
-	list     []*branch // the same, in an order that a replay repeats
-	idle     idleRound
+	locks      *locktable.Shard // nil while it is absent
+	branches   map[deadlock.TxnID]*branch
+	list       []*branch // the same, in an order that a replay repeats
+	idle       idleRound
+	stream     *stream // to another node, if any
+	lastStream uint64  // its number
+	intake     intake  // while it is a copy
 
 	counts     Counts // since the node started, like the times
 	times      WaitTimes

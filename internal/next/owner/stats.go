@@ -72,7 +72,7 @@ func (o *Owner) Stats(now clock.Time) Stats {
 
 func (s *shard) addTo(stats *Stats) {
 	stats.add(&s.counts)
-	if s.state == absent {
+	if s.state == absent || s.isCopy() {
 		return
 	}
 	waiters, outside := s.locks.Waiters()

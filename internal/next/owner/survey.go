@@ -113,6 +113,10 @@ func (s *shard) survey(v *Survey) {
 		v.left = 0
 		return
 	}
+	if s.isCopy() {
+		v.Staged, v.left = append(v.Staged, s.number), 0
+		return
+	}
 	if v.left == 0 {
 		v.Entered, v.left = append(v.Entered, s.number), len(s.list)
 	}

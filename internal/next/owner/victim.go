@@ -40,6 +40,7 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
 	s.tellVictim(b)
 	b.session.mu.Unlock()
 
+	s.mirrorHead(b)
 	s.o.agenda.set(&b.verdict.timer, b.verdict.deadline)
 	if cycle != nil {
 		s.counts.Deadlocks++
@@ -77,6 +78,7 @@ func (s *shard) empty(b *branch) {
 		s.locks.Release(locks, s.now)
 		b.locks, locks.Data = nil, nil // b lives on, and must not be used again with them
 		s.weigh(b)
+		s.mirrorHead(b)
 	}
 }
 

@@ -66,6 +66,7 @@ const (
 	absent  phase = iota
 	serving       // at epoch
 	frozen        // it was served here at epoch
+	copying       // it is served elsewhere at epoch, and a part of it is here
 	staged        // it was served elsewhere at epoch
 )
 
@@ -232,7 +233,7 @@ func (a *Agent) reconcile(shard int) {
 func (a *Agent) step(shard int, s record.Shard) (done bool, err error) {
 	switch slot := &a.slots[shard]; {
 	case s.Owner.ID != a.In.ID:
-		arriving := slot.phase == staged && slot.epoch == s.Epoch && s.Next.ID == a.In.ID
+		arriving := slot.phase >= copying && slot.epoch == s.Epoch && s.Next.ID == a.In.ID
 		if !arriving {
 			a.drop(shard)
 		}
@@ -249,15 +250,16 @@ func (a *Agent) step(shard int, s record.Shard) (done bool, err error) {
 
 func (a *Agent) open(shard int, s record.Shard) error {
 	slot := &a.slots[shard]
-	inherit := s.Inherit && slot.phase != absent && slot.epoch == s.Epoch-1 // rule 3
+	inherit := s.Inherit && slot.phase != absent && slot.phase != copying && slot.epoch == s.Epoch-1 // rule 3
 	if !inherit && slot.phase != absent {
 		a.drop(shard)
 	}
 	if slot.phase == serving { // rule 6
 		a.Log.Info("a shard has used half of its epoch's fences, and begins the next", "shard", shard, "epoch", s.Epoch)
-		a.Server.EndEpoch(shard)
-		a.Lease.Forget(shard)
 		slot.phase = frozen
+		if err := a.endEpoch(shard); err != nil {
+			return err
+		}
 	}
 	if covered := a.awaitLease(shard, s, inherit); !covered {
 		return nil

@@ -48,6 +48,13 @@ func (a *Agent) transfer(shard int, s record.Shard, memory int64) (frozenAt time
 	return frozenAt, nil
 }
 
+// endEpoch keeps the shard's locks for the next.
+func (a *Agent) endEpoch(shard int) error {
+	a.Server.EndEpoch(shard)
+	a.Lease.Forget(shard)
+	return nil
+}
+
 // take is the other end of transfer.
 func (a *Agent) take(shard int, epoch uint64, snapshot []byte) error {
 	a.drop(shard)
