@@ -1,0 +1,252 @@
+package held
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+)
+
+// A Change is the one way in which a branch changes. Applying a branch's changes to another makes that the same.
+// Each is of bounded size, so a large grant is several.
+type Change struct {
+	op          op
+	form        Form
+	mode        keyspace.Mode
+	table       keyspace.Table
+	first, last uint64 // calls
+	savepoint   uint64
+	weight      int64
+	keys        []keyspace.Key // or the ends of ranges
+}
+
+type op uint8
+
+const (
+	opAdd     op = iota // a record of the call first, which stands for weight
+	opCoarsen           // ranges in one mode, which absorb what they can
+	opWeigh             // the coarsened ranges stand for weight from now on
+	opUndo              // the records of the calls go, or only keys of them
+	opAbsorb            // the calls have succeeded
+)
+
+// Prepare must come once before an Ask is first planned. It drops what its call has in the table, lets explicit ranges below the floor
+// absorb what they can, and reports whether h has lost a record in either way.
+func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
+	from := h.floor
+	if h.floor = max(from, a.floor()); len(h.records) == 0 {
+		return false
+	}
+	changed = s.Undo(h, a.Call, a.Call, nil)
+	if from < h.floor {
+		changed = s.make(h, Change{op: opAbsorb, first: from, last: h.floor - 1}, 0) || changed
+	}
+	return changed
+}
+
+// Undo deletes the records of the calls from first to last, and reports whether there were any. With keys, it takes only those out of
+// them, and no range. A coarsened range stays.
+func (s *Store) Undo(h *Holding, first, last uint64, keys []keyspace.Key) (freed bool) {
+	s.allowance = s.config.Slice
+	if from, to := h.calls(first, last); from == to {
+		return false
+	}
+	if len(keys) == 0 {
+		return s.make(h, Change{op: opUndo, first: first, last: last}, 0)
+	}
+	if !keyspace.Ascending(keys) {
+		keys = slices.Compact(slices.SortedFunc(slices.Values(keys), keyspace.Key.Compare))
+	}
+	for some := range slices.Chunk(keys, maxRecordKeys) {
+		freed = s.make(h, Change{op: opUndo, first: first, last: last, keys: some}, 0) || freed
+	}
+	return freed
+}
+
+// Grant carries out a plan that Fits. Its caller has found no conflict.
+func (s *Store) Grant(h *Holding, a *Ask, p *Plan, now clock.Time) {
+	s.allowance = s.config.Slice
+	h.floor = min(h.floor, a.floor())
+	weight := h.tally.weight() + p.weight
+	for _, r := range p.cover {
+		s.make(h, Change{op: opCoarsen, form: Coarsened, mode: r.mode, keys: endsOf(r.ranges...)}, now)
+	}
+	for i := range p.adds {
+		c := &p.adds[i]
+		add := Change{op: opAdd, form: c.Form, mode: c.Mode, first: a.Call}
+		if c.Form == Explicit {
+			add.savepoint, add.keys = a.Savepoint, endsOf(c.Range)
+			s.make(h, add, now)
+		}
+		for keys := c.Keys; len(keys) > 0; keys = keys[len(add.keys):] {
+			add.keys = s.recordful(keys)
+			s.make(h, add, now)
+		}
+	}
+	if h.Coarsened() && weight != h.tally.weight() {
+		s.make(h, Change{op: opWeigh, weight: max(h.tally.folded+weight-h.tally.weight(), 1)}, now)
+	}
+}
+
+// recordful returns as many of the first keys as one record takes.
+func (s *Store) recordful(keys []keyspace.Key) []keyspace.Key {
+	keys = keys[:min(len(keys), s.sizes.record)]
+	for len(keys) > maxRecordTails/keyspace.MaxKeyLen && tailBytes(keys) > maxRecordTails {
+		keys = keys[:(len(keys)+1)/2]
+	}
+	return keys
+}
+
+func endsOf(ranges ...keyspace.Range) (ends []keyspace.Key) {
+	for _, r := range ranges {
+		ends = append(ends, r.Lo, r.Hi)
+	}
+	return ends
+}
+
+// Apply makes a change that another store has made, to the holding in its Table. It checks only that it fits in memory.
+func (s *Store) Apply(h *Holding, c *Change, now clock.Time) Status {
+	s.allowance = s.config.Slice
+	switch {
+	case c.table != h.Table.ID:
+		return Invalid
+	case c.op == opAdd && !s.admits(costOfKeys(c.keys), 0):
+		return OverMemory
+	case c.op == opCoarsen && len(c.keys) > h.Entries() && !s.admits(recordBytes*int64(len(c.keys))+tailBytes(c.keys), 0):
+		return OverMemory
+	}
+	h.floor = 0
+	s.make(h, *c, now)
+	return Fits
+}
+
+// make applies a change, and tells of it if it has changed anything.
+func (s *Store) make(h *Holding, change Change, now clock.Time) (changed bool) {
+	b, c := h.Branch, &s.change
+	*c = change
+	entries, weight := h.tally.entries(), h.tally.weight()
+	changed = s.apply(h, c, now)
+	b.entries += h.tally.entries() - entries
+	b.weight += h.tally.weight() - weight
+	if changed && b.Mirrored && s.config.Changed != nil {
+		c.table = h.Table.ID
+		s.config.Changed(b, c)
+	}
+	c.keys = nil
+	return changed
+}
+
+func (s *Store) apply(h *Holding, c *Change, now clock.Time) (changed bool) {
+	switch c.op {
+	case opAdd:
+		s.add(h, c, now)
+	case opCoarsen:
+		s.addCoarsened(h, c, now)
+	case opWeigh:
+		h.tally.folded = c.weight
+	case opUndo:
+		return s.cut(h, &cut{first: c.first, last: c.last, keys: c.keys})
+	case opAbsorb:
+		return s.absorb(h, c.first, c.last)
+	}
+	return true
+}
+
+func (s *Store) add(h *Holding, c *Change, now clock.Time) {
+	var has []possession
+	if c.form != Keys {
+		h.tally.addRanges(c.mode, c.form, 1)
+		h.tally.absorbed += c.weight
+	} else {
+		h.meetKeys(c.keys, allModes, func(o *record, i int) step {
+			if has == nil {
+				has = s.blankPossessions(len(c.keys))
+			}
+			has[i].exact, o.doubled = stronger(has[i].exact, o.mode), true
+			return nextMode
+		})
+		h.tally.addKeys(c.mode, len(c.keys))
+		for _, key := range has {
+			h.tally.countOnce(c.mode, key.exact)
+		}
+	}
+	r := s.newRecord(h, c, now)
+	r.doubled = has != nil
+	h.list(r)
+}
+
+func (s *Store) addCoarsened(h *Holding, c *Change, now clock.Time) {
+	var ranges []keyspace.Range
+	for ends := range slices.Chunk(c.keys, 2) {
+		ranges = append(ranges, boundsOf(ends))
+	}
+	weight, taken := h.tally.weight(), coarseningCut(cover{{c.mode, ranges}})
+	s.cut(h, &taken)
+	for ends := range slices.Chunk(c.keys, 2) {
+		s.add(h, &Change{form: Coarsened, mode: c.mode, keys: ends}, now)
+	}
+	h.tally.folded = max(h.tally.folded+weight-h.tally.weight(), 1)
+}
+
+// Table returns the table that c is about.
+func (c *Change) Table() keyspace.Table { return c.table }
+
+// Append appends c to b, in the form that Read takes.
+func (c *Change) Append(b []byte) []byte {
+	b = append(b, byte(c.op), byte(c.form), byte(c.mode))
+	for _, n := range [...]uint64{uint64(c.table), c.first, c.last, c.savepoint, uint64(c.weight)} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return keyspace.Pack(b, c.keys)
+}
+
+var errChange = errors.New("malformed change")
+
+// Read is the inverse of Append, and checks all that Apply relies on. b must be exactly one change.
+func (c *Change) Read(b []byte) (err error) {
+	if len(b) < 3 {
+		return errChange
+	}
+	c.op, c.form, c.mode, b = op(b[0]), Form(b[1]), keyspace.Mode(b[2]), b[3:]
+	var numbers [5]uint64
+	for i := range numbers {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			return errChange
+		}
+		numbers[i], b = n, b[size:]
+	}
+	c.table, c.first, c.last, c.savepoint, c.weight = keyspace.Table(numbers[0]), numbers[1], numbers[2], numbers[3], int64(numbers[4])
+	if c.keys, err = keyspace.Unpack(c.keys[:0], b); err != nil || !c.valid() {
+		return errChange
+	}
+	return nil
+}
+
+// mostWeight is far more keys than a transaction can name, and keeps sums from overflowing.
+const mostWeight = 1 << 48
+
+func (c *Change) valid() bool {
+	if len(c.keys) > maxRecordKeys || c.weight < 0 || c.weight > mostWeight {
+		return false
+	}
+	switch {
+	case c.op == opWeigh || c.op == opUndo || c.op == opAbsorb:
+		return keyspace.Ascending(c.keys)
+	case !c.mode.Valid() || len(c.keys) == 0 || c.weight != 0 && c.form != Explicit:
+		return false
+	case c.form == Keys:
+		return c.op == opAdd && keyspace.Ascending(c.keys)
+	case c.form == Explicit:
+		return c.op == opAdd && len(c.keys) == 2 && !c.keys[1].Less(c.keys[0])
+	}
+	for i := 1; i < len(c.keys); i++ { // ascending and disjoint
+		if c.keys[i].Less(c.keys[i-1]) || i%2 == 0 && c.keys[i] == c.keys[i-1] {
+			return false
+		}
+	}
+	return c.form == Coarsened && c.mode.Writes() && c.first == 0 &&
+		(c.op == opAdd && len(c.keys) == 2 || c.op == opCoarsen && len(c.keys)%2 == 0)
+}

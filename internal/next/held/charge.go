@@ -1,0 +1,106 @@
+package held
+
+import (
+	"unsafe"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// What things cost on the heap, in bytes. TestChargesFollowTheHeap keeps these honest.
+const (
+	branchBytes  = int64(unsafe.Sizeof(Branch{})) + 8
+	holdingBytes = int64(unsafe.Sizeof(Holding{})+unsafe.Sizeof(log{})) + 48 // with its places in lists and maps
+	tableBytes   = int64(unsafe.Sizeof(Table{})) + 48
+	recordBytes  = int64(unsafe.Sizeof(record{})) + 32
+	nodeBytes    = int64(unsafe.Sizeof(node{})) + 8
+	claimBytes   = int64(unsafe.Sizeof(Claim{}))
+	keyBytes     = int64(unsafe.Sizeof(keyspace.Key{}))
+	hashedBytes  = 3 * int64(unsafe.Sizeof(cell{})) // in a segment that is a third full, or in a crowd
+)
+
+// tailBytes returns what keys keep on the heap beyond their first 8 bytes.
+func tailBytes(keys []keyspace.Key) (n int64) {
+	for i := range keys {
+		if _, whole := keys[i].Word(); !whole {
+			n += int64(max(keys[i].Len()-7, 1)+15) &^ 15
+		}
+	}
+	return n
+}
+
+func rangeBytes(r keyspace.Range) int64 { return tailBytes([]keyspace.Key{r.Lo, r.Hi}) }
+
+func (r *record) cost() int64 {
+	bytes := recordBytes + 8*int64(cap(r.keys.words)) + keyBytes*int64(cap(r.keys.keys)) + tailBytes(r.keys.keys)
+	switch {
+	case r.place == ranged:
+		return bytes + nodeBytes + rangeBytes(r.span)
+	case r.place == run && !r.piled:
+		return bytes + nodeBytes
+	}
+	return bytes + hashedBytes*int64(r.keys.len())
+}
+
+// costOfKeys estimates what records of keys would take if they were hashed.
+func costOfKeys(keys []keyspace.Key) int64 {
+	n := int64(len(keys))
+	if tails := tailBytes(keys); tails > 0 {
+		return recordBytes*(1+tails/maxRecordTails) + (keyBytes+hashedBytes)*n + tails
+	}
+	return recordBytes + (8+hashedBytes)*n
+}
+
+func (c *Claim) cost() int64 {
+	if c.Form == Keys {
+		return costOfKeys(c.Keys)
+	}
+	return recordBytes + nodeBytes + rangeBytes(c.Range)
+}
+
+// ceiling returns how full memory may be for a transaction to grow to the given number of entries.
+func (s *Store) ceiling(entries int) int64 {
+	m := s.config.Memory
+	if s.rationed {
+		return min(m.ceiling(entries), m.scarceAbove())
+	}
+	return m.ceiling(entries)
+}
+
+func (s *Store) admits(bytes int64, entries int) bool {
+	return s.config.Memory.Used()+bytes <= s.ceiling(entries)
+}
+
+// admit charges bytes if the store admits them.
+func (s *Store) admit(bytes int64, entries int) bool {
+	if !s.config.Memory.reserve(bytes, s.ceiling(entries)) {
+		return false
+	}
+	s.bytes += bytes
+	return true
+}
+
+// spend charges for what a plan has been admitted for.
+func (s *Store) spend(bytes int64) {
+	s.bytes += bytes
+	s.config.Memory.notePeak(s.config.Memory.used.Add(bytes))
+}
+
+// Charge takes lock memory for something that is kept on behalf of b, by the rule for its size, and reports whether that fits.
+func (s *Store) Charge(b *Branch, bytes int64) bool { return s.admit(bytes, b.entries) }
+
+// Refund is the inverse of Charge.
+func (s *Store) Refund(bytes int64) {
+	if bytes != 0 {
+		s.bytes -= bytes
+		s.config.Memory.Free(bytes)
+	}
+}
+
+// Ration says whether growth is from now on refused all memory that is scarce.
+func (s *Store) Ration(on bool) { s.rationed = on }
+
+// Bytes returns the lock memory that the store uses, with what has been charged.
+func (s *Store) Bytes() int64 { return s.bytes }
+
+// Close gives all memory back. The store may not be used again.
+func (s *Store) Close() { s.Refund(s.bytes) }

@@ -1,0 +1,224 @@
+package held
+
+import (
+	"math"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A cut says what a holding loses: the locks of a span of calls, perhaps only some keys of them, or only those that a cover absorbs.
+type cut struct {
+	first, last uint64
+	keys        []keyspace.Key
+	cover       cover
+	coarsens    bool    // only then does it take coarsened ranges
+	by          *record // the explicit range that absorbs, which does not take itself
+}
+
+func coarseningCut(c cover) cut { return cut{last: math.MaxUint64, cover: c, coarsens: true} }
+
+// absorbingCut is for an explicit range. A rollback could part it from the records before its savepoint.
+func absorbingCut(mode keyspace.Mode, r keyspace.Range, savepoint uint64) cut {
+	return cut{first: savepoint, last: math.MaxUint64, cover: cover{{mode, []keyspace.Range{r}}}}
+}
+
+// takes reports whether c takes all that r has in span.
+func (c *cut) takes(r *record, span keyspace.Range) bool {
+	switch {
+	case r.call < c.first || r.call > c.last || r == c.by || r.form == Coarsened && !c.coarsens:
+		return false
+	case len(c.cover) > 0:
+		return c.cover.absorbs(r.mode, span)
+	case len(c.keys) > 0:
+		from, to := within(c.keys, span)
+		return r.form == Keys && span.Lo == span.Hi && from < to
+	}
+	return true
+}
+
+// takesAll reports whether c is sure to leave nothing of h. That is the usual way to coarsen, and takes no look at each record.
+func (c *cut) takesAll(h *Holding) bool {
+	if !c.coarsens {
+		from, to := h.calls(c.first, c.last)
+		return len(c.keys)+len(c.cover)+len(h.coarse) == 0 && to-from == len(h.records)
+	}
+	for _, mode := range keyspace.Modes {
+		if bounds, any := h.boundsIn(setOf(mode)); any && !c.cover.absorbs(mode, bounds) {
+			return false
+		}
+	}
+	return true
+}
+
+// A loss is what is taken from one record. If that is all of it, both lists are empty.
+type loss struct {
+	record     *record
+	gone, rest []keyspace.Key
+}
+
+// split returns what r loses if those of its keys go for which goes is true.
+func split(r *record, goes func(i int, k keyspace.Key) bool) (l loss, any bool) {
+	n := 0
+	for i := range r.keys.len() {
+		if goes(i, r.keys.at(i)) {
+			n++
+		}
+	}
+	if l.record = r; n == 0 || n == r.keys.len() {
+		return l, n > 0
+	}
+	both := make([]keyspace.Key, r.keys.len())
+	l.gone, l.rest = both[:0], both[n:n]
+	for i := range r.keys.len() {
+		if k := r.keys.at(i); goes(i, k) {
+			l.gone = append(l.gone, k)
+		} else {
+			l.rest = append(l.rest, k)
+		}
+	}
+	return l, true
+}
+
+// losses lists what c takes from h.
+func (c *cut) losses(h *Holding) (losses []loss) {
+	c.candidates(h, func(r *record) {
+		if c.takes(r, r.span) {
+			losses = append(losses, loss{record: r})
+		} else if l, any := split(r, func(_ int, k keyspace.Key) bool { return c.takes(r, only(k)) }); any {
+			losses = append(losses, l)
+		}
+	})
+	return losses
+}
+
+// candidates visits, once each, the records of which c may take something.
+func (c *cut) candidates(h *Holding, visit func(*record)) {
+	switch {
+	case len(c.cover) > 0:
+		all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()
+		for place := range h.trees {
+			h.trees[place].meet(&all, modes, nil, func(r *record) bool {
+				if _, found := r.keys.firstIn(all.Range); r.call >= c.first && (found || r.form != Keys) {
+					visit(r)
+				}
+				return true
+			})
+		}
+	case len(c.keys) > 0:
+		seen := map[*record]bool{}
+		h.meetKeys(c.keys, allModes, func(r *record, _ int) step {
+			if c.first <= r.call && r.call <= c.last && !seen[r] {
+				seen[r] = true
+				visit(r)
+			}
+			return next
+		})
+	default:
+		from, to := h.calls(c.first, c.last)
+		for _, r := range h.records[from:to] {
+			visit(r)
+		}
+	}
+}
+
+// tallyAfter returns the tally of h without what c takes. The weight that coarsened ranges stand for stays.
+func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
+	t := h.tally
+	for _, l := range losses {
+		r, n := l.record, len(l.gone)
+		if n == 0 {
+			n = r.keys.len()
+		}
+		switch {
+		case r.form != Keys:
+			t.addRanges(r.mode, r.form, -1)
+			t.absorbed -= r.absorbed
+		case !r.doubled:
+			t.addKeys(r.mode, -n)
+		default:
+			t.recorded -= int32(n)
+			if l.gone == nil {
+				s.keys = r.keys.appendTo(s.keys[:0])
+				l.gone = s.keys
+			}
+			s.uncountDoubles(&t, r, l.gone, c)
+		}
+	}
+	return t
+}
+
+// uncountDoubles counts each of the keys in the strongest mode that c leaves of it. Of a key's records, only the leading one does so.
+func (s *Store) uncountDoubles(t *tally, r *record, keys []keyspace.Key, c *cut) {
+	has := s.blankPossessions(len(keys))
+	r.holding.meetKeys(keys, allModes, func(o *record, i int) step {
+		if o.leads(r) {
+			has[i].hold = firmly
+		}
+		return nextMode
+	})
+	led := make([]keyspace.Key, 0, len(keys))
+	for i, k := range keys {
+		if has[i].hold == loosely {
+			led = append(led, k)
+		}
+	}
+	r.holding.meetKeys(led, allModes, func(o *record, i int) step {
+		if c.takes(o, only(led[i])) {
+			return next
+		}
+		has[i].exact = stronger(has[i].exact, o.mode)
+		return nextMode
+	})
+	for i := range led {
+		t.move(r.mode, has[i].exact)
+	}
+}
+
+// leads orders the records of one key: the strongest first, and then as in a crowd.
+func (r *record) leads(o *record) bool {
+	if r.mode != o.mode {
+		return stronger(r.mode, o.mode) == r.mode
+	}
+	return r.call < o.call || r.call == o.call && r.id < o.id
+}
+
+// cut takes from h what c says, and reports whether that was anything.
+func (s *Store) cut(h *Holding, c *cut) bool {
+	if c.takesAll(h) {
+		any := h.tally.entries() > 0
+		s.Refund(s.dropAll(h))
+		return any
+	}
+	losses := c.losses(h)
+	h.tally = s.tallyAfter(h, c, losses)
+	s.remove(h, losses)
+	return len(losses) > 0
+}
+
+// remove carries out losses that have been counted.
+func (s *Store) remove(h *Holding, losses []loss) {
+	dead := make([]*record, 0, len(losses))
+	first, last := uint64(math.MaxUint64), uint64(0)
+	for _, l := range losses {
+		r := l.record
+		if len(l.rest) > 0 {
+			s.replace(r, l.rest, 0)
+			continue
+		}
+		h.kill(r)
+		if dead = append(dead, r); r.form != Coarsened {
+			first, last = min(first, r.call), max(last, r.call)
+		}
+	}
+	isDead := func(r *record) bool { return r.dead }
+	if first <= last {
+		from, to := h.calls(first, last)
+		kept := slices.DeleteFunc(h.records[from:to], isDead)
+		h.records = trimmed(slices.Delete(h.records, from+len(kept), to))
+	}
+	if len(h.coarse) > int(h.tally.coarse) {
+		h.coarse = slices.DeleteFunc(h.coarse, isDead)
+	}
+	s.Refund(s.bury(&dead))
+}

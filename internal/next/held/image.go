@@ -1,0 +1,52 @@
+package held
+
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// An Image is a branch as it was when the image was taken, however that has changed since.
+// It shares the branch's records, and is charged nothing, so it is to be read soon. It may be read while the store is in use.
+type Image struct {
+	holdings []holdingImage
+	change   Change
+}
+
+type holdingImage struct {
+	table   keyspace.Table
+	records []*record
+	folded  int64
+}
+
+// Image copies a pointer for each record of b, and no keys.
+func (b *Branch) Image() *Image {
+	m := new(Image)
+	for _, h := range b.holdings {
+		h.imaged = true
+		m.holdings = append(m.holdings, holdingImage{h.Table.ID, slices.Concat(h.coarse, h.records), h.tally.folded})
+	}
+	return m
+}
+
+// Next returns the next of the changes that make an empty branch like the image, each of bounded size, and at the end nil.
+// The change is good until the next call.
+func (m *Image) Next() *Change {
+	for ; len(m.holdings) > 0; m.holdings = m.holdings[1:] {
+		h, c := &m.holdings[0], &m.change
+		switch {
+		case h.folded != 0:
+			*c, h.folded = Change{op: opWeigh, table: h.table, weight: h.folded, keys: c.keys[:0]}, 0
+			return c
+		case len(h.records) > 0:
+			r := h.records[0]
+			h.records[0], h.records = nil, h.records[1:]
+			*c = Change{op: opAdd, form: r.form, mode: r.mode, table: h.table, first: r.call, savepoint: r.savepoint, weight: r.absorbed, keys: r.keys.appendTo(c.keys[:0])}
+			if r.form != Keys {
+				c.keys = append(c.keys, r.span.Lo, r.span.Hi)
+			}
+			return c
+		}
+	}
+	return nil
+}

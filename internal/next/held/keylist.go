@@ -1,0 +1,131 @@
+package held
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A keyList is ascending keys. If all are 8 bytes long they are kept as words, which the collector need not scan.
+type keyList struct {
+	words []uint64
+	keys  []keyspace.Key
+}
+
+// set makes l a copy of keys.
+func (l *keyList) set(keys []keyspace.Key) {
+	if tailBytes(keys) > 0 {
+		l.keys = append(l.keys, keys...)
+		return
+	}
+	l.words = slices.Grow(l.words, len(keys))[:len(keys)]
+	for i := range keys {
+		l.words[i], _ = keys[i].Word()
+	}
+}
+
+func (l *keyList) len() int { return len(l.words) + len(l.keys) }
+
+func (l *keyList) at(i int) keyspace.Key {
+	if len(l.keys) > 0 {
+		return l.keys[i]
+	}
+	return keyspace.Word(l.words[i])
+}
+
+func (l *keyList) appendTo(keys []keyspace.Key) []keyspace.Key {
+	for _, w := range l.words {
+		keys = append(keys, keyspace.Word(w))
+	}
+	return append(keys, l.keys...)
+}
+
+// seek returns the first position, at or after from, whose key is not below k.
+func (l *keyList) seek(from int, k keyspace.Key) int {
+	if len(l.keys) > 0 {
+		return seek(l.keys, from, k)
+	}
+	w, _ := k.Word()
+	i := from
+	if i < len(l.words) && l.words[i] < w {
+		if i++; i < len(l.words) && l.words[i] < w {
+			n, _ := slices.BinarySearch(l.words[i:], w)
+			i += n
+		}
+	}
+	if i < len(l.words) && l.words[i] == w && k.Len() > 8 {
+		i++
+	}
+	return i
+}
+
+// firstIn returns the lowest key of l in r.
+func (l *keyList) firstIn(r keyspace.Range) (k keyspace.Key, found bool) {
+	if i := l.seek(0, r.Lo); i < l.len() {
+		k = l.at(i)
+		return k, !r.Hi.Less(k)
+	}
+	return k, false
+}
+
+// common yields the positions of those of keys that l has too. Each list leaps to the other's next key.
+func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, j := 0, 0; i < len(keys); {
+			if j = l.seek(j, keys[i]); j == l.len() {
+				return
+			}
+			if k := l.at(j); k != keys[i] {
+				i = seek(keys, i+1, k)
+			} else if i++; !yield(i - 1) {
+				return
+			}
+		}
+	}
+}
+
+// seek looks at the next two keys first, because lists that meet are often dense in each other.
+func seek(keys []keyspace.Key, from int, k keyspace.Key) int {
+	for range 2 {
+		if from == len(keys) || !keys[from].Less(k) {
+			return from
+		}
+		from++
+	}
+	return from + sort.Search(len(keys)-from, func(i int) bool { return !keys[from+i].Less(k) })
+}
+
+// within returns the positions of those of the ascending keys that lie in r.
+func within(keys []keyspace.Key, r keyspace.Range) (from, to int) {
+	from = seek(keys, 0, r.Lo)
+	if to = seek(keys, from, r.Hi); to < len(keys) && keys[to] == r.Hi {
+		to++
+	}
+	return from, to
+}
+
+func only(k keyspace.Key) keyspace.Range { return keyspace.Range{Lo: k, Hi: k} }
+
+func boundsOf(keys []keyspace.Key) keyspace.Range {
+	return keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]}
+}
+
+func hull(a, b keyspace.Range) keyspace.Range {
+	if b.Lo.Less(a.Lo) {
+		a.Lo = b.Lo
+	}
+	if a.Hi.Less(b.Hi) {
+		a.Hi = b.Hi
+	}
+	return a
+}
+
+func byLo(a, b keyspace.Range) int { return a.Lo.Compare(b.Lo) }
+
+// head returns the first 8 bytes of k. Keys are in the order of their heads, where those differ.
+func head(k keyspace.Key) uint64 {
+	w, _ := k.Word()
+	return w
+}

@@ -1,0 +1,148 @@
+package held
+
+import "rowlock/internal/core/keyspace"
+
+// A Form says what a Claim is made of.
+type Form uint8
+
+// A range includes its gaps.
+const (
+	Keys      Form = iota
+	Explicit       // a range that was asked for
+	Coarsened      // a range that replaces keys
+)
+
+// A Claim is some keys or one range, in one mode.
+type Claim struct {
+	Form  Form
+	Mode  keyspace.Mode
+	Keys  []keyspace.Key // ascending and distinct
+	Range keyspace.Range
+}
+
+// An Ask is what one call wants in one table. Its fields are as in wire.Request.
+type Ask struct {
+	Call, Floor, Savepoint uint64
+	Total                  int
+	// They are borrowed, unless they came by Stage or Keep has been called. Stage folds keys into claims that are Coarsened.
+	Claims []Claim
+
+	kept *kept
+}
+
+// floor keeps a faulty client's call from relying on itself.
+func (a *Ask) floor() uint64 { return min(a.Floor, a.Call) }
+
+// A Plan is what an Ask comes to, given what its branch holds now. It is good until the store changes.
+type Plan struct {
+	Status Status
+	Limit  int // with OverLimit and OverRecords
+	// Need is what no other branch may hold in a conflicting mode: what this one lacks, and the ranges that it would coarsen into.
+	// Of a coarsened range that only widens, it has the flanks. It is set with OverMemory too.
+	Need     []Claim
+	Coarsens bool
+	Entries  int // after the grant
+
+	adds   []Claim // to be recorded
+	folded []Claim // of the ask, and not absorbed so far
+	cover  cover
+	tally  tally
+	weight int64          // what the grant adds
+	keys   []keyspace.Key // the space for adds
+}
+
+// Plan works out what a would need now. It changes nothing, and uses the space of p again. It checks a.
+func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
+	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries = Fits, 0, false, nil, h.tally.entries()
+	p.Need, p.keys, p.tally = emptied(p.Need), emptied(p.keys), h.tally
+	if !a.valid(h.Table.ID) {
+		p.Status = Invalid
+		return
+	}
+	if a.Total > 0 && h.Table.ID.IsSharded() { // only its client can add up the shards
+		if limit := s.config.Limits(h.Table.ID).exact(); a.Total > limit {
+			p.Status, p.Limit = OverLimit, limit
+			return
+		}
+	}
+	had := p.Entries
+	inRanges := s.sift(h, a, p, nil)
+	if p.weight = p.tally.weight() - h.tally.weight() + inRanges; a.kept != nil {
+		p.weight += a.kept.weight
+	}
+	if len(p.adds)+len(p.folded) == 0 {
+		return
+	}
+	s.fit(h, a, p, had)
+	if p.Status != Fits {
+		return
+	}
+	p.Entries, p.Coarsens = p.tally.entries(), len(p.cover) > 0
+	p.Need = p.cover.appendNeed(append(p.Need, p.adds...), h)
+	if len(p.adds) > 0 || p.Entries > had { // a call that only shrinks its holding is never refused
+		var bytes int64
+		for i := range p.Need {
+			bytes += p.Need[i].cost()
+		}
+		if !s.admits(bytes, h.Branch.entries+p.Entries-had) {
+			p.Status = OverMemory
+		}
+	}
+}
+
+func (a *Ask) valid(table keyspace.Table) bool {
+	for i := range a.Claims {
+		switch c := &a.Claims[i]; {
+		case !c.Mode.Valid():
+			return false
+		case a.kept != nil && a.kept.checked:
+		case c.Form == Keys:
+			if !keyspace.Ascending(c.Keys) {
+				return false
+			}
+		case c.Form != Explicit || len(c.Keys) > 0 || c.Range.Hi.Less(c.Range.Lo):
+			return false
+		case table.IsSharded() && c.Range != keyspace.AllKeys: // its keys are in no order
+			return false
+		}
+	}
+	return true
+}
+
+// fit makes p coarsen if it must, or refuses it.
+func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
+	table := h.Table.ID
+	limits := s.config.Limits(table)
+	fits := p.fits(table, limits) || s.fitsOnceAbsorbed(h, a, p, limits)
+	if !fits && !table.IsSharded() {
+		s.coarsen(h, a, p, limits)
+		fits = p.fits(table, limits)
+	}
+	grows := p.tally.entries() > had || len(p.cover)+len(p.folded) > 0
+	switch {
+	case grows && !fits:
+		p.Status, p.Limit = OverLimit, limits.exact()
+		if !table.IsSharded() && len(p.folded) == 0 && p.tally.counted(table) <= p.Limit {
+			p.Limit = limits.Budget // a budget of 1 has no room for a range in each writing mode
+		}
+	case p.tally.recorded > h.tally.recorded && int(p.tally.recorded) > limits.mostRecords():
+		p.Status, p.Limit = OverRecords, limits.mostRecords()
+	}
+}
+
+func (p *Plan) fits(table keyspace.Table, l Limits) bool {
+	return len(p.folded) == 0 && p.tally.fits(table, l)
+}
+
+// fitsOnceAbsorbed lends an explicit range the two endpoints that the bound keeps for a coarsened one, until it has absorbed its keys.
+// Otherwise a transaction at its limit could not take the range that ErrLimit advises.
+func (s *Store) fitsOnceAbsorbed(h *Holding, a *Ask, p *Plan, limits Limits) bool {
+	if len(p.folded) > 0 || len(p.adds) != 1 || p.adds[0].Form != Explicit || h.Table.ID.IsSharded() || h.Coarsened() || !h.tally.fits(h.Table.ID, limits) {
+		return false
+	}
+	add := &p.adds[0]
+	c := absorbingCut(add.Mode, add.Range, a.Savepoint)
+	after := s.tallyAfter(h, &c, c.losses(h))
+	after.addRanges(add.Mode, Explicit, 1)
+	return after.fits(h.Table.ID, limits)
+}

@@ -1,0 +1,195 @@
+package held
+
+import (
+	"slices"
+	"sort"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+)
+
+// A record is some keys or one range that a call has added in one mode. What it says never changes, so an Image can share it:
+// a record that loses some keys is replaced.
+type record struct {
+	holding *Holding
+	table   *Table
+	era     uint64
+	id      uint32
+	dead    bool
+	doubled bool // its holding may have another record of one of its keys
+	place   place
+	piled   bool // it is a run only until Work has hashed it
+
+	form      Form
+	mode      keyspace.Mode
+	bytes     int32
+	call      uint64
+	savepoint uint64
+	since     clock.Time
+	span      keyspace.Range // a range, or the bounds of keys
+	keys      keyList
+	absorbed  int64 // the weight that an explicit range stands for
+
+	serial uint64 // unique and random, so it also balances the trees
+	own    node   // in its holding's tree
+}
+
+// A record is small enough to be copied, hashed or sent in one step.
+const maxRecordKeys, maxRecordTails = 2048, 64 << 10
+
+// A place says how others find a record.
+type place uint8
+
+const (
+	ranged place = iota // in the table's tree of ranges
+	run                 // in its tree of runs, and then by a binary search
+	hashed              // by the hash of each key, or through the table's logs
+	places
+)
+
+// maxPile is how many runs may lie over one key. Each costs every call there a search.
+const maxPile = 4
+
+// A log tells a range whether to look at a holding's hashed records. It is never too narrow.
+type log struct {
+	lo, hi  uint64 // heads
+	modes   modeSet
+	holding *Holding
+}
+
+func (r *record) held() bool { return !r.dead && r.era == r.holding.era }
+
+// newRecord returns an indexed record for h, of the keys or the range in c. It is in no list and no tally.
+func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
+	r := s.spareRecords.get()
+	if r == nil {
+		r = new(record)
+		r.id = s.points.records.add(r)
+	}
+	r.holding, r.table, r.era, r.dead, r.doubled, r.piled = h, h.Table, h.era, false, false, false
+	r.form, r.mode, r.call, r.savepoint, r.absorbed, r.since = c.form, c.mode, c.first, c.savepoint, c.weight, now
+	r.span, r.serial, r.place = boundsOf(c.keys), s.random(), ranged
+	if c.form == Keys {
+		r.keys.set(c.keys)
+		s.choosePlace(r)
+	}
+	r.bytes = int32(r.cost())
+	s.spend(int64(r.bytes))
+	s.index(r)
+	return r
+}
+
+// choosePlace keeps many keys as a run, which costs nothing for each, unless that would make a pile.
+func (s *Store) choosePlace(r *record) {
+	switch {
+	case r.keys.len() < s.sizes.run:
+		r.place = hashed
+	case !r.table.trees[run].overlap(&Claim{Form: Explicit, Range: r.span}, allModes, maxPile):
+		r.place = run
+	case s.allowance > 0:
+		r.place = hashed
+		s.allowance -= r.keys.len()
+	default:
+		r.place, r.piled = run, true
+		s.unhashed = append(s.unhashed, r)
+	}
+}
+
+func (s *Store) index(r *record) {
+	h, t, m := r.holding, r.table, r.mode.Index()
+	h.trees[r.place][m] = h.trees[r.place][m].insert(&r.own, r)
+	if r.place != hashed {
+		t.trees[r.place][m] = t.trees[r.place][m].insert(new(node), r)
+		return
+	}
+	s.points.add(r)
+	t.hashed[m]++
+	if h.log == 0 {
+		t.logs = append(t.logs, log{lo: head(r.span.Lo), holding: h})
+		h.log = len(t.logs)
+	}
+	l := &t.logs[h.log-1]
+	l.lo, l.hi, l.modes = min(l.lo, head(r.span.Lo)), max(l.hi, head(r.span.Hi)), l.modes|setOf(r.mode)
+}
+
+func (s *Store) unindex(r *record) {
+	h, t, m := r.holding, r.table, r.mode.Index()
+	if r.era == h.era {
+		h.trees[r.place][m] = h.trees[r.place][m].remove(r)
+	}
+	if s.allowance -= recordWork; r.place != hashed {
+		t.trees[r.place][m] = t.trees[r.place][m].remove(r)
+		return
+	}
+	s.points.remove(r)
+	t.hashed[m]--
+	s.allowance -= r.keys.len()
+}
+
+// free returns the bytes of a record that is no longer held, and takes it out of every index.
+func (s *Store) free(r *record) (bytes int64) {
+	s.unindex(r)
+	if r.era == r.holding.era {
+		r.holding.dead--
+	}
+	r.own = node{}
+	if r.holding.imaged || !s.spareRecords.put(r) {
+		s.points.records.remove(r.id)
+	} else {
+		r.keys.words, r.keys.keys = emptied(r.keys.words[:0]), emptied(r.keys.keys)
+	}
+	return int64(r.bytes)
+}
+
+// dropAll empties h in a time that does not grow with it. It returns the bytes that it has freed so far.
+func (s *Store) dropAll(h *Holding) (bytes int64) {
+	h.era, h.trees, h.dead, h.tally = s.unique(), [places]trees{}, 0, tally{}
+	if t := h.Table; h.log != 0 {
+		if last := pop(&t.logs); last.holding != h {
+			t.logs[h.log-1], last.holding.log = last, h.log
+		}
+		t.logs, h.log = trimmed(t.logs), 0
+	}
+	return s.bury(&h.records) + s.bury(&h.coarse)
+}
+
+// calls returns the positions of the records of the calls from first to last.
+func (h *Holding) calls(first, last uint64) (from, to int) {
+	n := len(h.records)
+	if n == 0 || h.records[n-1].call < first {
+		return n, n
+	}
+	from = sort.Search(n, func(i int) bool { return h.records[i].call >= first })
+	return from, from + sort.Search(n-from, func(i int) bool { return h.records[from+i].call > last })
+}
+
+// list puts r after the other records of its call.
+func (h *Holding) list(r *record) {
+	if r.form == Coarsened {
+		h.coarse = append(h.coarse, r)
+	} else if _, at := h.calls(r.call, r.call); at == len(h.records) {
+		h.records = append(h.records, r)
+	} else {
+		h.records = slices.Insert(h.records, at, r)
+	}
+}
+
+func (h *Holding) position(r *record) int {
+	from, to := h.calls(r.call, r.call)
+	return from + slices.Index(h.records[from:to], r)
+}
+
+// replace puts a record with other keys, or another weight, in the place of r.
+func (s *Store) replace(r *record, keys []keyspace.Key, absorbed int64) {
+	h, at, doubled, since := r.holding, r.holding.position(r), r.doubled, r.since
+	c := Change{form: r.form, mode: r.mode, first: r.call, savepoint: r.savepoint, weight: absorbed, keys: keys}
+	h.kill(r)
+	s.Refund(s.free(r))
+	r = s.newRecord(h, &c, since)
+	h.records[at], r.doubled = r, doubled
+}
+
+func (h *Holding) kill(r *record) {
+	r.dead = true
+	h.dead++
+}

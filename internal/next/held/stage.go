@@ -1,0 +1,237 @@
+package held
+
+import (
+	"slices"
+	"unsafe"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// kept is the state of an Ask that owns its keys.
+type kept struct {
+	bytes   int64 // charged
+	tails   int64 // of the keys in its claims
+	weight  int64 // of the keys that it has folded, or that lay in a coarsened range
+	checked bool  // its claims are valid
+	begun   modeSet
+	last    [keyspace.NumModes]keyspace.Key // of each mode that has begun
+}
+
+// Keep makes a own its keys, and charges for them, so that it can wait.
+func (s *Store) Keep(h *Holding, a *Ask) Status {
+	if a.kept != nil {
+		return Fits
+	}
+	own := *a
+	own.Claims, own.kept = slices.Clone(a.Claims), &kept{checked: a.valid(h.Table.ID)}
+	for i := range own.Claims {
+		c := &own.Claims[i]
+		c.Keys = slices.Clone(c.Keys)
+		own.kept.tails += tailBytes(c.Keys)
+	}
+	if !s.recharge(h, &own) {
+		return OverMemory
+	}
+	*a = own
+	return Fits
+}
+
+// Discard gives back what Stage and Keep have charged, and empties a. It must follow them, also after a grant or a refusal.
+func (s *Store) Discard(a *Ask) {
+	if a.kept != nil {
+		s.Refund(a.kept.bytes)
+	}
+	a.Claims, a.kept = nil, nil
+}
+
+// recharge charges for what a has now, and reports whether that fits.
+func (s *Store) recharge(h *Holding, a *Ask) bool {
+	k, entries := a.kept, 0
+	bytes := int64(unsafe.Sizeof(kept{})) + k.tails + tailBytes(k.last[:]) + claimBytes*int64(cap(a.Claims))
+	for i := range a.Claims {
+		c := &a.Claims[i]
+		bytes += keyBytes*int64(cap(c.Keys)) + rangeBytes(c.Range)
+		entries += max(len(c.Keys), 2)
+	}
+	if more := bytes - k.bytes; more <= 0 {
+		s.Refund(-more)
+	} else if !s.admit(more, h.Branch.entries+entries) && !(s.shrinks(h, a) && s.admit(more, 0)) {
+		return false
+	}
+	k.bytes = bytes
+	return true
+}
+
+// shrinks reports whether a grant of a would leave h smaller. Memory that is refused to it would not be saved.
+func (s *Store) shrinks(h *Holding, a *Ask) bool {
+	var p Plan
+	s.Plan(h, a, &p)
+	return p.Entries < h.Entries()
+}
+
+// Stage adds a copy of one frame's keys to a, and charges for it. Keys that could never stay exact are folded as they come.
+// They must ascend within each mode, across frames too. After a refusal, a is only good for Discard.
+func (s *Store) Stage(h *Holding, a *Ask, mode keyspace.Mode, keys []keyspace.Key) (_ Status, limit int) {
+	if !mode.Valid() || len(keys) == 0 || !keyspace.Ascending(keys) {
+		return Invalid, 0
+	}
+	if status := s.Keep(h, a); status != Fits {
+		return status, 0
+	}
+	k, m := a.kept, mode.Index()
+	if k.begun.has(m) && !k.last[m].Less(keys[0]) {
+		return Invalid, 0
+	}
+	k.begun, k.last[m] = k.begun|setOf(mode), keys[len(keys)-1]
+	s.addFrame(h, a, Claim{Mode: mode, Keys: keys})
+	if status, limit := s.condense(h, a, mode); status != Fits {
+		return status, limit
+	}
+	if !s.recharge(h, a) {
+		return OverMemory, 0
+	}
+	return Fits, 0
+}
+
+// addFrame keeps the keys that h cannot rely on. It can forget the rest: whatever took them away would withdraw the call first.
+func (s *Store) addFrame(h *Holding, a *Ask, frame Claim) {
+	at := len(a.Claims) - 1
+	if at < 0 || a.Claims[at].Form != Keys || a.Claims[at].Mode != frame.Mode || len(a.Claims[at].Keys) >= s.sizes.staged {
+		a.Claims, at = append(a.Claims, Claim{Mode: frame.Mode}), at+1
+	}
+	c := &a.Claims[at]
+	had, has := len(c.Keys), s.possessions(h, &frame, a.floor(), nil, nil)
+	if has == nil {
+		c.Keys = append(c.Keys, frame.Keys...)
+	}
+	for i, key := range has {
+		switch key.hold {
+		case loosely:
+			c.Keys = append(c.Keys, frame.Keys[i])
+		case coarsely:
+			a.kept.weight++
+		}
+	}
+	if a.kept.tails += tailBytes(c.Keys[had:]); len(c.Keys) == 0 {
+		a.Claims = a.Claims[:at]
+	}
+}
+
+// condense bounds what a keeps in a mode, by folding it or by refusing it.
+func (s *Store) condense(h *Holding, a *Ask, mode keyspace.Mode) (_ Status, limit int) {
+	limits := s.config.Limits(h.Table.ID)
+	switch n := keysIn(a.Claims, mode); {
+	case mode.Writes() && !h.Table.ID.IsSharded():
+		if mustFold(a.Claims, mode, limits) && n > 2 {
+			s.fold(h, a, mode, limits)
+		}
+	case n <= limits.exact():
+	case outsiders(h, a, mode) > limits.exact():
+		return OverLimit, limits.exact()
+	case n > max(2*limits.exact(), 2*sum(&h.tally.keys), 2*s.sizes.record):
+		// Most of these are no upgrades, so they fit only if a replacement absorbs them.
+		var p Plan
+		if s.Plan(h, a, &p); p.Status != Fits {
+			return p.Status, p.Limit
+		}
+		s.foldAbsorbed(h, a, mode, p.cover)
+	}
+	return Fits, 0
+}
+
+// outsiders counts the keys of a in one mode that can neither prove to be upgrades, nor fall into a replacement.
+func outsiders(h *Holding, a *Ask, mode keyspace.Mode) (n int) {
+	bounds, any := h.boundsIn(allModes)
+	for _, c := range a.Claims {
+		if c.Mode.Writes() && c.Mode != mode && (c.Form != Keys || len(c.Keys) > 0) {
+			if c.Form == Keys {
+				c.Range = boundsOf(c.Keys)
+			}
+			if !any {
+				bounds, any = c.Range, true
+			}
+			bounds = hull(bounds, c.Range)
+		}
+	}
+	for _, c := range a.Claims {
+		if c.Mode == mode {
+			if n += len(c.Keys); any {
+				from, to := within(c.Keys, bounds)
+				n -= to - from
+			}
+		}
+	}
+	return n
+}
+
+// fold replaces the keys of a in a writing mode with their cover, all but the first and the last. Its transaction may come to hold them all,
+// through other calls, as one range and one key beside it. That can fit where a second range does not, so a must be able to tell.
+func (s *Store) fold(h *Holding, a *Ask, mode keyspace.Mode, limits Limits) {
+	var lists []*Claim
+	for i := range a.Claims {
+		if c := &a.Claims[i]; c.Mode == mode && len(c.Keys) > 0 {
+			lists = append(lists, c)
+		}
+	}
+	first, last := lists[0], lists[len(lists)-1]
+	space, lo, hi := last.Keys, first.Keys[0], last.Keys[len(last.Keys)-1]
+	first.Keys = first.Keys[1:]
+	last.Keys = last.Keys[:len(last.Keys)-1]
+	for _, c := range lists {
+		s.forget(h, a, c)
+	}
+	o := outline{mode: mode, most: limits.coverSize(limits.Budget)}
+	o.addClaims(a.Claims)
+	a.Claims = slices.DeleteFunc(a.Claims, func(c Claim) bool { return c.Mode == mode })
+	for _, r := range o.close(h) {
+		a.Claims = append(a.Claims, Claim{Form: Coarsened, Mode: mode, Range: r})
+	}
+	if cap(space) > 2*maxRecordKeys {
+		space = nil
+	}
+	clear(space)
+	a.Claims = append(a.Claims, Claim{Mode: mode, Keys: append(space[:0], lo, hi)})
+}
+
+// forget notes that a no longer keeps the keys of c, which a range is to stand for.
+func (s *Store) forget(h *Holding, a *Ask, c *Claim) {
+	a.kept.tails -= tailBytes(c.Keys)
+	a.kept.weight += int64(len(c.Keys))
+	for _, key := range s.possessions(h, c, a.floor(), nil, nil) {
+		if key.exact != 0 && key.hold != coarsely {
+			a.kept.weight--
+		}
+	}
+}
+
+// foldAbsorbed is fold for keys in a sharing mode, which fit only because c absorbs most of them. It keeps just the bounds of those,
+// in each range. They widen nothing: the call is granted only with a cover that takes them in anyway.
+func (s *Store) foldAbsorbed(h *Holding, a *Ask, mode keyspace.Mode, c cover) {
+	var keys []keyspace.Key
+	var earlier []keyspace.Range
+	for _, claim := range a.Claims {
+		if claim.Mode == mode && claim.Form == Keys {
+			keys = append(keys, claim.Keys...)
+		} else if claim.Mode == mode {
+			earlier = append(earlier, claim.Range)
+		}
+	}
+	var folded []keyspace.Range
+	for span := range c.ranges(mode) {
+		o := outline{mode: mode, most: 1}
+		for _, r := range earlier {
+			if span.Covers(r) {
+				o.add(r)
+			}
+		}
+		from, to := within(keys, span)
+		s.forget(h, a, &Claim{Mode: mode, Keys: keys[from:to]})
+		o.addKeys(&keyList{keys: keys[from:to]})
+		folded, earlier, keys = append(folded, o.spans...), slices.DeleteFunc(earlier, span.Covers), slices.Delete(keys, from, to)
+	}
+	a.Claims = slices.DeleteFunc(a.Claims, func(c Claim) bool { return c.Mode == mode })
+	for _, r := range append(folded, earlier...) {
+		a.Claims = append(a.Claims, Claim{Form: Coarsened, Mode: mode, Range: r})
+	}
+	a.Claims = append(a.Claims, Claim{Mode: mode, Keys: slices.Clone(keys)})
+}

@@ -1,0 +1,97 @@
+package held
+
+import (
+	"cmp"
+	"hash/maphash"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// Limits are a table's settings. They are read on each use, and lowering one takes no lock away.
+type Limits struct {
+	Budget     int  // entries in the writing modes that stay exact; at least 1
+	ExactLimit int  // entries in all; a value below the budget means the budget
+	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
+}
+
+// Config is what a Store needs from its user.
+type Config struct {
+	Memory *Memory
+	Limits func(keyspace.Table) Limits
+	Seed   uint64 // keeps clients from choosing keys that unbalance an index
+	Slice  int    // unless 0, how much one Work does; the simulator narrows it
+	// Extra is the bytes that the user keeps in the Data of each, which are charged with it.
+	Extra struct{ Branch, Holding, Table int64 }
+	// Changed is told of each change to a branch that is Mirrored, once it has been applied.
+	// The change is only lent. It must not re-enter the store.
+	Changed func(*Branch, *Change)
+}
+
+// A Status says whether something fits.
+type Status uint8
+
+// Anything but Fits changes nothing.
+const (
+	Fits        Status = iota
+	OverLimit          // the table's exact limit
+	OverMemory         // the node's lock memory
+	OverTables         // wire.MaxTables
+	OverRecords        // its transaction has too many records of keys in the table
+	Invalid
+)
+
+func (s Status) String() string {
+	return [...]string{"fits", "over the limit", "over memory", "over the tables", "over the records", "invalid"}[s]
+}
+
+// A Store is all the locks of one shard. It is not safe for concurrent use.
+type Store struct {
+	config   Config
+	tables   map[keyspace.Table]*Table
+	points   points
+	serial   uint64
+	bytes    int64
+	rationed bool
+	sizes    sizes
+
+	allowance int         // what is left of this step's slice
+	dead      [][]*record // no longer held, and still indexed
+	unhashed  []*record   // piled runs
+
+	spareBranches pool[Branch]
+	spareHoldings pool[Holding]
+	spareTables   pool[Table]
+	spareRecords  pool[record]
+
+	// Scratch space.
+	change Change
+	has    []possession
+	keys   []keyspace.Key
+}
+
+// sizes are narrowed by tests, so that a few keys reach every structure.
+type sizes struct {
+	run    int // the fewest keys that are kept as a run
+	record int // the most keys in a record
+	staged int // the keys in a staged claim after which another begins
+}
+
+// NewStore returns an empty store.
+func NewStore(config Config) *Store {
+	config.Slice = cmp.Or(config.Slice, defaultSlice)
+	return &Store{
+		config: config,
+		tables: map[keyspace.Table]*Table{},
+		points: points{cells: newHashTable(), seed: maphash.MakeSeed()},
+		sizes:  sizes{run: 64, record: maxRecordKeys, staged: 1 << 15},
+	}
+}
+
+// unique returns a number that it has not returned before.
+func (s *Store) unique() uint64 {
+	s.serial++
+	return s.serial
+}
+
+// random returns a number that follows from the seed, and that no client can guess.
+func (s *Store) random() uint64 { return keyspace.Mix(s.config.Seed + s.unique()) }

@@ -1,0 +1,95 @@
+package held
+
+import "rowlock/internal/core/keyspace"
+
+// A tally counts what a holding retains.
+type tally struct {
+	keys     [keyspace.NumModes]int32 // the exact ones, each once, in its strongest mode
+	ranges   [keyspace.NumModes]int32
+	coarse   int32 // those of the ranges that are coarsened
+	recorded int32 // the keys again, once for each of their records
+	absorbed int64 // the weight that explicit ranges stand for
+	folded   int64 // and coarsened ones
+}
+
+func sum(counts *[keyspace.NumModes]int32) (n int) {
+	for _, c := range counts {
+		n += int(c)
+	}
+	return n
+}
+
+func (t *tally) entries() int { return sum(&t.keys) + 2*sum(&t.ranges) }
+
+func (t *tally) entriesIn(mode keyspace.Mode) int {
+	return int(t.keys[mode.Index()]) + 2*int(t.ranges[mode.Index()])
+}
+
+// sharing is the entries that cannot be coarsened.
+func (t *tally) sharing() (n int) {
+	for _, mode := range keyspace.Modes {
+		if !mode.Writes() {
+			n += t.entriesIn(mode)
+		}
+	}
+	return n
+}
+
+// counted is the entries that count against the limit. The bound leaves room for two endpoints more:
+// those of a coarsened range, or in a sharded table, which has none, those of the first LockTable.
+func (t *tally) counted(table keyspace.Table) int {
+	if t.coarse > 0 || table.IsSharded() && sum(&t.ranges) > 0 {
+		return t.entries() - 2
+	}
+	return t.entries()
+}
+
+// fits reports whether a holding may stay as it is: all is within the limit, and what can be coarsened within the budget.
+func (t *tally) fits(table keyspace.Table, l Limits) bool {
+	counted := t.counted(table)
+	return counted <= l.Budget || counted <= l.exact() && (table.IsSharded() || counted-t.sharing() <= l.Budget)
+}
+
+func (t *tally) weight() int64 {
+	return int64(t.entries()) - 2*int64(t.coarse) + t.absorbed + t.folded
+}
+
+// move counts a key whose strongest mode changes. Either may be zero, for none.
+func (t *tally) move(from, to keyspace.Mode) {
+	if from != 0 {
+		t.keys[from.Index()]--
+	}
+	if to != 0 {
+		t.keys[to.Index()]++
+	}
+}
+
+// addKeys counts records of n keys that the holding does not have in any mode.
+func (t *tally) addKeys(mode keyspace.Mode, n int) {
+	t.keys[mode.Index()] += int32(n)
+	t.recorded += int32(n)
+}
+
+// countOnce corrects addKeys for a key that the holding has already, in the mode had, unless that is zero.
+func (t *tally) countOnce(mode, had keyspace.Mode) {
+	if had != 0 {
+		t.keys[mode.Index()]--
+		t.move(had, stronger(had, mode))
+	}
+}
+
+// addRanges counts n ranges. It may be negative.
+func (t *tally) addRanges(mode keyspace.Mode, form Form, n int) {
+	t.ranges[mode.Index()] += int32(n)
+	if form == Coarsened {
+		t.coarse += int32(n)
+	}
+}
+
+// mostEntries keeps a tally from overflowing, whatever the limits.
+const mostEntries = 1 << 30
+
+func (l Limits) exact() int { return min(max(l.ExactLimit, l.Budget), mostEntries) }
+
+// mostRecords bounds a holding where the limit, which counts a key once, does not: a key has a record for each open call that names it.
+func (l Limits) mostRecords() int { return min(16*max(l.exact(), keyspace.DefaultBudget), mostEntries) }
