@@ -31,6 +31,8 @@ const (
 	VictimGrace = MaxTrust
 	// Patience is how long a check, a cut or a recall has to take effect.
 	Patience = CycleBound / 10
+	// PinLife is how long after a cycle's CHECK its CUT may come, with a CONFIRM between them. It bounds the age of a verdict.
+	PinLife = 2 * Patience
 )
 
 const (

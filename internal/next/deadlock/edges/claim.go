@@ -1,0 +1,166 @@
+package edges
+
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/deadlock/list"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
+)
+
+// A piece is one key, one range or a run of keys, in one mode.
+type piece struct {
+	span keyspace.Range
+	run  []keyspace.Key // if it is only these in its span
+	mode keyspace.Mode
+}
+
+func pieceOf(mode keyspace.Mode, keys []keyspace.Key) piece {
+	p := piece{span: keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]}, mode: mode}
+	if len(keys) > 1 {
+		p.run = keys
+	}
+	return p
+}
+
+func (p *piece) equal(o piece) bool {
+	return p.span == o.span && p.mode == o.mode && slices.Equal(p.run, o.run)
+}
+
+// meets reports whether p has a key in s, which overlaps its span.
+func (p *piece) meets(s keyspace.Range) bool {
+	if p.run == nil {
+		return true
+	}
+	i, _ := slices.BinarySearchFunc(p.run, s.Lo, keyspace.Key.Compare)
+	return s.Contains(p.run[i])
+}
+
+// asNeed returns p as package held takes it.
+func (p *piece) asNeed() []held.Claim {
+	switch {
+	case p.run != nil:
+		return []held.Claim{{Mode: p.mode, Keys: p.run}}
+	case p.span.Lo == p.span.Hi:
+		return []held.Claim{{Mode: p.mode, Keys: []keyspace.Key{p.span.Lo}}}
+	}
+	return []held.Claim{{Form: held.Explicit, Mode: p.mode, Range: p.span}}
+}
+
+// bytes counts the long keys too, since a shared claim can outlast the wait that brought them.
+func (p *piece) bytes() int64 {
+	return claimBytes + keyBytes*int64(len(p.run)) + int64(p.span.Lo.Len()+p.span.Hi.Len())
+}
+
+// A claim is a piece that reported waits need. One that is a run belongs to a single wait.
+type claim struct {
+	piece
+	audience audience // the widest that any of its waits has had
+	// It has had a holder. Until then the edges to it are not worth reporting, and afterwards they outlast each hand-over.
+	contended bool
+	number    uint64
+	table     keyspace.Table
+	needs     list.List[need]
+	holds     list.List[hold]
+	node
+}
+
+// A need is the edge from a wait to a claim.
+type need struct {
+	wait    *wait
+	claim   *claim
+	inClaim list.Link[need]
+	edge    *edge // nil until it is first published
+}
+
+func (n *need) describe(m *wire.Edge) {
+	m.Kind, m.Wait, m.Claim = wire.Edge_NEEDS, n.wait.number, n.claim.number
+}
+
+// addNeed appends to the needs of w, which have room, and reports whether all that follows from it fits in memory.
+func (r *Reporter) addNeed(w *wait, p piece) bool {
+	table := w.Holding.Table.ID
+	c, bytes := r.claims[table].find(&p), int64(needBytes)
+	isNew := c == nil
+	if isNew {
+		bytes += p.bytes()
+	}
+	if !r.charge(bytes) {
+		return false
+	}
+	if isNew {
+		p.run = slices.Clone(p.run)
+		c = &claim{piece: p, number: r.number(), table: table}
+		r.claims[table] = r.claims[table].insert(c)
+	}
+	fits := !isNew || r.findHolders(c, w.Holding)
+	w.needs = append(w.needs, need{wait: w, claim: c})
+	n := &w.needs[len(w.needs)-1]
+	c.needs.Push(n, &n.inClaim)
+	return fits
+}
+
+// findHolders gives a new claim its edges. One leads to the waiter itself if that is in the way, since others may come to share c.
+func (r *Reporter) findHolders(c *claim, own *held.Holding) bool {
+	need, fits := c.asNeed(), true
+	add := func(_ *held.Claim, l held.Lock) bool {
+		fits = fits && r.addHold(c, l.Holding)
+		return fits
+	}
+	r.shard.Store().Conflicts(own, need, add)
+	own.InTheWay(need, add)
+	return fits
+}
+
+// widen sees to it that an audience is told of n and of its claim's holders, if there have been any.
+func (r *Reporter) widen(n *need, to audience) {
+	c := n.claim
+	if c.audience < to {
+		c.audience = to
+		for h := range c.holds.All {
+			r.publish(&h.edge, to)
+		}
+	}
+	if !c.contended || n.edge != nil && n.edge.audience == to {
+		return
+	}
+	if n.edge == nil {
+		n.edge = &edge{of: n}
+	}
+	r.publish(n.edge, to)
+}
+
+func (r *Reporter) dropNeeds(needs []need) {
+	for i := range needs {
+		n := &needs[i]
+		if n.edge != nil {
+			r.retract(n.edge)
+		}
+		r.refund(needBytes)
+		if n.claim.needs.Remove(&n.inClaim); n.claim.needs.Len() == 0 {
+			r.dropClaim(n.claim)
+		}
+	}
+}
+
+func (r *Reporter) dropClaim(c *claim) {
+	for h := range c.holds.All {
+		r.dropHold(h)
+	}
+	r.refund(c.bytes())
+	if rest := r.claims[c.table].remove(c); rest != nil {
+		r.claims[c.table] = rest
+	} else {
+		delete(r.claims, c.table)
+	}
+}
+
+// abandon is for a claim that has a holder for which there is no memory. Its waits are reported afresh, or else refused.
+func (r *Reporter) abandon(c *claim) {
+	for n := c.needs.First(); n != nil; n = c.needs.First() {
+		w := n.wait
+		r.withdraw(w)
+		r.lookBy(w, w.Began)
+	}
+}
