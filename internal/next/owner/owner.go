@@ -59,6 +59,7 @@ type Owner struct {
 	agenda  agenda
 	rations rations
 	history history
+	feeds   feeds
 
 	mu          sync.Mutex
 	lease       leaseState

@@ -108,7 +108,7 @@ func (r *Reporter) findHolders(c *claim, own *held.Holding) bool {
 		fits = fits && r.addHold(c, l.Holding)
 		return fits
 	}
-	r.shard.Store().Conflicts(own, need, add)
+	r.store.Conflicts(own, need, add)
 	own.InTheWay(need, add)
 	return fits
 }

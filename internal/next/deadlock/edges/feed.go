@@ -107,14 +107,13 @@ func (f *Feed) announce(now clock.Time) {
 	f.ready()
 }
 
-// Next returns one slice of what has changed, or nil if nothing has, and whether there is more.
+// Next returns one slice of what has changed, or nil if nothing has, and whether there is more. Its caller fills in the shard and epoch.
 func (f *Feed) Next() (_ *wire.Report, more bool) {
 	if f.called = f.behind(); !f.called {
 		return nil, false
 	}
-	cfg := &f.r.cfg
-	n := min(len(f.gone), 8*cfg.Slice)
-	report := &wire.Report{Shard: cfg.Shard, Epoch: cfg.Epoch, Gone: f.gone[:n:n]}
+	n := min(len(f.gone), 8*f.r.cfg.Slice)
+	report := &wire.Report{Gone: f.gone[:n:n]}
 	if f.gone = f.gone[n:]; len(f.gone) == 0 { // no edge is sent until then, which is what bounds them
 		f.gone = nil
 		for to := f.hears; to < audiences; to++ {

@@ -41,7 +41,7 @@ func (f *Feed) Obey(o *wire.Order, now clock.Time) *wire.Finding {
 	case wire.Order_PASS:
 		for _, hop := range o.Hops {
 			if w := r.waits[hop.GetWait()]; w != nil && w.Ahead() != nil {
-				r.shard.Pass(w.Wait)
+				r.cfg.Pass(w.Wait)
 			}
 		}
 		return nil

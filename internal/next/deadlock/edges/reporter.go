@@ -26,21 +26,20 @@ const (
 
 // Config is what a Reporter needs from its shard's owner. The functions that act are called only by Work and Obey.
 type Config struct {
-	Shard  uint32
-	Epoch  uint64
 	Memory *held.Memory
 	Slice  int // unless 0, how many edges one Work or one report handles; the simulator narrows it
 
 	Branch  func(deadlock.TxnID) *locktable.Branch // or nil
 	Condemn func(*locktable.Branch, *wire.Cycle)   // it must doom the branch
 	Recall  func(b *locktable.Branch, call uint64)
+	Pass    func(*locktable.Wait)
 	Refuse  func(*locktable.Wait) // for want of memory; it must end the wait
 }
 
 // A Reporter is the locktable.Observer of one shard.
 type Reporter struct {
 	cfg   Config
-	shard *locktable.Shard
+	store *held.Store
 
 	numbered uint64 // waits, claims and edges
 	agenda   agenda
@@ -72,7 +71,7 @@ func New(cfg Config) *Reporter {
 }
 
 // Follow names the shard that has r as its Observer.
-func (r *Reporter) Follow(s *locktable.Shard) { r.shard = s }
+func (r *Reporter) Follow(s *locktable.Shard) { r.store = s.Store() }
 
 // Due returns when Work next has something to do, which may be in the past, or 0 if it has nothing. It is cheap.
 func (r *Reporter) Due() (due clock.Time) {

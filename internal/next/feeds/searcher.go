@@ -1,0 +1,189 @@
+package feeds
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/deadlock/search"
+	"rowlock/internal/next/wire"
+	"rowlock/internal/notify"
+)
+
+// maxUnsent is more orders than a searcher can have on trial. Only an owner that reads nothing leaves so many.
+const maxUnsent = 1 << 17
+
+// Config is what a Searcher needs from its node.
+type Config struct {
+	// Peers returns the addresses of the owners and of the other searchers, and a channel that is closed when those may have changed.
+	// It returns no owners while the node is no searcher.
+	Peers func() (owners, searchers []string, changed <-chan struct{})
+	// Dial connects to an owner, through a searcher unless via is empty. The link outlives ctx.
+	Dial func(ctx context.Context, owner, via string) (Link, error)
+}
+
+// A Searcher runs a search.Searcher over feeds from all owners.
+type Searcher struct {
+	cfg  Config
+	kick notify.Signal
+
+	mu     sync.Mutex
+	search *search.Searcher
+}
+
+// NewSearcher starts nothing.
+func NewSearcher(cfg Config) *Searcher {
+	return &Searcher{cfg: cfg, kick: notify.New(), search: search.New(search.Config{})}
+}
+
+// Run searches whenever there are owners, until ctx ends.
+func (s *Searcher) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.work(ctx) })
+	followed := map[string]context.CancelFunc{}
+	for ctx.Err() == nil {
+		owners, _, changed := s.cfg.Peers()
+		for addr, stop := range followed {
+			if !slices.Contains(owners, addr) {
+				stop()
+				delete(followed, addr)
+			}
+		}
+		for _, addr := range owners {
+			if followed[addr] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				followed[addr] = stop
+				tasks.Go(func() { s.follow(ctx, addr) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// work does what the time makes due, and what is too long for the goroutines that read.
+func (s *Searcher) work(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-s.kick:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		s.search.Work(clock.Now())
+		due := s.search.Due()
+		s.mu.Unlock()
+		if timer.Stop(); due != 0 {
+			timer.Reset(due.Sub(clock.Now()))
+		}
+		runtime.Gosched() // on one core, leases take turns with a long search
+	}
+}
+
+// follow keeps a feed from one owner. One that has gone silent stays until the next is there, since its owner may only be slow.
+func (s *Searcher) follow(ctx context.Context, addr string) {
+	var feeds sync.WaitGroup
+	defer feeds.Wait()
+	hangUp := func() {}
+	for link := s.connect(ctx, addr); link != nil; link = s.connect(ctx, addr) {
+		hangUp()
+		f := &incoming{link: link, wake: notify.New()}
+		f.heard.Store(int64(clock.Now()))
+		f.ctx, f.hangUp = context.WithCancel(ctx)
+		hangUp = f.hangUp
+		feeds.Go(func() { s.read(f) })
+		_ = clock.Sleep(ctx, redialAfter) // however soon it fails
+		f.awaitTrouble()
+	}
+}
+
+// An incoming is one connection from an owner.
+type incoming struct {
+	ctx    context.Context
+	hangUp context.CancelFunc
+	link   Link
+	heard  atomic.Int64 // a clock.Time
+	wake   notify.Signal
+
+	mu     sync.Mutex
+	unsent []*wire.Order
+}
+
+// awaitTrouble returns when f has ended or is silent. It looks twice, since it may be this process that was paused.
+func (f *incoming) awaitTrouble() {
+	for looks := 0; looks < 2 && f.ctx.Err() == nil; {
+		left := clock.Time(f.heard.Load()).Add(silentAfter).Sub(clock.Now())
+		if looks++; left > 0 {
+			looks = 0
+		}
+		_ = clock.Sleep(f.ctx, max(left, wire.Tick))
+	}
+}
+
+func (s *Searcher) read(f *incoming) {
+	context.AfterFunc(f.ctx, func() { f.link.Close() })
+	var writer sync.WaitGroup
+	writer.Go(func() { f.write(); f.hangUp() })
+	var feed *search.Feed
+	s.step(func() { feed = s.search.Open(f.send) })
+	for err := error(nil); err == nil; {
+		var report wire.Report
+		if err = f.link.Receive(&report); err == nil {
+			f.heard.Store(int64(clock.Now()))
+			s.step(func() { err = feed.Receive(&report, clock.Now()) })
+		}
+	}
+	f.hangUp()
+	s.step(feed.Close)
+	writer.Wait()
+}
+
+// step leaves the searching to work, so that what several owners report at about one time is searched together.
+func (s *Searcher) step(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.search.Due()
+	if f(); s.search.Due() != before {
+		s.kick.Send()
+	}
+}
+
+func (f *incoming) send(o *wire.Order) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.unsent) == maxUnsent {
+		f.hangUp()
+		return
+	}
+	f.unsent = append(f.unsent, o)
+	f.wake.Send()
+}
+
+func (f *incoming) write() {
+	for f.link.Flush() == nil {
+		select {
+		case <-f.wake:
+		case <-f.ctx.Done():
+			return
+		}
+		f.mu.Lock()
+		orders := f.unsent
+		f.unsent = nil
+		f.mu.Unlock()
+		for _, o := range orders {
+			if f.link.Queue(o) != nil {
+				return
+			}
+		}
+	}
+}
