@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"time"
 
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/next/feeds"
@@ -18,7 +17,7 @@ import (
 const feedProtocol = "rowlock-feed"
 
 // maxRelayed is how many feeds a node relays. They are charged as its leases' connections are, and must leave those room.
-const maxRelayed = 64
+const maxRelayed = 32
 
 // A detector is the node's part in finding deadlocks: it reports its own waits, and searches those of all if it grants leases.
 type detector struct {
@@ -31,18 +30,17 @@ func (n *node) newDetector() *detector {
 	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Peers: n.feedPeers, Dial: n.dialFeed}), relayed: make(chan struct{}, maxRelayed)}
 }
 
-func (n *node) mountFeeds(mux *http.ServeMux) {
+// mountCore adds the routes by which the cores of two nodes speak.
+func (n *node) mountCore(mux *http.ServeMux) {
 	mux.HandleFunc("POST /v1/node/feed", n.serveFeed)
 	mux.HandleFunc("POST /v1/node/feed/relay", n.relayFeed)
 }
 
-// feedPeers is feeds.Config.Peers. The map goes with an incarnation, and nothing says when the next one has begun.
+// feedPeers is feeds.Config.Peers.
 func (n *node) feedPeers() (owners, searchers []string, changed <-chan struct{}) {
 	in := n.incarnation()
 	if in == nil || in.Context().Err() != nil {
-		soon := make(chan struct{})
-		time.AfterFunc(20*time.Millisecond, func() { close(soon) })
-		return nil, nil, soon
+		return nil, nil, nil
 	}
 	m, changed := in.View.Map()
 	if m.Grantors().Has(n.self.Addr) {

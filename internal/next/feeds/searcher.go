@@ -19,7 +19,7 @@ const maxUnsent = 1 << 17
 
 // Config is what a Searcher needs from its node.
 type Config struct {
-	// Peers returns the addresses of the owners and of the other searchers, and a channel that is closed when those may have changed.
+	// Peers returns the addresses of the owners and of the other searchers, and a channel that is closed when the map changes.
 	// It returns no owners while the node is no searcher.
 	Peers func() (owners, searchers []string, changed <-chan struct{})
 	// Dial connects to an owner, through a searcher unless via is empty. The link outlives ctx.
@@ -63,6 +63,7 @@ func (s *Searcher) Run(ctx context.Context) {
 		}
 		select {
 		case <-changed:
+		case <-time.After(lateAfter): // the node may have joined again, with another map
 		case <-ctx.Done():
 		}
 	}

@@ -45,6 +45,7 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 	}
 	s.state, s.epoch, s.fence = serving, epoch, int64(epoch)<<wire.FenceCountBits
 	o.announce(number, epoch)
+	s.joinFeeds()
 	s.unlock()
 	return nil
 }
@@ -80,19 +81,22 @@ func (o *Owner) Drop(number int, now clock.Time) {
 func (s *shard) create() {
 	o := s.o
 	s.branches, s.callsEarly = map[deadlock.TxnID]*branch{}, s.counts.Calls
+	s.reporter = s.newReporter()
 	s.locks = locktable.NewShard(locktable.Config{
 		Held: held.Config{
 			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.mirrorChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
-		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted,
+		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Observer: s.reporter,
 	})
+	s.reporter.Follow(s.locks)
 }
 
 // stop ends the epoch. LEFT comes first, so that what is read of a session afterwards covers all the trust that it was given in the shard.
 func (s *shard) stop() {
 	s.state, s.frozenAt, s.idle = frozen, s.now, idleRound{}
 	s.o.retract(s.number)
+	s.leaveFeeds()
 }
 
 func (s *shard) freeze() {
@@ -111,7 +115,8 @@ func (s *shard) drop() {
 	s.stop()
 	s.inSlices(s.forget)
 	s.locks.Close()
-	s.state, s.locks, s.branches, s.list = absent, nil, nil, nil
+	s.reporter.Close()
+	s.state, s.locks, s.reporter, s.branches, s.list = absent, nil, nil, nil, nil
 }
 
 // thaw binds the branches of a frozen shard to sessions that have no connection, one for each client. There they wait for RESUME.

@@ -6,6 +6,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/deadlock"
+	"rowlock/internal/next/deadlock/edges"
 	"rowlock/internal/next/held"
 	"rowlock/internal/next/locktable"
 	"rowlock/internal/next/wire"
@@ -37,6 +38,8 @@ type shard struct {
 	frozenAt clock.Time
 
 	locks      *locktable.Shard // nil while it is absent
+	reporter   *edges.Reporter  // likewise
+	feeds      []shardFeed      // while it is served
 	branches   map[deadlock.TxnID]*branch
 	list       []*branch // the same, in an order that a replay repeats
 	idle       idleRound
@@ -103,12 +106,17 @@ func (s *shard) onTime(now clock.Time) {
 }
 
 // due returns when doWork next has something to do, or 0.
-func (s *shard) due() clock.Time { return earlier(s.locks.Due(), s.idle.next) }
+func (s *shard) due() clock.Time {
+	return earlier(earlier(s.locks.Due(), s.reporter.Due()), s.idle.next)
+}
 
 // doWork does one slice of each kind of work that is due.
 func (s *shard) doWork() {
 	if s.isDue(s.locks.Due()) {
 		s.locks.Work(s.now)
+	}
+	if s.isDue(s.reporter.Due()) {
+		s.reporter.Work(s.now)
 	}
 	if s.isDue(s.idle.next) {
 		s.remindIdle()
