@@ -1,0 +1,2 @@
+// Package locktable decides who is granted and who waits in one shard.
+package locktable

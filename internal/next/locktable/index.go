@@ -1,0 +1,192 @@
+package locktable
+
+import (
+	"math"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+)
+
+// An index finds a table's waits by what they want and reserve.
+type index struct{ points, spans tree }
+
+// A class says what an entry stands for. It has a byte for each role, with a bit in it for each mode.
+type class uint64
+
+// A role is a byte of ones. The first three are for reservations of exact keys, and say whom those bind.
+const (
+	inTurn  class = 0xff << (8 * iota) // later calls, unless they go first
+	ahead                              // those, and earlier newcomers too
+	overdue                            // all later calls
+	reservedRange
+	wanted     // all that a wait needs, reserved or not
+	confinable // the same, if a range that came to block it would take a reservation away
+
+	reservedKeys = inTurn | ahead | overdue
+	everyRole    = 0x0101010101010101
+)
+
+func inMode(m keyspace.Mode) class { return everyRole << m.Index() }
+
+func against(m keyspace.Mode) (c class) {
+	for _, other := range m.Against() {
+		c |= inMode(other)
+	}
+	return c
+}
+
+// A step tells a search how to go on.
+type step uint8
+
+const (
+	next    step = iota
+	nextKey      // leave out the other entries at this key
+	stop
+)
+
+// A search visits the entries of other branches that conflict with a claim: the highest keys first, and at each the youngest first.
+type search struct {
+	roles  class
+	except *Branch
+	before *Wait // unless nil, only waits that are older
+
+	classes  class
+	began    clock.Time
+	skipping bool
+	skip     keyspace.Key
+}
+
+type visitor func(e *entry, at keyspace.Range) step
+
+// meet runs q over c, and reports false if it was told to stop.
+func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
+	q.classes, q.began, q.skipping = q.roles&against(c.Mode), math.MaxInt64, false
+	if q.before != nil {
+		q.began = q.before.Began
+	}
+	switch {
+	case !q.spans(x.spans.root, c, bounds(c), visit):
+		return false
+	case c.Form == held.Keys:
+		return q.keys(x.points.root, c.Keys, visit)
+	}
+	return q.between(x.points.root, c.Range, visit)
+}
+
+func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
+
+func (x *index) put(e *entry, c class) {
+	if e.kind == point {
+		x.points.put(e, c)
+	} else {
+		x.spans.put(e, c)
+	}
+}
+
+// skipFrom leaves out the remaining points at k and above.
+func (q *search) skipFrom(k keyspace.Key) {
+	if !q.skipping || k.Less(q.skip) {
+		q.skipping, q.skip = true, k
+	}
+}
+
+func (q *search) skips(e *entry) bool { return q.skipping && !e.key.Less(q.skip) }
+
+func (q *search) enters(e *entry) bool {
+	return e != nil && e.classes&q.classes != 0 && e.oldest <= q.began
+}
+
+func (q *search) selects(e *entry) bool {
+	return e.class&q.classes != 0 && e.wait.Branch != q.except && (q.before == nil || e.wait.olderThan(q.before))
+}
+
+func (q *search) visitPoint(e *entry, visit visitor) bool {
+	if q.skips(e) || !q.selects(e) {
+		return true
+	}
+	how := visit(e, only(e.key))
+	if how == nextKey {
+		q.skipFrom(e.key)
+	}
+	return how != stop
+}
+
+func (q *search) keys(e *entry, keys []keyspace.Key, visit visitor) bool {
+	for ; len(keys) > 0 && q.enters(e); e = e.left {
+		i, found := position(keys, e.key)
+		if !q.skips(e) && (!q.keys(e.right, keys[i:], visit) || found && !q.visitPoint(e, visit)) {
+			return false
+		}
+		if found && !q.skips(e) {
+			i++
+		}
+		keys = keys[:i]
+	}
+	return true
+}
+
+func (q *search) between(e *entry, r keyspace.Range, visit visitor) bool {
+	for ; q.enters(e); e = e.left {
+		if q.skips(e) || r.Hi.Less(e.key) {
+			continue
+		}
+		if !q.between(e.right, r, visit) {
+			return false
+		}
+		if e.key.Less(r.Lo) {
+			break
+		}
+		if !q.visitPoint(e, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *search) spans(e *entry, c *held.Claim, around keyspace.Range, visit visitor) bool {
+	for ; q.enters(e) && !e.reach.Less(around.Lo); e = e.left {
+		if around.Hi.Less(e.key) {
+			continue
+		}
+		if !q.spans(e.right, c, around, visit) {
+			return false
+		}
+		if q.selects(e) {
+			if at, meet := meeting(e.claim, c); meet && visit(e, at) == stop {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// oldestAt returns the oldest of the points at k that q selects, or nil. It is for a search that is under way.
+func (q *search) oldestAt(e *entry, k keyspace.Key) *entry {
+	for ; q.enters(e); e = e.right {
+		if e.key.Less(k) {
+			continue
+		}
+		if older := q.oldestAt(e.left, k); older != nil || k.Less(e.key) {
+			return older
+		}
+		if q.selects(e) {
+			return e
+		}
+	}
+	return nil
+}
+
+// spansOver counts the spans that overlap r, up to most.
+func (e *entry) spansOver(r keyspace.Range, most int) (n int) {
+	for ; e != nil && n < most && !e.reach.Less(r.Lo); e = e.left {
+		if r.Hi.Less(e.key) {
+			continue
+		}
+		if e.claim.Range.Overlaps(r) {
+			n++
+		}
+		n += e.right.spansOver(r, most-n)
+	}
+	return n
+}

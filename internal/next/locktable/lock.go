@@ -1,0 +1,350 @@
+package locktable
+
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
+)
+
+// A Request is one frame of a LOCK. Its fields are as in wire.Request.
+type Request struct {
+	ID                     uint64
+	Table                  keyspace.Table
+	Call, Floor, Savepoint uint64
+	Shape                  wire.Shape
+	Manner                 wire.Manner
+	Mode                   keyspace.Mode
+	Keys                   []keyspace.Key // only borrowed
+	Frame                  uint32
+	More                   bool
+	Began                  clock.Time // the call, by its age
+	Holder, EmptyHanded    bool
+	ExactOnly, Passes      bool
+	Retreats               int
+	Total, Limit           int
+	Weight                 int64 // only kept, for the Observer
+}
+
+// An Outcome says how a request went.
+type Outcome uint8
+
+// Only Granted adds to what a branch holds, and for PEEK and AWAIT not even that.
+const (
+	Granted Outcome = iota
+	Waiting         // Config.Done will be told, unless it is a SHADOW
+	Staged          // more frames are to come, or an earlier one has failed
+	Conflict
+	WouldCoarsen
+	Refused // Result.Why says why
+	TooManyWaits
+)
+
+// A Result is the answer to a request. Its slices are good until the next step.
+type Result struct {
+	Outcome   Outcome
+	Why       held.Status
+	Limit     int
+	Holding   *held.Holding // nil if it could not be opened
+	Entries   int           // for PEEK, those that a grant would leave
+	Coarsened bool          // this grant made a replacement
+	Picked    []uint32
+	Retreats  int
+	Passes    bool
+	Wait      *Wait // with Waiting
+	Block     Block // with Conflict
+}
+
+func (r *Request) standing() standing {
+	switch {
+	case !r.Holder:
+		return newcomer
+	case r.EmptyHanded:
+		return emptyHanded
+	}
+	return holder
+}
+
+func (r *Request) valid() bool {
+	if !r.Mode.Valid() || r.Call == 0 || r.Manner < wire.Manner_WAIT || r.Manner > wire.Manner_PEEK || r.Retreats < 0 || r.Total < 0 {
+		return false
+	}
+	oneFrame := r.Frame == 0 && !r.More
+	switch r.Shape {
+	case wire.Shape_KEYS:
+		return keyspace.Ascending(r.Keys) && (oneFrame || len(r.Keys) > 0)
+	case wire.Shape_RANGE:
+		// A sharded table has its keys in no order, so a range must be all of them.
+		return oneFrame && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
+	case wire.Shape_PICK:
+		return oneFrame && r.Limit >= 0 && r.Manner != wire.Manner_SHADOW && r.Manner != wire.Manner_AWAIT
+	}
+	return false
+}
+
+func (r *Request) span() keyspace.Range { return keyspace.Range{Lo: r.Keys[0], Hi: r.Keys[1]} }
+
+// Lock grants a request, queues it, or refuses it. Its first frame replaces whatever its call has in the table. It checks its input.
+func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
+	s.now, res.Retreats, res.Passes = now, r.Retreats, r.Passes
+	var w *Wait
+	if r.Frame == 0 {
+		w = s.firstFrame(b, r, &res)
+	} else {
+		w = s.laterFrame(b, r, &res)
+	}
+	switch {
+	case w == nil:
+		return res
+	case r.More || r.Frame > 0:
+		if s.stage(w, r, &res) {
+			s.try(w, &res)
+		}
+	case r.Shape == wire.Shape_PICK:
+		s.pick(w, r, &res)
+	case r.Shape == wire.Shape_RANGE:
+		w.ask.Claims = append(w.ask.Claims, held.Claim{Form: held.Explicit, Mode: r.Mode, Range: r.span()})
+		s.try(w, &res)
+	default:
+		w.askFor(r.Mode, r.Keys)
+		s.try(w, &res)
+	}
+	if w.place == arriving {
+		s.recycle(w)
+	}
+	return res
+}
+
+func (w *Wait) askFor(mode keyspace.Mode, keys []keyspace.Key) {
+	if w.ask.Claims = w.ask.Claims[:0]; len(keys) > 0 {
+		w.ask.Claims = append(w.ask.Claims, held.Claim{Mode: mode, Keys: keys})
+	}
+}
+
+func (res *Result) refuse(why held.Status, limit int) {
+	res.Outcome, res.Why, res.Limit = Refused, why, limit
+}
+
+// firstFrame clears the way for a request, and returns its wait unless it is refused.
+func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
+	if !r.valid() {
+		res.refuse(held.Invalid, 0)
+		return nil
+	}
+	h, status := s.open(b, r.Table, r.Keys)
+	if status != held.Fits {
+		res.refuse(status, 0)
+		return nil
+	}
+	if len(h.waits) > 0 {
+		s.withdraw(h, r.Call, r.Call, nil)
+	}
+	w := s.arrival(h, r)
+	if b.waits > 0 {
+		s.noteArrival(w)
+	}
+	if s.store.Prepare(h.held, &w.ask) {
+		s.wakeAll(&h.parked)
+		s.wakeAll(&h.awaiting)
+		s.noteLoss(h)
+	}
+	res.Holding, res.Entries = h.held, h.held.Entries()
+	return w
+}
+
+// laterFrame returns the wait that r continues, as an arrival again, or nil.
+func (s *Shard) laterFrame(b *Branch, r *Request, res *Result) *Wait {
+	res.Outcome, res.Holding = Staged, b.Held.Holding(r.Table)
+	if res.Holding == nil {
+		return nil
+	}
+	h := holdingOf(res.Holding)
+	i, found := h.find(r.Call)
+	if !found || h.waits[i].place != staged || h.waits[i].ID != r.ID {
+		return nil
+	}
+	w := h.waits[i]
+	if !r.valid() || r.Frame != w.frames {
+		s.cancel(w)
+		res.refuse(held.Invalid, 0)
+		return nil
+	}
+	w.delist()
+	w.place, w.serial, res.Entries = arriving, s.nextSerial(), h.held.Entries()
+	return w
+}
+
+// stage adds a frame to w, and reports whether the request is whole.
+func (s *Shard) stage(w *Wait, r *Request, res *Result) (whole bool) {
+	if !s.admit(w, res) {
+		return false
+	}
+	if status, limit := s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys); status != held.Fits {
+		res.refuse(status, limit)
+		return false
+	}
+	if w.frames++; r.More {
+		res.Outcome, w.place = Staged, staged
+		w.enlist()
+	}
+	return !r.More
+}
+
+// admit reports whether there is room to keep w.
+func (s *Shard) admit(w *Wait, res *Result) bool {
+	switch {
+	case w.Branch.waits >= wire.MaxWaiting:
+		res.Outcome, res.Limit = TooManyWaits, wire.MaxWaiting
+	case !s.charge(w, 0):
+		res.refuse(held.OverMemory, 0)
+	default:
+		return true
+	}
+	return false
+}
+
+// try is the first look at a request.
+func (s *Shard) try(w *Wait, res *Result) {
+	switch w.Manner {
+	case wire.Manner_WAIT:
+		s.tryToWait(w, res)
+	case wire.Manner_NO_WAIT, wire.Manner_TRY:
+		s.tryOnce(w, res)
+	case wire.Manner_AWAIT:
+		s.await(w, res)
+	case wire.Manner_SHADOW:
+		if s.keep(w, res) {
+			w.place = shadow
+			s.begin(w, res)
+		}
+	case wire.Manner_PEEK:
+		if s.planFor(w, res) {
+			res.Outcome, res.Entries = Granted, s.plan.Entries
+		}
+	}
+}
+
+// planFor works out s.plan, and reports whether w may go on with it.
+func (s *Shard) planFor(w *Wait, res *Result) bool {
+	p := &s.plan
+	switch s.store.Plan(w.Holding, &w.ask, p); {
+	case p.Status != held.Fits:
+		res.refuse(p.Status, p.Limit)
+	case p.Coarsens && w.exactOnly:
+		res.Outcome = WouldCoarsen
+	default:
+		return true
+	}
+	return false
+}
+
+func (s *Shard) tryOnce(w *Wait, res *Result) {
+	for looks := mostHurried; s.planFor(w, res); looks-- {
+		if w.Manner == wire.Manner_TRY && w.meetsClosedGate() {
+			res.Outcome, res.Block = Conflict, w.blockAtGate()
+			return
+		}
+		var o obstacle
+		if !w.anyObstacle(s.plan.Need, &o) {
+			s.grant(w, res)
+			return
+		}
+		if looks == 0 || !s.makeWay(&o) {
+			res.Outcome, res.Block = Conflict, w.blockAt(&o)
+			return
+		}
+	}
+}
+
+func (s *Shard) tryToWait(w *Wait, res *Result) {
+	if !s.planFor(w, res) {
+		return
+	}
+	var o obstacle
+	keptOut := w.meetsClosedGate()
+	if !keptOut && (w.plainlyFree(s.plan.Need) || !w.findObstacle(s.plan.Need, &o)) {
+		s.grant(w, res)
+		return
+	}
+	if !s.keep(w, res) {
+		return
+	}
+	if _, room := s.want(w, s.plan.Need); !room {
+		res.refuse(held.OverMemory, 0)
+		return
+	}
+	w.holding.table.waiting++
+	if keptOut {
+		s.keepOut(w)
+	} else {
+		w.noteUpgrade(&o)
+		s.park(w, &o, true)
+	}
+	s.begin(w, res)
+}
+
+// keep makes w own what it asks for, and reports whether there is room for that.
+func (s *Shard) keep(w *Wait, res *Result) bool {
+	if !s.admit(w, res) {
+		return false
+	}
+	status := s.store.Keep(w.Holding, &w.ask)
+	if status != held.Fits {
+		res.refuse(status, 0)
+	}
+	return status == held.Fits
+}
+
+// begin makes a wait of an arrival that has been given its place.
+func (s *Shard) begin(w *Wait, res *Result) {
+	w.enlist()
+	w.told = w.Queuing()
+	if w.Manner != wire.Manner_SHADOW {
+		s.waiting++
+	}
+	if w.Manner == wire.Manner_WAIT && w.standing != holder {
+		w.Branch.newcomer = w
+	}
+	if w.hasEdges() {
+		s.config.Observer.WaitBegan(w)
+	}
+	res.Outcome, res.Wait, res.Retreats = Waiting, w, w.retreats
+}
+
+// grant carries out s.plan, in whose way nothing stands. If w has waited, it ends that.
+func (s *Shard) grant(w *Wait, res *Result) {
+	h, p := w.holding, &s.plan
+	if h.gate.keptOut > 0 || h.table.waiting > 0 {
+		s.countPasses(w, p.Need)
+	}
+	if w.place != arriving {
+		s.leave(w)
+	}
+	if w.standing == newcomer && h.held.Entries() == 0 && len(p.Need) > 0 {
+		h.takePermit()
+	}
+	s.store.Grant(h.held, &w.ask, p, s.now)
+	res.Outcome, res.Entries, res.Coarsened = Granted, h.held.Entries(), p.Coarsens
+	if len(p.Need) == 0 {
+		return
+	}
+	s.config.Observer.Gained(h.held, p.Need)
+	s.noteLocks(h)
+	if p.Coarsens {
+		s.wakeAll(&h.parked) // the range may have taken in the locks that they are parked on
+	}
+	if h.table.waiting > 0 {
+		s.noteGain(h, p.Need)
+	}
+	s.reviewWaits(h, restlessWaits)
+}
+
+// noteGain tells those whom need, which h has just been granted, may have come to block.
+func (s *Shard) noteGain(h *holding, need []held.Claim) {
+	for i := range need {
+		if need[i].Form != held.Keys {
+			s.confine(h, &need[i], nil)
+		}
+	}
+	s.remindWanted(h.branch)
+}

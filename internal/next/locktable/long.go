@@ -1,0 +1,144 @@
+package locktable
+
+import (
+	"container/heap"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
+)
+
+// A cause is the long holder that a call waits for, directly or through the calls that it is parked behind. The zero cause is none.
+// It can outlive that holder until the call's next look.
+type cause struct {
+	branch *Branch
+	serial uint64
+}
+
+func (c cause) long() bool { return c.branch != nil }
+
+// slow reports whether all locks of b are long, however young. A wait in this shard does not make it so: it may be about to yield.
+func (b *Branch) slow() bool {
+	return b.coarsened || b.said == wire.Progress_STUCK || b.said == wire.Progress_STUCK_DEEP
+}
+
+// yields reports whether b will give l up as soon as it hears that someone waits.
+func (b *Branch) yields(l *held.Lock) bool {
+	return b.said == wire.Progress_YIELDING && (l.Call != b.stuckCall || l.Form == held.Coarsened)
+}
+
+// judge says whether a lock in the way of w is long, or else when it will be. A holder that yields is told, and gets time to do so.
+// Otherwise all who wait for it would be stuck at once, and yield too.
+func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time) {
+	b, since := BranchOf(l.Holding), l.Since
+	if b.yields(l) {
+		if b.wantedAt == 0 && w.Manner == wire.Manner_WAIT {
+			s.tellWanted(w, in, l)
+		}
+		if since = max(since, b.wantedAt); b.wantedAt == 0 {
+			since = s.now
+		}
+	}
+	if turning := since.Add(wire.LongAfter); turning > s.now && !b.slow() {
+		return cause{}, turning
+	}
+	return cause{b, b.serial}, 0
+}
+
+func (s *Shard) tellWanted(w *Wait, in *held.Claim, l *held.Lock) {
+	b := BranchOf(l.Holding)
+	b.wantedAt = s.now
+	s.config.Wanted(b, w.blockByLock(in, l))
+}
+
+// remindWanted tells a holder that yields of a call that waits for it already, wherever that is parked.
+func (s *Shard) remindWanted(b *Branch) {
+	if b.said != wire.Progress_YIELDING || b.wantedAt != 0 {
+		return
+	}
+	b.meetWaiters(func(l *held.Lock, e *entry) step {
+		if b.yields(l) {
+			s.tellWanted(e.wait, e.claim, l)
+		}
+		return stop
+	}, func() bool { return b.wantedAt != 0 })
+}
+
+// noteSlowness wakes the calls for which it matters that b has turned slow, or has ceased to be. Those are also the ones
+// that want a lock of b and are parked elsewhere, perhaps on a call that queues behind them.
+func (s *Shard) noteSlowness(b *Branch) {
+	for _, h := range b.Held.Holdings() {
+		holdingOf(h).eachLine(s.wakeAll)
+	}
+	if b.coarsened || !b.slow() {
+		return
+	}
+	seen := 0
+	b.meetWaiters(func(_ *held.Lock, e *entry) step {
+		if w := e.wait; !w.cause.long() && (w.place == onHolder || w.place == leader || w.place == follower && w.Holder()) {
+			s.wake(w)
+		}
+		if seen++; seen == fewKeys {
+			return stop
+		}
+		return next
+	}, func() bool { return seen == fewKeys })
+}
+
+// meetWaiters visits what others want of each lock of b, until it has had enough. It sees all that a transaction which may yield can hold.
+func (b *Branch) meetWaiters(visit func(*held.Lock, *entry) step, enough func() bool) {
+	left := 2 * keyspace.ManyKeys
+	var p probe
+	for _, locks := range b.Held.Holdings() {
+		if x := &holdingOf(locks).table.index; x.has(wanted) && left > 0 && !enough() {
+			locks.Locks(func(l held.Lock) bool {
+				q := search{roles: wanted, except: b}
+				x.meet(p.lock(&l), &q, func(e *entry, _ keyspace.Range) step { return visit(&l, e) })
+				left--
+				return left > 0 && !enough()
+			})
+		}
+	}
+}
+
+// timers is a heap of the waits that have a lock in their way which is not long yet. Those that only stand behind them have none.
+type timers []*Wait
+
+func (t timers) Len() int           { return len(t) }
+func (t timers) Less(i, j int) bool { return t[i].timerEnds < t[j].timerEnds }
+
+func (t timers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].timer, t[j].timer = i+1, j+1
+}
+
+func (t *timers) Push(w any) {
+	*t = append(*t, w.(*Wait))
+	w.(*Wait).timer = len(*t)
+}
+
+func (t *timers) Pop() any {
+	last := len(*t) - 1
+	w := (*t)[last]
+	(*t)[last], w.timer = nil, 0
+	*t = fifo.Trim((*t)[:last])
+	return w
+}
+
+// setTimer has w looked at again at the given time, or with 0 not at all. A companion leaves that to its leader.
+func (s *Shard) setTimer(w *Wait, ends clock.Time) {
+	if w.timer > 0 {
+		heap.Remove(&s.timers, w.timer-1)
+	}
+	if w.timerEnds = ends; ends != 0 && w.place != companion {
+		heap.Push(&s.timers, w)
+	}
+}
+
+func (s *Shard) wakeTimedOut(most int) {
+	for ; most > 0 && len(s.timers) > 0 && s.timers[0].timerEnds <= s.now; most-- {
+		s.wake(heap.Pop(&s.timers).(*Wait))
+	}
+}

@@ -1,0 +1,270 @@
+package locktable
+
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
+)
+
+// An obstacle is why a call cannot be granted: one lock or one reservation, and the scope that ranges leave the call.
+type obstacle struct {
+	in    *held.Claim    // the part of its need that is stopped, or nil if none is
+	at    keyspace.Range // where
+	lock  held.Lock      // by this,
+	entry *entry         // or else by this
+
+	scope   scope
+	cause   cause
+	turning clock.Time // when a lock in the way will be long, if that is to come
+}
+
+func (o *obstacle) found() bool { return o.in != nil }
+
+func (o *obstacle) ahead() *Wait {
+	if o.entry == nil {
+		return nil
+	}
+	return o.entry.wait
+}
+
+func (o *obstacle) setLock(in *held.Claim, l *held.Lock, why cause) {
+	o.in, o.at, o.lock, o.entry, o.cause = in, meetingLock(in, l), *l, nil, why
+}
+
+func (o *obstacle) setEntry(in *held.Claim, e *entry, at keyspace.Range) {
+	o.in, o.at, o.lock, o.entry, o.cause = in, at, held.Lock{}, e, e.wait.cause
+}
+
+// deep reports whether the holder in the way is waiting too.
+func (o *obstacle) deep() bool {
+	if o.entry != nil {
+		return o.entry.wait.deep
+	}
+	return BranchOf(o.lock.Holding).activity.waits()
+}
+
+// mostSeen bounds how many locks, and how many awaited ranges, one look sees. Any that it misses is found when the others have gone.
+const mostSeen = 32
+
+// plainlyFree is the short way for an arrival in a table where nobody reserves anything.
+func (w *Wait) plainlyFree(need []held.Claim) bool {
+	free := !w.holding.table.index.has(reservedKeys | reservedRange)
+	if free {
+		w.Branch.shard.store.Conflicts(w.Holding, need, func(*held.Claim, held.Lock) bool {
+			free = false
+			return false
+		})
+	}
+	return free
+}
+
+// anyObstacle is findObstacle for a call that will not wait, so that any will do.
+func (w *Wait) anyObstacle(need []held.Claim, o *obstacle) bool {
+	s := w.Branch.shard
+	s.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
+		o.setLock(in, &l, cause{})
+		return false
+	})
+	if o.found() || w.passes || w.holding.table.waiting == 0 {
+		return o.found()
+	}
+	s.inquiry++
+	if w.findRangesAhead(need, o); !o.found() {
+		w.findKeysAhead(need, o)
+	}
+	return o.found()
+}
+
+// findObstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
+// its scope opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
+// A call that goes first prefers a holder to a call ahead: see dueBand.
+func (w *Wait) findObstacle(need []held.Claim, o *obstacle) bool {
+	w.Branch.shard.inquiry++
+	var exact obstacle
+	w.findHolders(need, o, &exact)
+	if !w.passes {
+		w.findRangesAhead(need, o)
+	}
+	onlyHolder := !o.found() && exact.found() && w.goesFirst(need)
+	if !onlyHolder && !o.scope.sealed() && !w.passes {
+		w.findKeysAhead(need, o)
+	}
+	switch {
+	case !o.found():
+		*o = exact
+	case o.entry != nil && !o.cause.long() && w.standing != newcomer && exact.found():
+		w.preferLongHolder(o, &exact)
+	}
+	if o.scope.extent == inRange && !o.scope.sealed() && len(need) == 1 {
+		o.scope.narrow(bounds(&need[0])) // so that a further range over the same keys changes nothing: see confine
+	}
+	return o.found()
+}
+
+// findHolders looks at the first locks in the way of need. The ranges that confine w narrow ranges. Of the other locks,
+// exact gets the one that will be there longest.
+func (w *Wait) findHolders(need []held.Claim, ranges, exact *obstacle) {
+	s := w.Branch.shard
+	for i := range need {
+		seen := 0
+		s.store.Conflicts(w.Holding, need[i:i+1], func(_ *held.Claim, l held.Lock) bool {
+			why, turning := s.judge(w, &need[i], &l)
+			into := exact
+			if l.Form != held.Keys && w.heeds(l.Form == held.Coarsened) {
+				into = ranges
+			}
+			if turning != 0 && (into.turning == 0 || turning < into.turning) {
+				into.turning = turning
+			}
+			if into == ranges && ranges.scope.meet(l.Keys, l.Mode, l.Form == held.Coarsened) || !into.found() ||
+				!into.scope.sealed() && into.givesPlaceTo(&l, why) {
+				into.setLock(&need[i], &l, why)
+			}
+			if seen++; seen == mostSeen && into == ranges {
+				ranges.scope.giveUpAt(ranges.at.Lo)
+			}
+			return seen < mostSeen
+		})
+	}
+}
+
+// givesPlaceTo reports whether l will be there longer than the lock that o names.
+func (o *obstacle) givesPlaceTo(l *held.Lock, why cause) bool {
+	if why.long() || o.cause.long() {
+		return !o.cause.long()
+	}
+	return BranchOf(l.Holding).waiting() > BranchOf(o.lock.Holding).waiting()
+}
+
+// preferLongHolder puts a long holder in place of the call ahead that o names, whose queue moves. That queue may be waiting
+// for this very transaction, and would seem to move for as long as the long holder stays.
+func (w *Wait) preferLongHolder(o, exact *obstacle) {
+	if !exact.cause.long() {
+		if exact.at != o.at { // there the call ahead keeps watch, or a whole queue would have timers
+			o.turning = exact.turning
+		}
+		return
+	}
+	// A call that is stuck reserves the key that stops it, but only if that lies in every range in its way.
+	was := o.scope
+	forbidden := was.sealed() || was.extent != everywhere && !was.covers(exact.at.Lo)
+	if !forbidden && was.extent != everywhere && w.outOfPatience() {
+		exact.scope = was
+	} else if forbidden && w.outOfPatience() {
+		return
+	} else if forbidden {
+		exact.scope = scope{extent: nowhere, coarse: was.coarse}
+	}
+	*o = *exact
+}
+
+// findRangesAhead narrows o to the awaited ranges that bind w.
+func (w *Wait) findRangesAhead(need []held.Claim, o *obstacle) {
+	x, seen := &w.holding.table.index, 0
+	for i := 0; i < len(need) && x.spans.has(reservedRange) && o.scope.seal != keyspace.Exclusive; i++ {
+		q := search{roles: reservedRange, except: w.Branch, before: w}
+		x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
+			if w.passesRange(e, need) || w.holdsUp(e.wait) {
+				return next
+			}
+			r, coarse := e.claim, e.claim.Form == held.Coarsened || e.wait.scope.coarse
+			heeded, later := w.heeds(coarse), o.entry == nil || o.entry.wait.olderThan(e.wait) // the youngest is likely to go last
+			if heeded && (o.scope.meet(r.Range, r.Mode, coarse) || o.scope.extent == inRange && !o.scope.sealed() && later) || !o.found() {
+				o.setEntry(&need[i], e, at)
+			}
+			if seen++; seen >= mostSeen && heeded {
+				o.scope.giveUpAt(o.at.Lo)
+			}
+			if heeded && r.Mode.Writes() || seen >= mostSeen {
+				return stop
+			}
+			return next
+		})
+	}
+}
+
+// findKeysAhead looks for calls whose reservations of keys bind w. Whoever is behind a confined call is confined with it.
+func (w *Wait) findKeysAhead(need []held.Claim, o *obstacle) {
+	x, seen := &w.holding.table.index, 0
+	for _, q := range w.binding(need) {
+		for i := 0; i < len(need) && x.has(q.roles); i++ {
+			x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
+				if w.holdsUp(e.wait) {
+					return w.passQueue(&q, e, &need[i])
+				}
+				theirs := &e.wait.scope
+				confines := theirs.extent == inRange && w.heeds(theirs.coarse)
+				if !o.found() || confines && o.scope.extent == everywhere {
+					o.setEntry(&need[i], e, at)
+				}
+				if confines {
+					o.scope.narrow(theirs.span)
+				}
+				o.scope.coarse = o.scope.coarse || theirs.coarse
+				if seen++; seen >= fewKeys {
+					return stop
+				}
+				return nextKey
+			})
+		}
+	}
+}
+
+// passQueue says how far a search can skip at a reservation that w passes, because its transaction holds that call up.
+// If it stops the writers there, all who queue at that lock wait for it in the end. A settlement can have thousands in its range.
+func (w *Wait) passQueue(q *search, e *entry, in *held.Claim) step {
+	mode := e.claim.Mode
+	if !mode.Writes() {
+		mode = keyspace.NoKeyUpdate
+	}
+	if e.kind == point {
+		w.Holding.InTheWay(w.Branch.shard.probe.key(e.key, mode), func(_ *held.Claim, l held.Lock) bool {
+			if q.skipFrom(e.key); l.Mode.Covers(in.Mode) {
+				q.skipFrom(l.Keys.Lo)
+			}
+			return true
+		})
+	}
+	return next
+}
+
+// heeds reports whether a range confines w. One that was asked for does so only so many times, or ranges could starve it.
+func (w *Wait) heeds(coarsened bool) bool { return coarsened || w.retreats <= wire.RetreatsForRanges }
+
+// holdsUp reports whether v waits for the transaction of w anyway, so that queueing behind v would close a cycle.
+// It looks only a few calls ahead; the search for deadlocks finds the longer cycles.
+func (w *Wait) holdsUp(v *Wait) bool {
+	h := w.holding
+	if len(h.waits) == 0 && h.held.Entries() == 0 {
+		return false
+	}
+	for steps := 0; v != nil && steps < 4; v, steps = v.Ahead(), steps+1 {
+		if v.holding == h || v.isBlockedBy(h) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBlockedBy looks up all that w needs. A search for an obstacle meets w at each key that they share, so the answer is kept for as long as that lasts.
+func (w *Wait) isBlockedBy(h *holding) bool {
+	if inquiry := h.branch.shard.inquiry; w.inquiry != inquiry {
+		w.inquiry, w.isBlocked = inquiry, h.blocks(w.need)
+	}
+	return w.isBlocked
+}
+
+func (h *holding) blocks(need []held.Claim) (some bool) {
+	if h.held.Entries() > 0 {
+		h.held.InTheWay(need, func(*held.Claim, held.Lock) bool {
+			some = true
+			return false
+		})
+	}
+	return some
+}
+
+func (h *holding) blocksKey(k keyspace.Key, mode keyspace.Mode) bool {
+	return h.blocks(h.branch.shard.probe.key(k, mode))
+}

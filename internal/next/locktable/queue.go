@@ -1,0 +1,208 @@
+package locktable
+
+import (
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
+)
+
+// look grants a waiting call, fails it, or parks it again.
+func (s *Shard) look(w *Wait) {
+	h := w.holding
+	res := Result{Holding: h.held, Entries: h.held.Entries()}
+	ends := true
+	if w.Manner == wire.Manner_AWAIT {
+		ends = s.lookForLong(w)
+	} else if s.planFor(w, &res) {
+		ends = s.decide(w, &res)
+	}
+	if ends {
+		if w.place != arriving {
+			s.leave(w)
+		}
+		res.Retreats, res.Passes = w.retreats, w.passes
+		s.config.Done(w, res)
+		s.recycle(w)
+	}
+	s.entered(h.gate, w)
+}
+
+// decide is the look at a wait whose plan fits, and reports whether that ends it.
+func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
+	var o obstacle
+	blocked := w.findObstacle(s.plan.Need, &o)
+	goesOut := w.goesBackOut(&o)
+	if !blocked && !goesOut {
+		s.grant(w, res)
+		return true
+	}
+	behind := w.behindSerial
+	changed, room := s.want(w, s.plan.Need)
+	switch {
+	case !room:
+		res.refuse(held.OverMemory, 0)
+		return true
+	case goesOut:
+		s.keepOut(w)
+	default:
+		s.park(w, &o, changed)
+	}
+	if changed || w.behindSerial != behind {
+		s.config.Observer.WaitChanged(w)
+	}
+	if w.Queuing() != w.told {
+		s.tell(w)
+	}
+	return false
+}
+
+// park makes w wait for its obstacle, and brings its reservation up to date. changed says that its need is new.
+func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
+	w.looked = s.upsets
+	if w.noteRetreat(o) && w.retreats == wire.RetreatsForRanges+1 {
+		*o = obstacle{}
+		w.findObstacle(w.need, o)
+	}
+	if first := s.tailFor(w, o); first != nil {
+		s.joinTail(w, first)
+		return
+	}
+	newCause, queuedAt := o.cause != w.cause, w.key
+	unindexed := changed || w.place == outside || w.place == inTail
+	stops := w.dueStops(o, changed)
+	s.noteParked(w, o)
+	s.stand(w, o, newCause)
+	if scope, band := w.dueScope(o), w.dueBand(); unindexed || scope != w.scope || band != w.band || stops != w.stops {
+		w.scope, w.band, w.stops = scope, band, stops
+		s.reserve(w)
+	} else if newCause {
+		s.wakeAll(&w.followers)
+	}
+	if !w.leadsAt(queuedAt) {
+		s.handOn(w, tailOf)
+	}
+	s.setTimer(w, o.turning)
+	s.show(w, w.activity())
+}
+
+func (w *Wait) activity() activity {
+	a := blocked
+	if w.cause.long() {
+		a = stuck
+	}
+	if w.deep {
+		a++
+	}
+	return a
+}
+
+// stand puts w in the line of its obstacle. It keeps its companions only if nothing has changed that concerns them.
+func (s *Shard) stand(w *Wait, o *obstacle, newCause bool) {
+	leads := w.Manner == wire.Manner_WAIT && o.entry == nil && o.lock.Form == held.Keys && onlyKeys(w.need) && o.in.Mode.Writes()
+	if !leads || o.at.Lo != w.key || o.in.Mode != w.mode || newCause {
+		s.handOn(w, companionsOf)
+	}
+	w.key, w.mode, w.cause, w.deep = o.at.Lo, o.in.Mode, o.cause, o.deep()
+	w.wasStuck = w.wasStuck || o.cause.long()
+	if v := o.ahead(); v != nil {
+		w.place, w.behind, w.behindSerial = follower, v, v.serial
+		w.join(&v.followers)
+		s.hurry(v)
+		return
+	}
+	h := holdingOf(o.lock.Holding)
+	w.place, w.behind, w.behindSerial, h.lastAwaited = onHolder, nil, 0, max(h.lastAwaited, o.lock.Call)
+	switch {
+	case o.lock.Form == held.Coarsened:
+		w.join(&h.behindRange)
+	case w.Manner == wire.Manner_AWAIT:
+		w.join(&h.awaiting)
+	case leads:
+		w.leadOrAccompany(h)
+	default:
+		w.join(&h.parked)
+	}
+}
+
+// Calls that go first do not wait for each other, so any number can be parked on one holder of a hot key. Each hand-over
+// would wake them all. So a writer that is stopped by the same key as an earlier one in its mode becomes its
+// companion: whoever stops the one there stops the other, and only the earlier need be looked at. Readers are granted together.
+
+// leadOrAccompany parks w on h, which stops it at w.key, or beside a wait that is.
+func (w *Wait) leadOrAccompany(h *holding) {
+	w.link.leave()
+	at := h.parked.last()
+	for steps := 0; steps < 8 && at.of != nil; at, steps = at.prev, steps+1 {
+		// An upgrade is no companion, for its own transaction could be what stops the other.
+		if v := at.of; v.place == leader && v.key == w.key && v.mode == w.mode && v.ranksBefore(w) && !w.holding.blocksKey(w.key, w.mode) {
+			w.place = companion
+			w.join(&v.companions)
+			v.companions.take(&w.companions)
+			return
+		}
+	}
+	w.place = leader
+	w.join(&h.parked)
+}
+
+func companionsOf(w *Wait) *line[Wait] { return &w.companions }
+
+func tailOf(w *Wait) *line[Wait] { return &w.tail }
+
+// handOn wakes the first in a line of w, and hands it the others.
+func (s *Shard) handOn(w *Wait, of func(*Wait) *line[Wait]) {
+	if first := of(w).first(); first != nil {
+		s.wake(first)
+		of(first).take(of(w))
+	}
+}
+
+// standAside takes w out of all lines, and wakes those who wait on it. Its entries are left to the caller.
+func (s *Shard) standAside(w *Wait) {
+	w.link.leave()
+	s.wakeAll(&w.followers)
+	s.handOn(w, companionsOf)
+	s.handOn(w, tailOf)
+	s.setTimer(w, 0)
+	w.behind, w.behindSerial, w.cause, w.deep, w.scope, w.stops = nil, 0, cause{}, false, scope{extent: nowhere}, 0
+}
+
+// leave takes w out of its table. It is then an arrival again, and can still be read.
+func (s *Shard) leave(w *Wait) {
+	h, was := w.holding, w.place
+	w.delist()
+	if was == staged {
+		w.place = arriving
+		return
+	}
+	passed := w.followers.first() != nil
+	s.standAside(w)
+	s.show(w, running)
+	w.unindex()
+	w.notice.leave()
+	if was == outside {
+		s.countOutside(w, -1)
+	}
+	if w.Manner == wire.Manner_WAIT {
+		h.table.waiting--
+	}
+	if w.Manner != wire.Manner_SHADOW {
+		s.waiting--
+	}
+	if h.branch.newcomer == w {
+		h.branch.newcomer = nil
+	}
+	if w.place = arriving; w.hasEdges() {
+		s.config.Observer.WaitEnded(w)
+	}
+	if passed {
+		s.reviewWaits(h, restlessWaits) // its other calls may have passed those followers
+	}
+}
+
+// cancel ends a wait that is not being looked at.
+func (s *Shard) cancel(w *Wait) {
+	g := w.holding.gate
+	s.leave(w)
+	s.recycle(w)
+	s.entered(g, w)
+}

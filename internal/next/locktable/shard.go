@@ -1,0 +1,200 @@
+package locktable
+
+import (
+	"cmp"
+	"unsafe"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+)
+
+// Config is what a Shard needs from its owner. No function in it may change the shard.
+type Config struct {
+	Held   held.Config
+	Bounds Bounds
+	// Done is told that a wait has been granted or has failed, before any other change to its branch. The wait is not used again.
+	// It is told from Work, and from a Lock that cannot wait.
+	Done func(*Wait, Result)
+	// Queuing is told when what Wait.Queuing says of a holder's wait has changed, and when a newcomer's has become a holder's.
+	Queuing func(*Wait)
+	// Wanted is told, once for each SetProgress, that a call waits for a branch that is YIELDING, and not just for parts of its stuck call.
+	Wanted func(holder *Branch, by Block)
+	// Observer, unless nil, follows the waits and the holders.
+	Observer Observer
+}
+
+// An Observer is told of all that can make or end an edge of the wait-for graph, just after it has happened. AWAIT has no edges.
+type Observer interface {
+	WaitBegan(*Wait)
+	// WaitChanged says that its Need or what is Ahead of it may be different, or that its transaction has become a holder.
+	WaitChanged(*Wait)
+	WaitEnded(*Wait)
+	// Gained says that a holding has been granted need.
+	Gained(h *held.Holding, need []held.Claim)
+	// Lost says that a branch has lost some records, or has been doomed.
+	Lost(*Branch)
+	// Released is the last that is heard of a branch. Its waits have ended, and its locks go as soon as this returns.
+	Released(*Branch)
+}
+
+type noObserver struct{}
+
+func (noObserver) WaitBegan(*Wait)                    {}
+func (noObserver) WaitChanged(*Wait)                  {}
+func (noObserver) WaitEnded(*Wait)                    {}
+func (noObserver) Gained(*held.Holding, []held.Claim) {}
+func (noObserver) Lost(*Branch)                       {}
+func (noObserver) Released(*Branch)                   {}
+
+// Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions reaches them.
+// A zero stands for the usual value.
+type Bounds struct {
+	Passes  uint8 // in place of maxPasses
+	Permits int   // in place of mostPermits
+	Few     int   // see gateBounds
+	Front   int   // in place of crowd
+}
+
+// A Shard is all the tables of one shard. It is not safe for concurrent use.
+type Shard struct {
+	config Config
+	store  *held.Store
+	now    clock.Time
+	serial uint64 // numbers waits and branches, since their addresses are used again
+
+	due, runQueue line[Wait] // waits to look at again, the urgent ones in due
+	upsets        uint64     // how often a whole line has been moved: see mayBeDue
+	wakeQueue     wakeQueue
+	timers        timers
+	notices       notices
+	changed       line[holding] // those whose waits are under review
+
+	active      line[Branch] // holders that gates count, by when that is to be reviewed
+	shardedGate gate
+	closed      line[gate] // those with calls outside
+	closedGates int
+	nextTick    clock.Time
+
+	waiting, outside int
+
+	spares  []*Wait
+	inquiry uint64 // counts the searches for obstacles: see isBlockedBy
+	plan    held.Plan
+	need    held.Plan // for Wait.Need
+	probe   probe
+	picks   picks
+}
+
+// A table is what the waits in one table have in common.
+type table struct {
+	id      keyspace.Table
+	index   index
+	gate    *gate
+	ownGate gate
+	hotspot *hotspot
+
+	holdings       int
+	waiting        int // with manner WAIT
+	waitingHolders int
+}
+
+// A holding is what waits have to do with one branch in one table.
+type holding struct {
+	held   *held.Holding
+	branch *Branch
+	table  *table
+
+	waits  []*Wait // its own, by call
+	review review
+
+	// The waits that are parked on it: on a coarsened range, which only its release ends; on its other locks; and on those with AWAIT.
+	behindRange, parked, awaiting line[Wait]
+	lastAwaited                   uint64 // no later call has a lock that one of them is parked on
+
+	gate    *gate
+	counted activity
+	permit  permit
+}
+
+const (
+	branchBytes  = int64(unsafe.Sizeof(Branch{}))
+	holdingBytes = int64(unsafe.Sizeof(holding{}))
+	tableBytes   = int64(unsafe.Sizeof(table{}))
+)
+
+// NewShard returns an empty shard.
+func NewShard(c Config) *Shard {
+	if c.Observer == nil {
+		c.Observer = noObserver{}
+	}
+	c.Bounds.Passes, c.Bounds.Front = cmp.Or(c.Bounds.Passes, maxPasses), cmp.Or(c.Bounds.Front, crowd)
+	c.Held.Extra.Branch, c.Held.Extra.Holding, c.Held.Extra.Table = c.Held.Extra.Branch+branchBytes, holdingBytes, tableBytes
+	return &Shard{config: c, store: held.NewStore(c.Held), shardedGate: c.Bounds.newShardedGate(), upsets: 1}
+}
+
+// Store returns the shard's locks, to be read and charged. Only the shard changes them.
+func (s *Shard) Store() *held.Store { return s.store }
+
+// Waiters returns how many calls wait, and how many of those are kept outside a table.
+func (s *Shard) Waiters() (all, outside int) { return s.waiting, s.outside }
+
+// Close gives all memory back. Neither s nor its branches may be used again.
+func (s *Shard) Close() {
+	s.store.Close()
+	*s = Shard{store: s.store}
+}
+
+func (s *Shard) nextSerial() uint64 {
+	s.serial++
+	return s.serial
+}
+
+// attached returns the T that data points to, which it makes on first use.
+func attached[T any](data *any) *T {
+	if *data == nil {
+		*data = new(T)
+	}
+	return (*data).(*T)
+}
+
+func holdingOf(h *held.Holding) *holding { return h.Data.(*holding) }
+
+// open returns the holding of b in a table. A new one gets its gate by the keys that it asks for first.
+func (s *Shard) open(b *Branch, id keyspace.Table, keys []keyspace.Key) (*holding, held.Status) {
+	opened, newHolding, newTable, status := s.store.Open(b.Held, id)
+	if status != held.Fits {
+		return nil, status
+	}
+	h := attached[holding](&opened.Data)
+	if !newHolding {
+		return h, held.Fits
+	}
+	tb := attached[table](&opened.Table.Data)
+	if newTable {
+		*tb = table{id: id, gate: &tb.ownGate, ownGate: s.config.Bounds.newGate()}
+		if id.IsSharded() {
+			tb.gate = &s.shardedGate
+		}
+	}
+	// One that is used again was left with empty lines.
+	h.held, h.branch, h.table, h.lastAwaited, h.counted, h.permit = opened, b, tb, 0, idle, noPermit
+	tb.holdings++
+	h.joinGate(keys)
+	return h, held.Fits
+}
+
+// close ends a holding that has no waits of its own.
+func (s *Shard) close(h *holding) {
+	h.eachLine(s.wakeAll)
+	h.review.link.leave()
+	h.table.holdings--
+	s.uncount(h)
+	s.leaveGate(h)
+}
+
+func (h *holding) eachLine(do func(*line[Wait])) {
+	do(&h.behindRange)
+	do(&h.parked)
+	do(&h.awaiting)
+}

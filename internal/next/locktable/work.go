@@ -1,0 +1,166 @@
+package locktable
+
+import (
+	"cmp"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
+)
+
+// sliceEffort is how much one call of Work does. One unit is about a key in cache: some tens of nanoseconds.
+const sliceEffort = 384
+
+// sliceSteps is how many waits or holders one slice may wake or count without looking at them.
+const sliceSteps = 64
+
+// Work does one bounded slice of what other steps, or the time, have made due. The owner calls it after a step while Due is not in the future.
+func (s *Shard) Work(now clock.Time) {
+	s.now = now
+	s.wakeTimedOut(sliceSteps)
+	s.tickGates()
+	if s.wakeQueue.line.first() != nil {
+		s.letGo()
+	}
+	if h := s.changed.first(); h != nil {
+		s.reviewSome(h)
+	}
+	// While many calls wait to be granted, tidying up can wait, unless memory is short.
+	if effort := s.lookAtDue(); s.store.Busy() && (effort > 0 || s.config.Held.Memory.Scarce()) {
+		s.store.Work()
+	}
+	s.tellUntold()
+}
+
+// Due returns when Work next has something to do, which may be in the past, or 0 if it has nothing. It is cheap.
+func (s *Shard) Due() (due clock.Time) {
+	if s.nextDue() != nil || s.changed.first() != nil || s.store.Busy() {
+		return max(s.now, 1)
+	}
+	if s.waiting == 0 {
+		return 0
+	}
+	consider := func(t clock.Time) { due = min(cmp.Or(due, t), t) }
+	if len(s.timers) > 0 {
+		consider(s.timers[0].timerEnds)
+	}
+	if s.wakeQueue.line.first() != nil {
+		consider(s.wakeQueue.next)
+	}
+	if s.notices.untold.first() != nil {
+		consider(s.notices.next)
+	}
+	if s.outside > 0 {
+		consider(s.nextTick)
+	}
+	return due
+}
+
+// lookAtDue returns the effort that it has left of a slice.
+func (s *Shard) lookAtDue() (effort int) {
+	if w := s.runQueue.first(); w != nil {
+		s.wake(w) // so that the run queue moves however many others fall due
+	}
+	effort = sliceEffort
+	for w := s.nextDue(); w != nil && effort > 0; w = s.nextDue() {
+		effort -= 32 + 6*countKeys(w.ask.Claims)
+		s.look(w)
+	}
+	return effort
+}
+
+func (s *Shard) nextDue() *Wait { return cmp.Or(s.due.first(), s.runQueue.first()) }
+
+func (s *Shard) wake(w *Wait) {
+	w.looked = 0
+	w.join(&s.due)
+}
+
+// wakeAll wakes a line. Most of a long one goes to the run queue, so that it delays no other wake-up.
+func (s *Shard) wakeAll(q *line[Wait]) {
+	for range 16 {
+		w := q.first()
+		if w == nil {
+			return
+		}
+		s.wake(w)
+	}
+	s.upsets++
+	s.runQueue.take(q)
+}
+
+// A review goes round the waits of a holding that has changed, since their needs may have too. There can be thousands.
+type review struct {
+	link  link[holding]
+	left  int
+	next  uint64 // a call
+	which reviewed
+}
+
+type reviewed uint8
+
+const (
+	// A gain changes nothing for a call that waits for a holder of its keys and is still far from any limit.
+	// Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
+	restlessWaits reviewed = iota
+	allWaits
+)
+
+func (s *Shard) reviewWaits(h *holding, which reviewed) {
+	if len(h.waits) == 0 {
+		return
+	}
+	r := &h.review
+	if r.link.inLine() {
+		r.left, r.which = len(h.waits), max(r.which, which)
+		return
+	}
+	r.left, r.which = len(h.waits), which
+	s.reviewSome(h)
+}
+
+func (s *Shard) reviewSome(h *holding) {
+	r, room := &h.review, s.config.Held.Limits(h.table.id).Budget-h.held.Entries()
+	i, _ := h.find(r.next)
+	for n := min(r.left, len(h.waits), sliceSteps); n > 0; n-- {
+		w := h.waits[i%len(h.waits)]
+		i, r.left, r.next = i+1, r.left-1, w.Call+1
+		staysExact := !hasForm(w.need, held.Coarsened) && onlyKeys(w.ask.Claims) && countKeys(w.ask.Claims) <= room
+		if !w.hasEdges() || r.which == restlessWaits && staysExact && w.place != follower && w.place != companion {
+			continue
+		}
+		if w.place != shadow {
+			s.wake(w)
+		}
+		s.config.Observer.WaitChanged(w)
+	}
+	if r.link.leave(); r.left > 0 && len(h.waits) > 0 {
+		s.changed.push(&r.link, h)
+	}
+}
+
+// notices paces Config.Queuing. The first word about a call is paid for by the call, which flow control has let through.
+// But one holder that turns long can change thousands, and each notice brings reports to other owners.
+type notices struct {
+	untold line[Wait]
+	next   clock.Time
+}
+
+const noticeGap, noticeBurst = 20 * time.Microsecond, 256
+
+func (s *Shard) tell(w *Wait) {
+	if w.Holder() && w.Manner == wire.Manner_WAIT && !w.notice.inLine() {
+		s.notices.untold.push(&w.notice, w)
+	}
+}
+
+func (s *Shard) tellUntold() {
+	n := &s.notices
+	for w := n.untold.first(); w != nil && n.next <= s.now; w = n.untold.first() {
+		w.notice.leave()
+		n.next = max(n.next, s.now.Add(-noticeBurst*noticeGap)).Add(noticeGap)
+		w.told = w.Queuing()
+		s.config.Queuing(w)
+	}
+}
