@@ -52,7 +52,7 @@ type Result struct {
 	Retreats  int
 	Passes    bool
 	Wait      *Wait // with Waiting
-	Block     Block // with Conflict
+	Block     Block // with Conflict; with Waiting only its Gap, if nothing but others' coarsened ranges is in the way
 }
 
 func (r *Request) standing() standing {
@@ -103,7 +103,7 @@ func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
 	case r.Shape == wire.Shape_PICK:
 		s.pick(w, r, &res)
 	case r.Shape == wire.Shape_RANGE:
-		w.ask.Claims = append(w.ask.Claims, held.Claim{Form: held.Explicit, Mode: r.Mode, Range: r.span()})
+		w.ask.Claims = append(w.claim[:0], held.Claim{Form: held.Explicit, Mode: r.Mode, Range: r.span()})
 		s.try(w, &res)
 	default:
 		w.askFor(r.Mode, r.Keys)
@@ -116,7 +116,7 @@ func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
 }
 
 func (w *Wait) askFor(mode keyspace.Mode, keys []keyspace.Key) {
-	if w.ask.Claims = w.ask.Claims[:0]; len(keys) > 0 {
+	if w.ask.Claims = w.claim[:0]; len(keys) > 0 {
 		w.ask.Claims = append(w.ask.Claims, held.Claim{Mode: mode, Keys: keys})
 	}
 }
@@ -228,7 +228,7 @@ func (s *Shard) try(w *Wait, res *Result) {
 func (s *Shard) planFor(w *Wait, res *Result) bool {
 	p := &s.plan
 	switch s.store.Plan(w.Holding, &w.ask, p); {
-	case p.Status != held.Fits:
+	case p.Status != held.Fits && (p.Status != held.OverMemory || w.place == arriving): // a wait has paid: see decide
 		res.refuse(p.Status, p.Limit)
 	case p.Coarsens && w.exactOnly:
 		res.Outcome = WouldCoarsen
@@ -279,6 +279,7 @@ func (s *Shard) tryToWait(w *Wait, res *Result) {
 	} else {
 		w.noteUpgrade(&o)
 		s.park(w, &o, true)
+		res.Block.Gap = o.onlyGaps
 	}
 	s.begin(w, res)
 }

@@ -17,6 +17,8 @@ type obstacle struct {
 	scope   scope
 	cause   cause
 	turning clock.Time // when a lock in the way will be long, if that is to come
+
+	onlyGaps bool // a coarsened range stops the call, and no exact lock does
 }
 
 func (o *obstacle) found() bool { return o.in != nil }
@@ -96,6 +98,7 @@ func (w *Wait) findObstacle(need []held.Claim, o *obstacle) bool {
 	case o.entry != nil && !o.cause.long() && w.standing != newcomer && exact.found():
 		w.preferLongHolder(o, &exact)
 	}
+	o.onlyGaps = !exact.found() && (o.lock.Form == held.Coarsened || o.entry != nil && o.entry.claim.Form == held.Coarsened)
 	if o.scope.extent == inRange && !o.scope.sealed() && len(need) == 1 {
 		o.scope.narrow(bounds(&need[0])) // so that a further range over the same keys changes nothing: see confine
 	}

@@ -32,7 +32,9 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 	blocked := w.findObstacle(s.plan.Need, &o)
 	goesOut := w.goesBackOut(&o)
 	if !blocked && !goesOut {
-		s.grant(w, res)
+		if s.plan.Status == held.Fits || s.makeRoom(w, res) {
+			s.grant(w, res)
+		}
 		return true
 	}
 	behind := w.behindSerial
@@ -53,6 +55,15 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 		s.tell(w)
 	}
 	return false
+}
+
+// makeRoom ends a wait whose grant does not fit in memory, and reports whether that is enough.
+// Otherwise a node that is full of waiters could only fail them.
+func (s *Shard) makeRoom(w *Wait, res *Result) bool {
+	s.leave(w)
+	s.store.Refund(w.charged - waitBytes)
+	w.charged = waitBytes
+	return s.planFor(w, res)
 }
 
 // park makes w wait for its obstacle, and brings its reservation up to date. changed says that its need is new.

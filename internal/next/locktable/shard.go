@@ -136,7 +136,7 @@ func NewShard(c Config) *Shard {
 // Store returns the shard's locks, to be read and charged. Only the shard changes them.
 func (s *Shard) Store() *held.Store { return s.store }
 
-// Waiters returns how many calls wait, and how many of those are kept outside a table.
+// Waiters returns how many calls wait with WAIT or AWAIT, and how many of those are kept outside a table.
 func (s *Shard) Waiters() (all, outside int) { return s.waiting, s.outside }
 
 // Close gives all memory back. Neither s nor its branches may be used again.

@@ -13,7 +13,7 @@ import (
 
 // A Wait is a request in a queue.
 type Wait struct {
-	Edges any // the Observer's
+	Edges any // the Observer's, and left as it was when the wait is used again
 
 	Branch  *Branch
 	Holding *held.Holding
@@ -27,6 +27,7 @@ type Wait struct {
 	holding   *holding
 	serial    uint64
 	ask       held.Ask
+	claim     [1]held.Claim // the room for an ask of one frame
 	standing  standing
 	exactOnly bool
 	passes    bool // it ignores reservations
@@ -106,6 +107,9 @@ const (
 // Holder reports whether the transaction of w is no newcomer.
 func (w *Wait) Holder() bool { return w.standing != newcomer }
 
+// Passes reports whether w ignores the reservations of other calls.
+func (w *Wait) Passes() bool { return w.passes }
+
 // Retreats returns how often its call has stepped aside.
 func (w *Wait) Retreats() int { return w.retreats }
 
@@ -113,7 +117,7 @@ func (w *Wait) Retreats() int { return w.retreats }
 func (w *Wait) Need() []held.Claim {
 	s := w.Branch.shard
 	if w.Manner != wire.Manner_AWAIT {
-		if s.store.Plan(w.Holding, &w.ask, &s.need); s.need.Status == held.Fits {
+		if s.store.Plan(w.Holding, &w.ask, &s.need); s.need.Status == held.Fits || s.need.Status == held.OverMemory {
 			return s.need.Need
 		}
 	}
@@ -143,7 +147,7 @@ func (w *Wait) olderThan(v *Wait) bool {
 func (w *Wait) hasEdges() bool { return w.Manner != wire.Manner_AWAIT && w.place != staged }
 
 const (
-	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 4*8 // and its places in a holding's list and among the timers, with their slack
+	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 // with its places in two lists, and its Edges
 	entryBytes = int64(unsafe.Sizeof(entry{}))
 	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
 	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
@@ -201,10 +205,9 @@ func (s *Shard) recycle(w *Wait) {
 		clear(w.need)
 		clear(w.clipped)
 		clear(w.entries)
-		w.Edges, w.need, w.clipped, w.entries, w.queued = nil, w.need[:0], w.clipped[:0], w.entries[:0], queued{}
+		w.need, w.clipped, w.entries, w.queued = w.need[:0], w.clipped[:0], w.entries[:0], queued{}
 	}
-	clear(w.ask.Claims)
-	w.ask.Claims, w.place, w.serial = w.ask.Claims[:0], arriving, 0
+	w.ask.Claims, w.claim[0].Keys, w.place, w.serial = nil, nil, arriving, 0
 	if len(s.spares) < mostSpares && cap(w.entries) <= fewKeys && cap(w.need) <= keyspace.NumModes {
 		s.spares = append(s.spares, w)
 	}

@@ -31,7 +31,9 @@ const (
 	mostHurried = 64 // looks at others that one request may bring forward
 )
 
-func spreadFor(waited time.Duration) time.Duration { return min(waited/wakeQueueSpeedup, longestSpread) }
+func spreadFor(waited time.Duration) time.Duration {
+	return min(waited/wakeQueueSpeedup, longestSpread)
+}
 
 // gather moves the calls that wait for h into the wake queue, if h is large. Release must follow.
 // Whoever has only a few keys may be passing on a hot one, and that must not wait.
