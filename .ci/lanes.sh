@@ -1,7 +1,7 @@
 # Runs commands side by side, each on cores that no other has. .ci/run sources this.
 
 waiting=()                  # "CORES COMMAND...", in the order of the calls to lane
-declare -A running=()       # by process id: "FIRST-SECOND CORE,CORE... COMMAND..."
+declare -A running=()       # by process id: "SECOND_OF_START CORE,CORE... COMMAND..."
 idle=()                     # the cores of this process's affinity mask that no lane has
 for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
 	mapfile -t -O "${#idle[@]}" idle < <(seq "${range%-*}" "${range#*-}")
@@ -30,7 +30,7 @@ start_lanes_that_fit() {
 	local i count command cores
 	for i in "${!waiting[@]}"; do
 		read -r count command <<<"${waiting[i]}"
-		((count <= ${#idle[@]})) || continue
+		((count <= ${#idle[@]})) || break # if narrower lanes could pass it, a wide one would wait until the very end
 		cores=$(IFS=,; echo "${idle[*]:0:count}")
 		idle=("${idle[@]:count}")
 		unset 'waiting[i]'
