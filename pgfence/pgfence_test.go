@@ -107,6 +107,13 @@ func (b bank) wantRefused(what string, err error) {
 	}
 }
 
+func (b bank) wantInstall(err error) {
+	b.Helper()
+	if err == nil || !strings.Contains(err.Error(), "call Install") {
+		b.Errorf("got %v, want to be told to install", err)
+	}
+}
+
 // behind sends a batch in a transaction, which commits when f has come to wait for it.
 func (b bank) behind(batch *pgx.Batch, f func() error) error {
 	first, err := b.db.Begin(b.Context())
@@ -130,12 +137,6 @@ func (b bank) wantBalances(want ...int64) {
 		b.Fatalf("the balances are %v (%v), want %v", got, err, want)
 	}
 }
-
-const installOfLastRelease = `create or replace function rowlock_guard() returns trigger language plpgsql as $$ begin
-		if current_setting('rowlock.fenced', true) is distinct from 'on' then raise 'it has no fence'; end if;
-		return null;
-	end $$;
-	create or replace trigger rowlock_guard before update or delete on accounts execute function rowlock_guard()`
 
 // addTotals makes a table whose one row a trigger changes with each balance.
 func (b bank) addTotals() pgfence.Table[int64] {
@@ -304,66 +305,27 @@ var scenes = map[string]func(bank){
 		b.must(b.write(7, stamp))
 		b.wantBalances(10, 7, 7)
 	},
-	"the last release's Install weakens no guard, and is not enough for this one": func(b bank) {
-		b.exec(installOfLastRelease)
-		b.exec("create function meddle() returns bigint language sql as 'update accounts set balance = 120 where id = 2 returning 7'")
-		defer b.exec("drop function meddle")
-		b.wantRefused("a function", b.update("balance = meddle()", 1))
-		b.wantNoFence("truncate accounts")
-		b.must(b.write(8, b.read(1)))
-		b.wantBalances(8, 20)
-
-		b.exec("create table bare (like accounts); insert into bare select * from accounts; drop table accounts; alter table bare rename to accounts")
-		b.exec(installOfLastRelease)
-		_, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64])
-		if err == nil || !strings.Contains(err.Error(), "call Install") {
-			b.Fatalf("got %v, want to be told to install", err)
-		}
-	},
-	"a table without this release's guard is refused though its trigger changes as many guarded rows": func(b bank) {
+	"a table without a guard is refused though its trigger changes as many guarded rows": func(b bank) {
 		stamp := b.read(1)
 		b.exec("create table bare (like accounts); insert into bare select * from accounts; drop table accounts; alter table bare rename to accounts")
-		b.exec(installOfLastRelease)
 		b.must(b.addTotals().Install(b.Context(), b.db))
 		_, _, read := pgfence.Read(b.Context(), b.db, accounts, b.grant(2), []int64{2}, "balance", pgx.RowTo[int64])
-		for _, err := range []error{read, b.write(7, stamp)} {
-			if err == nil || !strings.Contains(err.Error(), "call Install") {
-				b.Errorf("got %v, want to be told to install", err)
-			}
-		}
+		b.wantInstall(read)
+		b.wantInstall(b.write(7, stamp))
 		b.wantBalances(10)
 	},
-	"Install leaves alone the functions that the last release is replacing": func(b bank) {
-		old, err := b.db.Begin(b.Context())
-		b.must(err)
-		defer old.Rollback(b.Context())
-		_, err = old.Exec(b.Context(), `do $$ begin
-			execute pg_get_functiondef('rowlock_fence'::regproc);
-			execute pg_get_functiondef('rowlock_all'::regproc);
-		end $$`)
-		b.must(err)
-		ctx, cancel := context.WithTimeout(b.Context(), 20*time.Second)
-		defer cancel()
-		b.must(accounts.Install(ctx, b.db)) // if it waited for the other, it would fail when that commits
-	},
-	"the first Install succeeds though the last release's is making the same functions": func(b bank) {
-		var fence, all string
-		b.must(b.db.QueryRow(b.Context(), "select pg_get_functiondef('rowlock_fence'::regproc), pg_get_functiondef('rowlock_all'::regproc)").Scan(&fence, &all))
-		b.exec("drop function rowlock_fence, rowlock_all")
-		var old pgx.Batch
-		old.Queue(fence)
-		old.Queue(all)
-		b.must(b.behind(&old, func() error { return accounts.Install(b.Context(), b.db) }))
-		b.must(b.write(8, b.read(1)))
+	"an installed table can be attached as a partition of another": func(b bank) {
+		b.exec("create table parent (like accounts) partition by range (id)")
+		defer b.exec("drop table parent")
+		b.must(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db))
+		b.exec("alter table parent attach partition accounts default")
 	},
 	"a guard that is disabled lets no trigger's change through": func(b bank) {
 		stamp, totals := b.read(1), b.addTotals()
 		for _, table := range []pgfence.Table[int64]{accounts, totals} {
 			b.must(totals.Install(b.Context(), b.db))
 			b.exec("alter table " + table.Name + " disable trigger rowlock_guard_rows")
-			if err := b.write(7, stamp); err == nil || !strings.Contains(err.Error(), "call Install") {
-				b.Errorf("%s: got %v, want to be told to install", table.Name, err)
-			}
+			b.wantInstall(b.write(7, stamp))
 			b.must(table.Install(b.Context(), b.db))
 			b.wantRefused("a trigger", b.write(7, stamp))
 		}
@@ -453,6 +415,7 @@ var scenes = map[string]func(bank){
 			b.must(err)
 		}
 		paused := b.read(1, 2)
+		b.must(b.write(10, paused)) // which changes the fences, at least
 		if err := b.write(10, paused); err == nil || pgfence.Stale(err) {
 			b.Errorf("got %v, want an error that Run does not retry", err)
 		}
@@ -468,9 +431,9 @@ var scenes = map[string]func(bank){
 		b.must(b.write(8, b.read(1)))
 	},
 	"a row that is there is never said to be missing": func(b bank) {
-		b.exec(`create function veto() returns trigger language plpgsql as 'begin return null; end';
-			create trigger veto before update on accounts for each row execute function veto()`)
-		defer b.exec("drop function veto cascade")
+		b.exec(`alter table accounts enable row level security;
+			create policy shown on accounts for select using (true); create policy frozen on accounts for update using (false)`)
+		b.db = b.as("auditor", "select, update on accounts")
 		if _, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64]); err == nil || errors.Is(err, pgfence.ErrNoRow) {
 			b.Errorf("got %v for a row that each try misses", err)
 		}
@@ -526,7 +489,7 @@ var scenes = map[string]func(bank){
 		b.must(err)
 		defer conn.Close(b.Context())
 		_, err = conn.Exec(b.Context(), `load 'auto_explain'; set auto_explain.log_min_duration = 0; set auto_explain.log_level = notice;
-			set auto_explain.log_nested_statements = on; select rowlock_need_guard('accounts', null)`)
+			set auto_explain.log_nested_statements = on; select rowlock_guarded_tables('accounts', null)`)
 		b.must(err)
 		if _, plan, _ := strings.Cut(plans.String(), "Recursive Union"); plan == "" || strings.Contains(strings.Split(plan, "Query Text")[0], "JIT") {
 			b.Errorf("its plan is %s", &plans)
@@ -574,24 +537,30 @@ var scenes = map[string]func(bank){
 
 func TestFences(t *testing.T) { play(t, scenes) }
 
-func TestATriggerCannotChangeATableThatOnlyTheLastReleaseHasInstalled(t *testing.T) {
-	play(t, map[string]func(bank){"by an update": func(b bank) {
-		stamp := b.read(1)
-		b.addTotals()
-		b.exec(strings.ReplaceAll(installOfLastRelease, "accounts", "totals"))
-		b.wantRefused("a trigger", b.write(7, stamp))
-	}})
+// as returns the connections of a new role, which has only the given rights.
+func (b bank) as(role, rights string) *pgxpool.Pool {
+	b.exec("create role " + role + "; grant " + rights + " to " + role)
+	return b.with("role", role)
 }
 
-func TestAnInstalledTableCanBeAttachedAsAPartition(t *testing.T) {
-	play(t, map[string]func(bank){"to an installed one": func(b bank) {
-		b.exec("create table parent (like accounts) partition by range (id)")
-		b.must(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db))
-		b.exec("alter table parent attach partition accounts default")
-	}})
+// with returns connections that have one setting of their own.
+func (b bank) with(setting, value string) *pgxpool.Pool {
+	config := b.db.Config()
+	config.ConnConfig.RuntimeParams[setting] = value
+	db, err := pgxpool.NewWithConfig(b.Context(), config)
+	b.must(err)
+	b.Cleanup(db.Close)
+	return db
+}
+
+func (b bank) number(sql string) (n int64) {
+	b.Helper()
+	b.must(b.db.QueryRow(b.Context(), sql).Scan(&n))
+	return n
 }
 
 func play(t *testing.T, scenes map[string]func(bank)) {
+	t.Parallel()
 	url, stop, err := peer.ScratchPostgres(t.Context(), "--fsync=off")
 	if errors.Is(err, peer.ErrNotInstalled) {
 		localtest.Missing(t, err)

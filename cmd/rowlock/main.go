@@ -28,7 +28,7 @@ var groups = []struct{ title, commands string }{
 	{"Try it on this machine:", "demo up shell bench"},
 	{"Run a cluster:", "node init certs table lease drain"},
 	{"See what it is doing:", "status owner locks waits deadlocks top"},
-	{"Repair it:", "kill move-coordinator recover backup restore"},
+	{"Repair it:", "kill move-coordinator recover backup restore pin"},
 }
 
 func groupCommands() {

@@ -21,6 +21,8 @@ type Status struct {
 	Shards  int `json:"shards"`
 	Serving int `json:"serving"` // shards that their owners confirmed
 	Moving  int `json:"moving"`
+	// LowestFence is no higher than any fence that a shard grants from now on. It is 0 until all have been placed.
+	LowestFence int64 `json:"lowest_fence,string"`
 
 	Coordinators record.Coordinators `json:"coordinators"` // as they are named, whether or not they vote
 	Defaults     record.Settings     `json:"defaults"`

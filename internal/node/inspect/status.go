@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 )
 
@@ -36,6 +37,7 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	}
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
 		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
+	s.LowestFence = lowestFence(m)
 	in.addStats(ctx, &s)
 	problems := judge(&s, m, memberList)
 	if err != nil {
@@ -45,6 +47,14 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	}
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
+}
+
+func lowestFence(m *placement.Map) int64 {
+	if len(m.Shards) == 0 {
+		return 0
+	}
+	oldest := slices.MinFunc(m.Shards, func(a, b record.Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return int64(oldest.Epoch << wire.FenceCountBits)
 }
 
 // readCluster returns the members, and a map that is no older. If no quorum answers, it returns the last map with the error.

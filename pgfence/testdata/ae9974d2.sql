@@ -162,3 +162,6 @@ begin
         end if;
     end loop;
 end $$;
+
+alter table accounts add column if not exists fence bigint not null default 0;
+select rowlock_install('accounts');
