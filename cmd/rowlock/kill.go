@@ -17,7 +17,8 @@ func init() {
 		Short: "End a transaction, and wait until its locks are gone",
 		Long: `End a transaction. Its client is told first, and has a second to undo its work.
 A client that is paused or will not let go is cut off, and the locks go once it can no longer trust them,
-within 5 s. That can abort its other transactions too.`,
+within 5 s. That can abort its other transactions too.
+If an owner fails meanwhile, the command waits until its shards are served again, since the client may trust its locks until then.`,
 		Args: cobra.ExactArgs(1),
 	}
 	reason := cmd.Flags().String("reason", "", "the `text` that its client finds in the error")
@@ -28,7 +29,7 @@ within 5 s. That can abort its other transactions too.`,
 		}
 		if t.json {
 			err = printJSON(cmd, k)
-		} else if len(k.Found) > 0 && len(k.Remaining) == 0 {
+		} else if len(k.Found) > 0 && len(k.Remaining)+len(k.Unanswered) == 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "killed %s: its locks on %s were gone after %s\n", args[0], strings.Join(k.Found, ", "), elapsed(k.TookMs))
 		}
 		switch {

@@ -514,9 +514,9 @@ func TestAMoveWaitsForAKillThatIsNearlyDone(t *testing.T) {
 	txn, _ := c.hold(client, 0)
 	from := index(c.owner(0, 0).Node)
 	has := func(i int) bool {
-		has, err := c.admin.KillHere(t.Context(), c.addr(i), api.Kill{Txn: txn.ID().String()})
+		here, err := c.admin.KillHere(t.Context(), c.addr(i), api.Kill{Txn: txn.ID().String()})
 		c.must(err)
-		return has
+		return here.Remains
 	}
 	deaf.Store(true)
 	defer deaf.Store(false)

@@ -214,7 +214,7 @@ type Kill struct {
 
 // Killed is the outcome of a Kill.
 type Killed struct {
-	Unanswered []string `json:"unanswered"` // names of nodes
+	Unanswered []string `json:"unanswered"` // the owners of shards that no node served, where it may still have locks
 	Found      []string `json:"found"`      // the nodes where it had locks or calls
 	Remaining  []string `json:"remaining"`  // those where it still has
 	TookMs     float64  `json:"took_ms"`

@@ -52,9 +52,15 @@ func (c Client) Report(ctx context.Context, addr string, parts Parts, q Query) (
 	return get[Report](ctx, c, addr, "/v1/node/report/"+string(parts)+"?"+q.Encode())
 }
 
-// KillHere tells the node at addr to end a transaction, and reports whether that has anything there yet.
-func (c Client) KillHere(ctx context.Context, addr string, k Kill) (bool, error) {
-	return post[bool](ctx, c, addr, "/v1/node/kill", k)
+// KilledHere is one node's answer to a Kill.
+type KilledHere struct {
+	Remains bool  `json:"remains"` // the transaction still has locks or calls there
+	Serves  []int `json:"serves"`  // the shards that the node was serving
+}
+
+// KillHere tells the node at addr to end a transaction.
+func (c Client) KillHere(ctx context.Context, addr string, k Kill) (KilledHere, error) {
+	return post[KilledHere](ctx, c, addr, "/v1/node/kill", k)
 }
 
 // An Overview is all that the console shows, apart from one table's keys.

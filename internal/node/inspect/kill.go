@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
-	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/internal/selected/deadlock"
 	"rowlock/internal/selected/owner"
@@ -18,9 +18,9 @@ import (
 // killTimeout is twice what an owner needs to take the locks of a client that will not let go.
 const killTimeout = 10 * time.Second
 
-// Kill tells every owner to end a transaction, and tells them again until none has anything of it.
-// That also follows it to a shard's next owner. A round in which a shard has moved proves nothing: the old owner
-// may have been asked after the move, and the new one before it, or not at all.
+// Kill tells every owner to end a transaction, and tells them again until each shard is served by one that has nothing of it.
+// That also follows it to a shard's next owner. A node that does not serve a shard proves nothing about it: the locks may be on
+// their way there, or their owner may have died while the holder still trusts it. No shard is served again before that trust is over.
 func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 	if _, _, err := parseKill(k); err != nil {
 		return api.Killed{}, err
@@ -30,62 +30,67 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 		in.config.Log.Warn("asked to kill a transaction", "txn", k.Txn, "reason", k.Reason, "found", result.Found, "remaining", result.Remaining)
 	}()
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
-		m, memberList, err := in.readCluster(ctx, membersQuorumWithin)
+		m, memberList, noQuorum := in.readCluster(ctx, membersQuorumWithin)
 		if m == nil {
-			return result, err
+			return result, noQuorum
 		}
-		nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool {
-			return len(n.Shards) == 0 || slices.Contains(result.Unanswered, n.Name)
-		})
-		has, from, unanswered := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (bool, error) {
-			return in.config.Peers.KillHere(ctx, addr, k)
-		})
-		result.Unanswered, result.Remaining = union(result.Unanswered, unanswered), []string{}
-		for i, n := range from {
-			if has[i] {
-				result.Remaining = append(result.Remaining, n.Name)
-			}
-		}
+		result.Remaining, result.Unanswered = in.tellOwners(ctx, k, m, memberList)
 		result.Found = union(result.Found, result.Remaining)
 		result.TookMs = millis(time.Since(start))
-		late := time.Since(start) > killTimeout
-		if len(result.Remaining) == 0 {
-			if moved, err := in.movedSince(ctx, m); err != nil {
-				return result, fmt.Errorf("the owners that this node knows were told, but it cannot learn whether shards have moved, "+
-					"so the transaction may still have locks: %w", err)
-			} else if !moved {
-				return result, ctx.Err()
-			} else if late {
-				return result, errors.New("shards have kept moving, so the transaction may still have locks: try again")
-			}
-		} else if late || ctx.Err() != nil {
+		switch {
+		case len(result.Remaining)+len(result.Unanswered) == 0:
+			return result, nil
+		case time.Since(start) <= killTimeout && clock.Sleep(ctx, pause) == nil:
+		case noQuorum != nil:
+			return result, fmt.Errorf("the owners that this node knows were told, but it cannot learn whether shards have moved, "+
+				"so the transaction may still have locks: %w", noQuorum)
+		default:
 			return result, ctx.Err()
 		}
-		time.Sleep(pause)
 	}
 }
 
-// movedSince reports whether any shard has a later epoch than in old. Only a quorum can say: a node that is cut off has an old map.
-func (in *Inspector) movedSince(ctx context.Context, old *placement.Map) (bool, error) {
-	m, _, err := in.readCluster(ctx, placement.CallLimit)
-	if err != nil {
-		return false, err
+// tellOwners returns the nodes where the transaction still has something, and the owners of the shards that no node has answered for.
+func (in *Inspector) tellOwners(ctx context.Context, k api.Kill, m *placement.Map, memberList placement.MemberList) (remaining, unanswered []string) {
+	nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool { return len(n.Shards) == 0 })
+	answers, from, _ := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (api.KilledHere, error) {
+		return in.config.Peers.KillHere(ctx, addr, k)
+	})
+	remaining, unanswered = []string{}, []string{}
+	served := map[int]bool{}
+	for i, answer := range answers {
+		if answer.Remains {
+			remaining = append(remaining, from[i].Name)
+		}
+		for _, shard := range answer.Serves {
+			served[shard] = true
+		}
 	}
-	return !slices.EqualFunc(m.Shards, old.Shards, func(a, b record.Shard) bool { return a.Epoch == b.Epoch }), nil
+	for i, shard := range m.Shards {
+		if !served[i] {
+			unanswered = append(unanswered, cmp.Or(shard.Owner.Name, "the owners of shards that have not been placed"))
+		}
+	}
+	return remaining, union([]string{}, unanswered)
 }
 
-// KillHere tells this node's owner, and reports whether the transaction still has anything here.
-func (in *Inspector) KillHere(_ context.Context, k api.Kill) (has bool, err error) {
+// KillHere tells this node's owner. It reads the shards that are served in the same step, or one could arrive in between.
+func (in *Inspector) KillHere(_ context.Context, k api.Kill) (here api.KilledHere, err error) {
 	id, reason, err := parseKill(k)
 	if err != nil {
-		return false, err
+		return here, err
 	}
 	srv := in.config.Server()
 	if srv == nil {
-		return false, api.ErrNotJoined
+		return here, api.ErrNotJoined
 	}
-	srv.Each(func(o *owner.Owner, now clock.Time) { has = o.Kill(id, reason, now) || has })
-	return has, nil
+	srv.Each(func(o *owner.Owner, now clock.Time) {
+		here.Remains = o.Kill(id, reason, now) || here.Remains
+		for _, s := range o.Stats(now).Shards {
+			here.Serves = append(here.Serves, s.Shard)
+		}
+	})
+	return here, nil
 }
 
 func parseKill(k api.Kill) (id deadlock.TxnID, reason string, err error) {

@@ -71,6 +71,32 @@ func killLive(s *scene) {
 	s.kill(victim.ID().String(), 0)()
 }
 
+// The owner dies once it has told the holder, which has a second to undo its work, and trusts its locks for a part of that.
+func TestKillOutwaitsTheHoldersTrustInAnOwnerThatDies(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, localtest.Start(t, local.Config{Nodes: 3, Shards: 3}))
+	owner, err := s.Owner(s.Context(), s.addr, "0")
+	s.must(err)
+	doomed, victim := int(owner.Node[1]-'0'), s.hold("victim", 0, 1)
+	var out strings.Builder
+	kill := exec.CommandContext(t.Context(), localtest.Binary(t), "kill", victim.ID().String(), "--addr", s.cluster.Seeds()[(doomed+1)%3])
+	kill.Stdout, kill.Stderr = &out, &out
+	s.must(kill.Start())
+	var trusted time.Time
+	for ; !errors.Is(err, rowlock.ErrAborted); time.Sleep(time.Millisecond) {
+		var until time.Time
+		if until, err = victim.HeldUntil(); err == nil {
+			trusted = until
+		}
+	}
+	time.Sleep(20 * time.Millisecond) // for the owner's answer to the command
+	s.must(s.cluster.Kill(doomed))
+	err = kill.Wait()
+	if left := time.Until(trusted); left > 0 || err != nil && !strings.Contains(out.String(), "no node knows") {
+		t.Errorf("the holder's trust had %v left when the command ended with %v: %s", left, err, &out)
+	}
+}
+
 // TestMain can also be a client in a process of its own, whose lease would last an hour.
 func TestMain(m *testing.M) {
 	addr := os.Getenv("HOLD_A_LOCK_AT")

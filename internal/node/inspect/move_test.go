@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/cluster/placement"
@@ -25,8 +27,8 @@ func TestAKillFollowsAShardThatMovesWhileItAsks(t *testing.T) {
 	if err := placement.Found(t.Context(), s, record.Checkpoint{Cluster: cluster}); err != nil {
 		t.Fatal(err)
 	}
-	join := func(name string, has func() bool) *placement.Incarnation {
-		srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(has()) }))
+	join := func(name string, answer func() api.KilledHere) *placement.Incarnation {
+		srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(answer()) }))
 		t.Cleanup(srv.Close)
 		in, err := placement.Join(t.Context(), placement.Config{Store: s, Cluster: cluster, Self: func() record.Member {
 			return record.Member{Node: record.Node{Name: name, Addr: srv.Listener.Addr().String()}}
@@ -37,13 +39,13 @@ func TestAKillFollowsAShardThatMovesWhileItAsks(t *testing.T) {
 		return in
 	}
 	var told atomic.Bool
-	standby := join("standby", func() bool { return !told.Swap(true) })
-	old := join("old", func() bool {
+	standby := join("standby", func() api.KilledHere { return api.KilledHere{Remains: !told.Swap(true), Serves: []int{0}} })
+	old := join("old", func() api.KilledHere {
 		m, _ := standby.View.Refresh(t.Context())
 		if err := standby.Apply(t.Context(), placement.HandOver(0, m.Shards[0], standby.Self().Owner())); err != nil {
 			t.Error(err)
 		}
-		return false
+		return api.KilledHere{}
 	})
 	if err := old.Apply(t.Context(), placement.Assign(0, record.Shard{}, record.Member{}, old.Self().Owner(), 0)); err != nil {
 		t.Fatal(err)
@@ -114,7 +116,9 @@ func TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	var told atomic.Bool
-	srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(!told.Swap(true)) }))
+	srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(api.KilledHere{Remains: !told.Swap(true)})
+	}))
 	defer srv.Close()
 	self := record.Node{Name: "old", Addr: srv.Listener.Addr().String()}
 	old, err := placement.Join(t.Context(), placement.Config{Store: s, Cluster: cluster, Self: func() record.Member { return record.Member{Node: self} }})
@@ -126,7 +130,9 @@ func TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing(t *testing.T) {
 	}
 	old.Store().Distrust(errors.New("it is cut off"))
 	in := New(Config{Self: self, Incarnation: func() *placement.Incarnation { return old }, Log: slog.New(slog.DiscardHandler)})
-	if k, err := in.Kill(t.Context(), api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()}); !errors.Is(err, store.ErrNoQuorum) || !told.Load() {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if k, err := in.Kill(ctx, api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()}); !errors.Is(err, store.ErrNoQuorum) || !told.Load() {
 		t.Errorf("the kill ended with %+v, %v; the owner that it knew was told: %v", k, err, told.Load())
 	}
 }
