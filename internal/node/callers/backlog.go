@@ -20,9 +20,9 @@ import (
 //     The peer has had no cause to hold anything back: see spool.
 //  2. Each request that has been read reaches its handler, and has a Charge.
 //  3. Each of those is heard, or else it is the node that waits: for a body, with nothing else of the connection's left to do,
-//     or which the peer has long been free to send.
+//     or which the peer has long been free to send, or has passed over for those of many later requests.
 //
-// So the time that this adds to a lease is that in which the node does what it had been sent by then.
+// So the time that this adds to a lease is that in which the node does what it had been sent by then, or a few times that.
 type backlog struct {
 	heardThrough atomic.Int64 // a clock.Time
 	checking     atomic.Bool
@@ -31,6 +31,7 @@ type backlog struct {
 	starting atomic.Int64  // HTTP/2 requests that have been read, and have no Charge yet
 
 	bodiesSent atomic.Int64 // how much of the connection's window the frames that have been read have taken
+	overtaking overtaking
 }
 
 const lookEvery = 2 * time.Millisecond
@@ -130,6 +131,7 @@ func (c *webConn) awaitCharges() {
 
 func (c *webConn) awaitHeard() {
 	unheard := c.account.unheard()
+	c.overtaking.restart()
 	var window windowWatch
 	var idle idleWatch
 	for began := clock.Now(); ; {
@@ -144,7 +146,7 @@ func (c *webConn) awaitHeard() {
 			window = windowWatch{}
 		}
 		idle.look(c)
-		freeToSend := window.longSpare() || idle.long()
+		freeToSend := window.longSpare() || idle.long() || c.overtaking.isPastChance(c.account.requests())
 		if len(unheard) == 0 || onlyBodies && freeToSend || !c.lookAgain(began) {
 			return
 		}
@@ -207,6 +209,41 @@ func (w *windowWatch) look(c *webConn) {
 }
 
 func (w *windowWatch) longSpare() bool { return w.lastSpare.Sub(w.firstSpare) >= longestPause }
+
+// overtaking is for a window that is always full. It counts the frames of bodies that a peer sends in a row for requests that began after the count did.
+// A peer that sends bodies in order has none of those while an earlier body is ready, and one that takes its streams in turn has one for each.
+// Go's net/http lets them race. One body among n then loses framesPerRequest*n fair races once in 3,000 times, and any of a lease's renewals will do.
+type overtaking struct {
+	latest atomic.Uint32 // the stream of the last request that has been read
+	since  atomic.Uint32 // what that was when the count began
+	frames atomic.Int64
+}
+
+const framesPerRequest = 8
+
+func (o *overtaking) restart() {
+	o.since.Store(o.latest.Load())
+	o.frames.Store(0)
+}
+
+func (o *overtaking) noteBody(stream uint32, length int) {
+	if stream <= o.since.Load() {
+		o.frames.Store(0)
+	} else if length > 0 {
+		o.frames.Add(1)
+	}
+}
+
+func (o *overtaking) isPastChance(openRequests int) bool {
+	return o.frames.Load() > int64(framesPerRequest*openRequests)
+}
+
+// requests is at least the number of those that may want the window.
+func (a *account) requests() int {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	return len(a.charges)
+}
 
 func (a *account) unheard() (requests []*Charge) {
 	a.pool.mu.Lock()

@@ -55,7 +55,6 @@ type webConn struct {
 	started, http2 bool
 	frameLeft      int
 	late           *time.Timer
-	lastStream     uint32
 	lost           []*Charge // for the requests that have not reached the handler in time
 	unclaimed      int64     // bytes of large frames that no handler has read
 	smallFrames    int       // how many more of them the requests so far can explain
@@ -176,13 +175,15 @@ func (c *webConn) beginFrame() error {
 	}
 	if head[3] == dataFrame {
 		c.bodiesSent.Add(int64(length))
+		c.overtaking.noteBody(stream, length)
 	}
 	switch {
-	case head[3] == headersFrame && stream <= c.lastStream:
+	case head[3] == headersFrame && stream <= c.overtaking.latest.Load():
 		// These are trailers, which no caller needs, or a request: net/http forgets the number of a stream that was malformed.
 		return c.refuse()
 	case head[3] == headersFrame:
-		c.lastStream, c.smallFrames = stream, min(c.smallFrames+smallFramesPerRequest, mostSmallFrames)
+		c.overtaking.latest.Store(stream)
+		c.smallFrames = min(c.smallFrames+smallFramesPerRequest, mostSmallFrames)
 		c.awaitHandlers()
 		if c.account.stallsAgain(fewStalled + int(c.proven.Load())) {
 			c.step()

@@ -273,7 +273,6 @@ func TestHalfAKeepAliveIsGivenUpThoughOthersRequestsHaveBodies(t *testing.T) {
 }
 
 func TestHalfAKeepAliveIsGivenUpThoughOthersBodiesAlwaysFillTheWindow(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	dieOnABusyConnection(t, 0, true, 64<<10/runtime.GOMAXPROCS(0))
 }
 
@@ -297,7 +296,8 @@ func TestADeadCallerLosesItsLocksThoughItsConnectionIsNeverReadToTheEnd(t *testi
 	rival(t, native(t, shared).Begin(), table, 1)()
 }
 
-func dieOnABusyConnection(t *testing.T, beginners int, halfway bool, bodyBytes int) {
+// listenWithWork is listen for a gateway at which work takes a turn of 20 ms, and then reads its body.
+func listenWithWork(t *testing.T) (addr string, work func(_ *http.Client, bodyBytes int)) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/compute", func(_ http.ResponseWriter, r *http.Request) {
 		callers.ChargeOf(r.Context()).TakeTurn()
@@ -305,21 +305,31 @@ func dieOnABusyConnection(t *testing.T, beginners int, halfway bool, bodyBytes i
 		callers.ChargeOf(r.Context()).EndTurn()
 		_, _ = io.Copy(io.Discard, r.Body)
 	})
-	_, addr := listen(t, mux, nil)
-	ctx, stop := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	defer load.Wait()
-	defer stop()
-	repeat := func(times int, f func()) {
-		for range times {
-			load.Go(func() {
-				for ctx.Err() == nil {
-					f()
-				}
-			})
+	_, addr = listen(t, mux, nil)
+	return addr, func(proxy *http.Client, bodyBytes int) {
+		r, _ := http.NewRequest("GET", "http://"+addr+"/compute", bytes.NewReader(make([]byte, bodyBytes)))
+		if answer, err := proxy.Do(r); err == nil {
+			answer.Body.Close()
 		}
 	}
-	proxy, table := h2c(t), newTable()
+}
+
+// repeat calls f from so many goroutines until the test ends.
+func repeat(t *testing.T, goroutines int, f func()) {
+	var load sync.WaitGroup
+	t.Cleanup(load.Wait)
+	for range goroutines {
+		load.Go(func() {
+			for t.Context().Err() == nil {
+				f()
+			}
+		})
+	}
+}
+
+func dieOnABusyConnection(t *testing.T, beginners int, halfway bool, bodyBytes int) {
+	addr, work := listenWithWork(t)
+	ctx, proxy, table := t.Context(), h2c(t), newTable()
 	locks := pb.NewLocksClient(proxy, "http://"+addr, connect.WithGRPC())
 	txn := begin(t, locks, 3000)
 	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
@@ -327,19 +337,27 @@ func dieOnABusyConnection(t *testing.T, beginners int, halfway bool, bodyBytes i
 	if halfway {
 		sendKeepAliveLate(t, proxy, addr, txn)
 	}
-	repeat(4*runtime.GOMAXPROCS(0), func() {
-		r, _ := http.NewRequest("GET", "http://"+addr+"/compute", bytes.NewReader(make([]byte, bodyBytes)))
-		if answer, err := proxy.Do(r); err == nil {
-			answer.Body.Close()
-		}
-	})
-	repeat(beginners, func() {
+	repeat(t, 4*runtime.GOMAXPROCS(0), func() { work(proxy, bodyBytes) })
+	repeat(t, beginners, func() {
 		if begun, err := locks.Begin(ctx, &pb.BeginRequest{}); err == nil {
 			_, _ = locks.KeepAlive(ctx, &pb.KeepAliveRequest{Txns: []string{begun.Txn}})
 			_, _ = locks.Release(ctx, &pb.ReleaseRequest{Txn: begun.Txn})
 		}
 	})
 	wantAfterTrust(t, rival(t, native(t, shared).Begin(), table, 1)(), trusted)
+}
+
+// Each KeepAlive takes longer than the lease to get through, and its body races with the others' for the window.
+func TestALiveCallerKeepsItsLeaseThoughOthersBodiesAlwaysFillTheWindow(t *testing.T) {
+	suite.Long(t)
+	addr, work := listenWithWork(t)
+	proxy := h2c(t)
+	locks := pb.NewLocksClient(proxy, "http://"+addr, connect.WithGRPC())
+	txn := begin(t, locks, 500)
+	repeat(t, 30*runtime.GOMAXPROCS(0), func() { work(proxy, 64<<10/runtime.GOMAXPROCS(0)) })
+	for range 3 {
+		renew(t, locks, txn)
+	}
 }
 
 func inUse() int64 {
