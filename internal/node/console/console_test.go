@@ -143,6 +143,11 @@ func TestConsole(t *testing.T) {
 	p.has(3, "#nodes .node")
 	p.has(6, "#shards .shard")
 	p.shows("#tile-p99 b", " ms")
+	p.shows("#tile-p99 b", "–") // the bounds of a bucket, since a value inside it could be above every wait
+	if got := p.eval(`import('/console/rates.js').then(({ quantile, between }) =>
+		[[0, 100, 0], [100, 1, 0], [1, 0, 9]].map(counts => between(quantile(0.99, counts, [3276.8, 6553.6]))))`); got != "3.3–6.6 s,under 3.28 s,over 6.55 s" {
+		t.Errorf("three p99s are shown as %s", got)
+	}
 	p.until("document.querySelector('#tile-calls b').textContent", func(s string) bool { return s != "0" })
 
 	// The bystander's keys span 0 to 400, so the range starts a quarter of the way along, and the waiter is inside it.

@@ -36,29 +36,34 @@ export function measure(overview) {
     const then = previous.wait_counts[name];
     if (then) overview.wait_counts[name]?.forEach((n, i) => { waitCounts[i] = (waitCounts[i] ?? 0) + n - then[i]; });
   }
-  point.p50 = quantile(0.5, waitCounts, overview.wait_bounds_ms);
-  point.p99 = quantile(0.99, waitCounts, overview.wait_bounds_ms);
+  point.p50Bucket = quantile(0.5, waitCounts, overview.wait_bounds_ms);
+  point.p99Bucket = quantile(0.99, waitCounts, overview.wait_bounds_ms);
+  point.p99 = point.p99Bucket?.low ?? 0;
   if (previous && history.push(point) > kept) history.shift();
   previous = overview;
   return rates;
 }
 
-// quantile interpolates within a bucket, as Prometheus does.
-function quantile(q, counts, bounds) {
+// quantile returns the bounds of a bucket, or null if nothing was counted. To interpolate would show a wait that no call may have had.
+export function quantile(q, counts, bounds) {
   let rank = q * sum(counts, n => n);
-  for (let i = 0; rank > 0 && i < bounds.length; rank -= counts[i++]) {
-    const low = bounds[i - 1] ?? 0;
-    if (rank <= counts[i]) return low + (bounds[i] - low) * rank / counts[i];
-  }
-  return rank > 0 ? bounds.at(-1) : 0;
+  const i = counts.findIndex(n => (rank -= n) <= 0 && n > 0);
+  return i < 0 ? null : { low: bounds[i - 1] ?? 0, high: bounds[i] };
+}
+
+export function between({ low, high }) {
+  if (!high) return 'over ' + duration(low);
+  if (!low) return 'under ' + duration(high);
+  const [from, to] = [low, high].map(ms => duration(Number(ms.toPrecision(2))));
+  return `${from.split(' ')[1] === to.split(' ')[1] ? from.split(' ')[0] : from}–${to}`;
 }
 
 const percent = (part, whole) => (whole ? rate(100 * part / whole) : 0) + '%';
 
 const tiles = [
   ['calls', 'Lock calls a second', 'blue', rate, p => `${count(p.txns)} open transactions`],
-  ['p99', 'p99 wait, of calls that wait', 'green', ms => (ms ? duration(ms) : 'none'),
-    p => `${percent(p.waits, p.calls)} of calls wait` + (p.p50 ? `; median ${duration(p.p50)}` : '')],
+  ['p99', 'p99 wait, of calls that wait', 'green', (_, p) => (p.p99Bucket ? between(p.p99Bucket) : 'none'),
+    p => `${percent(p.waits, p.calls)} of calls wait` + (p.p50Bucket ? `; median ${between(p.p50Bucket)}` : '')],
   ['waiters', 'Waiting calls', 'amber', count,
     p => (p.outside ? `${count(p.outside)} await admission to their table` : `${percent(p.gapWaits, p.waits)} of waits are from coarsening`)],
   ['yields', 'Yields a second', 'green', rate, p => `${count(p.yieldsEver)} so far`],
@@ -70,7 +75,7 @@ export function drawTiles() {
   const latest = history.at(-1);
   byId('tiles').replaceChildren(...tiles.map(([field, title, colour, format, note]) =>
     html('div', { class: 'tile', id: 'tile-' + field },
-      html('small', {}, title), html('b', {}, latest ? format(latest[field]) : '…'),
+      html('small', {}, title), html('b', {}, latest ? format(latest[field], latest) : '…'),
       html('small', {}, latest ? note(latest) : 'measuring'), sparkline(history.map(p => p[field]), colour))));
 }
 
