@@ -12,6 +12,12 @@ export interface ClientOptions {
    * measured.
    */
   credentials?: ChannelCredentials;
+  /**
+   * The cluster's name, or its whole id as `rowlock status` shows it. A grant of another cluster ends its transaction with `invalid`.
+   * It is off by default because only the caller knows it. Give it wherever more than one cluster can be reached
+   * (journal/pinning-the-cluster.md).
+   */
+  cluster?: string;
 }
 
 export interface TxnOptions {
@@ -40,12 +46,18 @@ export interface TxnOptions {
   signal?: AbortSignal;
 }
 
-/** From `run`, if the work had returned but `release` failed. The work may have committed, so do not repeat it blindly. */
+/**
+ * From `run`, if the work had returned but `release` failed. The work may have committed, so do not repeat it, and do not report it as failed.
+ * It is no RowlockError, so a `run` around it does not repeat it either.
+ */
 export class ReleaseError<T = unknown> extends Error {
   override name = 'ReleaseError';
+  /** Whether the transaction is known to have lost locks before its release. */
+  readonly aborted: boolean;
 
   constructor(readonly result: T, cause: unknown) {
-    super(`the work has returned, but its locks may have been lost before that: ${cause}`, { cause });
+    super(`the work has returned, so do not repeat it, but its release has failed: ${cause}`, { cause });
+    this.aborted = cause instanceof RowlockError && (cause.kind === 'aborted' || cause.kind === 'deadlock');
   }
 }
 
@@ -60,27 +72,35 @@ const releasePatienceMs = 250; // a failed attempt waits this long for its relea
 
 /** A client of one cluster. One is enough for a process. */
 export class Client {
-  readonly #connections: Connection[];
+  readonly #connections: Connection[] = [];
   readonly #replaced = new Set<Connection>(); // they take no new transactions, and stay for those that they have
   readonly #open = new Set<Txn>();
   readonly #cutOffSince = new Map<Connection, number>(); // of nodes that say so
   readonly #rounds = new Map<Connection, { sent: number; out: number }>(); // the latest KeepAlives
-  readonly #timer = setInterval(() => this.#keepAlive(), keepAliveEveryMs).unref();
+  readonly #timer: NodeJS.Timeout;
+  readonly #cluster?: string;
   #current: Connection;
   #closed = false;
 
   /** Each address is the host:port of a node's HTTP port. New transactions begin at the first, and at the next once that is away, or cut off from the cluster. */
-  constructor(addresses: string[], { credentials }: ClientOptions = {}) {
+  constructor(addresses: string[], { credentials, cluster }: ClientOptions = {}) {
     if (addresses.length === 0) throw new RowlockError('invalid', 'a client needs the address of a node');
-    this.#connections = addresses.map((address) => new Connection(address, credentials));
+    try {
+      for (const address of addresses) this.#connections.push(new Connection(address, credentials));
+    } catch (err) {
+      this.#connections.forEach((connection) => connection.close());
+      throw err;
+    }
     this.#current = this.#connections[0];
+    this.#cluster = cluster;
+    this.#timer = setInterval(() => this.#keepAlive(), keepAliveEveryMs).unref(); // last, since nobody can close a client whose constructor throws
   }
 
   /**
    * Calls work in a new transaction, and releases that whatever happens. If work throws a retryable RowlockError, run backs off
    * and calls it again, until options.signal aborts. After a yield it first waits, holding nothing, until the obstacle has gone.
    *
-   * Once work has returned it may have committed, so it is never called again: see ReleaseError.
+   * Once work has returned it may have committed, so it is never called again, and the signal no longer counts: see ReleaseError.
    */
   async run<T>(work: (txn: Txn) => Promise<T>, options: TxnOptions = {}): Promise<T> {
     let { retryOf } = options;
@@ -130,7 +150,7 @@ export class Client {
           this.#replace(connection);
           throw new Moved();
         }
-        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, numbers.lockTimeoutMs, performance.now() - sent, () => this.#hasOpenAt(connection), signal);
+        const txn = new Txn(connection, begun, leaseMs || defaultLeaseMs, numbers.lockTimeoutMs, performance.now() - sent, () => this.#hasOpenAt(connection), signal, this.#cluster);
         this.#open.add(txn);
         if (!begun.cutOff) this.#cutOffSince.delete(connection);
         txn.hasAlternative = this.#connections.length > 1; // also at the last resort, since the others may be back soon
@@ -223,7 +243,7 @@ const closed = () => new RowlockError('invalid', 'the client has been closed');
 
 // Node's own functions wrap the reason of a signal in an AbortError, so work that was stopped by txn.signal throws that.
 function lossBehind(thrown: unknown, txn?: Txn): unknown {
-  return thrown instanceof Error && txn?.signal.aborted && thrown.cause === txn.signal.reason ? thrown.cause : thrown;
+  return thrown instanceof Error && !(thrown instanceof ReleaseError) && txn?.signal.aborted && thrown.cause === txn.signal.reason ? thrown.cause : thrown;
 }
 
 // Returns the longest that the next attempt should wait, as the Go client does. A victim that had to queue for its locks

@@ -1,10 +1,11 @@
 // All that knows of gRPC.
-import { connect, type Socket } from 'node:net';
+import type { Socket } from 'node:net';
 import { setImmediate, setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import grpc from '@grpc/grpc-js';
 import loader from '@grpc/proto-loader';
 import { RowlockError, type Kind } from './errors.js';
+import { reach } from './reach.js';
 import { waitFrom, type Message } from './values.js';
 
 const types = loader.loadSync(fileURLToPath(new URL('locks.proto', import.meta.url)), { longs: String, enums: String, defaults: true });
@@ -100,11 +101,11 @@ const redialEveryMs = 1000;
  *
  * Behind a balancer, any new connection of TCP may lead to another node. Answers name their node, so a request that has gone
  * astray is repeated on new channels until one leads to the right node. That node may be dead, so the request soon fails with
- * `unavailable`, as it would at the node's own address, and only KeepAlives go on looking. A node of 0.1.0 gives no name: see knowsNone.
+ * `unavailable`, as it would at the node's own address, and only KeepAlives go on looking.
  */
 export class Connection {
   readonly repeats = { awaited: new Repeats(), background: new Repeats() }; // apart, since the latter keep their places while they wait for a round
-  #node?: string; // the one that answered the first Begin, or '' if that gave no name
+  #node?: string; // the one that answered the first Begin
   #astraySince?: number; // since when only nodes of other names have answered
   #answeredAt = 0; // with a success, by its own node
   #redial?: Promise<void>;
@@ -115,8 +116,7 @@ export class Connection {
   #silentSince = 0;
   #redialled = 0;
   #probing = false;
-  #strangersSince?: number; // since when only nodes that do not know the transactions have answered
-  #strangerAt = -Infinity; // when the latest did
+  #strangerAt = -Infinity; // when another node last answered on a new channel
 
   constructor(readonly address: string, private readonly credentials = grpc.credentials.createInsecure()) {
     this.#channel = this.#open();
@@ -195,18 +195,17 @@ export class Connection {
     const now = performance.now(), channel = this.#channel;
     if (this.#renewals++ === 0) {
       this.#silentSince = now;
-      this.#strangersSince = this.#astraySince = undefined; // they were of an earlier silence
+      this.#astraySince = undefined; // that was in an earlier silence
     }
     const attempts = [this.#callItsNode('KeepAlive', request, { impatient: true })];
-    const silentMs = now - this.#silentSince, eager = silentMs < eagerForMs || this.#strangersSince !== undefined;
-    if (silentMs > silentAfterMs && !this.#redial && (eager || now - this.#redialled > redialEveryMs)) {
+    const silentMs = now - this.#silentSince;
+    if (silentMs > silentAfterMs && !this.#redial && (silentMs < eagerForMs || now - this.#redialled > redialEveryMs)) {
       this.#redialled = now;
       attempts.push(this.#keepAliveAnew(request, channel));
     }
     try {
       const reply = await Promise.any(attempts);
       this.#silentSince = performance.now();
-      this.#strangersSince = undefined;
       return reply;
     } catch (all) {
       const [first] = (all as AggregateError).errors;
@@ -219,18 +218,11 @@ export class Connection {
   async #keepAliveAnew(request: Message, silent: Channel): Promise<Message> {
     const began = performance.now();
     // A balancer that has just answered needs no probe. If it takes its nodes in turn, probes could use up every turn of the right one.
-    if (began - this.#strangerAt > silentAfterMs) await reach(this.address);
+    if (began - this.#strangerAt > silentAfterMs) await reach(this.address, patienceMs);
     const fresh = this.#open();
     try {
       const reply = await this.#callOn(fresh, 'KeepAlive', request, { impatient: true });
-      const stillSilent = this.#channel === silent && this.#silentSince < began;
-      const maybeAnother = !(this.#node && reply.node) && knowsNone(reply);
-      if (maybeAnother) this.#strangerAt = performance.now();
-      // A balancer may have led to another node. Only if no try finds the right one for long has that been restarted.
-      if (maybeAnother && !(stillSilent && performance.now() - (this.#strangersSince ??= performance.now()) > patienceMs)) {
-        throw new RowlockError('unavailable', 'another node has answered');
-      }
-      if (stillSilent) this.#moveTo(fresh);
+      if (this.#channel === silent && this.#silentSince < began) this.#moveTo(fresh);
       return reply;
     } catch (err) {
       if (err instanceof Astray) this.#strangerAt = performance.now();
@@ -249,7 +241,7 @@ export class Connection {
   async startAfreshIfReachable(sent: number, hasRenewals: () => boolean): Promise<void> {
     if (this.#probing || this.#closed || !this.#ignored(sent) || hasRenewals()) return;
     this.#probing = true;
-    const reachable = await reach(this.address).then(() => true, () => false);
+    const reachable = await reach(this.address, patienceMs).then(() => true, () => false);
     this.#probing = false;
     if (reachable && !hasRenewals()) this.startAfresh(sent);
   }
@@ -284,12 +276,6 @@ export class Connection {
     this.#closed = true;
     this.#channels.forEach((channel) => this.#drop(channel));
   }
-}
-
-// A node of 0.1.0 says so only in words, and only for the first hundred.
-function knowsNone({ renewals }: Message): boolean {
-  const all = (field: string) => renewals.every((renewal: Message) => renewal[field]);
-  return all('unknown') || (all('ended') && renewals[0].ended.includes('does not know the transaction'));
 }
 
 /** One connection of TCP at a time, which gRPC opens again whenever it breaks. */
@@ -399,16 +385,6 @@ function watched(credentials: grpc.ChannelCredentials, see: (socket: Socket) => 
     return Object.assign(Object.create(connector), { connect: (socket: Socket) => (see(socket), connector.connect(socket)) });
   };
   return Object.assign(Object.create(credentials), { _createSecureConnector });
-}
-
-// Resolves if a node's port takes a connection now. A dial of gRPC's cannot be given up, and would keep the process alive for minutes.
-function reach(address: string): Promise<void> {
-  return new Promise((resolve, reject) => {
-    const colon = address.lastIndexOf(':');
-    const socket = connect({ host: address.slice(0, colon).replace(/^\[|\]$/g, ''), port: Number(address.slice(colon + 1)), timeout: patienceMs });
-    socket.unref().once('connect', resolve).on('error', reject).once('close', reject);
-    socket.once('connect', () => socket.destroy()).once('timeout', () => socket.destroy());
-  });
 }
 
 // Any other code comes from a connection that broke.

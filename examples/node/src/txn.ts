@@ -71,6 +71,7 @@ export class Txn {
     private readonly roundTripMs: number, // as long as its Begin took
     private readonly hasRenewals: () => boolean, // whether its connection carries KeepAlives, for any transaction
     private readonly whole?: AbortSignal,
+    private readonly cluster?: string, // the name or the id that its grants must have
   ) {
     this.#handle = begun.txn;
     this.id = begun.id;
@@ -166,7 +167,7 @@ export class Txn {
     return this.#takenAway ? this.#releaseOnce().then(() => Promise.reject(this.#takenAway)) : this.#releaseOnce();
   }
 
-  /** @internal Releases it for a client that closes. Its caller may still be at work, and must not be told that its locks lasted. */
+  /** @internal Releases it unasked, as for a client that closes. Its caller may still be at work, and must not be told that its locks lasted. */
   takeAway(why: RowlockError): Promise<void> {
     if (!this.#released) this.#takenAway = new RowlockError('aborted', why.message);
     this.hangUp(why);
@@ -300,13 +301,22 @@ export class Txn {
     this.#locking.set(call, { tables, mayWait, holdsUpSavepoint: false });
     try {
       const reply = await call;
+      const grants: Message[] = reply.grants ?? [reply.grant];
       this.#granted = true;
-      this.waitedMs += (reply.grants ?? [reply.grant]).reduce((longest: number, grant: Message) => Math.max(longest, grant.waitedMs), 0);
+      grants.forEach((grant) => this.#checkCluster(grant.cluster));
+      this.waitedMs += grants.reduce((longest, grant) => Math.max(longest, grant.waitedMs), 0);
       return reply;
     } finally {
       this.#locking.delete(call);
       if (signal?.aborted) tables.forEach((table) => (this.#cancelled ??= new Set()).add(table));
     }
+  }
+
+  #checkCluster(id: string): void {
+    if (!this.cluster || !id || `${id}/`.startsWith(`${this.cluster}/`)) return;
+    const why = new RowlockError('invalid', `node ${this.connection.address} belongs to the cluster ${id}, and the client is for ${this.cluster}: correct its addresses, or the option cluster`);
+    this.takeAway(why).catch(() => {});
+    throw why;
   }
 
   // Requests that free locks are numbered, and later calls wait for them. So one that is repeated frees no later lock.
@@ -329,7 +339,7 @@ export class Txn {
       } catch (err) {
         const refused = err instanceof RowlockError && (err.kind === 'invalid' || err.kind === 'limit') && !this.#withdrawn(err);
         // The refusal of the only copy changed nothing. After any other failure nobody knows what the transaction holds:
-        // a node of 0.1.0 would still do an earlier copy that came late.
+        // a repeat may have been refused by a proxy, or for its certificate, after the node had done an earlier copy.
         if (!refused || copies > 1) this.#ended.abort(new RowlockError('aborted', `its ${method} failed: ${err}`));
         if (!refused && err instanceof RowlockError && err.message.includes(noRoom)) this.lackOfRoom = err.message;
         if (!refused) throw err;

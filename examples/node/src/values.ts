@@ -21,6 +21,8 @@ export interface Grant {
   fence: bigint;
   /** One for each key asked for, or for each key taken, on any kind of table. */
   fences: bigint[];
+  /** The id of the cluster that made the grant, or '' for a call of no keys. Storage should accept the fences of one id only. */
+  cluster: string;
   /** The ranges that the transaction now holds in the table in the two writing modes: the lowest 16. */
   ranges: (Range & { mode: Mode })[];
   /** What it retains in the table: one for a key, and two for a range. */
@@ -71,7 +73,7 @@ export function grantFrom(grant: Message, keys: number): Grant {
   const fence = BigInt(grant.fence);
   const fences = grant.fences.length > 0 ? grant.fences.map(BigInt) : Array(keys).fill(fence);
   const ranges = grant.ranges.map((range: Message, i: number) => ({ ...rangeFrom(range), mode: grant.rangeModes[i] }));
-  return { fence, fences, ranges, entries: grant.entries, waitedMs: grant.waitedMs };
+  return { fence, fences, cluster: grant.cluster, ranges, entries: grant.entries, waitedMs: grant.waitedMs };
 }
 
 export function waitFrom({ waiter, label, holder, table, sharded, mode, keys }: Message): Wait {

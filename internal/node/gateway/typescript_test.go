@@ -299,7 +299,7 @@ func TestTypeScriptGivesUpARollbackThatKeepsFailingAtANodeThatAnswers(t *testing
 	}
 }
 
-// A node of 0.1.0 forgets a refusal, and would still do the first copy if that came late.
+// The refusal may be a proxy's, and the node may have done the first copy.
 func TestTypeScriptAbortsATransactionIfTheRepeatOfItsUnlockIsRefused(t *testing.T) {
 	t.Parallel()
 	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
@@ -440,6 +440,28 @@ func TestATypeScriptCallEndsWhenItsConnectionDiesWithoutAWord(t *testing.T) {
 		const failure = lock(txn, 1).catch((err) => err.kind);
 		await txn.validate();
 		console.log(await failure === 'unavailable' ? 'ok' : await failure);`)
+}
+
+func TestTypeScriptReplacesASilentConnectionWhateverTheFormOfItsAddress(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const forms = ['dns:///127.0.0.1:', 'dns:localhost:', 'ipv4:127.0.0.1:'];
+		const txns = await Promise.all(forms.map((form) => new Client([form + balancer.address().port]).begin({ leaseMs: 4000 })));
+		await Promise.all(txns.map(lock));
+		freeze();
+		console.log(await Promise.all(txns.map((txn) => txn.validate())).then(() => 'ok', (err) => err.message));`)
+}
+
+func TestATypeScriptConstructorThatFailsLeavesNoTimer(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
+		import assert from 'node:assert';
+		for (const args of [[[]], [[address, 7]], [[address], { credentials: {} }]]) assert.throws(() => new Client(...args));
+		await sleep(300);
+		console.log('alive');`)
+	if got := nextLine(); got != "alive" {
+		t.Fatal(got)
+	}
 }
 
 func TestATypeScriptCallCarriesOnIfItsConnectionWasOnlySlow(t *testing.T) {

@@ -190,6 +190,33 @@ test('work that has returned is not repeated, although it had lost its locks', a
   assert.ok(failure instanceof ReleaseError && failure.result === 'committed' && (failure.cause as RowlockError).kind === 'aborted', failure);
 });
 
+test('work that has returned is not repeated by a run around it, nor failed by its signal', async () => {
+  const other = new Client([address]), deadline = new AbortController();
+  assert.equal(await client.run((txn) => txn.lock(newTable(), 'EXCLUSIVE', [1]).then(() => (deadline.abort(), 'committed')), { signal: deadline.signal }), 'committed');
+  let commits = 0;
+  await assert.rejects(client.run(() => other.run(async (txn) => {
+    await txn.lock(newTable(), 'EXCLUSIVE', [1]);
+    commits++;
+    await other.close();
+  })), { name: 'ReleaseError', aborted: true });
+  assert.equal(commits, 1);
+});
+
+test('a grant has the id of its cluster, and a client that is for another neither keeps it nor tries again', async () => {
+  const table = newTable(), { cluster } = await client.run((txn) => txn.lock(table, 'EXCLUSIVE', [1]));
+  const [name, random] = cluster.split('/');
+  assert.ok(name && random);
+  for (const [pin, fits] of [[cluster, true], [name, true], [cluster.slice(0, -1), false], [name + '/OTHER', false]] as const) {
+    const pinned = new Client([address], { cluster: pin }), txn = await pinned.begin();
+    const grants = txn.lockAll([{ table, mode: 'EXCLUSIVE', keys: [1] }]);
+    if (fits) await grants.then(() => txn.release());
+    else await assert.rejects(grants, { kind: 'invalid' }).then(() => assert.rejects(txn.validate())).then(() => assert.rejects(txn.release()));
+    if (!fits) await assert.rejects(pinned.run((t) => t.lock(table, 'EXCLUSIVE', [1])), /belongs to the cluster/);
+    await pinned.close();
+    assert.ok(await free(table, 1));
+  }
+});
+
 test('a client passes over a dead address, and its close frees its locks and ends its runs', async () => {
   const table = newTable(), other = new Client(['127.0.0.1:1', address]);
   await (await other.begin({ leaseMs: 60_000 })).lock(table, 'EXCLUSIVE', [1]);
