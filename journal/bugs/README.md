@@ -70,10 +70,8 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [`Grant.Entries` counts keys that a range in the same grant absorbs](entries-count-keys-that-a-reported-range-absorbs.md) |
-|  | [Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
-|  | [`rowlock kill` returned early when the owner died](kill-returned-early-when-the-owner-died.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
@@ -335,11 +333,13 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Each call for a range that had to wait went through all the others of its transaction](each-waiting-range-went-through-its-transactions-others.md) |
 |  | [Four of five coordinators waited for the fifth for ever](four-of-five-coordinators-waited-for-the-fifth.md) |
 |  | [Giving back a part of millions of keys stalled its owner](giving-back-millions-of-keys-stalled-their-owner.md) |
+|  | [Half a request on a connection whose window is always full kept dead callers' locks for up to 30 s](half-a-request-behind-a-full-window-delays-the-reaper.md) |
 |  | [Half a request on a connection that is always busy keeps dead callers' locks for up to 30 s](half-a-request-on-a-busy-connection-delays-the-reaper.md) |
 |  | [`rowlock init`, run straight after a start, founded a second cluster or left a backup out](init-missed-nodes-that-had-not-yet-called.md) |
 |  | [Under a raised budget, keys that a range absorbed could count twice](keys-that-a-range-absorbs-under-a-raised-budget-count-twice.md) |
 |  | [Keys that were given back kept memory, so drains failed and bystanders were refused](keys-that-were-given-back-kept-their-memory.md) |
 |  | [`rowlock kill` could return while the locks stood on a node that their shard had just moved to](kill-missed-a-shard-that-moved.md) |
+|  | [`rowlock kill` returned early when the owner died](kill-returned-early-when-the-owner-died.md) |
 |  | [One `LockAvailable` under thousands of readers' ranges stalled its owner](lockavailable-under-many-readers-stalled-its-owner.md) |
 |  | [`rowlock locks` left out the locks of a shard that moved, and listed others twice](locks-left-out-a-shard-that-moved.md) |
 |  | [Long transactions that queued in one table shut another table's gate for good](long-transactions-shut-a-gate-for-good.md) |
@@ -369,13 +369,17 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [pgfence took a row that a trigger had skipped for a lost lock](pgfence-took-a-skipped-row-for-a-lost-lock.md) |
 |  | [pgfence's new check of its guards was slow beside partitions, and two smaller faults](pgfences-check-of-its-guards-had-three-faults.md) |
 |  | [pgfence's `Install` failed beside the last release's](pgfences-install-failed-beside-the-last-releases.md) |
+|  | [pgfence's `Read` fired the table's `UPDATE` triggers](pgfences-read-fired-the-users-triggers.md) |
 |  | [pgfence's `Read` missed a part of the commit that it had waited for](pgfences-read-missed-the-commit-that-it-waited-for.md) |
+|  | [A second `Install` of pgfence blocked plain reads](pgfences-second-install-blocked-readers.md) |
+|  | [pgfence's `Read` of `*` returned a column of its own](pgfences-star-showed-a-column-of-its-own.md) |
 |  | [Readers that held nothing passed writers, if their `LockAll` had two parts in one shard](readers-of-two-tables-passed-writers.md) |
 |  | [A paused caller keeps its locks for a minute, because the node has taken in its flood of health checks](reading-ahead-takes-in-what-only-the-throttle-holds-up.md) |
 |  | [Releases in the background kept a TypeScript process alive for their whole lease](releases-in-the-background-kept-a-typescript-process-alive.md) |
 |  | [Repeats of Release at a dead node took a TypeScript process's whole event loop](repeats-of-release-took-a-typescript-process-whole-event-loop.md) |
 |  | [Revocable grants put twin keys back into snapshots, and a node of 0.1.0 then granted a key twice](revocable-grants-showed-an-earlier-version-twin-keys.md) |
 |  | [TypeScript's `run` repeated a long unlock at a busy node for ever](run-repeated-a-long-unlock-at-a-busy-node-for-ever.md) |
+|  | [`Run` gave the same error for a payment that had committed and for one that had not](run-reported-a-deadline-for-work-that-had-committed.md) |
 |  | [A client was taken for silent where it had just been heard, and a call hid its wait in the credit queue](seeds-that-fail-and-were-not-traced.md) |
 |  | [Settings did not reach an owner that was cut off from etcd](settings-did-not-reach-an-owner-that-was-cut-off-from-etcd.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
@@ -383,6 +387,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
 |  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
 |  | [Sweeps that gathered twice never came to some of a call's edges](sweeps-that-gathered-twice-never-came-to-some-edges.md) |
+|  | [The console's p99 was above every wait](the-consoles-p99-was-above-every-wait.md) |
 |  | [After four billion savepoints, a rollback freed locks from before its savepoint](the-count-of-savepoints-began-again.md) |
 |  | [`rowlock demo` said that every promise held when it had not tested one](the-demo-claimed-a-promise-that-it-had-not-tested.md) |
 |  | [The fault tests no longer noticed a panic of etcd](the-fault-tests-no-longer-noticed-a-panic-of-etcd.md) |
@@ -397,6 +402,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Two recoveries at once made two clusters](two-recoveries-at-once-made-two-clusters.md) |
 |  | [The ledger's twophase committed a part although `Do` failed](twophase-committed-a-part-whose-begin-had-not-run.md) |
 |  | [Behind a balancer, TypeScript sent its KeepAlives to the wrong node for good](typescript-believed-another-node-behind-a-balancer.md) |
+|  | [With a `dns:///` address, a silent connection cost TypeScript its locks](typescript-kept-a-silent-connection-to-a-dns-address.md) |
 |  | [TypeScript locked what a buffer held later](typescript-locked-what-a-buffer-held-later.md) |
 |  | [TypeScript's releases waited for their turns long after their node was back](typescript-releases-waited-for-turns-after-their-node-was-back.md) |
 |  | [TypeScript's `run` reported success for work whose locks `close` had taken away](typescript-reported-success-after-close.md) |
@@ -404,6 +410,7 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [TypeScript said `limit` when something had changed](typescript-said-limit-when-something-had-changed.md) |
 |  | [TypeScript stayed with a node that was cut off from its cluster](typescript-stayed-with-a-node-that-was-cut-off.md) |
 |  | [In TypeScript, a call that another transaction's signal withdrew aborted its own healthy transaction](typescript-took-a-signals-reason-for-the-nodes-answer.md) |
+|  | [A TypeScript `Client` whose constructor had failed crashed the process later](typescripts-failed-constructor-crashed-the-process.md) |
 |  | [TypeScript's KeepAlives piled up, and cost 20,000 transactions their leases](typescripts-keepalives-piled-up.md) |
 |  | [TypeScript's lock timeout blamed a healthy node](typescripts-lock-timeout-blamed-a-healthy-node.md) |
 |  | [TypeScript's lock timeout did not end a call at a silent node](typescripts-lock-timeout-did-not-end-a-call-at-a-silent-node.md) |

@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** One more trigger for each statement. A cascade into such a table is refused even if it reaches no row, until `Install` has been called for it.
 
-**Test.** `TestATriggerCannotChangeATableThatOnlyTheLastReleaseHasInstalled` in `pgfence/pgfence_test.go`.
+**Test.** The scene about a table that stays shut, in `pgfence/upgrade_test.go`. Since releases no longer run side by side, the old guard is never opened, and `Install` drops it.

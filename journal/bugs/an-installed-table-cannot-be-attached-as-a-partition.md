@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** Such a partition runs one more trigger for each row.
 
-**Test.** `TestAnInstalledTableCanBeAttachedAsAPartition` in `pgfence/pgfence_test.go`, and the scene of `TestFences` about a partition with several guards.
+**Test.** `TestFences` in `pgfence/pgfence_test.go`: the scenes about attaching a table, and about a partition with several guards.

@@ -1,6 +1,6 @@
-# Half a request on a connection whose window is always full keeps dead callers' locks for up to 30 s
+# Half a request on a connection whose window is always full kept dead callers' locks for up to 30 s
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -8,10 +8,16 @@ Ids: none (found later). State: open.
 
 **Cause.** A body is given up once the peer has had window to spare. This peer never has.
 
-**Fix.** Not tried. None is possible while the node limits only the window of the connection. HTTP/2 lets the sender choose which body gets the window, and Go's `net/http` lets them race for it. Take a run in which the caller is dead and others use each byte of window as it is granted, and one in which it lives and its body loses each race to the same others. The node gets the same frames in both, for as long as it cares to wait. So any time after which it gives up the dead caller aborts the live one, and it can only choose that time. It keeps the 30 s that any request has to arrive. A larger window would only need a larger load, and every connection would have to pay for it.
+**Fix.** The node counts the frames of bodies that the peer sends in a row for requests that began after the lease's end. Once there are eight for each request that is open on the connection, it gives the stalled body up.
+A peer that sends bodies in order never passes a ready one, and one that takes its streams in turn passes it once for each.
 
-That is no proof that the bug must stay, as a reader of this argument has pointed out. Each stream has a window too. A node could withhold those of the other streams, and grant the connection's to the stalled body alone. A live sender would then send it. The server of `net/http` offers no such control, so it would take an HTTP/2 server of our own, or rewriting its frames, and the other requests would stall meanwhile.
+It was first argued that no fix is possible. Go's `net/http` lets bodies race for the window, so a live body can lose every race, and the node then sees the same frames as for a dead one.
+That is true, but the old limit of 30 s was such a guess too, and a count of lost races is a better one than a time. Of fair races, one body among n loses 8n in a row once in 3,000 times, and any one of a lease's renewals is enough.
+With 120 Go callers on a full window, a live renewal was passed at most 4 times in a row in 12 runs, where the limit was about 970.
 
-**Cost.** None.
+Two other ways were not built. A lease that ends by the clock, with renewals on a connection of their own, would change what callers must do, and abort those that follow the guide.
+To withhold the other streams' windows would take an HTTP/2 server of our own.
 
-**Test.** `TestHalfAKeepAliveIsGivenUpThoughOthersBodiesAlwaysFillTheWindow` in `internal/node/gateway/callers_test.go`.
+**Cost.** A dead caller's locks went 2.8 to 3.2 s after its trust, under a lease of 3 s, in three runs. The delay grows with the node's backlog on that connection. A sender that always prefers its newest stream could lose a lease that it used to keep.
+
+**Test.** `TestHalfAKeepAliveIsGivenUpThoughOthersBodiesAlwaysFillTheWindow` and `TestALiveCallerKeepsItsLeaseThoughOthersBodiesAlwaysFillTheWindow` in `internal/node/gateway/callers_test.go`.

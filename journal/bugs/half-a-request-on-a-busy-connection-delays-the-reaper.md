@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** A lease ends once [all that was sent in time has been heard](a-busy-connection-keeps-a-dead-callers-locks.md). A body that has not come was given up only if the node had nothing else to do for that connection. Otherwise it may be the node that holds it up, since all bodies of a connection share one window, and one socket.
 
-**Fix.** The node now sees whether it does. It counts the window that it has granted and that the peer has used, and pings. The body is given up once every answer for 100 ms has shown 16 KiB of window unused, and the node has [kept the socket empty](a-keepalive-queued-in-its-library-comes-too-late.md) meanwhile. Without the second condition this was unsafe: some libraries write all the heads of a burst before any body, so a full socket holds bodies back whatever the window. [A window that is always full](half-a-request-behind-a-full-window-delays-the-reaper.md) is left. The older rule, for a node with nothing else to do, had a race: it could give up a body in the instant in which the node had caught up and freed the window. That too must now hold for 100 ms.
+**Fix.** The node now sees whether it does. It counts the window that it has granted and that the peer has used, and pings. The body is given up once every answer for 100 ms has shown 16 KiB of window unused, and the node has [kept the socket empty](a-keepalive-queued-in-its-library-comes-too-late.md) meanwhile. Without the second condition this was unsafe: some libraries write all the heads of a burst before any body, so a full socket holds bodies back whatever the window. [A window that is always full](half-a-request-behind-a-full-window-delays-the-reaper.md) has its own fix. The older rule, for a node with nothing else to do, had a race: it could give up a body in the instant in which the node had caught up and freed the window. That too must now hold for 100 ms.
 
 **Cost.** With half a request on its connection, a dead caller's locks go about 0.2 s after its lease. A caller whose lease has run out, and which then holds back the body of its renewal for 100 ms though it is free to send it, loses its locks on a busy connection as it does on an idle one.
 

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** A change to either function needs a new name.
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about the functions that the last release is replacing, and the one about the first `Install`.
+
+**Since then.** Releases no longer run side by side, so this fix and its test are gone. `Install` migrates such a table, which `pgfence/upgrade_test.go` checks.

@@ -14,4 +14,4 @@ That has no `Unwrap`, by which it would pass for a timeout again. It matches `Er
 
 **Cost.** `Run` can return up to 3 s after its deadline. The wait uses the call's own timer, so it allocates nothing.
 
-**Test.** All of `run_test.go`.
+**Test.** All of `run_test.go`, and `TestAnAttemptThatHasSucceededIsNotRepeatedForItsRelease` in `lab/workload/patterns_test.go`.

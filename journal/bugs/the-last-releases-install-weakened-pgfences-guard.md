@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** A table that both releases have installed has one more trigger for each statement. The package refuses rows of a table that this release has not installed, and of a table that has come to inherit from it since.
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about the last release's `Install`.
+
+**Since then.** Releases no longer run side by side, so this fix and its test are gone. `Install` migrates such a table, which `pgfence/upgrade_test.go` checks.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -139,3 +140,22 @@ func (p *persistent) Run(_ context.Context, _ Options, attempt func(Txn) error) 
 	}
 	return err
 }
+
+// A victim whose second has passed hears of the deadlock only from Release, after its commit.
+func TestAnAttemptThatHasSucceededIsNotRepeatedForItsRelease(t *testing.T) {
+	commits := 0
+	err := Retry(t.Context(), lateVictim{}, Options{}, func(Txn) error {
+		if commits++; commits > 1 {
+			return errors.New("paid twice")
+		}
+		return nil
+	})
+	if !errors.Is(err, rowlock.ErrDeadlock) {
+		t.Error(err)
+	}
+}
+
+type lateVictim struct{ Txn }
+
+func (v lateVictim) Begin(Options) Txn           { return v }
+func (lateVictim) Release(context.Context) error { return rowlock.ErrDeadlock }
