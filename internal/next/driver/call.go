@@ -1,0 +1,86 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/holder"
+)
+
+// A Call is a holder.Call that a goroutine can wait for.
+type Call struct {
+	holder.Call
+	done    chan struct{}
+	timer   *time.Timer                      // stopped, or nil, unless its caller is waiting
+	txn     *holder.Txn                      // until it is started
+	step    func(*holder.Holder, clock.Time) // to run instead
+	receive func(clock.Time)                 // or this, which needs no closure for each step
+	urgent  bool                             // see withUrgency
+	next    *Call                            // in Driver.inbox or Driver.line
+}
+
+var calls = sync.Pool{New: func() any {
+	c := &Call{done: make(chan struct{}, 1)}
+	c.Data = c
+	return c
+}}
+
+// NewCall returns a Call to fill in, pass to Do, and Free.
+func NewCall() *Call { return calls.Get().(*Call) }
+
+// Free gives c back for reuse. The slices in its outcome stay the caller's.
+func (c *Call) Free() {
+	c.Trim()
+	calls.Put(c)
+}
+
+// Do runs c for t, and withdraws it if ctx ends first.
+func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
+	return d.DoWithin(ctx, t, c, 0)
+}
+
+// DoWithin is Do under a timeout, unless that is 0. A context with a deadline would cost every call five allocations.
+func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout time.Duration) error {
+	c.txn = t
+	d.submit(c, true)
+	if c.await(ctx.Done(), timeout) {
+		return c.Err
+	}
+	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })
+	if !c.await(nil, holder.WithdrawPatience) {
+		d.With(func(h *holder.Holder, now clock.Time) { h.Abandon(&c.Call, now) })
+		<-c.done
+	}
+	if c.Err == holder.ErrWithdrawn {
+		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return c.Err
+}
+
+// await reports whether c finished before cancelled was closed, and within timeout if that is above 0.
+func (c *Call) await(cancelled <-chan struct{}, timeout time.Duration) bool {
+	var expired <-chan time.Time
+	switch {
+	case timeout > 0:
+		if c.timer == nil {
+			c.timer = time.NewTimer(timeout)
+		} else {
+			c.timer.Reset(timeout)
+		}
+		defer c.timer.Stop()
+		expired = c.timer.C
+	case cancelled == nil:
+		<-c.done
+		return true
+	}
+	select {
+	case <-c.done:
+		return true
+	case <-cancelled:
+	case <-expired:
+	}
+	return false
+}

@@ -1,0 +1,95 @@
+package driver
+
+import (
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+)
+
+// A read that wakes this many callers marks its connection as busy.
+const busyBatch = 3
+
+// A conn is a holder.Conn on a real connection.
+type conn struct {
+	driver  *Driver
+	stream  *transport.Conn
+	link    *holder.Link
+	closing atomic.Bool
+	busy    atomic.Bool // its last read woke several callers
+
+	// These belong to whoever has the holder. See sound.
+	echo      clock.Time    // when the latest request left that the node has heard
+	asked     clock.Time    // when a request left that it has yet to answer, if that is after echo
+	roundTrip time.Duration // the shortest yet
+	losses    uint32
+	lossesAt  clock.Time
+}
+
+func (c *conn) Send(r *wire.Request) {
+	if c.asked <= c.echo {
+		c.asked = clock.Time(r.Sent)
+	}
+	if c.stream.Queue(r) {
+		c.driver.dirty = append(c.driver.dirty, c)
+	}
+}
+
+func (c *conn) Close() {
+	c.closing.Store(true)
+	c.driver.dirty = append(c.driver.dirty, c)
+}
+
+// flush reports whether it has yielded to the scheduler.
+func (c *conn) flush(mayYield bool) (yielded bool) {
+	if c.closing.Load() {
+		c.stream.Close()
+	} else {
+		if yielded = mayYield && c.busy.Load(); yielded {
+			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
+			runtime.Gosched()
+		}
+		c.stream.Flush()
+	}
+	return yielded
+}
+
+// read returns when the connection has ended.
+func (c *conn) read() (err error) {
+	if d := c.driver; d.readers != nil {
+		err = d.readers.Join(c.stream, c.receive)
+	} else {
+		err = c.stream.InSteps(d.receive, c.receive)
+	}
+	return fmt.Errorf("the connection broke: %w", err)
+}
+
+// receive is a transport.Handler. It takes one message, and those that arrived with it.
+func (c *conn) receive(message []byte, now clock.Time) error {
+	d, reply := c.driver, &c.driver.reply
+	before, first := len(d.finished), c.echo == 0
+	for more := true; more; message, more = c.stream.Next() {
+		*reply = wire.Reply{}
+		if err := reply.UnmarshalVT(message); err != nil {
+			return fmt.Errorf("malformed reply: %w", err)
+		}
+		if echo := clock.Time(reply.Echo); echo > c.echo {
+			if took := now.Sub(echo); c.echo == 0 || took < c.roundTrip {
+				c.roundTrip = took
+			}
+			c.echo = echo
+		}
+		d.holder.Receive(c.link, c, reply, now)
+	}
+	c.noteLosses(now)
+	c.busy.Store(len(d.finished)-before >= busyBatch)
+	if first {
+		d.answer.Send()
+	}
+	return nil
+}

@@ -1,0 +1,245 @@
+package driver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"net"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+)
+
+// The holder asks for another attempt every 80 ms until one succeeds, because TCP takes a second to send a lost SYN again.
+// But an attempt that reaches the node costs it ten packets, and about a millisecond with TLS. Hundreds of clients that find
+// it slow would add to its queue faster than it drains, for ever. So the driver keeps three rules. The first two are waived
+// while the client's lease there may still be saved, when every moment counts.
+//
+//  1. Each attempt that is still under way doubles the wait for the next. Once the node's kernel has accepted one,
+//     that wait is at least handshakePatience.
+//  2. A connection that was slow to make will be slow to answer. It is given patiencePerHandshake times as long before
+//     another is tried, or each would be replaced before the node had read anything from it.
+//  3. Once an attempt succeeds the others are given up.
+//
+// Even while a lease may be saved, attempts are few if the old connection is sound. Most likely only the node's process is silent,
+// and those of hundreds of clients would cost a node that has paused for a second the rest of their leases. But it may be a proxy that
+// acknowledges, whose own connection is dead, and which accepts attempts that lead nowhere. So one is made when the longest break would be over,
+// and another a little later, since the break may have begun after the request arrived. Then the three rules hold.
+//
+// A client that cannot ask its kernel whether the connection is sound dials at the holder's pace, as after a break, until an attempt is accepted.
+// That shows as much as its kernel could have. It must not wait for that moment first: nothing tells it how long its next dial will take.
+const (
+	handshakePatience = time.Second           // as long as TCP waits for the answer to a SYN
+	connectTimeout    = 3 * handshakePatience // by then TCP has sent it again, and later attempts have begun
+	// An attempt that is given up loses its place in the node's queue, so this is long enough for several thousand to go first.
+	handshakeTimeout = 10 * time.Second
+	// A new connection needs a round trip for its HELLO and one for the requests that go again, while the queue may double.
+	patiencePerHandshake = 4
+)
+
+var errNeedless = errors.New("another attempt has succeeded")
+
+// attempts knows how the attempts to reach each address stand.
+type attempts struct {
+	mu     sync.Mutex
+	byAddr map[string]*target
+}
+
+type target struct {
+	pending  map[*attempt]struct{}
+	latest   *conn      // the connection in use, if any
+	open     int        // connections
+	trialEnd clock.Time // until when rule 2 spares the latest of those
+}
+
+// idle reports whether t is as good as new.
+func (t *target) idle() bool { return len(t.pending) == 0 && t.open == 0 }
+
+type attempt struct {
+	cancel   context.CancelCauseFunc
+	began    clock.Time
+	accepted clock.Time // 0 until the node's kernel has answered
+}
+
+func (a *attempts) with(addr string, f func(*target)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.byAddr == nil {
+		a.byAddr = map[string]*target{}
+	}
+	if a.byAddr[addr] == nil {
+		// Nodes may get a new address with every restart.
+		maps.DeleteFunc(a.byAddr, func(_ string, t *target) bool { return t.idle() })
+		a.byAddr[addr] = &target{pending: map[*attempt]struct{}{}}
+	}
+	f(a.byAddr[addr])
+}
+
+// inQueue reports whether rule 1 or 2 holds back another attempt.
+func (a *attempts) inQueue(addr string, now clock.Time) (queued bool) {
+	a.with(addr, func(t *target) {
+		queued = t.open > 0 && now < t.trialEnd
+		oldest, latest := now, clock.Time(0)
+		for p := range t.pending {
+			oldest, latest = min(oldest, p.began), max(latest, p.began)
+			queued = queued || p.accepted != 0 && now.Sub(p.accepted) < handshakePatience
+		}
+		queued = queued || now.Sub(latest) < latest.Sub(oldest)
+	})
+	return queued
+}
+
+// maySave reports whether another attempt is worth its cost while a lease may be saved. It must be called with the holder.
+func (a *attempts) maySave(addr string, lease time.Duration, now clock.Time) bool {
+	var c *conn
+	a.with(addr, func(t *target) { c = t.latest })
+	if c == nil || c.echo == 0 || c.closing.Load() {
+		return true
+	}
+	if path, known := c.stream.Path(); known {
+		return !c.sound(path) || a.mayHelp(addr, c, now)
+	}
+	// A shorter lease would be over before the longest break.
+	return lease < wire.DefaultLease || a.mayHelpUnseen(addr, c, now)
+}
+
+// mayHelpUnseen is mayHelp for a connection of which the kernel says nothing.
+func (a *attempts) mayHelpUnseen(addr string, c *conn, now clock.Time) bool {
+	accepted := false
+	a.with(addr, func(t *target) {
+		for p := range t.pending {
+			accepted = accepted || p.accepted != 0
+		}
+	})
+	return !accepted || a.mayHelp(addr, c, now)
+}
+
+// breakOver is when a break that has silenced c would end at the latest, if it began before the first request that is unanswered.
+func (c *conn) breakOver() clock.Time {
+	return min(c.asked, c.echo.Add(wire.RenewEvery)).Add(wire.LongestBreak)
+}
+
+// mayHelp reports whether another attempt is worth its cost though c, the silent connection, is sound.
+func (a *attempts) mayHelp(addr string, c *conn, now clock.Time) bool {
+	breakOver := c.breakOver()
+	latest, since := clock.Time(0), 0 // of the attempts that are under way: the last to begin, and how many did after breakOver
+	a.with(addr, func(t *target) {
+		for p := range t.pending {
+			latest = max(latest, p.began)
+			if p.began >= breakOver {
+				since++
+			}
+		}
+	})
+	switch {
+	case now < breakOver:
+		// Over a long route a connection takes too long to make. So attempts begin earlier, in case the way is open already.
+		// One would not do: a proxy accepts it even during the break.
+		return breakOver.Sub(now) <= patiencePerHandshake*c.roundTrip
+	case since >= 2 || now.Sub(breakOver) >= handshakePatience:
+		return !a.inQueue(addr, now)
+	}
+	return since == 0 || now.Sub(latest) >= wire.RenewEvery
+}
+
+// A silent link is sent a renewal every wire.RenewEvery, and TCP may delay its acknowledgement.
+const ackPatience = wire.RenewEvery + wire.LongAfter
+
+// sound reports whether the node's kernel, or a proxy, has acknowledged all that c has carried, with no loss, since before the node fell silent.
+// After a loss, TCP may keep the node's answers back for longer than a lease has left.
+func (c *conn) sound(p transport.Path) bool {
+	return !p.Stalled && p.Losses == c.losses && p.Unacknowledged < ackPatience
+}
+
+// noteLosses follows replies, and forgets the losses that came before them. It costs a system call, so it is not done for each.
+func (c *conn) noteLosses(now clock.Time) {
+	if now.Sub(c.lossesAt) >= wire.LongestBreak {
+		p, _ := c.stream.Path()
+		c.losses, c.lossesAt = p.Losses, now
+	}
+}
+
+// connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
+func (d *Driver) connect(addr string) {
+	defer d.answer.Send()
+	began := time.Now()
+	stream, err := d.attempt(addr)
+	if err == errNeedless {
+		return
+	}
+	c := &conn{driver: d, stream: stream}
+	d.withUrgency(func(h *holder.Holder, now clock.Time) {
+		if err != nil {
+			h.DialFailed(addr, err)
+		} else if d.ctx.Err() == nil {
+			c.link = h.Connected(addr, c, time.Since(began), now)
+		}
+	})
+	if c.link != nil {
+		trial := min(patiencePerHandshake*time.Since(began), handshakeTimeout)
+		d.attempts.with(addr, func(t *target) { t.latest, t.open, t.trialEnd = c, t.open+1, clock.Now().Add(trial) })
+		err = c.read()
+		d.attempts.with(addr, func(t *target) {
+			t.open--
+			if t.latest == c {
+				t.latest = nil
+			}
+		})
+		d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+	} else if err == nil {
+		stream.Close()
+	}
+}
+
+// attempt is open under rule 3.
+func (d *Driver) attempt(addr string) (*transport.Conn, error) {
+	ctx, cancel := context.WithCancelCause(d.ctx)
+	defer cancel(nil)
+	own := &attempt{cancel: cancel, began: clock.Now()}
+	d.attempts.with(addr, func(t *target) { t.pending[own] = struct{}{} })
+	stream, err := d.open(ctx, addr, func() { d.attempts.with(addr, func(*target) { own.accepted = clock.Now() }) })
+	d.attempts.with(addr, func(t *target) {
+		delete(t.pending, own)
+		if err == nil {
+			for other := range t.pending {
+				other.cancel(errNeedless)
+			}
+		}
+	})
+	if err != nil && context.Cause(ctx) == errNeedless {
+		return nil, errNeedless
+	}
+	return stream, err
+}
+
+func (d *Driver) open(ctx context.Context, addr string, accepted func()) (_ *transport.Conn, err error) {
+	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var raw net.Conn
+	if d.config.Dial != nil {
+		raw, err = d.config.Dial(connecting, addr)
+	} else {
+		// No keep-alives: a link that is in use has its lease, and one that is not should be silent.
+		raw, err = (&net.Dialer{KeepAlive: -1}).DialContext(connecting, "tcp", addr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	accepted()
+	var config *tls.Config
+	if d.config.TLS != nil {
+		config = d.config.TLS()
+	}
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	greeting, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	return transport.Client(greeting, raw, config)
+}

@@ -1,0 +1,198 @@
+// Package driver gives package holder its sockets and its clock, and lets goroutines wait for its calls.
+//
+//  1. One goroutine at a time has the holder, which is called having the turn. It runs the others' steps along with its own (turn.go),
+//     for a tick's time at most. Replies and ticks go first, so renewals wait for no line of calls.
+//  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write.
+//  3. Each connection has a goroutine that makes it (dial.go). One goroutine reads the replies on all of them (conn.go).
+//  4. A holder with nothing to do gets no ticks, so an idle client uses no CPU and sends nothing.
+//  5. A process that one holder cannot keep up with gets several (pool.go).
+//
+// So an uncontended lock involves two goroutines. The caller puts its [Call] in the inbox, takes the turn, runs the holder, writes the
+// request and sleeps. The reader reads the reply, takes the turn, runs the holder and wakes the caller.
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+	"rowlock/internal/notify"
+)
+
+// Config is what never changes while a Driver runs.
+type Config struct {
+	Seeds   []string
+	Cluster string // as in holder.Config
+	Lease   time.Duration
+	TLS     func() *tls.Config                                       // nil for none
+	Dial    func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
+	Ended   func(*holder.Txn)                                        // called during a step
+}
+
+// A Driver runs one client. Its methods are safe for concurrent use.
+type Driver struct {
+	config  Config
+	shards  int
+	ctx     context.Context // ends when the driver has closed
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	readers *transport.Group // nil with config.Dial, whose caller may want to watch or close its connections
+	kick    notify.Signal
+	busy    notify.Signal // the holder has put work off
+	answer  notify.Signal // a dial has failed, or a node has spoken for the first time
+
+	attempts attempts
+
+	worked atomic.Int64 // how long its turns and its reads have taken since the pool last looked
+
+	inbox atomic.Pointer[Call] // newest first
+	taken atomic.Bool          // someone has the turn, and with it the fields below
+
+	holder   *holder.Holder
+	line     line
+	reply    wire.Reply // scratch space
+	asleep   bool       // no ticks until a kick
+	dirty    []*conn    // those that need a flush or a close after the turn
+	finished []*Call    // those whose callers are to be woken then
+
+	observed map[*holder.Txn]struct{} // see Observe
+}
+
+// newDriver returns a Driver that does nothing until tick runs.
+func newDriver(config Config) *Driver {
+	d := &Driver{config: config, kick: notify.New(), busy: notify.New(), answer: notify.New()}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	if config.Dial == nil {
+		d.readers = transport.NewGroup(d.receive)
+	}
+	token := make([]byte, wire.TokenLen)
+	_, _ = rand.Read(token) // it never fails
+	seeds := slices.Clone(config.Seeds)
+	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	d.holder = holder.New(holder.Config{Token: token, Seeds: seeds, Cluster: config.Cluster, Lease: config.Lease}, (*env)(d))
+	return d
+}
+
+func (d *Driver) awaitSeed(ctx context.Context) error {
+	for {
+		select {
+		case <-d.answer:
+		case <-ctx.Done():
+		}
+		var all bool
+		var why error
+		d.With(func(h *holder.Holder, _ clock.Time) {
+			d.shards = h.Shards()
+			all, why = h.Unreachable()
+		})
+		switch {
+		case d.shards > 0:
+			return nil
+		case all:
+			return fmt.Errorf("%w: no seed can be reached: %w", holder.ErrUnavailable, why)
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: none of %d seeds, such as %s, has answered: %w",
+				holder.ErrUnavailable, len(d.config.Seeds), d.config.Seeds[0], ctx.Err())
+		}
+	}
+}
+
+// ID returns the client's id.
+func (d *Driver) ID() uint64 { return d.holder.ID() }
+
+// Shards returns how many shards the cluster has.
+func (d *Driver) Shards() int { return d.shards }
+
+// Observe has Config.Ended called for t at the latest when the driver closes. The holder knows only the transactions
+// that have asked for something. It must be called during a step, for one that has not ended.
+func (d *Driver) Observe(t *holder.Txn) {
+	if d.observed == nil {
+		d.observed = map[*holder.Txn]struct{}{}
+	}
+	d.observed[t] = struct{}{}
+}
+
+// tick gives the holder the time for as long as it has any use for it.
+func (d *Driver) tick() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.kick:
+			timer.Reset(holder.TickEvery)
+		case <-d.busy:
+			// Each slice wakes hundreds of callers, and until they have run nobody in the process reads a socket.
+			time.Sleep(time.Millisecond)
+			d.withUrgency((*holder.Holder).Work)
+		case <-timer.C:
+			d.withUrgency(func(h *holder.Holder, now clock.Time) {
+				h.Tick(now)
+				d.asleep = h.Idle()
+				if !d.asleep {
+					timer.Reset(holder.TickEvery)
+				}
+			})
+		}
+	}
+}
+
+// closePatience is how long Close waits for owners to confirm that the open transactions are released.
+// After a third of the lease, it may as well leave the rest to that.
+const closePatience = wire.DefaultLease / 3
+
+func (d *Driver) close() {
+	var open int
+	d.With(func(h *holder.Holder, now clock.Time) {
+		h.Close(now)
+		for t := range d.observed {
+			_ = h.Err(t, now) // which ends it
+		}
+		open = h.Open()
+	})
+	for until := time.Now().Add(closePatience); open > 0 && time.Now().Before(until); {
+		time.Sleep(time.Millisecond)
+		d.With(func(h *holder.Holder, _ clock.Time) { open = h.Open() })
+	}
+	d.With(func(h *holder.Holder, now clock.Time) {
+		d.cancel()
+		h.Hangup(now)
+	})
+	d.running.Wait()
+	if d.readers != nil {
+		d.readers.Close()
+	}
+}
+
+// env is the Driver as the holder sees it, during a step.
+type env Driver
+
+func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.(*Call)) }
+
+func (e *env) Ended(t *holder.Txn) {
+	delete(e.observed, t)
+	e.config.Ended(t)
+}
+
+func (e *env) Dial(addr string) {
+	now := clock.Now()
+	mayDial := !e.attempts.inQueue(addr, now)
+	if e.holder.MaySaveLease(addr) {
+		mayDial = e.attempts.maySave(addr, e.config.Lease, now)
+	}
+	if mayDial && e.ctx.Err() == nil {
+		e.running.Go(func() { (*Driver)(e).connect(addr) })
+	}
+}

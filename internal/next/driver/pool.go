@@ -1,0 +1,149 @@
+package driver
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+)
+
+const (
+	// The pool uses as few drivers as keep each at work for less than this share of the time.
+	// Past it, the wait for a turn grows quickly.
+	mostBusy = 0.8
+	// That is thousands of turns at a busy driver, and yet a rise in load is met before any wait is long.
+	reviewEvery = wire.LongAfter
+	// Each is one more link at every node, and a machine of 32 cores would use no more.
+	maxDrivers = 16
+)
+
+// A Pool lets a process use more than the one core that a Driver can. Its drivers are separate clients to the nodes,
+// each with its own id, links and leases, and a transaction stays with one for life.
+//
+// Messages that are spread over more links share fewer packets and wake more threads. So all transactions
+// go to the first driver for as long as that keeps up. One that is out of use sends nothing.
+type Pool struct {
+	inUse      atomic.Pointer[[]*Driver] // the first few of all
+	nextReview atomic.Int64              // a clock.Time
+
+	mu       sync.Mutex
+	all      []*Driver
+	reviewed clock.Time
+	closed   bool
+}
+
+// Start returns once a seed has answered, or all have failed.
+func Start(ctx context.Context, config Config) (*Pool, error) {
+	first := newDriver(config)
+	first.running.Go(first.tick)
+	if err := first.awaitSeed(ctx); err != nil {
+		first.close()
+		return nil, err
+	}
+	p := &Pool{all: []*Driver{first}, reviewed: clock.Now()}
+	p.use(1)
+	return p, nil
+}
+
+// Shards returns how many shards the cluster has.
+func (p *Pool) Shards() int { return (*p.inUse.Load())[0].shards }
+
+// What a driver takes beside its links, and for each shard, in bytes of memory.
+const driverBytes, shardBytes = 64 << 10, 512
+
+// Footprint returns about how much memory the pool takes without any transaction, once it has links to the owners of the marked shards.
+func (p *Pool) Footprint(shards []bool) (bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.all {
+		var links int
+		d.With(func(h *holder.Holder, _ clock.Time) { links = h.MostLinks(shards) })
+		bytes += int64(driverBytes + d.shards*shardBytes + links*transport.Footprint(d.config.TLS != nil))
+	}
+	return bytes
+}
+
+// HangUpUnused is holder.Holder.HangUpUnused for each driver. It also returns how many transactions they have open.
+func (p *Pool) HangUpUnused(shards []bool) (closed, open int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.all {
+		d.With(func(h *holder.Holder, now clock.Time) {
+			closed, open = closed+h.HangUpUnused(shards, now), open+h.Open()
+		})
+	}
+	return closed, open
+}
+
+// KeepOneDriver must come before the first transaction.
+func (p *Pool) KeepOneDriver() { p.nextReview.Store(math.MaxInt64) }
+
+// Pick returns the driver for the nth transaction.
+func (p *Pool) Pick(n uint64, now clock.Time) *Driver {
+	if int64(now) >= p.nextReview.Load() && p.mu.TryLock() {
+		p.review(now)
+		p.mu.Unlock()
+	}
+	drivers := *p.inUse.Load()
+	return drivers[n%uint64(len(drivers))]
+}
+
+// review suits the number of drivers in use to the work that they have done since the last review.
+func (p *Pool) review(now clock.Time) {
+	elapsed := now.Sub(p.reviewed)
+	if p.closed || elapsed < reviewEvery {
+		return
+	}
+	p.reviewed = now
+	p.nextReview.Store(int64(now.Add(reviewEvery)))
+	var worked time.Duration
+	for _, d := range p.all {
+		worked += time.Duration(d.worked.Swap(0))
+	}
+	// The callers need cores too, and more of them than the drivers do.
+	most := min(max(runtime.GOMAXPROCS(0)/2, 1), maxDrivers)
+	p.use(min(1+int(float64(worked)/float64(elapsed)/mostBusy), most))
+}
+
+// use tells each driver that comes into use where the shards are. One that has been idle has heard of no changes.
+func (p *Pool) use(n int) {
+	first := p.all[0]
+	if before := p.inUse.Load(); before != nil && n > len(*before) {
+		var directory holder.Directory
+		first.With(func(h *holder.Holder, _ clock.Time) { directory = h.Directory() })
+		for _, d := range p.all[len(*before):min(n, len(p.all))] {
+			d.With(func(h *holder.Holder, now clock.Time) { h.Learn(directory, now) })
+		}
+		for len(p.all) < n {
+			d := newDriver(first.config)
+			d.holder.Learn(directory, clock.Now())
+			d.shards = first.shards
+			d.running.Go(d.tick)
+			p.all = append(p.all, d)
+		}
+	}
+	drivers := p.all[:n]
+	p.inUse.Store(&drivers)
+}
+
+// Close aborts and releases what is open, and returns when every goroutine has ended.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	p.closed = true
+	var closing sync.WaitGroup
+	for _, d := range p.all {
+		closing.Go(d.close)
+	}
+	closing.Wait()
+}

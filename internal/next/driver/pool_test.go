@@ -1,0 +1,131 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/server"
+	"rowlock/internal/node/callers/callerstest"
+)
+
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(4) // enough for two drivers
+	goleak.VerifyTestMain(m)
+}
+
+// A node is a lock server and its port.
+type node struct {
+	*server.Server
+	port net.Listener
+}
+
+func (n node) Close() {
+	n.port.Close()
+	n.Server.Close()
+}
+
+// startNode starts a node of a cluster with one shard. It owns that unless elsewhere names the node that does.
+func startNode(t *testing.T, cluster, addr, elsewhere string) (node, string) {
+	srv := server.New(server.Config{Cluster: cluster, Shards: 1, LockMemory: 64 << 20})
+	t.Cleanup(srv.Close)
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	callerstest.ServeLinks(t, l, 64<<20, srv.Serve)
+	srv.SetLease(clock.Now().Add(time.Hour))
+	if elsewhere != "" {
+		srv.SetRoutes([]server.Route{{Shard: 0, Epoch: 1, Addr: elsewhere}})
+	} else if err := srv.Open(0, 1, false); err != nil {
+		t.Fatal(err)
+	}
+	return node{srv, l}, l.Addr().String()
+}
+
+func startPool(t *testing.T, seed string) *Pool {
+	p, err := Start(t.Context(), Config{Seeds: []string{seed}, Lease: time.Minute, Ended: func(*holder.Txn) {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Close)
+	return p
+}
+
+// saturate keeps the first driver at work until the pool uses another, which it returns.
+func saturate(t *testing.T, p *Pool) *Driver {
+	first := p.Pick(0, clock.Now())
+	for began := time.Now(); time.Since(began) < 20*time.Second; {
+		first.With(func(*holder.Holder, clock.Time) { time.Sleep(time.Millisecond) })
+		if d := p.Pick(1, clock.Now()); d != first {
+			return d
+		}
+	}
+	t.Fatal("the pool never used a second driver")
+	return nil
+}
+
+var lastSeq atomic.Uint64
+
+// tryLock begins a transaction, and leaves it open.
+func tryLock(ctx context.Context, d *Driver, key int64) error {
+	c := NewCall()
+	defer c.Free()
+	if err := c.SetLock(d.Shards(), 0, keyspace.Exclusive, true, []keyspace.Key{keyspace.Int(key)}); err != nil {
+		return err
+	}
+	return d.Do(ctx, &holder.Txn{Seq: lastSeq.Add(1)}, c)
+}
+
+func TestPoolGrowsAndShrinks(t *testing.T) {
+	owner, addr := startNode(t, "ours/1", "127.0.0.1:0", "")
+	seed, seedAddr := startNode(t, "ours/1", "127.0.0.1:0", addr)
+	p := startPool(t, seedAddr)
+	first := p.Pick(0, clock.Now())
+	if err := tryLock(t.Context(), first, 1); err != nil {
+		t.Fatal(err)
+	}
+	seed.Close() // so the second driver has only the first one's word for where the shard is
+
+	second := saturate(t, p)
+	if err := tryLock(t.Context(), second, 1); !errors.Is(err, holder.ErrConflict) {
+		t.Errorf("the second driver asked for the first one's key, and got %v", err)
+	}
+	if err := tryLock(t.Context(), second, 2); err != nil {
+		t.Fatal(err)
+	}
+
+	time.Sleep(3 * reviewEvery)
+	if p.Pick(1, clock.Now()) != first {
+		t.Error("an idle pool still uses its second driver")
+	}
+	if err := tryLock(t.Context(), first, 2); !errors.Is(err, holder.ErrConflict) {
+		t.Errorf("a driver that went out of use lost its lock: %v", err)
+	}
+	p.Close()
+	if owner.Stats().Txns != 0 {
+		t.Errorf("Close left %d transactions", owner.Stats().Txns)
+	}
+}
+
+func TestNewDriverStaysWithTheCluster(t *testing.T) {
+	ours, addr := startNode(t, "ours/1", "127.0.0.1:0", "")
+	p := startPool(t, addr)
+	ours.Close()
+	startNode(t, "ours/founded-anew", addr, "")
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := tryLock(ctx, saturate(t, p), 1); err == nil {
+		t.Error("the second driver locked a key in another cluster")
+	}
+}

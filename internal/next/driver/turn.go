@@ -1,0 +1,159 @@
+package driver
+
+import (
+	"cmp"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/holder"
+)
+
+// A mutex would do, until goroutines queue on it. Then each hand-over waits for a thread to wake, the holder stands
+// idle most of the time, and replies and renewals fall behind the very callers that wait for them. So nobody waits
+// for the holder. A step goes into the inbox, and whoever has the turn runs what is there.
+
+// roundsPerTurn keeps a goroutine from serving the others for good. Handing the turn on costs a wake-up, so it is more than one.
+const roundsPerTurn = 3
+
+// A turn begins no more calls after this long, and leaves the rest to the next. Replies, ticks and writes, and so the leases,
+// then never wait for more. One that takes much longer was paused, which is no sign that there is much to do.
+const longestTurn = holder.TickEvery
+
+// With calls f with the holder to itself, perhaps on another goroutine.
+func (d *Driver) With(f func(*holder.Holder, clock.Time)) { d.with(f, false) }
+
+// withUrgency is With for a step that the leases depend on. It passes the callers' steps, which keep their own order.
+func (d *Driver) withUrgency(f func(*holder.Holder, clock.Time)) { d.with(f, true) }
+
+func (d *Driver) with(f func(*holder.Holder, clock.Time), urgent bool) {
+	c := NewCall()
+	defer c.Free()
+	c.step, c.urgent = f, urgent
+	d.submit(c, false)
+	<-c.done
+}
+
+// receive is a transport.Step. One goroutine does all the reading, so that too counts towards the need for another driver.
+func (d *Driver) receive(handleAll func(clock.Time), reading time.Duration) {
+	d.worked.Add(int64(min(reading, longestTurn)))
+	c := NewCall()
+	defer c.Free()
+	c.receive = handleAll
+	d.submit(c, false)
+	<-c.done
+}
+
+// submit has c started. mayYield says that this goroutine has nothing to do until it is answered.
+func (d *Driver) submit(c *Call, mayYield bool) {
+	for c.next = d.inbox.Load(); !d.inbox.CompareAndSwap(c.next, c); {
+		c.next = d.inbox.Load()
+	}
+	d.takeTurn(mayYield)
+}
+
+func (d *Driver) takeTurn(mayYield bool) {
+	if d.taken.Load() || d.taken.Swap(true) {
+		return // whoever has it looks at the inbox again after giving it up
+	}
+	var began clock.Time
+	for round := 0; round < roundsPerTurn && (d.inbox.Load() != nil || round == 0 && d.line.first != nil); round++ {
+		if began = cmp.Or(began, d.runInbox()); d.line.first != nil {
+			break
+		}
+	}
+	if began != 0 {
+		d.worked.Add(int64(min(clock.Now().Sub(began), longestTurn)))
+	}
+	var fewConns [8]*conn
+	var fewCalls [32]*Call
+	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
+	kick := d.asleep && !d.holder.Idle()
+	d.asleep = d.asleep && !kick
+	busy, outOfTime := d.holder.Busy(), d.line.first != nil
+	d.taken.Store(false)
+	if outOfTime || d.inbox.Load() != nil {
+		go d.takeTurn(false)
+	}
+
+	// Wake-ups and system calls were put off until now.
+	for _, c := range finished {
+		c.done <- struct{}{}
+	}
+	if kick {
+		d.kick.Send()
+	}
+	if busy {
+		d.busy.Send()
+	}
+	for _, c := range dirty {
+		// Only once, since nobody else writes the others meanwhile, not even their renewals.
+		if yielded := c.flush(mayYield); yielded {
+			mayYield = false
+		}
+	}
+}
+
+// runInbox runs replies and urgent steps, and then the others for as long as it may, each kind oldest first.
+// The clock is read after the steps were submitted, and never goes back for the holder.
+func (d *Driver) runInbox() (now clock.Time) {
+	var oldest *Call
+	for c := d.inbox.Swap(nil); c != nil; {
+		c.next, oldest, c = oldest, c, c.next
+	}
+	for now = clock.Now(); oldest != nil; {
+		c := oldest
+		if oldest, c.next = c.next, nil; c.receive != nil || c.urgent {
+			d.run(c, now)
+		} else {
+			d.line.push(c)
+		}
+	}
+	for at := now; d.line.first != nil && at.Sub(now) < longestTurn; {
+		if d.run(d.line.pop(), at); d.line.first != nil {
+			at = clock.Now()
+		}
+	}
+	return now
+}
+
+func (d *Driver) run(c *Call, now clock.Time) {
+	t, step, receive := c.txn, c.step, c.receive
+	c.txn, c.step, c.receive, c.urgent = nil, nil, nil, false
+	switch {
+	case receive != nil:
+		receive(now)
+		d.finished = append(d.finished, c)
+	case step != nil:
+		step(d.holder, now)
+		d.finished = append(d.finished, c)
+	default:
+		d.holder.Start(t, &c.Call, now)
+	}
+}
+
+// A line is steps that have left the inbox and have yet to run, oldest first.
+type line struct{ first, last *Call }
+
+func (l *line) push(c *Call) {
+	if l.first == nil {
+		l.first = c
+	} else {
+		l.last.next = c
+	}
+	l.last = c
+}
+
+func (l *line) pop() *Call {
+	c := l.first
+	if l.first, c.next = c.next, nil; l.first == nil {
+		l.last = nil
+	}
+	return c
+}
+
+func take[T any](into []T, from *[]T) []T {
+	into = append(into, *from...)
+	clear(*from)
+	*from = (*from)[:0]
+	return into
+}

@@ -1,0 +1,225 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/deadlock"
+)
+
+// A Call is one thing that a transaction asks for. It is filled in by one of its Set methods, which need no
+// Holder and may take long; then it belongs to the Holder, from Start until Env.Finished. It can be used again.
+type Call struct {
+	Data any // the caller's
+	// Traced, if it is set after the Set method, asks for Blocker.
+	Traced  bool
+	Blocker *Blocker // nil unless it waited
+
+	// The outcome, with Grant.
+	Err    error
+	Picked []keyspace.Key
+
+	op        op
+	savepoint Savepoint // the one to go back to, or for a call for locks the latest before it
+	packing
+
+	txn      *Txn // nil once finished
+	state    callState
+	since    clock.Time     // when it began, or failed
+	place    place[*Call]   // in Txn.locking or Txn.others, and then perhaps in Holder.failed
+	requests list[*request] // all but LOCKs
+	absent   *request       // see absentAt
+	locking
+	picking
+}
+
+type op uint8
+
+const (
+	lockOp op = iota
+	tryOp
+	pickOp
+	rollbackOp
+	unlockOp
+	validateOp
+	releaseOp
+)
+
+func (o op) locks() bool { return o <= pickOp }
+
+// The states of a call. Any can lead to failing, and only a call for locks is ever in the other three.
+//
+//	awaiting ──► asking ── Withdraw ──► cancelling        failing
+//	               │                        │                │
+//	               └──────► handed back ◄───┴────────────────┘
+type callState uint8
+
+const (
+	asking     callState = iota
+	awaiting             // the obstacle of an earlier attempt
+	cancelling           // its wait is being withdrawn, and the answers that are under way decide
+	failing              // its parts are being given back
+)
+
+// A Blocker is what a call was found to wait for.
+type Blocker struct {
+	deadlock.Wait
+	HolderLabel string
+}
+
+// A Grant is the outcome of one Request.
+type Grant struct {
+	Cluster    string // the id of the one that gave the fences
+	Fence      int64
+	Fences     map[int]int64 // by shard, for a sharded table
+	Ranges     []keyspace.Range
+	RangeModes []keyspace.Mode // of each of those
+	Entries    int
+	Waited     time.Duration
+}
+
+// Grant returns the outcome of a call's i-th request. Only SetLockAll makes more than one, and those of one table have the same.
+func (c *Call) Grant(i int) *Grant {
+	if len(c.askOf) == 0 {
+		return &c.asks[0].Grant
+	}
+	a := &c.asks[c.askOf[i]]
+	if a.Waited > 0 && slices.Contains(c.askOf[:i], c.askOf[i]) {
+		g := a.Grant
+		g.Waited = 0 // a transaction's waits are added up
+		return &g
+	}
+	return &a.Grant
+}
+
+// Asked returns the table and the mode of a call for locks, or of one of its requests.
+func (c *Call) Asked() (table keyspace.Table, mode keyspace.Mode) {
+	if len(c.asks) > 0 {
+		table, mode = c.asks[0].table, c.asks[0].mode
+	}
+	return table, mode
+}
+
+func (c *Call) reset(op op) {
+	c.empty()
+	*c = Call{Data: c.Data, op: op, packing: c.packing}
+}
+
+// Trim lets go of the buffers of a big call, and of all that leads to its transaction.
+func (c *Call) Trim() {
+	if c.empty(); c.isBig() {
+		c.packing = packing{}
+	}
+	c.absent, c.locking, c.picking = nil, locking{}, picking{}
+}
+
+// Start begins c for t. It ends with Env.Finished, perhaps before Start returns.
+func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
+	h.now, c.txn, c.since = now, t, now
+	if c.op == releaseOp {
+		h.startRelease(c)
+		return
+	}
+	if err := h.ended(t); err != nil {
+		h.finish(c, err)
+		return
+	}
+	if c.op.locks() {
+		h.startLock(c)
+		return
+	}
+	t.others.push(&c.place, c)
+	switch c.op {
+	case rollbackOp:
+		h.startRollback(c)
+	case unlockOp:
+		h.startUnlock(c)
+	case validateOp:
+		h.startValidate(c)
+	}
+	h.step(c)
+}
+
+// step does all that c can do now. It follows whatever may have changed that, and is harmless at any other time.
+func (h *Holder) step(c *Call) {
+	switch t := c.txn; {
+	case t == nil:
+	case c.state == failing:
+		// An aborted transaction needs its grace to undo its work.
+		if c.requests.len == 0 || t.state != active && h.now.Sub(c.since) >= undoGrace/4 {
+			h.finish(c, c.Err)
+		}
+	case c.op == releaseOp:
+		h.stepRelease(c)
+	case t.state != active: // it is about to be failed
+	case c.state == awaiting:
+		h.stepAwait(c)
+	case c.state == cancelling:
+		h.stepCancel(c)
+	case c.op.locks():
+		h.stepLock(c)
+	case c.requests.len > 0:
+		if q := h.absentAt(c); q != nil {
+			h.giveUp(c, q.branch)
+		}
+	case h.vouched(t):
+		h.finish(c, nil)
+	}
+}
+
+// fail leaves nothing of a call for locks, and hands it back once the owners that are not away have said so. The first cause stays.
+func (h *Holder) fail(c *Call, err error) {
+	if c.txn == nil || c.state == failing {
+		return
+	}
+	if !c.op.locks() {
+		h.finish(c, err)
+		return
+	}
+	h.stopAwaiting(c)
+	h.giveBackRounds(c)
+	for i := range c.parts {
+		h.giveBack(c, &c.parts[i])
+	}
+	c.unreserve()
+	c.txn.forgetTableLocks(c.first, c.first)
+	c.state, c.since, c.Err, c.Picked = failing, h.now, err, nil
+	c.txn.others.push(&c.place, c) // only now may a floor pass it
+	h.report(c.txn)
+	h.step(c)
+}
+
+// refuse fails c because r is away or overloaded. A retry that is sure to follow will wait for r before it locks anything.
+// Otherwise thousands would take their other locks again and again.
+func (h *Holder) refuse(c *Call, r *route, err error) {
+	if t := c.txn; t.Persistent {
+		t.obstacle = h.shardAsObstacle(c, r)
+	}
+	h.fail(c, err)
+}
+
+func (h *Holder) finish(c *Call, err error) {
+	t := c.txn
+	for q := range c.requests.all {
+		q.detach()
+	}
+	c.place.leave()
+	c.txn, c.Err, t.lastActive = nil, err, h.now
+	if err == nil {
+		t.heldUp = nil
+	} else if t.locking.len+t.others.len >= h.slice() {
+		h.failed.push(&c.place, c)
+		return
+	}
+	h.env.Finished(c)
+}
+
+// Abandon finishes c, unless it has finished. What it asked for is withdrawn, rolled back or released in the background.
+func (h *Holder) Abandon(c *Call, now clock.Time) {
+	h.now = now
+	if h.fail(c, ErrWithdrawn); c.txn != nil {
+		h.finish(c, c.Err)
+	}
+}

@@ -1,0 +1,195 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/wire"
+)
+
+const (
+	// DefaultLease is for Config.Lease.
+	DefaultLease = wire.DefaultLease
+	// TickEvery is how often Tick must be called while the Holder is not Idle.
+	TickEvery = wire.Tick
+	// WithdrawPatience is how long a caller waits after Withdraw, to hear whether the grant won the race, before Abandon.
+	// An owner that has not answered by then is slow by any measure.
+	WithdrawPatience = 3 * wire.LongAfter / 2
+)
+
+// Env is what a Holder acts on. None of its methods may block or call the Holder.
+type Env interface {
+	// Dial makes one attempt to connect, and reports it by Connected or DialFailed. Attempts may overlap.
+	Dial(addr string)
+	// Finished hands a call back, with its outcome. It may be used again once the present step has returned.
+	Finished(*Call)
+	// Ended says that a transaction has been aborted or released.
+	Ended(*Txn)
+}
+
+// Config is what never changes while a client runs.
+type Config struct {
+	Token   []byte // wire.TokenLen secret bytes
+	Seeds   []string
+	Cluster string // the name or the id that its cluster must have; if empty, that of the first seed to answer
+	Lease   time.Duration
+	Slice   int // unless 0, how many calls of a transaction that ends are handed back in one step; the simulator narrows it
+}
+
+// A Holder is all the state of one client.
+type Holder struct {
+	config Config
+	env    Env
+	id     uint64
+	now    clock.Time // of the event being handled
+	ticked clock.Time
+	closed bool
+
+	cluster string
+	routes  []route  // by shard; empty until a node has answered
+	wanted  []*route // those in use, or that were lately
+
+	links      map[string]*Link
+	linkList   []*Link // the same, in an order that a replay repeats
+	turn       int     // whom to ask next for routes
+	nextLookup clock.Time
+	pruneAt    int // see pruneLinks
+	generation uint64
+
+	txns    map[uint64]*Txn     // those with branches
+	watched list[*Txn]          // those that Tick must look at
+	out     map[uint64]*request // those that have left on a present session, by id
+	lastID  uint64
+	failed  list[*Call] // those that Work has yet to hand back
+
+	branches pool[branch]
+	requests pool[request]
+	scratch  wire.Request
+}
+
+// New returns a Holder that starts to look for its seeds at the first Tick.
+func New(config Config, env Env) *Holder {
+	h := &Holder{
+		config: config, env: env, id: wire.ClientID(config.Token),
+		links: map[string]*Link{}, txns: map[uint64]*Txn{}, out: map[uint64]*request{},
+	}
+	for _, seed := range config.Seeds {
+		h.link(seed)
+	}
+	return h
+}
+
+// ID returns the client's part of its transactions' ids.
+func (h *Holder) ID() uint64 { return h.id }
+
+// Shards returns how many the cluster has, or 0 until a node has said. No call may start before that.
+func (h *Holder) Shards() int { return len(h.routes) }
+
+// Open returns how many transactions have asked for something and are not yet confirmed as released.
+func (h *Holder) Open() int { return len(h.txns) }
+
+// Idle reports whether Tick has nothing to do until another call starts.
+func (h *Holder) Idle() bool { return len(h.routes) > 0 && len(h.wanted) == 0 && h.watched.len == 0 }
+
+// Tick does what time alone has made due.
+func (h *Holder) Tick(now clock.Time) {
+	h.now = now
+	if gap := now.Sub(h.ticked); gap > 3*TickEvery {
+		h.excusePause(gap - TickEvery)
+	}
+	h.ticked = now
+
+	var missing []uint32
+	for i := 0; i < len(h.wanted); i++ { // tending a route can add others
+		if r := h.wanted[i]; !h.tendRoute(r) {
+			missing = append(missing, r.shard)
+		}
+	}
+	h.forgetUnwanted()
+	if len(missing) > 0 || len(h.routes) == 0 {
+		h.lookup(missing)
+	}
+	for n := h.watched.len; n > 0 && h.watched.len > 0; n-- {
+		t := h.watched.oldest()
+		t.watched.leave()
+		h.tendTxn(t)
+	}
+}
+
+// excusePause keeps the client from blaming its own pause on the nodes, whose answers may lie unread in its sockets. Leases are not excused.
+func (h *Holder) excusePause(pause time.Duration) {
+	excuse := func(since *clock.Time) {
+		if *since != 0 {
+			*since = min(since.Add(pause), h.now)
+		}
+	}
+	for _, l := range h.linkList {
+		excuse(&l.owedSince)
+		l.excused = h.now
+		l.stirred = 0 // or the pause would be measured as a round trip
+	}
+	for _, r := range h.wanted {
+		excuse(&r.downSince)
+	}
+}
+
+// A transaction can end with 65,536 calls out. To wake all their callers at once would keep the process from its renewals.
+const defaultSlice = 256
+
+func (h *Holder) slice() int { return cmp.Or(h.config.Slice, defaultSlice) }
+
+// Busy reports whether Work has something to do.
+func (h *Holder) Busy() bool { return h.failed.len > 0 }
+
+// Work hands back one slice of the calls that have failed together.
+func (h *Holder) Work(now clock.Time) {
+	h.now = now
+	for n := h.slice(); n > 0 && h.Busy(); n-- {
+		c := h.failed.oldest()
+		c.place.leave()
+		h.env.Finished(c)
+	}
+}
+
+// openTxns returns those with branches, in an order that a replay repeats.
+func (h *Holder) openTxns() []*Txn {
+	txns := make([]*Txn, 0, len(h.txns))
+	for _, t := range h.txns {
+		txns = append(txns, t)
+	}
+	slices.SortFunc(txns, func(a, b *Txn) int { return cmp.Compare(a.Seq, b.Seq) })
+	return txns
+}
+
+// Close aborts every transaction and starts to release them. Open reaches 0 when that is done.
+func (h *Holder) Close(now clock.Time) {
+	h.now, h.closed = now, true
+	for _, t := range h.openTxns() {
+		if h.abort(t, ErrClosed); t.state < released {
+			h.releaseAll(t, forfeited)
+		}
+	}
+	for h.Busy() {
+		h.Work(now)
+	}
+}
+
+// Hangup follows Close. It closes every connection, and fails the releases that have not been confirmed.
+func (h *Holder) Hangup(now clock.Time) {
+	h.now = now
+	for _, l := range h.linkList {
+		h.hangup(l)
+	}
+	for _, t := range h.openTxns() {
+		if t.err == errReleased {
+			t.err = t.branches[0].route.unavailable()
+		}
+		t.state = forfeited
+		for _, br := range t.branches {
+			br.become(abandoned)
+		}
+		h.stepCalls(t)
+	}
+}

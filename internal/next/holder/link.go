@@ -1,0 +1,163 @@
+package holder
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/next/wire"
+)
+
+// A node that has owed an answer this long is silent, and is soon dialled again: TCP would take over a second to retransmit.
+const silentAfter = 3 * wire.LongAfter
+
+// A Conn is where a link's requests go. Neither method may block or call the Holder.
+type Conn interface {
+	// Send must be done with the request when it returns.
+	Send(*wire.Request)
+	Close()
+}
+
+// A Link is the way to one address, over one session after another.
+type Link struct {
+	addr string
+	session
+	dialling
+
+	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
+	echo      clock.Time    // when the latest left that the node has read
+	advanced  clock.Time    // when that last changed
+	stirred   clock.Time    // when the first reply came that was too late to end the present silence, or 0
+	roundTrip time.Duration // the shortest since it was last measured: see echoed
+}
+
+// A session is what a link has of its present connection.
+type session struct {
+	conn       Conn // nil between connections
+	generation uint64
+	welcomed   bool
+	slowness   time.Duration     // how long connecting took
+	owedSince  clock.Time        // 0 unless an answer is due and nothing has come
+	resuming   map[uint64]*route // by the id of each RESUME that is out
+	renewal
+	window
+}
+
+func (h *Holder) link(addr string) *Link {
+	l := h.links[addr]
+	if l == nil {
+		h.pruneLinks()
+		l = &Link{addr: addr}
+		h.links[addr] = l
+		h.linkList = append(h.linkList, l)
+	}
+	return l
+}
+
+// distance is how much longer an answer may take on l than from a node nearby.
+func (l *Link) distance() time.Duration { return max(l.slowness, l.roundTrip) }
+
+// owes reports whether an answer is overdue by so long.
+func (l *Link) owes(patience time.Duration, now clock.Time) bool {
+	return l.owedSince != 0 && now.Sub(l.owedSince) > patience+l.distance()
+}
+
+func (l *Link) silent(now clock.Time) bool { return l.owes(silentAfter, now) }
+
+// echoed takes a reply for a sign of life only if it shows that requests get through. A node that sends notices may be
+// hearing nothing, and after a silence the way back can recover, with old replies, well before the way there.
+//
+// A request that left after such old replies had begun to come was held up by no break, and by no work that was sent meanwhile.
+// If it too is answered late, that is how long the way has become. The first quicker answer shortens it again.
+func (l *Link) echoed(echo, now clock.Time) {
+	took := now.Sub(echo)
+	if l.stirred != 0 && echo >= l.stirred || took < l.roundTrip {
+		l.roundTrip = took
+	}
+	if old := l.silent(now) && took > silentAfter+l.distance(); old {
+		l.stirred = cmp.Or(l.stirred, now)
+	} else if echo > l.echo || echo >= l.owedSince {
+		l.owedSince, l.stirred = 0, 0
+	}
+	if echo > l.echo {
+		l.echo, l.advanced = echo, now
+	}
+}
+
+// message returns scratch space that is valid until the next call.
+func (h *Holder) message(op wire.Op) *wire.Request {
+	h.scratch = wire.Request{}
+	h.scratch.Op = op
+	return &h.scratch
+}
+
+// write puts m on the connection.
+func (h *Holder) write(l *Link, m *wire.Request) {
+	l.sent = max(h.now, l.sent+1)
+	m.Sent = int64(l.sent)
+	m.ShortTrust, l.short = l.short, false
+	l.spent += m.Cost()
+	if l.owedSince == 0 && drawsReply(m) {
+		l.owedSince = h.now
+	}
+	l.conn.Send(m)
+	m.Keys = nil // or the scratch space would keep a huge call's keys alive
+}
+
+// drawsReply reports whether a node that is well replies to m at once.
+func drawsReply(m *wire.Request) bool {
+	if m.Op != wire.Op_LOCK {
+		return m.Op != wire.Op_PROGRESS
+	}
+	unheardOf := m.Manner == wire.Manner_SHADOW || m.Manner == wire.Manner_AWAIT || m.Manner == wire.Manner_WAIT && !m.Holder
+	return !m.More && !unheardOf
+}
+
+// Receive handles one reply from conn.
+func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
+	h.now = now
+	if l.conn != conn {
+		return
+	}
+	if r.Kind == wire.Kind_REFUSED {
+		h.shut(sought, h.routesOf(l)...) // the next session is to hear what the node serves before it asks again
+		h.drop(l, errors.New(r.Text))
+		return
+	}
+	if !l.welcomed {
+		if err := h.welcome(l, r); err != nil {
+			h.drop(l, err)
+			return
+		}
+	}
+	l.echoed(clock.Time(r.Echo), now)
+	l.credit = r.Credit
+	// What limits trust comes before the trust that this reply gives.
+	switch r.Kind {
+	case wire.Kind_LEFT:
+		h.left(l, r)
+	case wire.Kind_VICTIM:
+		h.condemned(r)
+	}
+	regained := h.extendTrust(l, r)
+	switch r.Kind {
+	case wire.Kind_WELCOME, wire.Kind_ROUTES:
+		h.announced(l, r)
+	case wire.Kind_ANSWER, wire.Kind_PONG:
+		h.answered(l, r)
+	case wire.Kind_QUEUED:
+		h.queued(r)
+	case wire.Kind_WANTED:
+		h.wantedBy(r)
+	case wire.Kind_RECALL:
+		h.recalled(r)
+	}
+	if regained {
+		h.endDoubts()
+	}
+	if l.silent(now) {
+		h.renew(l) // even if it is idle, or it would stay under suspicion
+	}
+	h.spendCredit(l)
+}

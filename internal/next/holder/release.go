@@ -1,0 +1,55 @@
+package holder
+
+import "slices"
+
+// SetRelease makes c end the transaction.
+func (c *Call) SetRelease() { c.reset(releaseOp) }
+
+func (h *Holder) startRelease(c *Call) {
+	t := c.txn
+	switch _ = h.ended(t); t.state {
+	case active:
+		h.end(t, released, errReleased, errReleased)
+		h.releaseAll(t, released)
+	case victim:
+		h.releaseAll(t, released)
+	case aborted:
+		h.releaseAll(t, forfeited)
+	}
+	t.others.push(&c.place, c)
+	h.step(c)
+}
+
+func (h *Holder) releaseAll(t *Txn, state txnState) {
+	t.state = state
+	h.releaseBranches(t)
+	h.stepCalls(t) // those that have failed need no longer hear of their parts
+}
+
+// releaseBranches leaves out the locks that are in doubt, unless some have been lost anyway. If the answer to their RELEASE were lost,
+// nobody could say any more whether they had lasted.
+func (h *Holder) releaseBranches(t *Txn) {
+	for _, br := range slices.Backward(t.branches) {
+		switch doubted := br.state == holding && h.now >= br.route.trustedUntil(); {
+		case br.state >= releasing:
+		case !doubted:
+			h.release(br, releasing)
+		case t.state == forfeited:
+			h.release(br, abandoned)
+		}
+	}
+	if t.holds > 0 {
+		h.holdUpLocks(t.leastTrusted())
+	}
+}
+
+// stepRelease hands c back once every owner has confirmed, but for those whose locks were lost.
+func (h *Holder) stepRelease(c *Call) {
+	switch t := c.txn; {
+	case slices.ContainsFunc(t.branches, func(br *branch) bool { return br.state != abandoned }):
+	case t.state == released:
+		h.finish(c, nil)
+	default:
+		h.finish(c, t.err)
+	}
+}

@@ -1,0 +1,203 @@
+package holder
+
+import (
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/wire"
+)
+
+// A request stays with its branch until it is answered or made void. It is sent again whenever the route opens anew.
+type request struct {
+	op       wire.Op
+	branch   *branch
+	inBranch place[*request]
+	id       uint64 // 0 unless it has left in the present session. A repeat gets another, so no late answer can be taken for its own.
+
+	call   *Call           // that waits for the answer, or nil
+	inCall place[*request] // unless it is a LOCK, which its part knows
+
+	// LOCK.
+	part   *part
+	manner wire.Manner
+	frame  int // the next to leave
+
+	undo undo
+}
+
+// An undo says what an UNDO is for.
+type undo struct {
+	first, last uint64
+	scope       scope
+	table       keyspace.Table
+	keys        []byte
+	reserved    int // under the table's exact limit, for keys that may be granted before it arrives
+}
+
+type scope uint8
+
+const (
+	allTables scope = iota
+	oneTable
+	waitsInTable
+)
+
+func (h *Holder) newID() uint64 {
+	h.lastID++
+	return h.lastID
+}
+
+func (h *Holder) request(br *branch, op wire.Op) *request {
+	q := h.requests.get()
+	q.op, q.branch = op, br
+	return q
+}
+
+// sendFor has c wait for the answer to q, which is no LOCK.
+func (h *Holder) sendFor(c *Call, q *request) {
+	q.call = c
+	c.requests.push(&q.inCall, q)
+	h.send(q)
+	h.mindAbsence(q)
+}
+
+// sendUndo does nothing where nothing can have been granted, or all is being released.
+func (h *Holder) sendUndo(c *Call, br *branch, u undo) {
+	if br == nil || br.state == fresh || c.txn.state >= released || br.state >= releasing {
+		return
+	}
+	q := h.request(br, wire.Op_UNDO)
+	q.undo = u
+	br.txn.reserve(u.table, u.reserved)
+	h.sendFor(c, q)
+}
+
+func (q *request) hasKeys() bool { return q.op == wire.Op_LOCK || q.undo.keys != nil }
+
+func (h *Holder) send(q *request) {
+	br := q.branch
+	if br.route.state == open && !q.hasKeys() {
+		h.transmit(q)
+		return
+	}
+	br.unsent.push(&q.inBranch, q)
+	h.offer(br)
+}
+
+// transmit sends q, or its next frame.
+func (h *Holder) transmit(q *request) {
+	br := q.branch
+	if q.id == 0 {
+		q.id = h.newID()
+		h.out[q.id] = q
+	}
+	m := h.messageFor(br, q.op)
+	m.Id = q.id
+	switch u := &q.undo; q.op {
+	case wire.Op_LOCK:
+		h.describeLock(m, q)
+		q.frame++
+		br.state = max(br.state, asked)
+	case wire.Op_UNDO:
+		m.Call, m.LastCall, m.Keys = u.first, u.last, u.keys
+		m.Table, m.InTable, m.OnlyWaits = uint64(u.table), u.scope != allTables, u.scope == waitsInTable
+	}
+	if !m.More {
+		br.out.push(&q.inBranch, q)
+	}
+	h.write(br.route.link, m)
+}
+
+func (h *Holder) messageFor(br *branch, op wire.Op) *wire.Request {
+	m := h.message(op)
+	m.Txn, m.Shard, m.Epoch = br.txn.Seq, br.route.shard, br.route.epoch
+	return m
+}
+
+// hasLeft reports whether all of q has, in the present session.
+func (q *request) hasLeft() bool { return q.inBranch.in == &q.branch.out }
+
+// detach lets the call of q go on without its answer.
+func (q *request) detach() {
+	q.inCall.leave()
+	q.call = nil
+}
+
+// forget ends q, answered or not.
+func (h *Holder) forget(q *request) {
+	br := q.branch
+	if q.id != 0 {
+		delete(h.out, q.id)
+	}
+	if q.part != nil {
+		q.part.request = nil
+	}
+	br.txn.reserve(q.undo.table, -q.undo.reserved)
+	q.inCall.leave()
+	if q.inBranch.leave(); br.unsent.len == 0 {
+		br.inLine.leave()
+	}
+	*q = request{}
+	h.requests.put(q)
+}
+
+// takeBack makes all the requests of br unsent, in their order, and appends the calls whose LOCKs had left.
+func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
+	br.inLine.leave()
+	br.told = progress{}
+	for q := range br.unsent.all {
+		br.out.push(&q.inBranch, q)
+	}
+	for q := range br.out.all {
+		if q.op == wire.Op_LOCK && q.id != 0 {
+			calls = append(calls, q.call)
+		}
+		delete(h.out, q.id)
+		q.id, q.frame = 0, 0
+		br.unsent.push(&q.inBranch, q)
+	}
+	return calls
+}
+
+// repeat follows when the route of br has opened. What has no keys goes first, so every UNDO is ahead of the floors that rely on it.
+func (h *Holder) repeat(br *branch) {
+	for q := range br.unsent.all {
+		if !q.hasKeys() {
+			h.transmit(q)
+		}
+	}
+	h.offer(br)
+	h.tell(br)
+}
+
+func (h *Holder) answered(l *Link, reply *wire.Reply) {
+	q := h.out[reply.Id]
+	if q == nil {
+		h.resumed(l, reply)
+		return
+	}
+	br, c, t := q.branch, q.call, q.branch.txn
+	op, p, u := q.op, q.part, q.undo
+	h.forget(q)
+	switch op {
+	case wire.Op_RELEASE:
+		h.removeBranch(br)
+		h.stepCalls(t)
+		return
+	case wire.Op_LOCK:
+		br.weigh(reply.Weight)
+		h.partAnswered(c, p, reply)
+	case wire.Op_UNDO:
+		for _, r := range reply.Retained {
+			br.retain(t.tallies[keyspace.Table(r.Table)], int(r.Entries))
+		}
+		if br.weigh(reply.Weight); br.weight == 0 && br.state == holding && t.state == active {
+			br.become(asked)
+		}
+		if c != nil {
+			h.undone(c, u, reply)
+		}
+	}
+	if c != nil {
+		h.step(c)
+	}
+	h.tell(br) // it may have gained its first lock
+}

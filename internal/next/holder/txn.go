@@ -1,0 +1,202 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/deadlock"
+	"rowlock/internal/next/wire"
+)
+
+// undoGrace is how long an aborted transaction keeps its locks, to undo its work. No HeldUntil reaches further.
+const undoGrace = wire.VictimGrace
+
+// A Txn is one transaction. Its exported fields are set before its first call, and the rest is the Holder's.
+type Txn struct {
+	Seq      uint64 // unique within the client
+	Label    string
+	Priority int64
+	Born     int64 // on a clock that clients roughly share; it only ranks victims
+	Carried  int64 // keys locked by earlier attempts
+	MayYield bool
+	// Persistent says that a failure will be retried, so the retry had better wait for the shard that was missing before it locks anything.
+	Persistent bool
+	// RelayedAnswer is set if the transaction is held for another process.
+	// It returns until when the answer to a call was last kept from that process, which was not idle meanwhile.
+	RelayedAnswer func() clock.Time
+	Data          any // the caller's
+
+	state     txnState
+	err       error        // why it is no longer active
+	graceEnds clock.Time   // of a victim, or of one that is aborted
+	promised  clock.Time   // the latest HeldUntil
+	safeUntil atomic.Int64 // see Safe
+	heldUp    map[*route]doubts
+	watched   place[*Txn]
+
+	branches      []*branch
+	byShard       map[uint32]*branch // once they are many
+	firstBranches [3]*branch
+	holds         int   // how many of them are holding
+	weight        int64 // the sum of theirs
+	tallies       map[keyspace.Table]*tally
+
+	locking    list[*Call] // its open calls for locks, by number
+	others     list[*Call] // the rest that have yet to be handed back
+	lastCall   uint64
+	lockCalls  int    // how many have asked for any key
+	savepoint  uint64 // the latest
+	lastActive clock.Time
+
+	progress progress
+	yields   int       // with those of earlier attempts
+	obstacle *obstacle // what its retry is to wait for
+	awaits   *obstacle // that of an earlier attempt, until it has gone
+}
+
+// The states of a transaction. In the upper row it has lost no lock, and Release returns nil.
+//
+//	active ── VICTIM ──► victim ── Release ──► released
+//	  │                    │                     │
+//	  │ a loss, a kill,    │ a loss, or          │ a doubt
+//	  │ the idle limit     ▼ its deadline        ▼ ends badly
+//	  └────────────────► aborted ── Release, ──► forfeited
+//	                                or the end of its grace
+type txnState uint8
+
+const (
+	active txnState = iota
+	victim
+	aborted
+	released
+	forfeited
+)
+
+// Locked returns the weight of t, with that of its earlier attempts.
+func (t *Txn) Locked() int64 { return t.Carried + t.weight }
+
+// A Savepoint is the number of the first call that a rollback to it undoes.
+type Savepoint = uint64
+
+// Savepoint marks the present.
+func (t *Txn) Savepoint() Savepoint {
+	t.savepoint = t.lastCall + 1
+	return t.savepoint
+}
+
+// Cause returns why t has ended, or nil. It changes nothing, and so Env.Ended may call it.
+func (t *Txn) Cause() error { return t.err }
+
+// watch has the next tick look at t.
+func (h *Holder) watch(t *Txn) {
+	if t.watched.in == nil {
+		h.watched.push(&t.watched, t)
+	}
+}
+
+func (h *Holder) tendTxn(t *Txn) {
+	h.endGrace(t)
+	h.stepCalls(t)
+}
+
+func (h *Holder) stepCalls(t *Txn) {
+	if t.state == released && t.holds > 0 {
+		h.releaseBranches(t)
+	}
+	if t.locking.len+t.others.len == 1 { // the usual case, which needs no snapshot
+		h.step(t.oldestCall())
+		return
+	}
+	for _, c := range t.calls() {
+		h.step(c)
+	}
+}
+
+func (t *Txn) oldestCall() *Call {
+	if t.locking.len > 0 {
+		return t.locking.oldest()
+	}
+	return t.others.oldest()
+}
+
+func (t *Txn) calls() []*Call { return append(t.locking.snapshot(), t.others.snapshot()...) }
+
+// end makes t leave the active state, and fails its calls.
+func (h *Holder) end(t *Txn, state txnState, err, ofCalls error) {
+	t.state, t.err = state, err
+	t.safeUntil.Store(0)
+	h.env.Ended(t)
+	for _, c := range t.calls() {
+		h.fail(c, ofCalls)
+	}
+}
+
+// abort ends t but leaves it its locks for a moment, to undo its work. The first cause stays.
+func (h *Holder) abort(t *Txn, cause error) {
+	switch t.state {
+	case active:
+		err := fmt.Errorf("%w: %w", ErrAborted, cause)
+		t.graceEnds = h.now.Add(undoGrace)
+		h.end(t, aborted, err, err)
+		h.endGrace(t)
+	case victim:
+		t.state = aborted
+	}
+}
+
+// condemned handles VICTIM.
+func (h *Holder) condemned(reply *wire.Reply) {
+	t, deadline := h.txns[reply.Txn], clock.Time(reply.Deadline)
+	if t == nil {
+		return
+	}
+	var cause error = deadlock.ErrorOf(reply.Cycle)
+	if reply.Text != "" {
+		cause = errors.New(reply.Text)
+	}
+	switch {
+	case t.state == released && t.holds > 0 && deadline <= h.now: // Release has been waiting to hear just this
+		h.lose(t.leastTrusted(), cause)
+		return
+	case t.state == active && reply.Text == "":
+		t.graceEnds = deadline
+		h.end(t, victim, fmt.Errorf("%w: %w", ErrAborted, cause), cause)
+	case reply.Text != "":
+		h.abort(t, cause)
+	}
+	t.graceEnds = min(t.graceEnds, deadline)
+	h.endGrace(t)
+}
+
+// endGrace takes the locks of a transaction whose time to undo has passed. What HeldUntil has promised stands.
+func (h *Holder) endGrace(t *Txn) {
+	if t.state != victim && t.state != aborted {
+		return
+	}
+	if h.now >= t.graceEnds {
+		t.state = aborted
+	}
+	if h.now >= max(t.graceEnds, t.promised) {
+		h.releaseAll(t, forfeited)
+	} else if len(t.branches) > 0 {
+		h.watch(t)
+	}
+}
+
+// lose aborts a transaction that can no longer rely on a branch that was holding. The owner may have the locks yet, so they are released.
+func (h *Holder) lose(br *branch, cause error) {
+	t := br.txn
+	h.abort(t, cause)
+	h.release(br, abandoned)
+	if t.state == released {
+		if t.err == errReleased {
+			t.err = fmt.Errorf("%w: %w", ErrAborted, cause)
+		}
+		h.releaseAll(t, forfeited)
+	} else {
+		h.stepCalls(t)
+	}
+}
