@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/holder"
+	"rowlock/internal/selected/holder"
 )
 
 // How long Run waits for a release, whatever its context says. A shard that is away for longer gets it in the background.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
-	"rowlock/internal/core/holder"
+	"rowlock/internal/selected/driver"
+	"rowlock/internal/selected/holder"
 )
 
 // A Txn is a transaction. Its methods may be called concurrently, and several calls may wait at once.
@@ -143,7 +143,7 @@ func (t *Txn) grant(table Table, g *holder.Grant) Grant {
 // A Savepoint is a moment in a transaction that it can roll back to, any number of times.
 type Savepoint struct {
 	txn   *Txn
-	level uint32
+	level holder.Savepoint
 }
 
 var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)

@@ -196,12 +196,3 @@ func (e *env) Dial(addr string) {
 		e.running.Go(func() { (*Driver)(e).connect(addr) })
 	}
 }
-
-// Unwrap returns what is inside a *rowlock.Txn. That package sets it, so that the gateway can do what is no part of the client's API.
-var Unwrap func(txn any) (*Driver, *holder.Txn)
-
-// UnwrapClient is Unwrap for a *rowlock.Client.
-var UnwrapClient func(client any) *Pool
-
-// TLSOption returns a rowlock.Option by which each connection gets a configuration of its own. That package sets it too.
-var TLSOption func(config func() *tls.Config) any

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/internal/selected/holder"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
+	"rowlock/internal/selected/driver"
 )
 
 // A session is a transaction that the gateway holds for a caller.
@@ -82,9 +82,8 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges b
 // relay tells the gateway's client what it cannot see of the caller.
 func (s *session) relay(txn *rowlock.Txn) {
 	_, state := driver.Unwrap(txn)
-	state.RelayedLease = func() clock.Time { return clock.Time(s.keptUntil.Load()) }
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
-	state.RelayedQuestion = s.noteQuestion
+	s.relayNews(state)
 }
 
 // resume returns the session that a request names, and renews its lease.

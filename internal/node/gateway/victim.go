@@ -1,12 +1,14 @@
+//go:build !next
+
 package gateway
 
 import (
 	"context"
 
-	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/node/callers"
+	"rowlock/internal/selected/driver"
 )
 
 // A deadlock's victim keeps its locks for under a second once it knows, and otherwise for the default lease after it was last
@@ -37,4 +39,9 @@ func (s *session) told() {
 		d, state := driver.Unwrap(s.txn)
 		d.With(func(h *holder.Holder, now clock.Time) { h.Told(state, now) })
 	}
+}
+
+func (s *session) relayNews(state *holder.Txn) {
+	state.RelayedLease = func() clock.Time { return clock.Time(s.keptUntil.Load()) }
+	state.RelayedQuestion = s.noteQuestion
 }

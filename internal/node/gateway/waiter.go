@@ -1,13 +1,16 @@
+//go:build !next
+
 package gateway
 
 import (
 	"slices"
 	"sync"
 
-	"rowlock/internal/client/driver"
+	coredriver "rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/node/callers"
+	"rowlock/internal/selected/driver"
 )
 
 // Before a holder yields, its owner asks whether the waiter still waits (rule 24). The gateway's client does not know,
@@ -73,7 +76,7 @@ func (s *session) noteQuestion(q holder.Question, call *holder.Call) {
 	all := &s.questions
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	l := all.lineOf(callers.ChargeOf(driver.ContextOf(call)))
+	l := all.lineOf(callers.ChargeOf(coredriver.ContextOf(call)))
 	if l == nil {
 		return
 	}
