@@ -15,13 +15,15 @@ type verdict struct {
 	timer    timer
 }
 
-// Kill makes a transaction a victim, and reports whether it has anything in a shard that is served here.
+// Kill makes a transaction a victim, and reports whether it still has locks or waits here. In a frozen shard it must be killed again later.
 func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) (has bool) {
 	for _, s := range o.shards {
 		s.lock(now)
-		if b := s.branches[id]; b != nil && s.state == serving {
-			s.condemn(b, nil, reason)
+		if b := s.branches[id]; b != nil && b.locks != nil {
 			has = true
+			if s.state == serving {
+				s.condemn(b, nil, reason)
+			}
 		}
 		s.unlock()
 	}
