@@ -58,6 +58,7 @@ type Route struct {
 type Server struct {
 	config  Config
 	owner   *owner.Owner
+	memory  *held.Memory
 	poller  *transport.Poller
 	kick    notify.Signal // for work
 	closing sync.Once
@@ -79,6 +80,7 @@ func New(config Config) *Server {
 	}
 	s := &Server{
 		config:    config,
+		memory:    held.NewMemory(config.LockMemory),
 		poller:    transport.NewPoller(),
 		kick:      notify.New(),
 		closed:    make(chan struct{}),
@@ -86,7 +88,7 @@ func New(config Config) *Server {
 		links:     map[*link]struct{}{},
 	}
 	s.owner = owner.New(owner.Config{
-		Cluster: config.Cluster, Former: config.Former, Shards: config.Shards, Memory: held.NewMemory(config.LockMemory), Seed: rand.Uint64(),
+		Cluster: config.Cluster, Former: config.Former, Shards: config.Shards, Memory: s.memory, Seed: rand.Uint64(),
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns, EpochFences: config.EpochFences, Wake: s.kick.Send, Between: s.between,
 	})
 	s.running.Go(s.work)

@@ -1,3 +1,5 @@
+//go:build !next
+
 package callers_test
 
 import (
