@@ -45,7 +45,7 @@ type branchState struct {
 }
 
 // branchBytes is what a branch takes beside its label: itself, its places in the shard's map and list, and at worst a session of its own.
-const branchBytes = int64(unsafe.Sizeof(branch{})+unsafe.Sizeof(Session{})) + 64
+const branchBytes = int64(unsafe.Sizeof(branch{})+unsafe.Sizeof(Session{})) + 128
 
 func branchOf(locks *locktable.Branch) *branch { return locks.Data.(*branch) }
 

@@ -84,6 +84,9 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 		if b = s.begin(head{id: id, label: h.Label, priority: h.Priority, born: h.Born, lease: time.Duration(h.LeaseNs)}); b == nil {
 			return errNoRoom
 		}
+		if h.Drawn > 0 {
+			b.draw = s.o.rations.count(nil, drawers(e.Client, h.Caller), h.Drawn)
+		}
 	}
 	if e.Silence != nil {
 		s.intake.silences[e.Client] = max(time.Duration(e.Silence.Ns), 0)

@@ -117,8 +117,10 @@ func TestANodeCarriesOnInEverySliceOfAMove(t *testing.T) {
 	for txn := range uint64(60) {
 		live.ok(lockOf(txn, 1, int64(txn)))
 		dead.ok(lockOf(txn, 1, 100+int64(txn)))
-		dead.waits(lockOf(txn, 2, int64(txn)))
 		txns = append(txns, txn)
+	}
+	for _, txn := range txns {
+		dead.waits(lockOf(txn, 2, int64(txn)))
 	}
 	r.must(r.Freeze(0, r.now))
 	r.open(0, true)

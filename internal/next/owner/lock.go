@@ -85,6 +85,8 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 	switch {
 	case err != nil:
 		return nil, err.Error()
+	case len(keys) == 0 && r.Manner != wire.Manner_PEEK:
+		return nil, "no keys"
 	case !mode.Valid() || uint32(mode) != r.Mode:
 		return nil, fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
 	case len(r.Label) > wire.MaxLabel:
@@ -147,7 +149,8 @@ func (s *shard) queuingChanged(w *locktable.Wait) {
 
 func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
 	q, reply := w.Queuing(), s.newNotice(wire.Kind_QUEUED, branchOf(w.Branch))
-	reply.Id, reply.Deep, reply.Long, reply.Aside, reply.Retreats = w.ID, q.Deep, q.Long, q.Aside, uint32(w.Retreats())
+	reply.Id, reply.Deep, reply.Long, reply.Aside = w.ID, q.Deep, q.Long, q.Aside
+	reply.Retreats, reply.Passes = uint32(w.Retreats()), w.Passes()
 	if q.Long || traced {
 		reply.Blocker = s.blockerOf(w)
 	}
@@ -212,7 +215,7 @@ func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, r
 	case result.Why == held.OverLimit:
 		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
 	case result.Why == held.Invalid:
-		reply.Status, reply.Text = wire.Status_INVALID, "the keys or frames of the call are missing, or out of order"
+		reply.Status, reply.Text = wire.Status_INVALID, "the call is malformed, or its keys or frames are out of order"
 		return
 	}
 	s.counts.Refused++

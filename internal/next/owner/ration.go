@@ -33,8 +33,8 @@ type draw struct {
 	bytes int64
 }
 
-func drawersOf(ss *Session) [2]drawer {
-	return [2]drawer{{client: ss.client.id}, {isCaller: true, caller: ss.Caller}}
+func drawers(client uint64, caller string) [2]drawer {
+	return [2]drawer{{client: client}, {isCaller: true, caller: caller}}
 }
 
 func (r *rations) takenBy(who drawer) int64 {
@@ -75,7 +75,7 @@ func (r *rations) giveBack(d *draw) {
 // ration is for a LOCK that arrives while memory is scarce. If its ration is spent, the lock table treats it as it does when memory
 // is full, so one that adds nothing is still granted. The function that is returned must follow the request.
 func (s *shard) ration(ss *Session, txn uint64) (done func()) {
-	rations, store, by := &s.o.rations, s.locks.Store(), drawersOf(ss)
+	rations, store, by := &s.o.rations, s.locks.Store(), drawers(ss.client.id, ss.Caller)
 	before := store.Bytes()
 	store.Ration(rations.spent(by))
 	return func() {
@@ -100,7 +100,7 @@ func (r *rations) keepRoom(c *client, ss *Session) bool {
 		return true
 	}
 	// One that has branches has come after a shard of its locks, and would lose them.
-	scarce, by := r.memory.Scarce(), drawersOf(ss)
+	scarce, by := r.memory.Scarce(), drawers(ss.client.id, ss.Caller)
 	if scarce && c.branches.Load() == 0 && r.spent(by) || !r.memory.Reserve(ss.Footprint) {
 		return false
 	}

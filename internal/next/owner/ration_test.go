@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -152,5 +153,38 @@ func TestWhatAnOwnerKeepsIsCharged(t *testing.T) {
 			}
 			r.wantNothingLeft(p)
 		})
+	}
+}
+
+// moveTo returns another node, to which the only shard has moved.
+func (r *rig) moveTo(memory int64) *rig {
+	to := newRig(r.TB, Config{Memory: held.NewMemory(memory)})
+	to.Drop(0, to.now)
+	r.must(errors.Join(r.BeginStream(0, r.now), r.Freeze(0, r.now)))
+	for complete := false; !complete; {
+		batch, _, err := r.NextChanges(0, r.now)
+		r.must(err)
+		complete, err = to.TakeChanges(batch, to.now)
+		r.must(err)
+	}
+	to.epochs[0] = r.epochs[0]
+	to.open(0, true)
+	return to
+}
+
+// After each move the caller fills its ration with new clients, and the earlier ones make no call.
+func TestACallerGetsNoNewRationWhenItsShardMoves(t *testing.T) {
+	hog, _, _ := leak(t)
+	r, client := hog.rig, 10
+	for move := range 8 {
+		r = r.moveTo(16 << 20)
+		for range 100 {
+			client++
+			for p, txn := r.connectAs("fleet", client), uint64(1); !p.closed && p.take(txn); txn++ {
+			}
+		}
+		if bystander := r.connectAs("another", 10_000+move); !bystander.take(1) {
+			t.Fatalf("after %d moves another caller got %v", move+1, bystander.replies)
+		}
 	}
 }

@@ -22,6 +22,7 @@ type rig struct {
 	*Owner
 	now    clock.Time
 	epochs []uint64
+	noWork bool // requests are not followed by the work that is due
 }
 
 func newRig(t testing.TB, config Config) *rig {
@@ -32,6 +33,7 @@ func newRig(t testing.TB, config Config) *rig {
 
 func newUnleasedRig(t testing.TB, config Config) *rig {
 	config.Shards, config.Memory = max(1, config.Shards), cmp.Or(config.Memory, held.NewMemory(256<<20))
+	config.Bounds.Permits = cmp.Or(config.Bounds.Permits, 1<<20) // bursts close no gate
 	r := &rig{TB: t, Owner: New(config), now: clock.Time(time.Hour), epochs: make([]uint64, config.Shards)}
 	for shard := range config.Shards {
 		r.open(shard, false)
@@ -126,7 +128,9 @@ func (p *peer) send(r *wire.Request) uint64 {
 		r.Epoch = cmp.Or(r.Epoch, p.epochs[r.Shard])
 	}
 	p.Receive(p.session, r, p.now)
-	p.pass(0)
+	if !p.noWork {
+		p.pass(0)
+	}
 	return r.Id
 }
 

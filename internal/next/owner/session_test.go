@@ -99,12 +99,13 @@ func TestManyBranchesAreReapedInSlices(t *testing.T) {
 	for txn := range uint64(100) {
 		p.ok(lockOf(txn, 1, int64(txn)))
 	}
-	r.now = r.now.Add(2 * time.Second)
+	r.now, r.noWork = r.now.Add(2*time.Second), true
 	for r.Stats(r.now).Reaped == 0 {
 		r.Work(r.now)
 	}
 	// One that is left has lasted without a break.
 	lost := p.reconnect().ok(resumeOf(0, 99)).Lost
+	r.pass(0)
 	if stats := r.Stats(r.now); !slices.Equal(lost, []uint64{99}) || stats.Txns != 1 {
 		t.Errorf("lost %v; %+v", lost, stats)
 	}

@@ -172,6 +172,9 @@ func changeEntry(id deadlock.TxnID, c *held.Change) *wire.Entry {
 
 func (s *shard) headOf(b *branch) *wire.Head {
 	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease)}
+	if d := b.draw; d != nil {
+		h.Drawn, h.Caller = d.bytes, d.by[1].caller
+	}
 	if v := b.verdict; v != nil {
 		h.Verdict = &wire.Verdict{GraceNs: int64(v.deadline.Sub(s.now)), Cycle: v.cycle, Text: v.reason, Freed: b.locks == nil}
 	}

@@ -40,7 +40,8 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 	}
 	reply := s.newAnswer(r.Id, wire.Status_OK)
 	reply.Weight, reply.Retained = s.weigh(b), retained
-	reply.Blocker, reply.Retreats, reply.WaitedNs = withdrawn.blocker, withdrawn.retreats, withdrawn.waitedNs
+	reply.Blocker, reply.WaitedNs = withdrawn.blocker, withdrawn.waitedNs
+	reply.Retreats, reply.Passes = withdrawn.retreats, withdrawn.passes
 	s.tell(b, reply)
 }
 
@@ -48,6 +49,7 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 type withdrawal struct {
 	blocker  *wire.Blocker
 	retreats uint32
+	passes   bool
 	waitedNs int64
 }
 
@@ -56,7 +58,7 @@ func (s *shard) withdraw(b *branch, only *held.Holding, r *wire.Request) withdra
 	s.locks.Withdraw(b.locks, only, r.Call, r.LastCall, s.now, func(w *locktable.Wait) {
 		s.noteWaited(w)
 		if first == nil && w.Manner != wire.Manner_SHADOW {
-			first = &withdrawal{s.blockerOf(w), uint32(w.Retreats()), int64(s.now.Sub(w.Since))}
+			first = &withdrawal{s.blockerOf(w), uint32(w.Retreats()), w.Passes(), int64(s.now.Sub(w.Since))}
 		}
 	})
 	if first == nil {

@@ -201,12 +201,15 @@ func (x *Entry) GetSilence() *Silence {
 
 // What a branch has apart from its locks.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Label         string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
-	Priority      int64                  `protobuf:"zigzag64,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	Born          int64                  `protobuf:"fixed64,3,opt,name=born,proto3" json:"born,omitempty"`
-	LeaseNs       int64                  `protobuf:"varint,4,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
-	Verdict       *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Label    string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	Priority int64                  `protobuf:"zigzag64,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	Born     int64                  `protobuf:"fixed64,3,opt,name=born,proto3" json:"born,omitempty"`
+	LeaseNs  int64                  `protobuf:"varint,4,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	Verdict  *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// What it has taken of its client's and this caller's rations of scarce memory. Otherwise each move would bring them new ones.
+	Drawn         int64  `protobuf:"varint,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	Caller        string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +277,20 @@ func (x *Head) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Head) GetDrawn() int64 {
+	if x != nil {
+		return x.Drawn
+	}
+	return 0
+}
+
+func (x *Head) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type Verdict struct {
@@ -409,13 +426,15 @@ const file_rowlock_next_stream_proto_rawDesc = "" +
 	"\x04head\x18\x03 \x01(\v2\x12.rowlock.next.HeadR\x04head\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
-	"\asilence\x18\x06 \x01(\v2\x15.rowlock.next.SilenceR\asilence\"\x98\x01\n" +
+	"\asilence\x18\x06 \x01(\v2\x15.rowlock.next.SilenceR\asilence\"\xc6\x01\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
 	"\x04born\x18\x03 \x01(\x10R\x04born\x12\x19\n" +
 	"\blease_ns\x18\x04 \x01(\x03R\aleaseNs\x12/\n" +
-	"\averdict\x18\x05 \x01(\v2\x15.rowlock.next.VerdictR\averdict\"y\n" +
+	"\averdict\x18\x05 \x01(\v2\x15.rowlock.next.VerdictR\averdict\x12\x14\n" +
+	"\x05drawn\x18\x06 \x01(\x03R\x05drawn\x12\x16\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\"y\n" +
 	"\aVerdict\x12\x19\n" +
 	"\bgrace_ns\x18\x01 \x01(\x03R\agraceNs\x12)\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x13.rowlock.next.CycleR\x05cycle\x12\x12\n" +
