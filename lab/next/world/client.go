@@ -1,0 +1,80 @@
+package world
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+)
+
+// A Client is a process that runs a holder, as package driver does.
+type Client struct {
+	Process
+	Holder *holder.Holder
+	Lease  time.Duration
+	Reply  wire.Reply              // the one being handled
+	Heard  map[Hosts]time.Duration // when each machine's last reply came
+	Spoke  map[*Node]time.Duration // from when each node would count its lease
+	// Sought is when it last dialled each node while it had never reached it, or had been cut off from it since.
+	Sought map[*Node]time.Duration
+
+	reached         map[*Node]bool
+	mostCredit      int // Config.MostCredit when it started
+	asleep, working bool
+	detour          *detour // the latest, if any
+}
+
+// AddClient starts a client. It can make calls once its holder knows the number of shards.
+func (w *World) AddClient(lease time.Duration) *Client {
+	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}, Spoke: map[*Node]time.Duration{}, Sought: map[*Node]time.Duration{}, reached: map[*Node]bool{}}, len(w.Clients)
+	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
+	config := holder.Config{Lease: lease, Slice: w.Slice}
+	for len(config.Token) < wire.TokenLen {
+		config.Token = binary.BigEndian.AppendUint64(config.Token, w.Rand.Uint64())
+	}
+	for _, i := range w.Rand.Perm(len(w.Nodes)) {
+		config.Seeds = append(config.Seeds, w.seedsFor(w.Nodes[i])...)
+	}
+	c.Holder = holder.New(config, (*env)(c))
+	w.Clients = append(w.Clients, c)
+	c.After(0, c.tick)
+	return c
+}
+
+func (c *Client) tick() {
+	c.Holder.Tick(c.Clock())
+	c.asleep = true
+}
+
+func (c *Client) step() {
+	if c.asleep && !c.Holder.Idle() {
+		c.asleep = false
+		c.After(c.until(c.Clock().Add(holder.TickEvery)), c.tick)
+	}
+	if c.Holder.Busy() && !c.working {
+		c.working = true
+		c.After(time.Millisecond, func() {
+			c.working = false
+			c.Holder.Work(c.Clock())
+		})
+	}
+	c.world.observer.ClientStepped(c)
+}
+
+// env is a Client as its holder sees it.
+type env Client
+
+func (e *env) Finished(c *holder.Call) { e.world.observer.Finished(c) }
+
+func (e *env) Ended(t *holder.Txn) { e.world.observer.Ended(t) }
+
+func (e *env) Dial(addr string) {
+	w := e.world
+	machine := w.resolve(addr)
+	if n := w.Nodes[machine]; !e.reached[n] {
+		e.Sought[n] = w.Now
+	}
+	e.After(0, func() { w.dial((*Client)(e), addr, machine, w.Now) })
+}

@@ -1,0 +1,156 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/lease"
+)
+
+// etcd stands for the store and the controller: always right, and not always there.
+type etcd struct {
+	Process
+	placement
+	running      []*coordinator
+	addresses    int // that coordinators have had
+	incarnations int
+	latest       []uint64 // by shard: the highest epoch that has been opened
+	openers      []Hosts  // and where
+	moves        []*Fault // by shard: the move under way
+}
+
+// An incarnation is a node from when it joins until the coordinators end it.
+type incarnation struct {
+	id      string
+	node    *Node
+	ended   bool
+	returns int // as its record in etcd has them
+
+	failover *Fault // the one that ended it, if any
+}
+
+type placement struct {
+	revision     int
+	shards       []assignment
+	members      []*incarnation
+	list         lease.List
+	coordinators []string
+	joining      string // the newcomer of a move
+	setting      time.Duration
+}
+
+type assignment struct {
+	owner   *incarnation
+	epoch   uint64
+	inherit bool
+}
+
+func (e *etcd) start(w *World) {
+	e.Process = w.newProcess("etcd", Etcd, func() {})
+	e.shards, e.latest, e.moves = make([]assignment, w.Shards), make([]uint64, w.Shards), make([]*Fault, w.Shards)
+	e.openers = make([]Hosts, w.Shards)
+	e.revision, e.list, e.setting = 1, lease.List{Group: "g", Version: 1}, lease.Default
+	for range 3 {
+		e.coordinators = append(e.coordinators, e.newAddress())
+	}
+	for _, name := range e.coordinators {
+		e.startCoordinator(name).follow(e.snapshot())
+	}
+}
+
+// request runs f in etcd, and what that returns in n. Either can be lost.
+func (e *etcd) request(n *Node, f func() (answer func())) {
+	w := e.world
+	if w.reaches(n.Host, Etcd) {
+		w.Post(&n.Process, &e.Process, func() { w.Post(&e.Process, &n.Process, f()) })
+	}
+}
+
+func (e *etcd) join(n *Node) *incarnation {
+	e.incarnations++
+	in := &incarnation{id: fmt.Sprint(e.incarnations), node: n}
+	e.members = append(e.members, in)
+	e.publish()
+	e.After(10*time.Millisecond, func() { e.assign(e.members) })
+	return in
+}
+
+// end is a failover. It does not wait for the lease of the incarnation that it ends.
+// It does nothing if the node has written its record since the vote.
+func (e *etcd) end(v verdict, by *coordinator) {
+	i := slices.Index(e.members, v.in)
+	if i < 0 || v.in.returns > v.returns {
+		return
+	}
+	hosts := e.members[i].node.Host
+	for shard, s := range e.shards {
+		if s.owner == e.members[i] && s.inherit && e.latest[shard] < s.epoch {
+			hosts |= e.openers[shard] // the locks that were on their way from there are lost too
+		}
+	}
+	v.in.failover = e.world.note(Failover, hosts, Everyone, slowFailover)
+	v.in.failover.Long = v.long
+	e.members[i].ended = true
+	e.members = slices.Delete(e.members, i, i+1)
+	fit := slices.DeleteFunc(slices.Clone(e.members), func(in *incarnation) bool { return !by.watch.Punctual(in.id, by.Clock()) })
+	if len(fit) == 0 {
+		fit = e.members
+	}
+	e.assign(fit)
+}
+
+// assign finds owners among the given members for the shards that have none.
+func (e *etcd) assign(members []*incarnation) {
+	first := e.world.Rand.IntN(max(1, len(members)))
+	for shard, s := range e.shards {
+		if s.epoch == 0 {
+			first = 0 // so that a test knows where its tables are
+		}
+		if len(members) > 0 && (s.owner == nil || s.owner.ended) {
+			e.shards[shard] = assignment{owner: members[(first+shard)%len(members)], epoch: s.epoch + 1}
+		}
+	}
+	e.publish()
+}
+
+// swap gives a shard and its state to a living incarnation, if the shard is still as it was.
+func (e *etcd) swap(shard int, was assignment, to *incarnation) {
+	if e.shards[shard] == was && !was.owner.ended {
+		if to.ended {
+			to = was.owner
+		}
+		e.shards[shard] = assignment{owner: to, epoch: was.epoch + 1, inherit: true}
+		e.publish()
+	}
+}
+
+func (e *etcd) snapshot() placement {
+	p := e.placement
+	p.shards, p.members = slices.Clone(p.shards), slices.Clone(p.members)
+	return p
+}
+
+func (e *etcd) publish() {
+	e.revision++
+	w, p := e.world, e.snapshot()
+	for _, c := range e.running {
+		if slices.Contains(e.coordinators, c.Name) { // one that has been replaced is the last to hear of it
+			w.Post(&e.Process, &c.Process, func() { c.follow(p) })
+		}
+	}
+	for _, n := range w.Nodes {
+		w.After(max(0, w.staleUntil(n.Host)-w.Now), func() { w.Post(&e.Process, &n.Process, func() { n.follow(p) }) })
+	}
+}
+
+// opened ignores an epoch that is opened after a later one. Its lease is over, so it is never served.
+func (e *etcd) opened(n *Node, shard int, epoch uint64) {
+	if epoch > e.latest[shard] {
+		e.latest[shard], e.openers[shard] = epoch, n.Host
+		if f := e.moves[shard]; f != nil {
+			f.To, e.moves[shard] = e.world.Now, nil
+		}
+		e.world.observer.Opened(n, shard)
+	}
+}

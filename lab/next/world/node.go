@@ -1,0 +1,209 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/lease"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/owner"
+	"rowlock/internal/next/wire"
+	"rowlock/lab/sim/meter"
+)
+
+// A Node is a process that runs an owner, as packages server and node do.
+type Node struct {
+	Process
+	Owner   *owner.Owner
+	Request wire.Request // the one being handled, if any
+
+	incarnation *incarnation // nil until it has joined
+	joining     bool
+	grantee     lease.Grantee
+	unanswered  map[*coordinator]int // requests for its lease
+	askAt       clock.Time           // when it next asks, or 0
+	placement   placement            // as it last heard
+	epochs      []uint64             // by shard: of the state that it has, or 0
+	memory      *held.Memory
+	busyWith    map[int]func() // the shards that are being frozen, copied or opened, and how to finish that at once
+	leaving     map[int]*move
+	arriving    map[int]*move // the move of which it has a copy
+	suspend     func()        // set while that runs
+
+	alarm        clock.Time // when it next works, or 0
+	surveying    bool
+	refusesUntil time.Duration // dials
+	first        *feed
+}
+
+func (w *World) startNode(machine int) {
+	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, leaving: map[int]*move{}, arriving: map[int]*move{}}
+	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
+	n.memory = held.NewMemory(w.Memory)
+	n.Owner = owner.New(owner.Config{
+		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
+		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Between: n.between,
+	})
+	n.Owner.SetLimits(w.Limits)
+	w.Nodes[machine], w.started = n, append(w.started, n)
+	n.After(0, n.check)
+}
+
+// step follows each event.
+func (n *Node) step() {
+	n.world.observer.NodeStepped(n)
+	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
+		n.askAt = due
+		n.After(n.until(due), func() {
+			if n.askAt == due {
+				n.askAt = 0
+				n.ask()
+			}
+		})
+	}
+	n.workAt(&n.alarm, n.Owner.Due(), n.Owner.Work)
+}
+
+// Leased reports whether n runs, and may grant.
+func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.grantee.Until() }
+
+// As in packages placement and node.
+const (
+	checkEvery     = 500 * time.Millisecond
+	mostUnanswered = 4
+)
+
+// check joins the cluster if need be, and learns whether the coordinators have ended the incarnation.
+func (n *Node) check() {
+	n.After(checkEvery, n.check)
+	n.checkOnce()
+}
+
+func (n *Node) checkOnce() {
+	e, was, returns := &n.world.etcd, n.incarnation, n.grantee.Returns()
+	if n.joining {
+		return
+	}
+	n.joining = was == nil && n.world.reaches(n.Host, Etcd)
+	e.request(n, func() func() {
+		in := was
+		if in == nil {
+			in = e.join(n)
+		}
+		in.returns = max(in.returns, returns)
+		ended, p := in.ended, e.snapshot()
+		return func() {
+			switch {
+			case n.incarnation != was:
+			case was == nil:
+				n.incarnation, n.joining = in, false
+				n.follow(p)
+				n.follow(n.placement)
+			case ended:
+				n.world.Logf("%s learns that its incarnation has ended", n.Name)
+				for shard := range n.epochs {
+					n.drop(shard)
+				}
+				n.incarnation = nil
+				n.checkOnce()
+			}
+		}
+	})
+}
+
+// ask asks every coordinator for the node's lease.
+func (n *Node) ask() {
+	w, in := n.world, n.incarnation
+	if in == nil {
+		return
+	}
+	long := n.Owner.WantsLongLease(n.Clock())
+	r := n.grantee.Ask(long, n.Clock())
+	// A real coordinator dials the nodes, so it hears one that has yet to learn of it.
+	names := slices.Clone(n.placement.coordinators)
+	for _, name := range w.etcd.coordinators {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		c := w.etcd.coordinatorAt(name)
+		if c == nil || n.unanswered[c] >= mostUnanswered {
+			continue
+		}
+		n.unanswered[c]++
+		w.Post(&n.Process, &c.Process, func() {
+			c.long[in] = long
+			reply := c.answer(in, r)
+			w.Post(&c.Process, &n.Process, func() {
+				n.unanswered[c]--
+				returns := n.grantee.Returns()
+				n.grantee.Receive(name, reply, n.Clock())
+				if n.grantee.Returns() > returns {
+					n.checkOnce()
+				}
+				n.Owner.SetLease(n.grantee.Until(), n.Clock())
+				n.open()
+			})
+		})
+	}
+	for _, why := range n.grantee.Lapses() {
+		w.Logf("the lease of %s has lapsed: %s", n.Name, why)
+	}
+}
+
+// follow brings the node's shards in line with a placement, unless it has seen a later one.
+func (n *Node) follow(p placement) {
+	if p.revision < n.placement.revision {
+		return
+	}
+	n.placement = p
+	n.grantee.Follow(p.list, p.coordinators, p.setting)
+	var routes []*wire.Route
+	for shard, s := range p.shards {
+		if s.owner != nil {
+			routes = append(routes, &wire.Route{Shard: uint32(shard), Epoch: s.epoch, Addr: s.owner.node.Name})
+		}
+	}
+	n.Owner.SetRoutes(routes)
+	for shard, s := range p.shards {
+		meter.End() // a real node takes a step for each shard
+		switch {
+		case s.epoch <= n.epochs[shard] || n.busyWith[shard] != nil:
+		case s.owner != n.incarnation:
+			n.drop(shard)
+		default:
+			if !s.inherit && n.epochs[shard] != 0 {
+				n.drop(shard)
+			}
+			n.grantee.Claim(shard, s.epoch, s.inherit)
+		}
+	}
+}
+
+// open starts to serve the shards that the lease has come to cover.
+func (n *Node) open() {
+	for shard, s := range n.placement.shards {
+		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) && n.busyWith[shard] == nil {
+			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
+			n.inSlices(shard, func() { must(0, n.Owner.Open(shard, s.epoch, s.inherit, n.Clock())) }, func() {
+				delete(n.arriving, shard)
+				n.epochs[shard] = s.epoch
+				n.world.etcd.opened(n, shard, s.epoch)
+			})
+		}
+	}
+}
+
+func (n *Node) drop(shard int) {
+	if finish := n.busyWith[shard]; finish != nil {
+		finish()
+	}
+	delete(n.leaving, shard)
+	delete(n.arriving, shard)
+	n.Owner.Drop(shard, n.Clock())
+	n.grantee.Forget(shard)
+	n.epochs[shard] = 0
+}
