@@ -1,0 +1,109 @@
+package held
+
+import (
+	"cmp"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+type failer interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+func must(t failer, ok bool, format string, args ...any) {
+	if !ok {
+		t.Helper()
+		t.Fatalf(format, args...)
+	}
+}
+
+// checkTree returns the records of a tree, in order.
+func checkTree(t failer, n *node) []*record {
+	if n == nil {
+		return nil
+	}
+	all := slices.Concat(checkTree(t, n.left), []*record{n.record}, checkTree(t, n.right))
+	reach := n.record.span.Hi
+	for i, r := range all {
+		must(t, i == 0 || all[i-1].before(r), "a tree is out of order")
+		must(t, r.serial <= n.record.serial, "a tree is no heap")
+		must(t, n.sole == nil || n.sole == r.holding, "a subtree has another holding than its sole one")
+		reach = hull(only(reach), r.span).Hi
+	}
+	must(t, *n.reach == reach, "a subtree reaches %v, and says %v", reach, *n.reach)
+	return all
+}
+
+func checkHolding(t failer, h *Holding) {
+	must(t, slices.IsSortedFunc(h.records, func(a, b *record) int { return cmp.Compare(a.call, b.call) }), "records are not by call")
+	inTrees, recorded := 0, 0
+	for place := range h.trees {
+		for _, root := range h.trees[place] {
+			inTrees += len(checkTree(t, root))
+		}
+	}
+	must(t, inTrees == len(h.records)+len(h.coarse)+h.dead, "%d records are in trees, with %d dead", inTrees, h.dead)
+	h.each(allModes, func(r *record) bool {
+		must(t, r.held() && r.holding == h && r.table == h.Table, "a listed record is not held")
+		recorded += r.keys.len()
+		return true
+	})
+	must(t, recorded == int(h.tally.recorded), "%d keys are recorded, and %d counted", recorded, h.tally.recorded)
+	n := describe(h)
+	for _, mode := range keyspace.Modes {
+		must(t, h.tally.entriesIn(mode) == n.entriesIn()[mode], "the tally %+v is not that of %v", h.tally, n.items)
+	}
+	must(t, h.tally.weight() == n.weight(), "the weight is %d, and counted as %d", n.weight(), h.tally.weight())
+}
+
+// checkStore checks all that must hold between steps. charged is what its user has been charged for.
+func checkStore(t failer, s *Store, branches []*Branch, charged int64) {
+	bytes, cells := charged+tableBytes*int64(len(s.tables)), 0
+	note := func(r *record) bool {
+		if bytes += int64(r.bytes); r.place == hashed {
+			cells += r.keys.len()
+		}
+		return true
+	}
+	for _, b := range branches {
+		entries, weight := 0, int64(0)
+		for _, h := range b.Holdings() {
+			checkHolding(t, h)
+			h.each(allModes, note)
+			entries, weight = entries+h.Entries(), weight+h.tally.weight()
+		}
+		must(t, entries == b.entries && weight == b.Weight() && (weight == 0) == (entries == 0), "a branch has %d entries and weighs %d", entries, weight)
+		bytes += branchBytes + holdingBytes*int64(len(b.Holdings()))
+	}
+	for _, r := range slices.Concat(s.dead...) {
+		must(t, !r.held(), "a buried record is held")
+		note(r)
+	}
+	must(t, bytes == s.Bytes() && bytes == s.config.Memory.Used(), "%d bytes are in use, and %d charged", bytes, s.Bytes())
+	for _, table := range s.tables {
+		for _, root := range slices.Concat(table.trees[ranged][:], table.trees[run][:]) {
+			checkTree(t, root)
+		}
+	}
+	for _, g := range slices.Compact(slices.Clone(s.points.cells.segments)) {
+		for _, c := range g.cells {
+			if c.who&crowdBit != 0 {
+				cells -= len(s.points.crowds.at(c.who &^ crowdBit).members)
+			} else if c.who != 0 {
+				cells--
+			}
+		}
+	}
+	must(t, cells == 0, "the hash table lacks %d keys", cells)
+}
+
+func newTestStore(memory int64, limits Limits) *Store {
+	return NewStore(Config{Memory: NewMemory(memory), Limits: func(keyspace.Table) Limits { return limits }})
+}
+
+func finishWork(s *Store) {
+	for s.Work() {
+	}
+}
