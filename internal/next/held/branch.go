@@ -34,6 +34,7 @@ type Holding struct {
 	dead    int // the records in trees that it no longer holds
 	log     int // one more than its position in Table.logs, or 0
 	tally   tally
+	version uint64 // rises by one with each record that is added, and with each loss but that of the latest records
 	floor   uint64 // the calls below it have nothing left to absorb
 	imaged  bool   // an Image may be reading its records, so neither they nor it are used again
 }

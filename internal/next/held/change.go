@@ -156,6 +156,7 @@ func (s *Store) apply(h *Holding, c *Change, now clock.Time) (changed bool) {
 
 func (s *Store) add(h *Holding, c *Change, now clock.Time) {
 	var has []possession
+	counted := h.tally.keys
 	if c.form != Keys {
 		h.tally.addRanges(c.mode, c.form, 1)
 		h.tally.absorbed += c.weight
@@ -173,7 +174,8 @@ func (s *Store) add(h *Holding, c *Change, now clock.Time) {
 		}
 	}
 	r := s.newRecord(h, c, now)
-	r.doubled = has != nil
+	r.doubled, r.version, r.counted = has != nil, h.version, counted
+	h.version++
 	h.list(r)
 }
 

@@ -82,6 +82,14 @@ func split(r *record, goes func(i int, k keyspace.Key) bool) (l loss, any bool) 
 
 // losses lists what c takes from h.
 func (c *cut) losses(h *Holding) (losses []loss) {
+	if len(c.cover)+len(c.keys) == 0 {
+		from, to := h.calls(c.first, c.last)
+		losses = make([]loss, to-from)
+		for i, r := range h.records[from:to] {
+			losses[i].record = r
+		}
+		return losses
+	}
 	c.candidates(h, func(r *record) {
 		if c.takes(r, r.span) {
 			losses = append(losses, loss{record: r})
@@ -92,20 +100,9 @@ func (c *cut) losses(h *Holding) (losses []loss) {
 	return losses
 }
 
-// candidates visits, once each, the records of which c may take something.
+// candidates visits, once each, the records that the keys or the cover of c may take something from.
 func (c *cut) candidates(h *Holding, visit func(*record)) {
-	switch {
-	case len(c.cover) > 0:
-		all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()
-		for place := range h.trees {
-			h.trees[place].meet(&all, modes, nil, func(r *record) bool {
-				if _, found := r.keys.firstIn(all.Range); r.call >= c.first && (found || r.form != Keys) {
-					visit(r)
-				}
-				return true
-			})
-		}
-	case len(c.keys) > 0:
+	if len(c.keys) > 0 {
 		seen := map[*record]bool{}
 		h.meetKeys(c.keys, allModes, func(r *record, _ int) step {
 			if c.first <= r.call && r.call <= c.last && !seen[r] {
@@ -114,17 +111,22 @@ func (c *cut) candidates(h *Holding, visit func(*record)) {
 			}
 			return next
 		})
-	default:
-		from, to := h.calls(c.first, c.last)
-		for _, r := range h.records[from:to] {
-			visit(r)
-		}
+		return
+	}
+	all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()
+	for place := range h.trees {
+		h.trees[place].meet(&all, modes, nil, func(r *record) bool {
+			if _, found := r.keys.firstIn(all.Range); r.call >= c.first && (found || r.form != Keys) {
+				visit(r)
+			}
+			return true
+		})
 	}
 }
 
 // tallyAfter returns the tally of h without what c takes. The weight that coarsened ranges stand for stays.
 func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
-	t := h.tally
+	t, first := h.tally, h.latest(losses)
 	for _, l := range losses {
 		r, n := l.record, len(l.gone)
 		if n == 0 {
@@ -134,7 +136,7 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 		case r.form != Keys:
 			t.addRanges(r.mode, r.form, -1)
 			t.absorbed -= r.absorbed
-		case !r.doubled:
+		case !r.doubled || first != nil:
 			t.addKeys(r.mode, -n)
 		default:
 			t.recorded -= int32(n)
@@ -145,7 +147,28 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 			s.uncountDoubles(&t, r, l.gone, c)
 		}
 	}
+	if first != nil {
+		for _, mode := range keyspace.Modes {
+			t.count(mode, int(first.counted[mode.Index()]-t.keys[mode.Index()]))
+		}
+	}
 	return t
+}
+
+// latest returns the first of the records in losses, if they go whole and are all that has happened to h since it came.
+func (h *Holding) latest(losses []loss) (first *record) {
+	for _, l := range losses {
+		if len(l.rest) > 0 {
+			return nil
+		}
+		if first == nil || l.record.version < first.version {
+			first = l.record
+		}
+	}
+	if first == nil || h.version-first.version != uint64(len(losses)) {
+		return nil
+	}
+	return first
 }
 
 // uncountDoubles counts each of the keys in the strongest mode that c leaves of it. Of a key's records, only the leading one does so.
@@ -198,6 +221,11 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 
 // remove carries out losses that have been counted.
 func (s *Store) remove(h *Holding, losses []loss) {
+	if first := h.latest(losses); first != nil {
+		h.version = first.version
+	} else if len(losses) > 0 {
+		h.version++
+	}
 	dead := make([]*record, 0, len(losses))
 	first, last := uint64(math.MaxUint64), uint64(0)
 	for _, l := range losses {

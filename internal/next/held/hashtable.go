@@ -1,5 +1,10 @@
 package held
 
+import (
+	"math/bits"
+	"sync"
+)
+
 // A hashTable maps hashes to numbers, and has no pointers but to its segments. It is an extendible hash table:
 // the top bits choose a segment, which splits when it is full. So no step moves more than maxCells.
 type hashTable struct {
@@ -24,8 +29,15 @@ const minCells, maxCells = 64, 4096
 
 func newHashTable() hashTable { return hashTable{segments: []*segment{newSegment(minCells, 0)}} }
 
+// spareSegments has empty ones of each size, for all shards. A settlement of small calls makes a table grow and shrink again and again.
+var spareSegments [16]sync.Pool
+
 func newSegment(cells int, depth uint8) *segment {
-	g := &segment{cells: make([]cell, cells), least: cells / 8, most: cells / 2, depth: depth}
+	g, ok := spareSegments[bits.Len(uint(cells))].Get().(*segment)
+	if !ok {
+		g = &segment{cells: make([]cell, cells)}
+	}
+	g.used, g.least, g.most, g.depth = 0, cells/8, cells/2, depth
 	if depth == 0 { // a sparse table mispredicts fewer branches, and short transactions must not make it swing
 		g.least, g.most = cells/64, cells/4
 	}
@@ -130,6 +142,7 @@ func (t *hashTable) install(g *segment, hash uint64) {
 	}
 }
 
+// refill moves the cells of a segment that has been replaced.
 func (t *hashTable) refill(from *segment) {
 	for _, c := range from.cells {
 		if c.who != 0 {
@@ -138,4 +151,6 @@ func (t *hashTable) refill(from *segment) {
 			g.used++
 		}
 	}
+	clear(from.cells)
+	spareSegments[bits.Len(uint(len(from.cells)))].Put(from)
 }

@@ -28,6 +28,9 @@ type HeldRange struct {
 // Entries returns what h retains: one for a key, and two for a range.
 func (h *Holding) Entries() int { return h.tally.entries() }
 
+// Retained is Entries as a client is told them: in a sharded table, only the keys.
+func (h *Holding) Retained() int { return h.tally.retained(h.Table.ID) }
+
 // Coarsened reports whether h has a coarsened range.
 func (h *Holding) Coarsened() bool { return len(h.coarse) > 0 }
 

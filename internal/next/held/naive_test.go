@@ -199,14 +199,15 @@ func (n naive) grant(a *Ask, asked []item, table keyspace.Table, l Limits) (afte
 	if table.IsSharded() {
 		return exact, exact.entries() == n.entries(), nil
 	}
-	if absorbed := exact.clone(); asked[0].form == Explicit && n.fits(table, l) && !n.has(isCoarsened) {
+	lent := n.has(func(i item) bool { return i.form == Explicit && i.call >= a.Floor })
+	if absorbed := exact.clone(); asked[0].form == Explicit && (n.fits(table, l) || !lent) && !n.has(isCoarsened) {
 		if absorbed.absorb(asked[0]); absorbed.fits(table, l) {
 			return exact, true, nil
 		}
 	}
 	c = n.coarsen(exact, table, l)
 	after = exact.withCover(c)
-	return after, after.fits(table, l) || len(c) == 0 && after.entries() == n.entries(), c
+	return after, after.fits(table, l) || len(c) == 0 && !lent && after.entries() == n.entries(), c
 }
 
 // sorted returns items in an order that follows from them alone.

@@ -12,7 +12,8 @@ import (
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
 type outline struct {
 	spans []keyspace.Range
-	most  int // ranges
+	words []uint64 // single keys, which sort far faster so
+	most  int      // ranges
 	mode  keyspace.Mode
 }
 
@@ -30,8 +31,13 @@ func (o *outline) addKeys(keys *keyList) {
 		o.add(keyspace.Range{Lo: keys.at(0), Hi: keys.at(n - 1)})
 		return
 	}
-	for i := range n {
-		o.add(only(keys.at(i)))
+	o.words = append(o.words, keys.words...)
+	for _, k := range keys.keys {
+		if w, whole := k.Word(); whole {
+			o.words = append(o.words, w)
+		} else {
+			o.add(only(k))
+		}
 	}
 }
 
@@ -41,7 +47,7 @@ func (o *outline) addHolding(h *Holding) {
 		return
 	}
 	if o.most > 1 {
-		o.spans = slices.Grow(o.spans, h.tally.entriesIn(o.mode)) // to grow by steps takes several times as long
+		o.words = slices.Grow(o.words, h.tally.entriesIn(o.mode)+maxRecordKeys) // to grow by steps takes several times as long
 	}
 	h.each(setOf(o.mode), func(r *record) bool {
 		if r.form == Keys {
@@ -67,10 +73,10 @@ func (o *outline) addClaims(claims []Claim) {
 
 // close joins the spans into as many ranges as there may be.
 func (o *outline) close(h *Holding) []keyspace.Range {
-	if len(o.spans) <= 1 {
+	slices.SortFunc(o.spans, byLo)
+	if o.spans = mergeSpans(o.spans, clusters(sortWords(o.words), len(o.spans))); len(o.spans) <= 1 {
 		return o.spans
 	}
-	slices.SortFunc(o.spans, byLo)
 	spans := o.spans[:1]
 	for _, r := range o.spans[1:] {
 		if last := &spans[len(spans)-1]; last.Hi.Less(r.Lo) {
@@ -85,6 +91,19 @@ func (o *outline) close(h *Holding) []keyspace.Range {
 		ranges, from = append(ranges, hull(spans[from], spans[g])), g+1
 	}
 	return ranges
+}
+
+// mergeSpans takes two ascending lists.
+func mergeSpans(a, b []keyspace.Range) []keyspace.Range {
+	i, j := len(a)-1, len(b)-1
+	for b = append(b, a...); i >= 0; {
+		if j >= 0 && a[i].Lo.Less(b[j].Lo) {
+			b[i+j+1], j = b[j], j-1
+		} else {
+			b[i+j+1], i = a[i], i-1
+		}
+	}
+	return b
 }
 
 // A gap lies between spans[after] and the next span.

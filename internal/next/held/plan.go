@@ -1,6 +1,11 @@
 package held
 
-import "rowlock/internal/core/keyspace"
+import (
+	"math"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
 
 // A Form says what a Claim is made of.
 type Form uint8
@@ -42,6 +47,7 @@ type Plan struct {
 	Need     []Claim
 	Coarsens bool
 	Entries  int // after the grant
+	Retained int // likewise: see Holding.Retained
 
 	adds   []Claim // to be recorded
 	folded []Claim // of the ask, and not absorbed so far
@@ -53,7 +59,7 @@ type Plan struct {
 
 // Plan works out what a would need now. It changes nothing, and uses the space of p again. It checks a.
 func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
-	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries = Fits, 0, false, nil, h.tally.entries()
+	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained = Fits, 0, false, nil, h.Entries(), h.Retained()
 	p.Need, p.keys, p.tally = emptied(p.Need), emptied(p.keys), h.tally
 	if !a.valid(h.Table.ID) {
 		p.Status = Invalid
@@ -77,7 +83,7 @@ func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
 	if p.Status != Fits {
 		return
 	}
-	p.Entries, p.Coarsens = p.tally.entries(), len(p.cover) > 0
+	p.Entries, p.Retained, p.Coarsens = p.tally.entries(), p.tally.retained(h.Table.ID), len(p.cover) > 0
 	p.Need = p.cover.appendNeed(append(p.Need, p.adds...), h)
 	if len(p.adds) > 0 || p.Entries > had { // a call that only shrinks its holding is never refused
 		var bytes int64
@@ -118,9 +124,9 @@ func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
 		s.coarsen(h, a, p, limits)
 		fits = p.fits(table, limits)
 	}
-	grows := p.tally.entries() > had || len(p.cover)+len(p.folded) > 0
+	// Past a limit that has been lowered, what adds no entry is granted. But it must not keep a lent range from absorbing its keys.
 	switch {
-	case grows && !fits:
+	case !fits && (p.tally.entries() > had || len(p.cover)+len(p.folded) > 0 || !table.IsSharded() && h.hasOpenRange(a.floor())):
 		p.Status, p.Limit = OverLimit, limits.exact()
 		if !table.IsSharded() && len(p.folded) == 0 && p.tally.counted(table) <= p.Limit {
 			p.Limit = limits.Budget // a budget of 1 has no room for a range in each writing mode
@@ -137,12 +143,21 @@ func (p *Plan) fits(table keyspace.Table, l Limits) bool {
 // fitsOnceAbsorbed lends an explicit range the two endpoints that the bound keeps for a coarsened one, until it has absorbed its keys.
 // Otherwise a transaction at its limit could not take the range that ErrLimit advises.
 func (s *Store) fitsOnceAbsorbed(h *Holding, a *Ask, p *Plan, limits Limits) bool {
-	if len(p.folded) > 0 || len(p.adds) != 1 || p.adds[0].Form != Explicit || h.Table.ID.IsSharded() || h.Coarsened() || !h.tally.fits(h.Table.ID, limits) {
+	if len(p.folded) > 0 || len(p.adds) != 1 || p.adds[0].Form != Explicit || h.Table.ID.IsSharded() || h.Coarsened() {
 		return false
+	}
+	if !h.tally.fits(h.Table.ID, limits) && h.hasOpenRange(a.floor()) {
+		return false // they may be lent already
 	}
 	add := &p.adds[0]
 	c := absorbingCut(add.Mode, add.Range, a.Savepoint)
 	after := s.tallyAfter(h, &c, c.losses(h))
 	after.addRanges(add.Mode, Explicit, 1)
 	return after.fits(h.Table.ID, limits)
+}
+
+// hasOpenRange reports whether h has an explicit range that has yet to absorb anything.
+func (h *Holding) hasOpenRange(floor uint64) bool {
+	from, to := h.calls(floor, math.MaxUint64)
+	return slices.ContainsFunc(h.records[from:to], func(r *record) bool { return r.form == Explicit })
 }

@@ -30,6 +30,10 @@ type record struct {
 	keys      keyList
 	absorbed  int64 // the weight that an explicit range stands for
 
+	// Its holding's version and count of keys before it came. They spare a rollback from looking up each key that it has upgraded.
+	version uint64
+	counted [keyspace.NumModes]int32
+
 	serial uint64 // unique and random, so it also balances the trees
 	own    node   // in its holding's tree
 }
@@ -186,7 +190,8 @@ func (s *Store) replace(r *record, keys []keyspace.Key, absorbed int64) {
 	h.kill(r)
 	s.Refund(s.free(r))
 	r = s.newRecord(h, &c, since)
-	h.records[at], r.doubled = r, doubled
+	h.records[at], r.doubled, r.version = r, doubled, h.version
+	h.version += 2 // its count is lost, so it is not among the latest
 }
 
 func (h *Holding) kill(r *record) {

@@ -63,7 +63,7 @@ func (s *Store) Conflicts(h *Holding, need []Claim, yield func(in *Claim, l Lock
 			if !t.readLogs(h, c, yield) {
 				return
 			}
-		case len(c.Keys) > 64+8*len(t.logs) && t.noneBetween(h, c):
+		case len(c.Keys) >= s.sizes.run*(1+len(t.logs)/8) && t.noneBetween(h, c):
 		case !s.probe(h, c, yield):
 			return
 		}
@@ -96,10 +96,10 @@ func (t *Table) readLogs(h *Holding, c *Claim, yield func(*Claim, Lock) bool) bo
 }
 
 // noneBetween reports whether no hashed key can be in the way of c. For a large call that is cheaper than to look up each.
-// A holding with many records is not searched, since that could cost more.
+// It gives up before it has cost more.
 func (t *Table) noneBetween(h *Holding, c *Claim) bool {
 	between, modes := boundsOf(c.Keys), against[c.Mode]
-	looks := len(c.Keys) / 4
+	looks := 2 + len(c.Keys)/4
 	return t.logsIn(h, between, modes, func(o *Holding) bool {
 		return o.trees[hashed].meet(&Claim{Form: Explicit, Range: between}, modes, nil, func(r *record) bool {
 			_, found := r.keys.firstIn(between)
@@ -182,7 +182,7 @@ func (h *Holding) meetKeys(keys []keyspace.Key, modes modeSet, visit func(r *rec
 		}
 		return true
 	})
-	if !more || !h.trees[hashed].overlap(&c, modes, 1) {
+	if !more || h.trees[hashed] == (trees{}) || len(keys) >= h.store.sizes.run && !h.trees[hashed].overlap(&c, modes, 1) {
 		return more
 	}
 	for i, k := range keys {

@@ -7,6 +7,7 @@ type tally struct {
 	keys     [keyspace.NumModes]int32 // the exact ones, each once, in its strongest mode
 	ranges   [keyspace.NumModes]int32
 	coarse   int32 // those of the ranges that are coarsened
+	all      int32 // entries
 	recorded int32 // the keys again, once for each of their records
 	absorbed int64 // the weight that explicit ranges stand for
 	folded   int64 // and coarsened ones
@@ -19,7 +20,7 @@ func sum(counts *[keyspace.NumModes]int32) (n int) {
 	return n
 }
 
-func (t *tally) entries() int { return sum(&t.keys) + 2*sum(&t.ranges) }
+func (t *tally) entries() int { return int(t.all) }
 
 func (t *tally) entriesIn(mode keyspace.Mode) int {
 	return int(t.keys[mode.Index()]) + 2*int(t.ranges[mode.Index()])
@@ -54,26 +55,39 @@ func (t *tally) weight() int64 {
 	return int64(t.entries()) - 2*int64(t.coarse) + t.absorbed + t.folded
 }
 
+func (t *tally) count(mode keyspace.Mode, keys int) {
+	t.keys[mode.Index()] += int32(keys)
+	t.all += int32(keys)
+}
+
+// retained leaves out a sharded table's ranges. Each is in every shard, so its client cannot add them up as it does keys.
+func (t *tally) retained(table keyspace.Table) int {
+	if table.IsSharded() {
+		return sum(&t.keys)
+	}
+	return t.entries()
+}
+
 // move counts a key whose strongest mode changes. Either may be zero, for none.
 func (t *tally) move(from, to keyspace.Mode) {
 	if from != 0 {
-		t.keys[from.Index()]--
+		t.count(from, -1)
 	}
 	if to != 0 {
-		t.keys[to.Index()]++
+		t.count(to, 1)
 	}
 }
 
 // addKeys counts records of n keys that the holding does not have in any mode.
 func (t *tally) addKeys(mode keyspace.Mode, n int) {
-	t.keys[mode.Index()] += int32(n)
+	t.count(mode, n)
 	t.recorded += int32(n)
 }
 
 // countOnce corrects addKeys for a key that the holding has already, in the mode had, unless that is zero.
 func (t *tally) countOnce(mode, had keyspace.Mode) {
 	if had != 0 {
-		t.keys[mode.Index()]--
+		t.count(mode, -1)
 		t.move(had, stronger(had, mode))
 	}
 }
@@ -81,6 +95,7 @@ func (t *tally) countOnce(mode, had keyspace.Mode) {
 // addRanges counts n ranges. It may be negative.
 func (t *tally) addRanges(mode keyspace.Mode, form Form, n int) {
 	t.ranges[mode.Index()] += int32(n)
+	t.all += 2 * int32(n)
 	if form == Coarsened {
 		t.coarse += int32(n)
 	}
