@@ -148,7 +148,7 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		s.wakeAll(&h.awaiting)
 		s.noteLoss(h)
 	}
-	res.Holding, res.Entries = h.held, h.held.Entries()
+	res.Holding, res.Entries = h.held, h.held.Retained()
 	return w
 }
 
@@ -170,7 +170,7 @@ func (s *Shard) laterFrame(b *Branch, r *Request, res *Result) *Wait {
 		return nil
 	}
 	w.delist()
-	w.place, w.serial, res.Entries = arriving, s.nextSerial(), h.held.Entries()
+	w.place, w.serial, res.Entries = arriving, s.nextSerial(), h.held.Retained()
 	return w
 }
 
@@ -219,7 +219,7 @@ func (s *Shard) try(w *Wait, res *Result) {
 		}
 	case wire.Manner_PEEK:
 		if s.planFor(w, res) {
-			res.Outcome, res.Entries = Granted, s.plan.Entries
+			res.Outcome, res.Entries = Granted, s.plan.Retained
 		}
 	}
 }
@@ -325,7 +325,7 @@ func (s *Shard) grant(w *Wait, res *Result) {
 		h.takePermit()
 	}
 	s.store.Grant(h.held, &w.ask, p, s.now)
-	res.Outcome, res.Entries, res.Coarsened = Granted, h.held.Entries(), p.Coarsens
+	res.Outcome, res.Entries, res.Coarsened = Granted, h.held.Retained(), p.Coarsens
 	if len(p.Need) == 0 {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 // look grants a waiting call, fails it, or parks it again.
 func (s *Shard) look(w *Wait) {
 	h := w.holding
-	res := Result{Holding: h.held, Entries: h.held.Entries()}
+	res := Result{Holding: h.held, Entries: h.held.Retained()}
 	ends := true
 	if w.Manner == wire.Manner_AWAIT {
 		ends = s.lookForLong(w)

@@ -35,7 +35,7 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 			s.locks.Undo(h, r.Call, r.LastCall, keys, s.now)
 		}
 		if h.Table.ID.IsSharded() { // changed or not: this may be a repeat
-			retained = append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Entries())})
+			retained = append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Retained())})
 		}
 	}
 	reply := s.newAnswer(r.Id, wire.Status_OK)
