@@ -21,7 +21,8 @@ const (
 	overdue                            // all later calls
 	reservedRange
 	wanted     // all that a wait needs, reserved or not
-	confinable // the same, if a range that came to block it would take a reservation away
+	sealable   // the same, unless it is sealed: a range in a writing mode that came to block it would change its reservation
+	confinable // the same, if any range could
 
 	reservedKeys = inTurn | ahead | overdue
 	everyRole    = 0x0101010101010101

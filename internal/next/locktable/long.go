@@ -127,6 +127,15 @@ func (t *timers) Pop() any {
 	return w
 }
 
+// nextLook returns when w, which has just been parked on o, is to be looked at though nothing has woken it, or 0.
+// A replacement that keeps gaps leaves open those that others hold, so any release in the table can change it.
+func (s *Shard) nextLook(w *Wait, o *obstacle) clock.Time {
+	if o.turning == 0 && hasForm(w.need, held.Coarsened) && s.config.Held.Limits(w.holding.table.id).KeepGaps {
+		return s.now.Add(wire.LongAfter)
+	}
+	return o.turning
+}
+
 // setTimer has w looked at again at the given time, or with 0 not at all. A companion leaves that to its leader.
 func (s *Shard) setTimer(w *Wait, ends clock.Time) {
 	if w.timer > 0 {

@@ -43,7 +43,7 @@ func (s *Shard) SetProgress(b *Branch, p wire.Progress, call uint64, now clock.T
 	if p < wire.Progress_RUNNING || p > wire.Progress_STUCK_DEEP {
 		p = wire.Progress_RUNNING
 	}
-	was, wasSlow := b.said, b.slow()
+	wasSlow := b.slow()
 	s.now, b.said, b.stuckCall, b.wantedAt = now, p, call, 0
 	s.noteOtherCall(b, call)
 	if b.holdsSince == 0 {
@@ -51,7 +51,7 @@ func (s *Shard) SetProgress(b *Branch, p wire.Progress, call uint64, now clock.T
 	}
 	s.restartTimer(b)
 	s.noteActivity(b)
-	if b.slow() != wasSlow || was == wire.Progress_YIELDING {
+	if b.slow() != wasSlow {
 		s.noteSlowness(b)
 	}
 	s.remindWanted(b)

@@ -91,7 +91,7 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	if !w.leadsAt(queuedAt) {
 		s.handOn(w, tailOf)
 	}
-	s.setTimer(w, o.turning)
+	s.setTimer(w, s.nextLook(w, o))
 	s.show(w, w.activity())
 }
 
@@ -143,8 +143,10 @@ func (w *Wait) leadOrAccompany(h *holding) {
 	w.link.leave()
 	at := h.parked.last()
 	for steps := 0; steps < 8 && at.of != nil; at, steps = at.prev, steps+1 {
+		v := at.of
+		alike := v.place == leader && v.key == w.key && v.mode == w.mode && v.cause == w.cause
 		// An upgrade is no companion, for its own transaction could be what stops the other.
-		if v := at.of; v.place == leader && v.key == w.key && v.mode == w.mode && v.ranksBefore(w) && !w.holding.blocksKey(w.key, w.mode) {
+		if alike && v.ranksBefore(w) && !w.holding.blocksKey(w.key, w.mode) {
 			w.place = companion
 			w.join(&v.companions)
 			v.companions.take(&w.companions)

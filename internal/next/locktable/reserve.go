@@ -90,10 +90,7 @@ func (w *Wait) unindex() {
 
 // reindex makes the index show what w wants, and what its scope, its band and its stops let it reserve.
 func (w *Wait) reindex() {
-	x, wants := &w.holding.table.index, wanted|confinable
-	if w.scope.final() || w.place == inTail {
-		wants = wanted
-	}
+	x, wants := &w.holding.table.index, w.wants()
 	for i := range w.entries {
 		e := &w.entries[i]
 		if e.kind == reservedSpan {
@@ -131,7 +128,7 @@ func (s *Shard) reserve(w *Wait) {
 	w.reindex()
 	s.wakeAll(&w.followers)
 	x := &w.holding.table.index
-	for i := 0; i < len(w.entries) && x.has(confinable); i++ {
+	for i := 0; i < len(w.entries) && x.has(sealable); i++ {
 		e := &w.entries[i]
 		isRange := e.class&reservedRange != 0
 		// The range that seals w has confined the others already, but for the holders that pass it.
