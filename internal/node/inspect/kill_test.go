@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -17,8 +16,6 @@ import (
 
 	"rowlock"
 	"rowlock/internal/clock"
-	"rowlock/internal/core/keyspace"
-	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -154,45 +151,6 @@ type squatter struct {
 	trusted    atomic.Int64 // the end of the last lease that it was given
 }
 
-func (q *squatter) squat(ctx context.Context, addr string, lock *wire.Request) {
-	socket, err := net.Dial("tcp", addr)
-	if err != nil {
-		return
-	}
-	conn, err := transport.Client(ctx, socket, nil)
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	send := func(r *wire.Request) {
-		r.Sent = int64(clock.Now())
-		conn.Queue(r)
-		conn.Flush()
-	}
-	q.generation++
-	send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: q.token, Generation: q.generation, LeaseNs: int64(time.Hour)}})
-	if lock != nil {
-		send(lock)
-	}
-	for ctx.Err() == nil {
-		message, err := conn.Read()
-		var reply wire.Reply
-		if err != nil || reply.UnmarshalVT(message) != nil || reply.Kind == wire.Kind_REFUSED {
-			return
-		}
-		q.trusted.Store(max(q.trusted.Load(), reply.Echo+reply.LeaseNs))
-		switch reply.Kind {
-		case wire.Kind_ANSWER:
-			close(q.holds)
-		case wire.Kind_KILL:
-			q.told.Store(true)
-		case wire.Kind_WELCOME, wire.Kind_RENEWED:
-			time.Sleep(20 * time.Millisecond)
-			send(&wire.Request{Op: wire.Op_RENEW})
-		}
-	}
-}
-
 func killDisobedient(s *scene) {
 	owner, err := s.Owner(s.Context(), s.addr, "4")
 	s.must(err)
@@ -200,10 +158,7 @@ func killDisobedient(s *scene) {
 	q := &squatter{token: make([]byte, wire.TokenLen), holds: make(chan struct{})}
 	rand.Read(q.token)
 	go func() {
-		q.squat(s.Context(), addr, &wire.Request{
-			Op: wire.Op_LOCK, Txn: 1, Id: 1, Table: 4, Shard: uint32(owner.Shard), Epoch: owner.Epoch,
-			Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, ints(1)),
-		})
+		q.squat(s.Context(), addr, &owner)
 		for ; s.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
 			q.squat(s.Context(), addr, nil)
 		}

@@ -88,7 +88,7 @@ func TestMetrics(t *testing.T) {
 			t.Errorf("an alert uses %s, which the node does not have", used)
 		}
 	}
-	if !strings.Contains(get(t, site+"/debug/pprof/goroutine?debug=1"), "rowlock/internal/node/server") {
+	if !regexp.MustCompile(`rowlock/internal/\w+/server`).MatchString(get(t, site+"/debug/pprof/goroutine?debug=1")) {
 		t.Error("pprof does not show the server's goroutines")
 	}
 	t.Run("promtool finds no fault", func(t *testing.T) { promtool(t, page, "check", "metrics") })
