@@ -12,12 +12,13 @@ import (
 	"rowlock/internal/next/wire"
 )
 
-// A holder is a branch that has been in the way of a reported wait.
+// A holder is a branch that is in the way of a reported wait, or is at either end of a pin.
 type holder struct {
 	branch    *locktable.Branch // nil once it is leaving
 	id        deadlock.TxnID
 	holds     list.List[hold]
-	pins      list.List[pin]
+	pins      list.List[pin]        // those that lead to it
+	waiting   list.List[pin]        // those of its waits, whose needs depend on what it holds
 	recalls   map[uint64]clock.Time // by call
 	inLeaving list.Link[holder]
 }
@@ -57,7 +58,7 @@ func (r *Reporter) holderOf(b *locktable.Branch) *holder {
 
 // tidy forgets a holder of which there is nothing left to know.
 func (r *Reporter) tidy(h *holder) {
-	if h.branch != nil && h.holds.Len() == 0 && h.pins.Len() == 0 && h.recalls == nil && len(r.gains) == 0 {
+	if r.holders[h.branch] == h && h.holds.Len() == 0 && h.pins.Len()+h.waiting.Len() == 0 && h.recalls == nil && len(r.gains) == 0 {
 		delete(r.holders, h.branch)
 	}
 }
@@ -66,6 +67,9 @@ func (r *Reporter) tidy(h *holder) {
 func (r *Reporter) Gained(h *held.Holding, need []held.Claim) {
 	if len(r.claims) == 0 || r.claims[h.Table.ID] == nil {
 		return
+	}
+	if gainer := r.holders[locktable.BranchOf(h)]; gainer != nil && r.checks.Len() > 0 {
+		defer r.testPins(&gainer.waiting)
 	}
 	for _, got := range need {
 		if got.Form != held.Keys {
@@ -174,6 +178,7 @@ func (r *Reporter) Lost(b *locktable.Branch) {
 		r.Released(b)
 	default:
 		r.testPins(&h.pins)
+		r.testPins(&h.waiting)
 		if h.holds.Len() <= maxTested {
 			for edge := range h.holds.All {
 				r.testHold(edge)

@@ -24,14 +24,14 @@ type check struct {
 	inChecks list.Link[check]
 }
 
-// A pin is one hop. It is in the lists of its wait and its holder for as long as it has stood, and has neither otherwise.
+// A pin is one hop. It is in the lists of its wait and both branches for as long as it has stood, and has none of them otherwise.
 type pin struct {
-	standing         wire.Finding_Standing
-	wait             *wait
-	holder           *holder
-	part             uint64
-	at               clock.Time
-	inWait, inHolder list.Link[pin]
+	standing                   wire.Finding_Standing
+	wait                       *wait
+	waiter, holder             *holder
+	part                       uint64
+	at                         clock.Time
+	inWait, inWaiter, inHolder list.Link[pin]
 }
 
 // Obey carries out an order, and returns the answer if there is one. Its caller must have the node's lease.
@@ -90,8 +90,9 @@ func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
 		return met
 	}
 	h := r.holderOf(b)
-	*p = pin{wait: w, holder: h, part: hop.Part, at: now}
+	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, at: now}
 	w.pins.Push(p, &p.inWait)
+	p.waiter.waiting.Push(p, &p.inWaiter)
 	h.pins.Push(p, &p.inHolder)
 	if p.standing, met = p.look(); p.standing == wire.Finding_LAPSED {
 		r.breakPin(p, p.standing)
@@ -177,6 +178,8 @@ func (r *Reporter) testPin(p *pin) {
 func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
 	p.wait.pins.Remove(&p.inWait)
 	p.holder.pins.Remove(&p.inHolder)
+	p.waiter.waiting.Remove(&p.inWaiter)
+	r.tidy(p.waiter)
 	r.tidy(p.holder)
 	*p = pin{standing: standing}
 }

@@ -73,7 +73,6 @@ func (r *Reporter) WaitChanged(lw *locktable.Wait) {
 	case w.reported == nil:
 		r.lookBy(w, w.reportAt())
 	default:
-		r.testPins(&w.pins)
 		r.lookBy(w, w.Began)
 	}
 }
