@@ -49,9 +49,7 @@ func BenchmarkWaitsASecond(b *testing.B) {
 // queue has so many holders of keys elsewhere wait for key 0.
 func (r *rig) queue(n int) {
 	for range n {
-		t := r.begin()
-		t.holds = true
-		r.lock(t, 0, write(0))
+		r.lock(r.begin(), 0, write(0))
 	}
 }
 

@@ -101,7 +101,7 @@ func newRandomRun(t *testing.T, seed int) *randomRun {
 
 func (r *randomRun) begin() *txn {
 	t := r.rig.begin()
-	t.priority, t.weight = int64(r.IntN(8)/7), int64(r.IntN(3))
+	t.priority, t.weight, t.holds = int64(r.IntN(8)/7), int64(r.IntN(3)), r.IntN(2) == 0
 	return t
 }
 

@@ -134,8 +134,9 @@ func (r *rig) reconnect(l *link) {
 	r.connect(l)
 }
 
+// begin returns a transaction that says that it holds locks elsewhere, so that no gate keeps it out.
 func (r *rig) begin() *txn {
-	t := &txn{id: deadlock.TxnID{Client: 1, Seq: uint64(len(r.txns))}}
+	t := &txn{id: deadlock.TxnID{Client: 1, Seq: uint64(len(r.txns))}, holds: true}
 	r.txns = append(r.txns, t)
 	return t
 }
