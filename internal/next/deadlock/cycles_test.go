@@ -161,9 +161,10 @@ func TestACycleThroughTheOrderOfAQueueHasNoVictim(t *testing.T) {
 	sharer, writer, later := r.begin(), r.begin(), r.begin()
 	r.lock(sharer, 0, share(1))
 	r.lock(later, 1, write(2))
-	r.lock(writer, 0, write(1))
-	for r.lock(later, 0, share(1)) { // it may pass the writer a few times
-		r.undo(later, later.call, later.call)
+	r.lock(writer, 0, share(1))
+	r.lock(writer, 0, write(1)) // a holder would pass anything but an upgrade
+	if r.lock(later, 0, share(1)) {
+		t.Fatal("a sharer has passed the writer at once")
 	}
 	r.lock(sharer, 1, write(2))
 	r.run(soon)

@@ -12,6 +12,7 @@
 //
 //  1. The edges that have been admitted form no cycle. A new one is admitted unless they lead from its head to its tail.
 //     That is sought from both ends in turn, so it costs twice the smaller side, and finds a short cycle.
+//     Each vertex has a level, and no admitted edge leads down. So only those between the two ends are searched.
 //  2. A transaction that holds what it waits for, as in an upgrade, does not wait for itself.
 //  3. To act on a cycle is to set some of its edges aside. They come back as new ones, so a cycle that has survived is found again.
 //

@@ -20,13 +20,14 @@ func (d direction) reverse() direction { return 1 - d }
 
 // A vertex is a transaction, a wait or a claim.
 type vertex struct {
-	name  name // of a wait or a claim
-	uses  int  // edges, and trials whose victim it is
+	level float64  // no admitted edge leads to a lower one
+	visit [2]int32 // its place in each side of the latest search, if the visit there is its own
 	edges [2]list.List[edge]
-	visit [2]int // its place in each side of the latest search, if the visit there is its own
+	name  name    // of a wait or a claim
+	txn   *vertex // a transaction's is itself, and a wait's is its transaction, if that is known
+	uses  int     // edges, and trials whose victim it is
 
-	// A transaction's are itself and its id. A wait's is its transaction, if that is known.
-	txn     *vertex
+	// The rest are a transaction's.
 	id      deadlock.TxnID
 	spared  *trial
 	overdue bool // rule 8: it has been spared, and has not withdrawn its waits
@@ -39,10 +40,10 @@ type name struct {
 
 // An edge is in the lists of its two ends if it is admitted, and otherwise in one list aside, until it is gone.
 type edge struct {
-	kind   wire.Edge_Kind
-	source *source    // nil once it is gone
 	ends   [2]*vertex // where it leads in each direction
 	links  [2]list.Link[edge]
+	kind   wire.Edge_Kind
+	source *source // nil once it is gone
 	aside  *list.List[edge]
 	rank   *rank // WAITS
 }
