@@ -91,6 +91,10 @@ func (h *Holder) nextPick(c *Call) (peek bool) {
 	default:
 		return false
 	}
+	return h.beginRound(c, peek)
+}
+
+func (h *Holder) beginRound(c *Call, peek bool) (peeks bool) {
 	c.unreserve()
 	c.planRound(len(h.routes), peek)
 	h.placeParts(c)

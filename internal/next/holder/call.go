@@ -187,6 +187,7 @@ func (h *Holder) fail(c *Call, err error) {
 	c.txn.forgetTableLocks(c.first, c.first)
 	c.state, c.since, c.Err, c.Picked = failing, h.now, err, nil
 	c.txn.others.push(&c.place, c) // only now may a floor pass it
+	h.leaveRecount(c)
 	h.report(c.txn)
 	h.step(c)
 }

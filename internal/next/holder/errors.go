@@ -40,13 +40,17 @@ func refusal(table keyspace.Table, r *wire.Reply) error {
 		if r.Status == wire.Status_OVER_MEMORY {
 			return fmt.Errorf("%w: the owner of table %s is short of lock memory; lock a range or fewer keys, or try again later", ErrLimit, table)
 		}
-		advice := "lock a shared range instead of shared keys, or raise the table's exact limit"
-		if table.IsSharded() {
-			advice = "use a whole table, where keys can be coarsened and ranges locked, or raise the table's exact limit"
-		} else if r.Entries == 1 {
-			advice = "lock a shared range instead of shared keys and keep to one writing mode, or raise the table's budget"
-		}
-		return fmt.Errorf("%w: a transaction may retain %d exact keys in table %s; %s", ErrLimit, r.Entries, table, advice)
+		return overLimit(table, int(r.Entries))
 	}
 	return fmt.Errorf("%w: %s", ErrInvalid, r.Text)
+}
+
+func overLimit(table keyspace.Table, limit int) error {
+	advice := "lock a shared range instead of shared keys, or raise the table's exact limit"
+	if table.IsSharded() {
+		advice = "use a whole table, where keys can be coarsened and ranges locked, or raise the table's exact limit"
+	} else if limit == 1 {
+		advice = "lock a shared range instead of shared keys and keep to one writing mode, or raise the table's budget"
+	}
+	return fmt.Errorf("%w: a transaction may retain %d exact keys in table %s; %s", ErrLimit, limit, table, advice)
 }

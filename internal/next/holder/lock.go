@@ -15,6 +15,7 @@ type locking struct {
 	refused       *part // the first in order that the latest try did not get
 	coarsened     bool  // a grant has left a range, which it cannot give back
 	awaited       *part // while it is awaiting
+	miscounted    *ask  // whose guess at a sharded table's sum has been refused
 	queuing
 
 	retreats uint32
@@ -114,7 +115,7 @@ func (h *Holder) stepLock(c *Call) {
 
 // nextRound tries all the parts that c lacks at once. After a refusal it gives back those that come later, and only then waits.
 func (h *Holder) nextRound(c *Call) {
-	if h.recount(c) || c.op == pickOp && h.nextPick(c) {
+	if c.miscounted != nil && !h.recount(c) || c.op == pickOp && h.nextPick(c) {
 		return
 	}
 	next := c.firstIn((*part).isIdle)
@@ -194,7 +195,7 @@ func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 // A transaction's only call cannot be, unless it has left a range.
 func (h *Holder) castShadows(c *Call) {
 	t := c.txn
-	if c.count[idle] == 0 || c.op != lockOp || t.lockCalls == 1 && !c.coarsened {
+	if c.count[idle] == 0 || c.op != lockOp || c.miscounted != nil || t.lockCalls == 1 && !c.coarsened {
 		return
 	}
 	if h.now.Sub(c.since) < wire.LongAfter {
@@ -202,7 +203,7 @@ func (h *Holder) castShadows(c *Call) {
 		return
 	}
 	for i := range c.parts {
-		if p := &c.parts[i]; p.state == idle && p.ask.count != miscounted {
+		if p := &c.parts[i]; p.state == idle {
 			h.ask(c, p, wire.Manner_SHADOW)
 		}
 	}

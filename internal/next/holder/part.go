@@ -148,7 +148,7 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 	}
 	switch {
 	case reply.Status == wire.Status_OK && was == peeking:
-		p.peeked(reply)
+		c.peeked(p, reply)
 	case reply.Status == wire.Status_OK:
 		c.set(p, held)
 		c.granted(p, reply)
@@ -158,7 +158,7 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 		if c.refused == nil || p.before(c.refused) {
 			c.refused = p
 		}
-	case !p.ask.wantsRecount(reply):
+	case !c.miscount(p.ask, reply):
 		h.fail(c, refusal(p.ask.table, reply))
 	}
 }

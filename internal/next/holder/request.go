@@ -66,7 +66,7 @@ func (h *Holder) sendUndo(c *Call, br *branch, u undo) {
 	}
 	q := h.request(br, wire.Op_UNDO)
 	q.undo = u
-	br.txn.reserve(u.table, u.reserved)
+	br.txn.addWithdrawing(u.table, u.reserved)
 	h.sendFor(c, q)
 }
 
@@ -130,7 +130,7 @@ func (h *Holder) forget(q *request) {
 	if q.part != nil {
 		q.part.request = nil
 	}
-	br.txn.reserve(q.undo.table, -q.undo.reserved)
+	br.txn.addWithdrawing(q.undo.table, -q.undo.reserved)
 	q.inCall.leave()
 	if q.inBranch.leave(); br.unsent.len == 0 {
 		br.inLine.leave()

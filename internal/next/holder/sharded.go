@@ -10,17 +10,18 @@ import (
 // A sharded table's exact limit holds for the sum over its shards, which only the client knows. So every part carries a bound on
 // that sum: what the transaction retains, and all that its open calls may yet be granted. The latest call thus vouches for the earlier ones.
 //
-// At first the bound is a guess, which takes each of the call's keys for a new one. Only if that is refused does the call
-// PEEK for how many are, and try once more.
+// The bound is a guess, which takes each key of each call for a new one. Only if that is refused is the true sum worth finding: see recount.go.
 //
 // LockTable leaves a range in every shard, and counts as one range. The limit has room for one beside it,
 // and each further one, such as an upgrade, takes two entries.
 
 // A tally is what a transaction has of one sharded table.
 type tally struct {
-	entries  int // as its owners last said
-	reserved int // the keys of parts that may yet be granted
-	locks    []tableLock
+	entries     int // as its owners last said
+	reserved    int // the keys of parts that may yet be granted
+	withdrawing int // and of those that may be before their UNDO arrives
+	locks       []tableLock
+	recount
 }
 
 // A tableLock is a LockTable that is open or has succeeded.
@@ -29,7 +30,10 @@ type tableLock struct {
 	mode keyspace.Mode
 }
 
-func (y *tally) most() int { return y.entries + y.reserved + 2*max(len(y.locks)-1, 0) }
+// beside is what counts apart from the keys that are held or asked for.
+func (y *tally) beside() int { return y.withdrawing + 2*max(len(y.locks)-1, 0) }
+
+func (y *tally) most() int { return y.entries + y.reserved + y.beside() }
 
 // retained is a branch's share of a tally's entries.
 type retained struct {
@@ -56,21 +60,10 @@ func (br *branch) retain(y *tally, entries int) {
 // A sum is what an ask knows of its tally.
 type sum struct {
 	tally *tally
-	count count
-	keys  int // the ask's own
-	added int // how many of those a PEEK has found new
-	total int // what its owners check against the limit; 0 if it adds nothing
+	keys  int  // the ask's own
+	total int  // what its owners check against the limit; 0 if it adds nothing
+	exact bool // that is no guess
 }
-
-// How far the total of an ask has come: each leads to the next.
-type count uint8
-
-const (
-	guessed count = iota
-	miscounted
-	counting
-	counted
-)
 
 // reserve adds the keys of p to its tally, or with a sign of -1 takes them off. Once it is held, its owner has counted them.
 func (p *part) reserve(sign int) {
@@ -85,9 +78,9 @@ func (c *Call) unreserve() {
 	}
 }
 
-func (t *Txn) reserve(table keyspace.Table, keys int) {
+func (t *Txn) addWithdrawing(table keyspace.Table, keys int) {
 	if keys != 0 {
-		t.tallies[table].reserved += keys
+		t.tallies[table].withdrawing += keys
 	}
 }
 
@@ -123,7 +116,7 @@ func (t *Txn) tallyOf(table keyspace.Table) *tally {
 
 func (c *Call) admitTableLock(a *ask) {
 	y, floor := a.tally, c.txn.locking.oldest().first
-	a.count, a.total = counted, 0
+	a.exact, a.total = true, 0
 	if slices.ContainsFunc(y.locks, func(l tableLock) bool { return l.call < floor && l.mode.Covers(a.mode) }) {
 		return
 	}
@@ -137,47 +130,4 @@ func (t *Txn) forgetTableLocks(first, last uint64) {
 	for _, y := range t.tallies {
 		y.locks = slices.DeleteFunc(y.locks, func(l tableLock) bool { return first <= l.call && l.call <= last })
 	}
-}
-
-// wantsRecount reports whether a refusal may be only that of a guess, and if so notes it.
-func (a *ask) wantsRecount(reply *wire.Reply) bool {
-	if a.tally == nil || a.count > miscounted || reply.Status != wire.Status_OVER_LIMIT || reply.Text != "" {
-		return false
-	}
-	a.count = miscounted
-	return true
-}
-
-// recount takes the asks whose guess was refused one step further, and reports whether c now waits for answers.
-func (h *Holder) recount(c *Call) bool {
-	for i := range c.asks {
-		switch a := &c.asks[i]; a.count {
-		case miscounted:
-			if h.giveBackHeld(c, func(p *part) bool { return p.ask == a }); c.requests.len == 0 {
-				h.peek(c, a)
-			}
-		case counting:
-			// Later calls have counted this one in full, so it has to vouch only for what there was before the PEEK.
-			if a.count, a.total = counted, a.total-a.keys+a.added; a.added <= 0 {
-				a.total = 0
-			}
-		}
-	}
-	return c.busy()
-}
-
-func (h *Holder) peek(c *Call, a *ask) {
-	a.count, a.total = counting, min(a.total, a.tally.most())
-	for i := range c.parts {
-		if p := &c.parts[i]; p.ask == a {
-			h.ask(c, p, wire.Manner_PEEK)
-		}
-	}
-}
-
-func (p *part) peeked(reply *wire.Reply) {
-	if a := p.ask; a.count == counting {
-		a.added += int(reply.Entries) - p.branch.shareOf(a.tally).entries
-	}
-	p.picked = append(p.picked[:0], reply.Picked...)
 }
