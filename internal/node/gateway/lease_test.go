@@ -17,7 +17,6 @@ import (
 	"rowlock"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
-	"rowlock/lab/suite"
 )
 
 // renew returns the instant that one KeepAlive lets the caller trust its locks until.
@@ -29,6 +28,13 @@ func renew(t testing.TB, locks pb.LocksClient, txn string) time.Time {
 		t.Fatal(renewal.Ended)
 	}
 	return sent.Add(time.Duration(renewal.TrustMs) * time.Millisecond)
+}
+
+// lockAndTrust returns the instant that the grant lets the caller trust its locks until.
+func lockAndTrust(t testing.TB, locks pb.LocksClient, txn string, table uint64, key int64) time.Time {
+	t.Helper()
+	sent := time.Now()
+	return sent.Add(time.Duration(must(locks.Lock(soon(t), exclusive(txn, table, key)))(t).TrustMs) * time.Millisecond)
 }
 
 func TestALiveCallerKeepsItsLocksAndASilentOneLosesThem(t *testing.T) {
@@ -131,12 +137,6 @@ func TestAVictimThatDoesNotAcknowledgeInHTTP1KeepsItsLocksForASecondAtMostIfItKe
 	tellVictim(t, way{http1: true}, true, true)
 }
 
-// The node gets the same bytes from this caller as from the second of those above, so no node can pass both tests.
-func TestAVictimThatDoesNotAcknowledgeInHTTP1HearsInTimeThoughItsAnswersStall(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	stallVictim(t, way{http1: true}, false)
-}
-
 func stallVictim(t *testing.T, w way, requestsToo bool) {
 	var stalled atomic.Bool
 	due := func(stalls bool) func(time.Time) time.Time {
@@ -156,12 +156,10 @@ func stallVictim(t *testing.T, w way, requestsToo bool) {
 	awaitWaiter(t, table)
 
 	closed := time.Now()
-	renew(t, locks, txn)
+	trusted := renew(t, locks, txn)
 	stalled.Store(true)
 	time.AfterFunc(100*time.Millisecond, func() { _, _ = locks.KeepAlive(t.Context(), &pb.KeepAliveRequest{Txns: []string{txn}}) })
-	if took := rival(t, winner, table, 1)().Sub(closed); took < 1400*time.Millisecond {
-		t.Errorf("the winner had the key after %v, and the victim had not been told", took)
-	}
+	wantKeptUntold(t, closed, trusted, rival(t, winner, table, 1)())
 	stalled.Store(false)
 	wantCode(t, <-outcome, connect.CodeAborted)
 	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
@@ -178,14 +176,12 @@ func TestAVictimThatHasSentNoKeepAliveKeepsItsLocksUntilItKnows(t *testing.T) {
 		return opened
 	}))
 	table, txn, winner := newTable(), begin(t, locks, minute), native(t, shared).Begin(rowlock.WithPriority(1))
-	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	trusted := lockAndTrust(t, locks, txn, table, 1)
 	must(winner.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
 	granted, closed := rival(t, winner, table, 1), time.Now()
 	stalled.Store(true)
 	go locks.Lock(t.Context(), exclusive(txn, table, 2))
-	if took := granted().Sub(closed); took < 1400*time.Millisecond {
-		t.Errorf("the winner had the key after %v, and the victim had not been told", took)
-	}
+	wantKeptUntold(t, closed, trusted, granted())
 }
 
 // A short transaction needs no KeepAlive, so to send none does not show that its caller is out of touch.
