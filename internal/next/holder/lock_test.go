@@ -1,0 +1,174 @@
+package holder
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/deadlock"
+	"rowlock/internal/next/wire"
+)
+
+var conflict = wire.Status_CONFLICT
+
+func TestASpanningCallGivesBackLaterPartsBeforeItWaits(t *testing.T) {
+	r := newRig(t)
+	c := r.lock(r.begin(), 2, 0, 1)
+	tries := r.want("try 0", "try 1", "try 2")
+	r.grant(tries[0], tries[2])
+	r.answer(tries[1], &wire.Reply{Status: conflict})
+	r.confirm(r.want("undo 2")...)
+	wait := r.want("wait 1")[0]
+	if !wait.Holder || !wait.EmptyHanded {
+		t.Errorf("a call that has only its own parts must pass gates, and not go first: %v", wait)
+	}
+	r.grant(wait)
+	r.grant(r.want("wait 2")...)
+	r.wantOutcome(c, nil)
+}
+
+func TestAPartThatWouldCoarsenGoesLast(t *testing.T) {
+	r := newRig(t)
+	c := r.lock(r.begin(), 0, 1)
+	tries := r.want("try 0", "try 1")
+	r.answer(tries[0], &wire.Reply{Status: wire.Status_WOULD_COARSEN})
+	r.answer(tries[1], &wire.Reply{Status: conflict})
+	r.grant(r.want("wait 1")...)
+	last := r.want("wait 0")[0]
+	if last.ExactOnly {
+		t.Error("the last part may not coarsen")
+	}
+	r.grant(last)
+	r.wantOutcome(c, nil)
+}
+
+func TestARecalledCallGivesBackItsPartsAndCastsShadows(t *testing.T) {
+	r := newRig(t)
+	txn := r.holding(3)
+	c := r.lock(txn, 0, 1)
+	tries := r.want("try 0", "try 1")
+	r.grant(tries[0])
+	r.answer(tries[1], &wire.Reply{Status: conflict})
+	wait := r.want("wait 1")[0]
+	r.reply(&wire.Reply{Kind: wire.Kind_RECALL, Txn: txn.Seq, Call: wait.Call})
+	r.confirm(r.want("undo 0")...)
+	r.pass(wire.LongAfter, true)
+	r.want("shadow 0")
+	r.grant(wait)
+	again := r.want("try 0")[0]
+	if again.Retreats != 1 {
+		t.Errorf("a recall has counted as %d retreats", again.Retreats)
+	}
+	r.grant(again)
+	r.wantOutcome(c, nil)
+}
+
+func TestACancelledCallEndsAsItsOwnerDecides(t *testing.T) {
+	for name, test := range map[string]struct {
+		decide func(r *rig, lock, withdrawal *wire.Request)
+		want   error
+	}{
+		"the grant wins":      {func(r *rig, lock, _ *wire.Request) { r.grant(lock) }, nil},
+		"the withdrawal wins": {func(r *rig, _, withdrawal *wire.Request) { r.confirm(withdrawal) }, ErrWithdrawn},
+		"the session ends, and the LOCK is not repeated": {func(r *rig, _, _ *wire.Request) {
+			r.connect()
+			r.confirm(r.want("resume 1")...)
+			r.confirm(r.want("withdraw 1", "undo 1")...)
+		}, ErrWithdrawn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			c := r.lock(r.begin(), 1)
+			r.Withdraw(c, r.clock)
+			sent := r.want("wait 1", "withdraw 1")
+			r.wantOpen(c)
+			test.decide(r, sent[0], sent[1])
+			r.want()
+			r.wantOutcome(c, test.want)
+		})
+	}
+}
+
+func TestAnUndoIsRepeatedAheadOfTheFloorThatPassesIt(t *testing.T) {
+	r := newRig(t)
+	txn := r.begin()
+	first, _ := r.lock(txn, 1), r.lock(txn, 5)
+	r.Abandon(first, r.clock)
+	r.want("wait 1", "running 1", "wait 1", "undo 1")
+	r.connect()
+	r.confirm(r.want("resume 1")...)
+	if lock := r.want("undo 1", "wait 1")[1]; lock.Floor != lock.Call {
+		t.Errorf("call %d has the floor %d", lock.Call, lock.Floor)
+	}
+}
+
+func TestTransactionsThatHaveBegunGetCreditFirstAndTheRestAreRefusedInTheEnd(t *testing.T) {
+	r := newRig(t)
+	begun := r.holding(0)
+	r.credit = r.link.spent
+	r.reply(&wire.Reply{Kind: wire.Kind_PONG})
+	newcomer, _ := r.lock(r.begin(), 1), r.lock(begun, 2)
+	r.want()
+	r.credit++
+	r.reply(&wire.Reply{Kind: wire.Kind_PONG})
+	r.grant(r.want("wait 2")...)
+	r.pass(creditPatience, true)
+	r.wantOutcome(newcomer, ErrUnavailable)
+	r.want()
+}
+
+func TestAStuckHolderYieldsAndItsRetryAwaitsTheKey(t *testing.T) {
+	r := newRig(t)
+	txn := r.holding(0)
+	txn.MayYield = true
+	c := r.lock(txn, 1)
+	key := keyspace.Range{Lo: keyspace.Int(1), Hi: keyspace.Int(1)}
+	wait := deadlock.Wait{Holder: deadlock.TxnID{Client: 7, Seq: 7}, Table: 1, Mode: keyspace.Exclusive, Keys: key}
+	r.answer(r.want("wait 1")[0], &wire.Reply{Kind: wire.Kind_QUEUED, Long: true, Blocker: &wire.Blocker{Wait: wait.Wire()}})
+	said := r.want("yielding 0")[0]
+	r.reply(&wire.Reply{Kind: wire.Kind_WANTED, Txn: txn.Seq, Call: said.Call - 1})
+	r.want() // that was about another call
+	r.reply(&wire.Reply{Kind: wire.Kind_WANTED, Txn: txn.Seq, Call: said.Call})
+	r.confirm(r.want("undo 1", "running 0", "yielded 0")[0])
+	r.wantOutcome(c, ErrYield)
+	if why, _ := errors.AsType[*YieldError](c.Err); why.Stuck != wait || why.Shard != 1 {
+		t.Errorf("it yielded to %v", why)
+	}
+
+	retry := r.begin()
+	retry.Retry(txn)
+	r.lock(retry, 0)
+	r.confirm(r.want("await 1")...)
+	r.want("wait 0")
+}
+
+func TestOnlyAHolderThatMayNotYieldGivesUpOnAnAbsentShard(t *testing.T) {
+	r := newRig(t)
+	stubborn, yielding := r.holding(0), r.holding(0)
+	yielding.MayYield = true
+	r.reply(&wire.Reply{Kind: wire.Kind_LEFT, Shard: 1, Epoch: r.epoch})
+	calls := []*Call{r.lock(stubborn, 1), r.lock(yielding, 1), r.lock(r.begin(), 1)}
+	r.pass(time.Second, true)
+	r.want("stuck 0", "yielding 0")
+	r.wantOpen(calls[0])
+	r.pass(time.Second, true)
+	r.wantOutcome(calls[0], ErrUnavailable)
+	r.wantOpen(calls[1])
+	r.wantOpen(calls[2])
+}
+
+func TestTheCallsOfATransactionThatEndsAreHandedBackInSlices(t *testing.T) {
+	r := newRig(t)
+	txn := r.begin()
+	for range 20 {
+		r.lock(txn, 1)
+	}
+	r.start(txn, (*Call).SetRelease)
+	for before := 0; len(r.finished) < 20; r.Work(r.clock) {
+		if n := len(r.finished) - before; n == 0 || n > r.slice() {
+			t.Fatalf("a step handed back %d calls", n)
+		}
+		before = len(r.finished)
+	}
+}
