@@ -15,17 +15,20 @@ type index struct{ points, spans tree }
 type class uint64
 
 // A role is a byte of ones. The first three are for reservations of exact keys, and say whom those bind.
+// The next two are for reserved ranges.
 const (
-	inTurn  class = 0xff << (8 * iota) // later calls, unless they go first
-	ahead                              // those, and earlier newcomers too
-	overdue                            // all later calls
-	reservedRange
-	wanted     // all that a wait needs, reserved or not
-	sealable   // the same, unless it is sealed: a range in a writing mode that came to block it would change its reservation
-	confinable // the same, if any range could
+	inTurn        class = 0xff << (8 * iota) // later calls, unless they go first
+	ahead                                    // those, and earlier newcomers too
+	overdue                                  // all later calls
+	passableRange                            // one that was asked for, until its call is overdue. It binds as inTurn does
+	firmRange                                // any other. It binds all later calls
+	wanted                                   // all that a wait needs, reserved or not
+	sealable                                 // the same, unless it is sealed: a range in a writing mode that came to block it would change its reservation
+	confinable                               // the same, if any range could
 
-	reservedKeys = inTurn | ahead | overdue
-	everyRole    = 0x0101010101010101
+	reservedKeys  = inTurn | ahead | overdue
+	reservedRange = passableRange | firmRange
+	everyRole     = 0x0101010101010101
 )
 
 func inMode(m keyspace.Mode) class { return everyRole << m.Index() }
@@ -62,17 +65,22 @@ type visitor func(e *entry, at keyspace.Range) step
 
 // meet runs q over c, and reports false if it was told to stop.
 func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
+	q.begin(c)
+	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(x.points.root, c, visit)
+}
+
+func (q *search) begin(c *held.Claim) {
 	q.classes, q.began, q.skipping = q.roles&against(c.Mode), math.MaxInt64, false
 	if q.before != nil {
 		q.began = q.before.Began
 	}
-	switch {
-	case !q.spans(x.spans.root, c, bounds(c), visit):
-		return false
-	case c.Form == held.Keys:
-		return q.keys(x.points.root, c.Keys, visit)
+}
+
+func (q *search) points(e *entry, c *held.Claim, visit visitor) bool {
+	if c.Form == held.Keys {
+		return q.keys(e, c.Keys, visit)
 	}
-	return q.between(x.points.root, c.Range, visit)
+	return q.between(e, c.Range, visit)
 }
 
 func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
@@ -176,6 +184,18 @@ func (q *search) oldestAt(e *entry, k keyspace.Key) *entry {
 		}
 	}
 	return nil
+}
+
+// oldestSpan makes q.before the oldest wait with a span that q selects and that meets c, if there is one.
+func (q *search) oldestSpan(e *entry, c *held.Claim) {
+	for around := bounds(c); q.enters(e) && !e.reach.Less(around.Lo); e = e.right {
+		if q.oldestSpan(e.left, c); around.Hi.Less(e.key) {
+			return
+		}
+		if _, meet := meeting(e.claim, c); meet && q.selects(e) {
+			q.before, q.began = e.wait, e.began
+		}
+	}
 }
 
 // spansOver counts the spans that overlap r, up to most.

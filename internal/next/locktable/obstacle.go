@@ -165,15 +165,18 @@ func (w *Wait) preferLongHolder(o, exact *obstacle) {
 // findRangesAhead narrows o to the awaited ranges that bind w.
 func (w *Wait) findRangesAhead(need []held.Claim, o *obstacle) {
 	x, seen := &w.holding.table.index, 0
-	for i := 0; i < len(need) && x.spans.has(reservedRange) && o.scope.seal != keyspace.Exclusive; i++ {
-		q := search{roles: reservedRange, except: w.Branch, before: w}
+	if !x.spans.has(reservedRange) {
+		return
+	}
+	q := search{roles: w.bindingRanges(need), except: w.Branch, before: w}
+	for i := range need {
 		x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
-			if w.passesRange(e, need) || w.holdsUp(e.wait) {
+			if w.holdsUp(e.wait) {
 				return next
 			}
 			r, coarse := e.claim, e.claim.Form == held.Coarsened || e.wait.scope.coarse
-			heeded, later := w.heeds(coarse), o.entry == nil || o.entry.wait.olderThan(e.wait) // the youngest is likely to go last
-			if heeded && (o.scope.meet(r.Range, r.Mode, coarse) || o.scope.extent == inRange && !o.scope.sealed() && later) || !o.found() {
+			heeded := w.heeds(coarse)
+			if heeded && o.meetRangeAhead(e, coarse) || !o.found() {
 				o.setEntry(&need[i], e, at)
 			}
 			if seen++; seen >= mostSeen && heeded {
@@ -185,6 +188,18 @@ func (w *Wait) findRangesAhead(need []held.Claim, o *obstacle) {
 			return next
 		})
 	}
+}
+
+// meetRangeAhead takes in an awaited range, and reports whether the call is to be parked on that: on its seal if it has one,
+// and otherwise on the youngest, which is likely to go last.
+func (o *obstacle) meetRangeAhead(e *entry, coarse bool) bool {
+	r := e.claim
+	// A queue for a hot range is handed on one by one. The call ahead keeps watch on the holder for both.
+	if o.found() && o.entry == nil && r.Mode == o.scope.seal && r.Range.Overlaps(o.lock.Keys) && e.wait.cause == o.cause {
+		o.scope.seal, o.turning = 0, 0
+	}
+	later := o.entry == nil || o.entry.wait.olderThan(e.wait)
+	return o.scope.meet(r.Range, r.Mode, coarse) || !o.scope.sealed() && later
 }
 
 // findKeysAhead looks for calls whose reservations of keys bind w. Whoever is behind a confined call is confined with it.

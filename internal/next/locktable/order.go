@@ -17,10 +17,13 @@ func (w *Wait) goesFirst(need []held.Claim) bool {
 	return (w.standing == holder || w.overdue()) && !hasForm(need, held.Coarsened)
 }
 
-// passesRange reports whether w goes before the earlier call that has reserved a range. It never passes a replacement,
+// bindingRanges returns the roles of the earlier calls' ranges that w must leave alone. It never passes a replacement,
 // for a settlement that waits holds up far more than w does.
-func (w *Wait) passesRange(e *entry, need []held.Claim) bool {
-	return e.claim.Form == held.Explicit && e.wait.band != overdue && w.goesFirst(need)
+func (w *Wait) bindingRanges(need []held.Claim) class {
+	if w.goesFirst(need) {
+		return firmRange
+	}
+	return reservedRange
 }
 
 // noteUpgrade makes a call that has just come overdue at once, if it waits at a key where its own transaction would stop the same call of another.
@@ -106,31 +109,31 @@ func (s *Shard) noteOtherCall(b *Branch, call uint64) {
 }
 
 // countPasses must come just before w is granted need. It counts that against the oldest call that w passes at each key,
-// and against the oldest range.
+// and against the oldest range or run of keys.
 func (s *Shard) countPasses(w *Wait, need []held.Claim) {
 	if len(need) == 0 {
 		return
 	}
 	s.countPassOutside(w, need)
 	x := &w.holding.table.index
-	if !w.goesFirst(need) || !x.has(inTurn|ahead|reservedRange) {
+	const passable = inTurn | ahead | passableRange
+	if !x.has(passable) || !w.goesFirst(need) {
 		return
 	}
 	grant := s.nextSerial()
-	var oldestSpan *Wait
+	points := search{roles: passable, except: w.Branch, before: w}
+	spans := points
 	for i := range need {
-		q := search{roles: inTurn | ahead | reservedRange, except: w.Branch, before: w}
-		x.meet(&need[i], &q, func(e *entry, _ keyspace.Range) step {
-			if e.kind == point {
-				s.countPass(q.oldestAt(x.points.root, e.key).wait, grant)
-			} else if e.claim.Form != held.Coarsened && !e.wait.overdue() && (oldestSpan == nil || e.wait.olderThan(oldestSpan)) {
-				oldestSpan = e.wait
-			}
+		points.begin(&need[i])
+		points.points(x.points.root, &need[i], func(e *entry, _ keyspace.Range) step {
+			s.countPass(points.oldestAt(x.points.root, e.key).wait, grant)
 			return nextKey
 		})
+		spans.begin(&need[i])
+		spans.oldestSpan(x.spans.root, &need[i])
 	}
-	if oldestSpan != nil {
-		s.countPass(oldestSpan, grant)
+	if spans.before != w {
+		s.countPass(spans.before, grant)
 	}
 }
 

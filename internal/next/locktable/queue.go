@@ -82,11 +82,9 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	stops := w.dueStops(o, changed)
 	s.noteParked(w, o)
 	s.stand(w, o, newCause)
-	if scope, band := w.dueScope(o), w.dueBand(); unindexed || scope != w.scope || band != w.band || stops != w.stops {
+	if scope, band := w.dueScope(o), w.dueBand(); unindexed || newCause || scope != w.scope || band != w.band || stops != w.stops {
 		w.scope, w.band, w.stops = scope, band, stops
 		s.reserve(w)
-	} else if newCause {
-		s.wakeAll(&w.followers)
 	}
 	if !w.leadsAt(queuedAt) {
 		s.handOn(w, tailOf)

@@ -99,8 +99,12 @@ func (w *Wait) reindex() {
 			continue
 		}
 		c := wants & inMode(e.claim.Mode)
-		if e.kind == point && w.scope.covers(e.key) && (w.stops == 0 || w.stops>>i&1 != 0) {
+		switch {
+		case e.kind != point:
+		case w.scope.covers(e.key) && (w.stops == 0 || w.stops>>i&1 != 0):
 			c |= w.band & inMode(w.scope.weaken(e.claim.Mode))
+		case w.scope.sealed() && w.cause.long():
+			c = 0 // nobody need yield for it yet, and a pile behind a settlement stays out of the bystanders' way
 		}
 		x.put(e, c)
 	}
@@ -117,10 +121,13 @@ func (w *Wait) clipSpan(e *entry, whole *held.Claim) class {
 	}
 	part.Mode = w.scope.weaken(part.Mode)
 	*e.claim, e.key = part, part.Range.Lo
-	if part.Form == held.Keys {
+	switch {
+	case part.Form == held.Keys:
 		return w.band & inMode(part.Mode)
+	case part.Form == held.Explicit && w.band != overdue:
+		return passableRange & inMode(part.Mode)
 	}
-	return reservedRange & inMode(part.Mode)
+	return firmRange & inMode(part.Mode)
 }
 
 // reserve must follow when what w may reserve has changed.

@@ -71,6 +71,11 @@ func asHolder(req Request) Request {
 	return req
 }
 
+func asPart(req Request) Request {
+	req.Holder, req.EmptyHanded = true, true
+	return req
+}
+
 func asRange(req Request) Request {
 	req.Shape = wire.Shape_RANGE
 	return req
@@ -94,11 +99,7 @@ func (r *rig) finish(b *Branch) {
 }
 
 // drain does all that is due now.
-func (r *rig) drain() {
-	for due := r.Due(); due != 0 && due <= r.clock; due = r.Due() {
-		r.Work(r.clock)
-	}
-}
+func (r *rig) drain() { r.slices() }
 
 // sleep does all that falls due in the given time, each thing when it does.
 func (r *rig) sleep(d time.Duration) {
@@ -126,3 +127,32 @@ func keysEvery(step, from, to int64) (keys []keyspace.Key) {
 	}
 	return keys
 }
+
+// queueUp has n newcomers wait for key 0, and each for a key of its own: the first for 1, and so on.
+func (r *rig) queueUp(n int) (queue []*Branch) {
+	for i := range n {
+		queue = append(queue, r.open(Waiting, ints(0, 1+i)...))
+	}
+	return queue
+}
+
+// waitMany has one transaction wait with n calls, each for its own key of one holder.
+func (r *rig) waitMany(n int64) (holder, waiter *Branch) {
+	holder, waiter = r.open(Granted, keysEvery(1, 1, n)...), r.Begin()
+	for k := range n {
+		req := asHolder(r.request(keyspace.Exclusive, ints(1+k)...))
+		req.Floor = 1
+		r.want(Waiting, r.Lock(waiter, &req, r.clock))
+	}
+	return holder, waiter
+}
+
+// slices counts the slices that Work takes to do all that is due now.
+func (r *rig) slices() (n int) {
+	for due := r.Due(); due != 0 && due <= r.clock; due, n = r.Due(), n+1 {
+		r.Work(r.clock)
+	}
+	return n
+}
+
+func (r *rig) say(b *Branch, p wire.Progress) { r.SetProgress(b, p, 0, r.clock) }

@@ -309,8 +309,8 @@ func (w *world) checkWait(v *Wait) {
 		return
 	}
 	for _, l := range holders {
-		b := BranchOf(l.Holding)
-		if _, blocking := b.Blocking(); !blocking || b.yields(&l) && !b.Data.(*txn).wanted {
+		b, waitsForARange := BranchOf(l.Holding), v.scope.sealed() && v.cause.long() && !v.scope.span.Covers(l.Keys)
+		if _, blocking := b.Blocking(); !waitsForARange && len(holders) < mostSeen && (!blocking || b.yields(&l) && !b.Data.(*txn).wanted) {
 			w.Fatalf("%s does not know that %s waits for it", b.Label, name(v))
 		}
 	}

@@ -127,7 +127,8 @@ func (s *Shard) reviewSome(h *holding) {
 		w := h.waits[i%len(h.waits)]
 		i, r.left, r.next = i+1, r.left-1, w.Call+1
 		staysExact := !hasForm(w.need, held.Coarsened) && onlyKeys(w.ask.Claims) && countKeys(w.ask.Claims) <= room
-		if !w.hasEdges() || r.which == restlessWaits && staysExact && w.place != follower && w.place != companion {
+		restless := !staysExact || w.place == follower || w.place == companion || w.place == shadow
+		if !w.hasEdges() || r.which == restlessWaits && !restless {
 			continue
 		}
 		if w.place != shadow {
