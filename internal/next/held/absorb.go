@@ -2,11 +2,16 @@ package held
 
 import "rowlock/internal/core/keyspace"
 
+// A request leaves the rest of absorbing to later ones after so many looks. That takes thousands of overlapping ranges,
+// or far more keys than the default budget, in calls that return together.
+const absorbedAtOnce, mostLooks = 32, 1 << 18
+
 // absorb tidies up after the calls from first to last, which have succeeded. It reports whether h has lost anything.
 func (s *Store) absorb(h *Holding, first, last uint64) (changed bool) {
 	from, to := h.calls(first, last)
 	var ranges []listed
 	var doubles []loss
+	s.looks += to - from
 	for _, r := range h.records[from:to] {
 		if r.form == Explicit {
 			ranges = append(ranges, listed{r, r.serial})
@@ -30,6 +35,7 @@ func (s *Store) redundant(r *record) (l loss, any bool) {
 	}
 	s.keys = r.keys.appendTo(s.keys[:0])
 	has := s.blankPossessions(len(s.keys))
+	s.looks += len(s.keys)
 	r.holding.meetKeys(s.keys, allModes, func(o *record, i int) step {
 		if o.call < r.call && o.mode.Covers(r.mode) {
 			has[i].hold = firmly

@@ -189,6 +189,29 @@ func BenchmarkLongestStep(b *testing.B) {
 			w.fill(txn, x, million, 1000, false)
 			rollBack(w, txn, 1001)
 		}},
+		{"1M upgrades coarsened beside a shared key", Limits{Budget: million + 1}, func(w *stopwatch, txn *Branch) {
+			w.fill(txn, keyspace.Shared, million, 1000, false)
+			w.fill(txn, x, million, 1000, false)
+			w.lock(txn, keyspace.Shared, key(2*million))
+			coarsen(w, txn)
+		}},
+		{"1M exact keys in one call", Limits{Budget: million}, func(w *stopwatch, txn *Branch) {
+			w.lock(w.Begin(), x, key(1))
+			h, _ := w.begin(txn, testTable)
+			for from := 0; from < million; from += 2000 {
+				frame := keysFrom(2*from, 2000, 2)
+				w.time(func() { w.Stage(h, &w.ask, x, frame) })
+			}
+			w.time(func() { w.finish(h) })
+		}},
+		{"4000 overlapping ranges return together", usualLimits, func(w *stopwatch, txn *Branch) {
+			for i := range 4000 {
+				w.lockRange(txn, x, i, i+4000)
+			}
+			txn.Holding(testTable).floor = 0
+			frame := keysFrom(3000, 2000, 1)
+			w.time(func() { w.lock(txn, x, frame...) })
+		}},
 		{"1M keys coarsened keeping gaps", Limits{Budget: million, KeepGaps: true}, func(w *stopwatch, txn *Branch) { w.fill(txn, x, million, 1000, true); coarsen(w, txn) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {

@@ -35,13 +35,18 @@ const (
 // Prepare must come once before an Ask is first planned. It drops what its call has in the table, lets explicit ranges below the floor
 // absorb what they can, and reports whether h has lost a record in either way.
 func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
-	from := h.floor
-	if h.floor = max(from, a.floor()); len(h.records) == 0 {
+	if len(h.records) == 0 {
+		h.floor = a.floor()
 		return false
 	}
 	changed = s.Undo(h, a.Call, a.Call, nil)
-	if from < h.floor {
-		changed = s.make(h, Change{op: opAbsorb, first: from, last: h.floor - 1}, 0) || changed
+	for s.looks = 0; h.floor < a.floor() && s.looks < mostLooks; {
+		first, last := h.floor, a.floor()-1
+		if from, to := h.calls(first, last); to-from > absorbedAtOnce {
+			last = h.records[from+absorbedAtOnce].call
+		}
+		changed = s.make(h, Change{op: opAbsorb, first: first, last: last}, 0) || changed
+		h.floor = last + 1
 	}
 	return changed
 }
@@ -59,7 +64,9 @@ func (s *Store) Undo(h *Holding, first, last uint64, keys []keyspace.Key) (freed
 	if !keyspace.Ascending(keys) {
 		keys = slices.Compact(slices.SortedFunc(slices.Values(keys), keyspace.Key.Compare))
 	}
-	for some := range slices.Chunk(keys, maxRecordKeys) {
+	for len(keys) > 0 {
+		some := s.recordful(keys)
+		keys = keys[len(some):]
 		freed = s.make(h, Change{op: opUndo, first: first, last: last, keys: some}, 0) || freed
 	}
 	return freed

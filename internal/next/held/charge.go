@@ -15,14 +15,15 @@ const (
 	nodeBytes    = int64(unsafe.Sizeof(node{})) + 8
 	claimBytes   = int64(unsafe.Sizeof(Claim{}))
 	keyBytes     = int64(unsafe.Sizeof(keyspace.Key{}))
-	hashedBytes  = 3 * int64(unsafe.Sizeof(cell{})) // in a segment that is a third full, or in a crowd
+	hashedBytes  = 4 * int64(unsafe.Sizeof(cell{})) // in a segment that has just split, or in a crowd
 )
 
 // tailBytes returns what keys keep on the heap beyond their first 8 bytes.
 func tailBytes(keys []keyspace.Key) (n int64) {
 	for i := range keys {
 		if _, whole := keys[i].Word(); !whole {
-			n += int64(max(keys[i].Len()-7, 1)+15) &^ 15
+			tail := max(keys[i].Len()-7, 1)
+			n += int64(tail+tail/128*16+15) &^ 15 // the heap rounds up by as much as an eighth
 		}
 	}
 	return n

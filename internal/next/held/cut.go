@@ -116,94 +116,13 @@ func (c *cut) candidates(h *Holding, visit func(*record)) {
 	all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()
 	for place := range h.trees {
 		h.trees[place].meet(&all, modes, nil, func(r *record) bool {
+			h.store.looks++
 			if _, found := r.keys.firstIn(all.Range); r.call >= c.first && (found || r.form != Keys) {
 				visit(r)
 			}
 			return true
 		})
 	}
-}
-
-// tallyAfter returns the tally of h without what c takes. The weight that coarsened ranges stand for stays.
-func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
-	t, first := h.tally, h.latest(losses)
-	for _, l := range losses {
-		r, n := l.record, len(l.gone)
-		if n == 0 {
-			n = r.keys.len()
-		}
-		switch {
-		case r.form != Keys:
-			t.addRanges(r.mode, r.form, -1)
-			t.absorbed -= r.absorbed
-		case !r.doubled || first != nil:
-			t.addKeys(r.mode, -n)
-		default:
-			t.recorded -= int32(n)
-			if l.gone == nil {
-				s.keys = r.keys.appendTo(s.keys[:0])
-				l.gone = s.keys
-			}
-			s.uncountDoubles(&t, r, l.gone, c)
-		}
-	}
-	if first != nil {
-		for _, mode := range keyspace.Modes {
-			t.count(mode, int(first.counted[mode.Index()]-t.keys[mode.Index()]))
-		}
-	}
-	return t
-}
-
-// latest returns the first of the records in losses, if they go whole and are all that has happened to h since it came.
-func (h *Holding) latest(losses []loss) (first *record) {
-	for _, l := range losses {
-		if len(l.rest) > 0 {
-			return nil
-		}
-		if first == nil || l.record.version < first.version {
-			first = l.record
-		}
-	}
-	if first == nil || h.version-first.version != uint64(len(losses)) {
-		return nil
-	}
-	return first
-}
-
-// uncountDoubles counts each of the keys in the strongest mode that c leaves of it. Of a key's records, only the leading one does so.
-func (s *Store) uncountDoubles(t *tally, r *record, keys []keyspace.Key, c *cut) {
-	has := s.blankPossessions(len(keys))
-	r.holding.meetKeys(keys, allModes, func(o *record, i int) step {
-		if o.leads(r) {
-			has[i].hold = firmly
-		}
-		return nextMode
-	})
-	led := make([]keyspace.Key, 0, len(keys))
-	for i, k := range keys {
-		if has[i].hold == loosely {
-			led = append(led, k)
-		}
-	}
-	r.holding.meetKeys(led, allModes, func(o *record, i int) step {
-		if c.takes(o, only(led[i])) {
-			return next
-		}
-		has[i].exact = stronger(has[i].exact, o.mode)
-		return nextMode
-	})
-	for i := range led {
-		t.move(r.mode, has[i].exact)
-	}
-}
-
-// leads orders the records of one key: the strongest first, and then as in a crowd.
-func (r *record) leads(o *record) bool {
-	if r.mode != o.mode {
-		return stronger(r.mode, o.mode) == r.mode
-	}
-	return r.call < o.call || r.call == o.call && r.id < o.id
 }
 
 // cut takes from h what c says, and reports whether that was anything.

@@ -40,6 +40,7 @@ type modelCall struct {
 	ask     Ask
 	asked   []item
 	staged  bool
+	waited  bool
 }
 
 type modelImage struct {
@@ -210,12 +211,12 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 	after := m.checkPlan(x.naive[h.Table.ID], c)
 	if p.Status == Fits && (m.checkConflicts(x, h, after) || pick(m, false, false, false, true)) {
 		must(m.t, m.store.Keep(h, &c.ask) == Fits, "a call cannot wait")
-		x.waiting = append(x.waiting, c)
+		x.waiting, c.waited = append(x.waiting, c), true
 		return false
 	}
 	if p.Status == Fits {
 		m.store.Grant(h, &c.ask, p, 1)
-		if m.isFolded(c) { // it cannot remember its keys, so its weight is only near
+		if c.isFolded() || c.staged && c.waited { // it cannot remember its keys, so its weight is only near
 			after.folded = h.tally.folded
 		}
 		x.naive[h.Table.ID] = after
@@ -224,8 +225,8 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 	return p.Status == Fits
 }
 
-func (m *model) isFolded(c *modelCall) bool {
-	return c.staged && len(c.asked) > 2
+func (c *modelCall) isFolded() bool {
+	return slices.ContainsFunc(c.ask.Claims, func(c Claim) bool { return c.Form == Coarsened })
 }
 
 // checkPlan returns what the call would leave. Where the rules leave a choice of cover, it checks the one that was made.
@@ -233,9 +234,11 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 	p, table := &m.plan, c.holding.Table.ID
 	after, fits, cover := n.grant(&c.ask, c.asked, table, m.limits)
 	exact, weight := n.withExact(&c.ask, c.asked)
-	if folded := slices.ContainsFunc(c.ask.Claims, func(c Claim) bool { return c.Form == Coarsened }); !m.limits.KeepGaps && !folded {
+	if folded := c.isFolded(); !m.limits.KeepGaps && !folded {
 		must(m.t, fits == (p.Status == Fits), "the plan is %v for %v", p.Status, after.items)
-	} else if p.Status == Fits {
+	} else if p.Status != Fits {
+		must(m.t, !fits || m.limits.KeepGaps || c.waited, "a folded call is refused, and would leave %v", after.items)
+	} else {
 		must(m.t, folded || p.Coarsens == (len(cover) > 0), "a plan coarsens into %v, and not like %v", p.cover, cover)
 		after = exact.withCover(p.cover)
 		must(m.t, !p.Coarsens || after.fits(table, m.limits), "%v does not fit", after.items)

@@ -158,6 +158,6 @@ func (s *Store) fitsOnceAbsorbed(h *Holding, a *Ask, p *Plan, limits Limits) boo
 
 // hasOpenRange reports whether h has an explicit range that has yet to absorb anything.
 func (h *Holding) hasOpenRange(floor uint64) bool {
-	from, to := h.calls(floor, math.MaxUint64)
+	from, to := h.calls(min(floor, h.floor), math.MaxUint64)
 	return slices.ContainsFunc(h.records[from:to], func(r *record) bool { return r.form == Explicit })
 }

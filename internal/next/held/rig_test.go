@@ -1,6 +1,9 @@
 package held
 
 import (
+	"bytes"
+	"testing"
+
 	"rowlock/internal/core/keyspace"
 )
 
@@ -11,6 +14,7 @@ type rig struct {
 	claims [1]Claim
 	plan   Plan
 	calls  uint64
+	began  func(*Branch) // may be nil
 }
 
 const (
@@ -22,6 +26,14 @@ const (
 var usualLimits = Limits{Budget: keyspace.DefaultBudget}
 
 func newRig(memory int64, limits Limits) *rig { return &rig{Store: newTestStore(memory, limits)} }
+
+func (r *rig) Begin() *Branch {
+	b := r.Store.Begin()
+	if r.began != nil {
+		r.began(b)
+	}
+	return b
+}
 
 // begin starts a call that follows all earlier ones.
 func (r *rig) begin(b *Branch, table keyspace.Table) (*Holding, Status) {
@@ -87,3 +99,20 @@ func appendKeys(keys []keyspace.Key, from, n, stride int) []keyspace.Key {
 }
 
 func keysFrom(from, n, stride int) []keyspace.Key { return appendKeys(nil, from, n, stride) }
+
+func longKeys(from, n, length int) (keys []keyspace.Key) {
+	for _, k := range keysFrom(from, n, 1) {
+		keys = append(keys, keyspace.Bytes(k.Append(bytes.Repeat([]byte{'k'}, length-8))))
+	}
+	return keys
+}
+
+const (
+	exclusive = keyspace.Exclusive
+	shared    = keyspace.Shared
+)
+
+func expect(t *testing.T, got, want Status) {
+	t.Helper()
+	must(t, got == want, "the status is %d, and not %d", got, want)
+}

@@ -170,7 +170,7 @@ const (
 
 // meetKeys visits the records of h, in some modes, that list one of the ascending keys, with its position.
 func (h *Holding) meetKeys(keys []keyspace.Key, modes modeSet, visit func(r *record, at int) step) bool {
-	if h.tally.recorded == 0 {
+	if h.tally.recorded == 0 || len(keys) == 0 {
 		return true
 	}
 	c := Claim{Keys: keys}

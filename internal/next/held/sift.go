@@ -89,11 +89,13 @@ func (s *Store) possessions(h *Holding, c *Claim, floor uint64, earlier []Claim,
 		}
 		return nextMode
 	})
+	var noted [keyspace.NumModes][coarsely + 1]int // a mode's ranges ascend, so each key is noted once however many lie over it
 	h.trees[ranged].meet(c, covering[c.Mode], nil, func(r *record) bool {
 		hold := r.gives(c.Mode, floor)
 		from, to := within(c.Keys, r.span)
-		if hold != loosely {
-			note(from, to, 0, hold)
+		if done := &noted[r.mode.Index()][hold]; hold != loosely && *done < to {
+			note(max(from, *done), to, 0, hold)
+			*done = to
 		}
 		return hold != coarsely || to-from < len(c.Keys)
 	})

@@ -55,6 +55,7 @@ type Store struct {
 	sizes    sizes
 
 	allowance int         // what is left of this step's slice
+	looks     int         // at records and keys, in order to absorb
 	dead      [][]*record // no longer held, and still indexed
 	unhashed  []*record   // piled runs
 
