@@ -174,6 +174,7 @@ func TestACycleThroughASharedHolderThatJoinedLater(t *testing.T) {
 func TestACycleAfterAHolderCoarsenedOverTheKey(t *testing.T) {
 	p, q, a, b, _, d := scene(t)
 	lock(t, a, q, x, 1)
+	lock(t, b, newTable(), x, 1, 2) // it is weighed as its call begins
 	_, err := d.LockRange(soon(t), p, x, rowlock.Int(100), rowlock.Int(200))
 	wantErr(t, err, nil)
 	first, second := start(t, a, p, x, 5, 150), start(t, b, q, x, 1)
