@@ -139,7 +139,7 @@ func BenchmarkCycles(b *testing.B) {
 				r.run(wire.Patience / 2)
 				counts := r.searchers[0].Counts()
 				b.ReportMetric(float64(len(r.victims)), "victims")
-				b.ReportMetric(float64(counts.Passes), "passes")
+				b.ReportMetric(float64(counts.Cycles), "cycles")
 				b.ReportMetric(float64(counts.Followed), "followed")
 			}
 		})

@@ -353,3 +353,22 @@ func TestAStalledFeedKeepsNothingOfWhatCameAndWent(t *testing.T) {
 		t.Errorf("it has sent %d changes", r.sent)
 	}
 }
+
+func TestABurstOfWaitsThatKeepChangingHidesNoCycle(t *testing.T) {
+	r := newRig(t, setup{shards: 2, slice: 4})
+	txns, burst := r.holders(3), r.begin()
+	for range 50 {
+		r.waitFor(burst, 2)
+	}
+	r.run(time.Second)
+	r.ring(txns[:2])
+	for range 100 { // far more changes than the shard has slices for
+		for _, w := range r.waits(burst) {
+			r.shards[0].reporter.WaitChanged(w)
+		}
+		r.now = r.now.Add(time.Millisecond)
+		r.work()
+		r.carry()
+	}
+	r.wantVictims(txns[1])
+}

@@ -286,6 +286,10 @@ func (r *rig) exchange() (did bool) {
 	for r.work() {
 		did = true
 	}
+	return r.carry() || did
+}
+
+func (r *rig) carry() (did bool) {
 	for _, l := range r.links {
 		if l.stalled {
 			continue

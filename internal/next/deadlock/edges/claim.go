@@ -161,6 +161,6 @@ func (r *Reporter) abandon(c *claim) {
 	for n := c.needs.First(); n != nil; n = c.needs.First() {
 		w := n.wait
 		r.withdraw(w)
-		r.lookBy(w, w.Began)
+		r.lookSoon(w)
 	}
 }

@@ -99,7 +99,7 @@ func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
 		for i := range w.needs { // rule 4
 			r.testHold(r.holds[holdKey{w.needs[i].claim, h}])
 		}
-		r.lookBy(w, w.Began)
+		r.lookSoon(w)
 	}
 	return met
 }

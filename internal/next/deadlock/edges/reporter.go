@@ -1,9 +1,11 @@
 package edges
 
 import (
+	"maps"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/deadlock"
 	"rowlock/internal/next/deadlock/list"
@@ -54,9 +56,9 @@ type Reporter struct {
 	logs  [audiences]list.List[edge]
 	feeds []*Feed
 
-	rested clock.Time // no work is due before this
-	bytes  int64
-	found  []*claim // scratch
+	rested      clock.Time // no work is due before this
+	bytes, peak int64
+	found       []*claim // scratch
 }
 
 // New returns a reporter, which must be told by Follow which shard it observes.
@@ -109,6 +111,16 @@ func (r *Reporter) Work(now clock.Time) {
 	for _, f := range r.feeds {
 		f.announce(now)
 	}
+	if r.peak > 1<<20 && r.bytes < r.peak/64 {
+		r.shrink()
+	}
+}
+
+// shrink gives back the room of a burst that is over. It is no longer charged, and maps would keep it for ever.
+func (r *Reporter) shrink() {
+	r.waits, r.claims = maps.Collect(maps.All(r.waits)), maps.Collect(maps.All(r.claims))
+	r.holders, r.holds = maps.Collect(maps.All(r.holders)), maps.Collect(maps.All(r.holds))
+	r.agenda, r.found, r.peak = fifo.Trim(r.agenda), nil, r.bytes
 }
 
 // Close gives all memory back. Neither r nor its feeds may be used again.
@@ -135,6 +147,7 @@ func (r *Reporter) charge(bytes int64) bool {
 		return false
 	}
 	r.bytes += bytes
+	r.peak = max(r.peak, r.bytes)
 	return true
 }
 

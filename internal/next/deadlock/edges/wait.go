@@ -73,7 +73,7 @@ func (r *Reporter) WaitChanged(lw *locktable.Wait) {
 	case w.reported == nil:
 		r.lookBy(w, w.reportAt())
 	default:
-		r.lookBy(w, w.Began)
+		r.lookSoon(w)
 	}
 }
 
@@ -168,7 +168,7 @@ func (r *Reporter) setAhead(w *wait, to audience) {
 		return
 	}
 	if ahead.reported == nil {
-		r.lookBy(ahead, ahead.Began)
+		r.lookSoon(ahead)
 	}
 	if b := &w.behind; b.id == 0 || b.audience != to || b.ahead != ahead.number {
 		b.ahead = ahead.number
@@ -217,6 +217,9 @@ func pieces(need []held.Claim) []piece {
 	}
 	return cut
 }
+
+// lookSoon puts w behind all that is due already. By its age it would go first, and a burst of waits that keep changing would hide all later ones.
+func (r *Reporter) lookSoon(w *wait) { r.lookBy(w, r.rested) }
 
 // lookBy has w looked at no later than the given time.
 func (r *Reporter) lookBy(w *wait, at clock.Time) {

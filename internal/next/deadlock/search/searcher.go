@@ -14,7 +14,7 @@ const (
 	// defaultSlice takes about a millisecond.
 	defaultSlice = 1 << 15
 	// maxBatch is how many new edges are put in order at once (rule 7).
-	maxBatch = 1 << 14
+	maxBatch = 1 << 17
 	// maxTried is how many hops may be on trial before the search waits for answers.
 	maxTried = 1 << 16
 )
