@@ -103,7 +103,7 @@ func (q *search) skipFrom(k keyspace.Key) {
 func (q *search) skips(e *entry) bool { return q.skipping && !e.key.Less(q.skip) }
 
 func (q *search) enters(e *entry) bool {
-	return e != nil && e.classes&q.classes != 0 && e.oldest <= q.began
+	return e != nil && e.classes&q.classes != 0 && e.oldest <= q.began && (e.sole == nil || e.sole != q.except)
 }
 
 func (q *search) selects(e *entry) bool {

@@ -7,11 +7,13 @@ import (
 )
 
 // An entry is one key or one span of what a wait needs. It is a node of a treap that is ordered by key and then by age.
-// Each node sums up its subtree, so that a search visits no entry of another class, and none that is too young.
+// Each node sums up its subtree, so that a search visits no entry of another class, none that is too young,
+// and not the thousands that its own transaction may have at one key.
 type entry struct {
 	left, right *entry
 	classes     class         // all in the subtree
 	oldest      clock.Time    // likewise
+	sole        *Branch       // the one that has all of the subtree, or nil
 	reach       *keyspace.Key // the highest end of a span in the subtree
 	key         keyspace.Key  // a span's lowest
 	class       class         // 0 while it is in no tree
@@ -128,6 +130,7 @@ func (t *tree) lift(e *entry) {
 
 func (e *entry) sum() (changed bool) {
 	classes, oldest, reach := e.class, e.began, (*keyspace.Key)(nil)
+	sole := e.wait.Branch
 	if e.kind != point {
 		reach = &e.claim.Range.Hi
 	}
@@ -136,12 +139,15 @@ func (e *entry) sum() (changed bool) {
 			continue
 		}
 		classes, oldest = classes|child.classes, min(oldest, child.oldest)
+		if child.sole != sole {
+			sole = nil
+		}
 		if reach != nil && reach.Less(*child.reach) {
 			reach = child.reach
 		}
 	}
-	changed = classes != e.classes || oldest != e.oldest || reach != e.reach
-	e.classes, e.oldest, e.reach = classes, oldest, reach
+	changed = classes != e.classes || oldest != e.oldest || reach != e.reach || sole != e.sole
+	e.classes, e.oldest, e.reach, e.sole = classes, oldest, reach, sole
 	return changed
 }
 
