@@ -128,6 +128,7 @@ func (h *Holder) shut(state routeState, routes ...*route) {
 	var calls []*Call
 	for _, r := range routes {
 		if r.state == open {
+			h.noteDown(r) // an absence that has ended since the last tick is no part of this one
 			r.trusted, r.leased = r.trustedUntil(), r.leasedUntil()
 			for br := range r.branches.all {
 				calls = h.takeBack(br, calls)

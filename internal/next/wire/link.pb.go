@@ -436,7 +436,7 @@ type Request struct {
 	Op    Op                     `protobuf:"varint,1,opt,name=op,proto3,enum=rowlock.next.Op" json:"op,omitempty"`
 	// The client's clock when the request left.
 	Sent int64 `protobuf:"fixed64,2,opt,name=sent,proto3" json:"sent,omitempty"`
-	// The answer has the same id. A repeat in a new session or epoch keeps it.
+	// The answer has the same id. A repeat in a new session or epoch gets another.
 	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The transaction's sequence number. With the id of the session's client it names the transaction.
 	Txn   uint64 `protobuf:"varint,4,opt,name=txn,proto3" json:"txn,omitempty"`
