@@ -25,6 +25,7 @@ type rig struct {
 	testing.TB
 	*Holder
 	clock    clock.Time
+	addr     string
 	link     *Link
 	conn     *script
 	epoch    uint64
@@ -47,8 +48,8 @@ func (r *rig) Ended(*Txn)       {}
 func (r *rig) Finished(c *Call) { r.finished[c] = true }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{TB: t, clock: clock.Time(time.Hour), epoch: 1, credit: 1 << 40, finished: map[*Call]bool{}}
-	r.Holder = New(Config{Seeds: []string{"node"}, Lease: DefaultLease, Slice: 4}, r)
+	r := &rig{TB: t, addr: "node", clock: clock.Time(time.Hour), epoch: 1, credit: 1 << 40, finished: map[*Call]bool{}}
+	r.Holder = New(Config{Seeds: []string{r.addr}, Lease: DefaultLease, Slice: 4}, r)
 	r.Tick(r.clock)
 	r.connect()
 	return r
@@ -60,7 +61,7 @@ func (r *rig) connect() {
 		r.Disconnected(r.link, r.conn, errors.New("broken"), r.clock)
 	}
 	r.conn = new(script)
-	r.link = r.Connected("node", r.conn, 0, r.clock)
+	r.link = r.Connected(r.addr, r.conn, 0, r.clock)
 	r.conn.echo, r.conn.unread = r.conn.unread[0].Sent, r.conn.unread[1:]
 	r.reply(&wire.Reply{Kind: wire.Kind_WELCOME, Cluster: &wire.Cluster{Id: "c", Shards: shards}, Routes: r.served()})
 }

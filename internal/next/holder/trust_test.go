@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -112,4 +113,25 @@ func TestACallFailsIfEveryAnswerIsOlderThanItsTrust(t *testing.T) {
 		}
 	}
 	r.wantOutcome(c, ErrUnavailable)
+}
+
+// A client knows a node by two addresses. A grant is held up on the first connection until the client has been reaped, and has asked
+// again by the other address. That connection breaks, and then the first delivers what it had.
+func TestAGrantFromAFencedConnectionIsNotBelieved(t *testing.T) {
+	r := newRig(t)
+	c := r.lock(r.begin(), 0)
+	lock, firstLink, firstConn := r.want("wait 0")[0], r.link, r.conn
+	r.pass(2*DefaultLease, false)
+
+	r.addr, r.conn = "other", nil
+	r.connect()
+	r.answer(r.want("resume 0")[0], &wire.Reply{Lost: []uint64{lock.Txn}})
+	r.want("wait 0")
+	r.Disconnected(r.link, r.conn, io.EOF, r.clock)
+
+	r.link, r.conn = firstLink, firstConn
+	r.reply(&wire.Reply{Kind: wire.Kind_ROUTES, Routes: r.served()})
+	r.grant(lock)
+	r.pass(TickEvery, true)
+	r.wantOpen(c)
 }

@@ -206,8 +206,7 @@ type openCall struct {
 	tables     []rowlock.Table
 	savepoints int // that came before it
 	returned   chan struct{}
-	line       *line
-	place      int // among the calls of its line
+	inLine
 }
 
 func (c *openCall) hasReturned() bool {
@@ -224,7 +223,7 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 	for _, r := range requests {
 		c.tables = append(c.tables, r.Table)
 	}
-	s.questions.join(c)
+	c.join(s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.calls == nil {
@@ -235,7 +234,7 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 }
 
 func (s *session) closeCall(c *openCall) {
-	defer s.questions.leave(c)
+	defer c.leave(s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.calls, c); len(s.calls) == 0 {

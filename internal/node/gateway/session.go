@@ -33,11 +33,8 @@ type session struct {
 	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
 	holds atomic.Bool
 
-	keptUntil atomic.Int64 // the clock.Time until which it keeps its locks as a victim that does not know: see victim.go
-	knows     atomic.Bool  // that it is a victim
-	heldBack  atomic.Int64 // the clock.Time until which an answer was last held back
-
-	questions questions
+	victim
+	heldBack atomic.Int64 // the clock.Time until which an answer was last held back
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex

@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
@@ -18,6 +19,13 @@ import (
 //  2. On a connection of HTTP/2, it answers a ping that follows the news.
 //  3. Of any other there is no evidence: it sends the same whether or not its answers arrive. One that sends KeepAlives is taken
 //     to know when one is answered with the abort, and one that sends none when its call fails.
+
+// victim is what a session keeps in order to tell its caller of a verdict, and to ask it whether a call still waits.
+type victim struct {
+	questions questions
+	keptUntil atomic.Int64 // the clock.Time until which it keeps its locks as a victim that does not know
+	knows     atomic.Bool  // that it is a victim
+}
 
 // keepAsVictim is for a request from a caller that will show when it knows.
 func (s *session) keepAsVictim() { s.keptUntil.Store(int64(clock.Now().Add(holder.DefaultLease))) }

@@ -12,15 +12,14 @@ import (
 // Nor does any owner ask whether a call still waits. So there is nothing to do where victim.go and waiter.go are called,
 // and those calls go with them.
 
-func (s *session) relayNews(*holder.Txn)      {}
-func (s *session) keepAsVictim()              {}
-func (s *session) tell(context.Context, bool) {}
-func (s *session) told()                      {}
-
 type (
-	questions struct{}
-	line      struct{}
+	victim struct{}
+	inLine struct{}
 )
 
-func (*questions) join(*openCall)  {}
-func (*questions) leave(*openCall) {}
+func (victim) relayNews(*holder.Txn)      {}
+func (victim) keepAsVictim()              {}
+func (victim) tell(context.Context, bool) {}
+func (victim) told()                      {}
+func (inLine) join(*session)              {}
+func (inLine) leave(*session)             {}

@@ -35,6 +35,12 @@ type line struct {
 	asking bool
 }
 
+// inLine is where an open call stands.
+type inLine struct {
+	line  *line
+	place int // among the calls of its line
+}
+
 // lineOf returns the line for a request, or nil. The mutex is held.
 func (all *questions) lineOf(request *callers.Charge) *line {
 	asks := request.ShowsDelivery()
@@ -46,7 +52,8 @@ func (all *questions) lineOf(request *callers.Charge) *line {
 	return nil
 }
 
-func (all *questions) join(c *openCall) {
+func (c *openCall) join(s *session) {
+	all := &s.questions
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if c.line = all.lineOf(c.charge); c.line == nil {
@@ -56,7 +63,8 @@ func (all *questions) join(c *openCall) {
 	c.place, c.line.calls = len(c.line.calls), append(c.line.calls, c)
 }
 
-func (all *questions) leave(c *openCall) {
+func (c *openCall) leave(s *session) {
+	all := &s.questions
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	l, last := c.line, len(c.line.calls)-1
