@@ -11,8 +11,8 @@ import (
 // So every reply carries credit: a window of bytes beyond those that the node has read. The rest wait at their clients.
 //
 // The window follows one figure: how long the link's requests wait at this node before they are read. One that has waited less than
-// the target widens it by its cost, so it doubles in a round trip. One that has waited longer narrows it, so that in a round trip it
-// shrinks by the factor by which the wait is too long.
+// the target widens it by its cost, so it doubles in a round trip. One that has waited longer narrows it by the factor by which the wait
+// is too long, at most twice in one wait. To take off only its cost would not do: a link that uses little of its window would keep the rest.
 //
 //   - A request waits that long only if the node is never idle meanwhile. So credit holds nobody back while there is time to spare.
 //   - The node measures the wait itself. So a slow route is not taken for a queue.
@@ -35,13 +35,19 @@ type credit struct {
 	told         uint64     // in the latest reply
 	toldAt       clock.Time // when the client had last been heard then
 
-	firstLate, lastLate clock.Time // of the present run of late requests
+	narrowed, lateSince clock.Time // the last and the first of the present run of narrowings
 }
 
 // NoteWait says how long the requests that follow have waited at this node before they were read.
 func (ss *Session) NoteWait(waited time.Duration) { ss.waited = waited }
 
-func (c *credit) open(most int) { c.window, c.most = uint64(most), uint64(most) }
+// open starts a link at the least if the node is overloaded: after a break, hundreds come back at once with all that has piled up.
+func (c *credit) open(most int, overloaded bool) {
+	c.window, c.most = uint64(most), uint64(most)
+	if overloaded {
+		c.window = min(c.most, leastWindow)
+	}
+}
 
 // spend takes note of a request, and reports whether the link is overloaded.
 func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overloaded bool) {
@@ -50,14 +56,14 @@ func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overl
 		c.window = min(c.window+cost, c.most)
 		return false
 	}
-	excess := cost - cost*uint64(targetWait)/uint64(waited)
-	c.window = min(max(c.window, excess+leastWindow)-excess, c.most)
-	// A link whose window is one request shows its wait only once in each.
-	if now.Sub(c.lastLate) > overloadedAfter/2+min(waited, overloadedAfter) {
-		c.firstLate = now
+	// A narrower window takes about one wait to show. But the wait of a socket that is never empty just goes on growing, so half must do.
+	if since := now.Sub(c.narrowed); since >= waited/2 {
+		if since > waited+overloadedAfter {
+			c.lateSince = now
+		}
+		c.window, c.narrowed = min(max(c.window*uint64(targetWait)/uint64(waited), leastWindow), c.most), now
 	}
-	c.lastLate = now
-	return now.Sub(c.firstLate) >= overloadedAfter
+	return c.narrowed.Sub(c.lateSince) >= overloadedAfter
 }
 
 func (c *credit) tell(heard clock.Time) uint64 {
@@ -75,3 +81,6 @@ func (ss *Session) stillOwesReply() bool {
 	defer ss.mu.Unlock()
 	return ss.credit.owesReply(ss.heard)
 }
+
+// overloaded reports whether some link has been so lately.
+func (o *Owner) overloaded(now clock.Time) bool { return now < clock.Time(o.overloadedUntil.Load()) }

@@ -34,7 +34,7 @@ func TestWindowsKeepTheQueueShortAndTheNodeBusy(t *testing.T) {
 	}{{1, false}, {3, false}, {200, true}, {1000, true}, {10_000, true}} {
 		links, now := make([]credit, c.links), clock.Time(time.Hour)
 		for i := range links {
-			links[i].open(mostWindow)
+			links[i].open(mostWindow, false)
 		}
 		var round time.Duration
 		var overloaded bool
@@ -52,7 +52,7 @@ func TestWindowsKeepTheQueueShortAndTheNodeBusy(t *testing.T) {
 			}
 		}
 		least := min(targetWait/2, time.Duration(c.links)*mostWindow/wire.CallCost*perCall)
-		if most := max(2*targetWait, time.Duration(c.links)*perCall); round < least || round > most || overloaded != c.overloaded {
+		if most := max(3*targetWait, time.Duration(c.links)*perCall); round < least || round > most || overloaded != c.overloaded {
 			t.Errorf("with %d links a request waits for %v; overloaded: %v", c.links, round, overloaded)
 		}
 	}
@@ -65,7 +65,7 @@ func TestOneStallIsNoOverloadAndCostsNoCreditForLong(t *testing.T) {
 	txn := uint64(0)
 	call := func() { txn++; p.ok(lockOf(txn, 1, int64(txn))) }
 	for range 3 {
-		r.pass(time.Second)
+		r.pass(2*time.Second, p)
 		p.session.NoteWait(time.Second)
 		for range 1000 {
 			call()
@@ -80,5 +80,42 @@ func TestOneStallIsNoOverloadAndCostsNoCreditForLong(t *testing.T) {
 		if window() != mostWindow {
 			t.Fatalf("the window has grown to only %d", window())
 		}
+	}
+}
+
+// 200 links are each offered 25 calls a second, far less than a window, and the node can read half of them.
+func TestWindowsThatWereHardlyUsedStillStopAQueueFromGrowing(t *testing.T) {
+	const offered, read = 40 * ms, 80 * ms
+	var link credit
+	link.open(mostWindow, false)
+	start := clock.Time(time.Hour)
+	var queue []clock.Time
+	sent, told, backlog, longest := uint64(0), link.tell(start), 0, time.Duration(0)
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += offered {
+		now := start.Add(elapsed)
+		if elapsed%read == 0 && len(queue) > 0 {
+			longest = max(longest, now.Sub(queue[0]))
+			link.spend(wire.CallCost, now.Sub(queue[0]), now)
+			queue, told = queue[1:], link.tell(now)
+		}
+		for backlog++; backlog > 0 && sent < told; backlog-- {
+			queue, sent = append(queue, now), sent+wire.CallCost
+		}
+	}
+	if longest > wire.MinLease {
+		t.Errorf("a request waited for %v", longest)
+	}
+}
+
+func TestALinkThatComesToAnOverloadedNodeBeginsWithOneRequest(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connect(1)
+	p.session.NoteWait(3 * targetWait)
+	for txn := range uint64(10) {
+		p.ok(lockOf(txn, 1, int64(txn)))
+		r.pass(3 * targetWait)
+	}
+	if credit := p.reconnect().last().Credit; credit != leastWindow || !r.Stats(r.now).Overloaded {
+		t.Errorf("its credit is %d; %+v", credit, r.Stats(r.now))
 	}
 }
