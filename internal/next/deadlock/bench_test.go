@@ -145,3 +145,22 @@ func BenchmarkCycles(b *testing.B) {
 		})
 	}
 }
+
+// 50,000 newcomers wait behind one range, each for a key of its own.
+func BenchmarkHerd(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		r := newRig(b, setup{searchers: 3})
+		r.lock(r.begin(), 0, span(keyspace.Exclusive, 0, 50_000))
+		for k := range 50_000 {
+			t := r.begin()
+			t.holds = false
+			if r.lock(t, 0, write(k)); k%20 == 0 {
+				r.run(time.Millisecond)
+			}
+		}
+		r.run(time.Second)
+		r.release(r.txns[0])
+		r.run(time.Second)
+	}
+}
