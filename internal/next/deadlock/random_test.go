@@ -180,6 +180,8 @@ func (r *randomRun) step() {
 		r.reconnect(l)
 	case n < 84:
 		l.out.SetFirst(r.IntN(2) == 0)
+	case n == 84:
+		r.lastHeard = cmp.Or(r.lastHeard, r.now)
 	case n < 87:
 		r.now = r.now.Add(time.Duration(r.IntN(300)) * time.Millisecond)
 	case n < 170:

@@ -22,6 +22,7 @@ type rig struct {
 	setup
 	t         testing.TB
 	now       clock.Time
+	lastHeard clock.Time // unless 0, the client is silent
 	memory    *held.Memory
 	shards    []*shard
 	searchers []*search.Searcher
@@ -90,6 +91,7 @@ func (r *rig) newShard() *shard {
 	s.reporter = edges.New(edges.Config{
 		Memory: r.memory, Slice: r.slice,
 		Branch: func(id deadlock.TxnID) *locktable.Branch { return s.branches[id] },
+		Heard:  func(*locktable.Branch) clock.Time { return cmp.Or(r.lastHeard, r.now) },
 		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) {
 			t := r.txns[b.ID.Seq]
 			if t.cycle == nil {
@@ -162,6 +164,11 @@ func span(mode keyspace.Mode, lo, hi int) locktable.Request {
 // lock makes a new call, and reports whether it is granted at once.
 func (r *rig) lock(t *txn, shard int, req locktable.Request) bool {
 	t.call++
+	for _, s := range r.shards {
+		if b := s.branches[t.id]; b != nil && t.call == 2 && r.lastHeard == 0 {
+			s.locks.SetProgress(b, wire.Progress_RUNNING, 0, r.now) // it is no newcomer any more
+		}
+	}
 	return r.part(t, shard, req)
 }
 

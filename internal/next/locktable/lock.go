@@ -171,6 +171,7 @@ func (s *Shard) laterFrame(b *Branch, r *Request, res *Result) *Wait {
 	}
 	w.delist()
 	w.place, w.serial, res.Entries = arriving, s.nextSerial(), h.held.Retained()
+	w.standing = max(w.standing, r.standing()) // its transaction may have begun another call since the first frame
 	return w
 }
 

@@ -140,3 +140,14 @@ func TestAWaitWhoseEdgesDoNotFitIsAnsweredSo(t *testing.T) {
 	r.config.Memory.Free(rest)
 	r.wantNothingLeft(p)
 }
+
+func TestANewcomerThatBecomesAHolderBetweenTwoFramesIsReportedAsOne(t *testing.T) {
+	r := newRig(t, Config{})
+	p, s := r.connect(1), r.newSearcher()
+	p.ok(lockOf(1, 1, 1))
+	id := p.send(with(lockOf(2, 1, 1), func(r *wire.Request) { r.More = true }))
+	p.waits(with(lockOf(2, 1, 2), func(r *wire.Request) { r.Id, r.Frame, r.Holder = id, 1, true }))
+	if s.listen(5 * ms); s.Counts().Edges == 0 {
+		t.Error("it has no edges")
+	}
+}

@@ -32,6 +32,7 @@ type Config struct {
 	Slice  int // unless 0, how many edges one Work or one report handles; the simulator narrows it
 
 	Branch  func(deadlock.TxnID) *locktable.Branch // or nil
+	Heard   func(*locktable.Branch) clock.Time     // when its session's latest request was read
 	Condemn func(*locktable.Branch, *wire.Cycle)   // it must doom the branch
 	Recall  func(b *locktable.Branch, call uint64)
 	Pass    func(*locktable.Wait)
@@ -46,6 +47,7 @@ type Reporter struct {
 	numbered uint64 // waits, claims and edges
 	agenda   agenda
 	waits    map[uint64]*wait // those that have been reported
+	herds    map[uint64]*herd // by client
 	claims   map[keyspace.Table]*claim
 	holders  map[*locktable.Branch]*holder
 	holds    map[holdKey]*hold
@@ -67,7 +69,7 @@ func New(cfg Config) *Reporter {
 		cfg.Slice = defaultSlice
 	}
 	return &Reporter{
-		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, claims: map[keyspace.Table]*claim{},
+		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, herds: map[uint64]*herd{}, claims: map[keyspace.Table]*claim{},
 		holders: map[*locktable.Branch]*holder{}, holds: map[holdKey]*hold{},
 	}
 }

@@ -14,9 +14,12 @@ import (
 // A wait is what is kept of a locktable.Wait, and is used again with it.
 type wait struct {
 	*locktable.Wait
-	number uint64
-	due    clock.Time // when it is next looked at, or 0 if it is not in the agenda
-	place  int        // in the agenda
+	number   uint64
+	due      clock.Time // when it is next looked at, or 0 if it is not in the agenda
+	place    int        // in the agenda
+	followed bool       // a reported wait has been parked behind it
+	herd     *herd
+	inHerd   list.Link[wait]
 	*reported
 }
 
@@ -86,6 +89,7 @@ func (r *Reporter) WaitEnded(lw *locktable.Wait) {
 	if w.due != 0 {
 		heap.Remove(&r.agenda, w.place)
 	}
+	r.leaveHerd(w)
 	r.withdraw(w)
 	*w = wait{}
 }
@@ -101,18 +105,22 @@ func (w *wait) reportAt() clock.Time {
 func (r *Reporter) reportDue(most int, now clock.Time) (work int) {
 	for work < most && len(r.agenda) > 0 && r.agenda[0].due <= now {
 		w := heap.Pop(&r.agenda).(*wait)
+		if work++; r.leaveOut(w, now) {
+			continue
+		}
+		r.leaveHerd(w)
 		to := all
 		if spread := w.Began.Add(SpreadAfter); now < spread {
 			to = first
 			r.lookBy(w, spread)
 		}
 		before := r.numbered
-		if !r.report(w, to) {
+		if r.report(w, to) {
+			work += len(w.needs)
+		} else {
 			r.cfg.Refuse(w.Wait)
-			work++
-			continue
 		}
-		work += 1 + len(w.needs) + int(r.numbered-before)
+		work += int(r.numbered - before)
 	}
 	return work
 }
@@ -168,6 +176,7 @@ func (r *Reporter) setAhead(w *wait, to audience) {
 		return
 	}
 	if ahead.reported == nil {
+		ahead.followed = true
 		r.lookSoon(ahead)
 	}
 	if b := &w.behind; b.id == 0 || b.audience != to || b.ahead != ahead.number {
