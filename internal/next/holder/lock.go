@@ -152,7 +152,7 @@ func (h *Holder) queued(reply *wire.Reply) {
 		return
 	}
 	c := q.call
-	c.progress, c.stuckOn = progressOf(reply), c.noteBlocker(reply)
+	c.progress, c.stuckOn = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply)
 	if reply.Aside && c.stance == keeping {
 		c.stance = aside
 	}

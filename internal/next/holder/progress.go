@@ -16,11 +16,12 @@ type progress struct {
 	at    *route // otherwise where it waits. That owner can see for itself.
 }
 
-func progressOf(queued *wire.Reply) wire.Progress {
-	switch {
-	case queued.Long && queued.Deep:
+// A jam makes every wait long. If its members called themselves stuck, no gate would see it.
+func progressOf(queued *wire.Reply, mayYield bool) wire.Progress {
+	switch stuck := queued.Long && (mayYield || !queued.Moving); {
+	case stuck && queued.Deep:
 		return wire.Progress_STUCK_DEEP
-	case queued.Long:
+	case stuck:
 		return wire.Progress_STUCK
 	case queued.Deep:
 		return wire.Progress_BLOCKED_DEEP

@@ -18,16 +18,16 @@ type Block struct {
 	Queued          bool           // the blocker holds nothing in its way, but has a call ahead of it, or stops one
 }
 
-// A Queuing is what a waiting call's client needs to know of it. The first three are as in wire.Reply.
+// A Queuing is what a waiting call's client needs to know of it. The first four are as in wire.Reply.
 type Queuing struct {
-	Deep, Long, Aside bool
-	Outside           bool // a gate keeps it out
+	Deep, Long, Moving, Aside bool
+	Outside                   bool // a gate keeps it out
 }
 
 // Queuing describes w as of its last look.
 func (w *Wait) Queuing() Queuing {
 	aside := w.scope.extent != everywhere && w.place != inTail && w.place != outside
-	return Queuing{Deep: w.deep, Long: w.cause.long(), Aside: aside, Outside: w.place == outside}
+	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Outside: w.place == outside}
 }
 
 func (w *Wait) blockByLock(in *held.Claim, l *held.Lock) Block {

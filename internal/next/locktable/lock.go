@@ -293,8 +293,10 @@ func (s *Shard) keep(w *Wait, res *Result) bool {
 	status := s.store.Keep(w.Holding, &w.ask)
 	if status != held.Fits {
 		res.refuse(status, 0)
+		return false
 	}
-	return status == held.Fits
+	w.claim[0].Keys = nil // they were only borrowed
+	return true
 }
 
 // begin makes a wait of an arrival that has been given its place.

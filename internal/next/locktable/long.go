@@ -15,9 +15,15 @@ import (
 type cause struct {
 	branch *Branch
 	serial uint64
+	moving bool // it has only stood in moving queues for that long. That is what a jam looks like, so gates must go on counting it
 }
 
 func (c cause) long() bool { return c.branch != nil }
+
+func (c cause) standsStill() bool { return c.long() && !c.moving }
+
+// Trial selects a rule that is on trial, by -ldflags -X.
+var Trial string
 
 // slow reports whether all locks of b are long, however young. A wait in this shard does not make it so: it may be about to yield.
 func (b *Branch) slow() bool {
@@ -29,7 +35,7 @@ func (b *Branch) yields(l *held.Lock) bool {
 	return b.said == wire.Progress_YIELDING && (l.Call != b.stuckCall || l.Form == held.Coarsened)
 }
 
-// judge says whether a lock in the way of w is long, or else when it will be. A holder that yields is told, and gets time to do so.
+// judge says whether a lock in the way of w is long, and when that is to be judged again. A holder that yields is told, and gets time to do so.
 // Otherwise all who wait for it would be stuck at once, and yield too.
 func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time) {
 	b, since := BranchOf(l.Holding), l.Since
@@ -44,7 +50,13 @@ func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time)
 	if turning := since.Add(wire.LongAfter); turning > s.now && !b.slow() {
 		return cause{}, turning
 	}
-	return cause{b, b.serial}, 0
+	if s.moves(b) {
+		if Trial == "B" {
+			return cause{}, s.now.Add(wire.LongAfter)
+		}
+		return cause{b, b.serial, true}, s.now.Add(wire.LongAfter)
+	}
+	return cause{b, b.serial, false}, 0
 }
 
 func (s *Shard) tellWanted(w *Wait, in *held.Claim, l *held.Lock) {

@@ -135,7 +135,7 @@ func (w *Wait) findHolders(need []held.Claim, ranges, exact *obstacle) {
 // givesPlaceTo reports whether l will be there longer than the lock that o names.
 func (o *obstacle) givesPlaceTo(l *held.Lock, why cause) bool {
 	if why.long() || o.cause.long() {
-		return !o.cause.long()
+		return !o.cause.long() || why.standsStill() && o.cause.moving
 	}
 	return BranchOf(l.Holding).waiting() > BranchOf(o.lock.Holding).waiting()
 }

@@ -88,13 +88,13 @@ func (s *Shard) noteParked(w *Wait, o *obstacle) {
 	if o.scope.extent != everywhere {
 		return
 	}
-	if g.conflict = conflictTicks; !queued && !o.cause.long() {
+	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {
 		g.limitPermits(max(g.permits*3/4, 2*g.few))
 	}
 }
 
 // queuesInside reports whether w stood in a moving queue after its last look.
-func (w *Wait) queuesInside() bool { return w.place >= follower && !w.cause.long() }
+func (w *Wait) queuesInside() bool { return w.place >= follower && !w.cause.standsStill() }
 
 // goesBackOut reports whether w, which has just found o, must pass the gate again. Newcomers pile up behind
 // something long without taking permits, and all of them together would jam the table when it has gone.
@@ -103,7 +103,7 @@ func (w *Wait) goesBackOut(o *obstacle) bool {
 	if w.standing != newcomer || w.overdue() || w.outOfPatience() {
 		return false
 	}
-	freed := w.cause.long() && !o.cause.long()
+	freed := w.cause.standsStill() && !o.cause.standsStill()
 	itsTurn := !o.found() && w.queuesInside()
 	return freed && g.closed() || itsTurn && g.sharded && h.permit != exempt && !g.admits()
 }

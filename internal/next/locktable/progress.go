@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
 )
 
@@ -121,12 +122,19 @@ func (s *Shard) restartTimer(b *Branch) {
 	s.active.push(&b.timer, b)
 }
 
-// retireHolders stops gates from counting holders that have run too long. One that stands in a queue counts for as long as a cycle
-// may last. Beyond that it is a long transaction on its way from statement to statement, or its client has paused.
+// moves reports whether b is on its way to its end. One that stands in a queue is believed for as long as a cycle may last.
+// Beyond that it is a long transaction on its way from statement to statement, or its client has paused.
+func (s *Shard) moves(b *Branch) bool {
+	a := b.waiting()
+	small := !b.coarsened && b.Held.Weight() < keyspace.ManyKeys
+	return a.moves() && small && s.now.Sub(b.holdsSince) < wire.CycleBound && (a != running || s.now < b.timerEnds)
+}
+
+// retireHolders stops gates from counting holders that no longer move.
 // Only gates care, so this waits for a grant or their clock, and a calm shard needs no timer.
 func (s *Shard) retireHolders(most int) {
 	for b := s.active.first(); b != nil && b.timerEnds <= s.now && most > 0; b, most = s.active.first(), most-1 {
-		if b.timer.leave(); b.activity.moves() && b.activity != running && s.now.Sub(b.holdsSince) < wire.CycleBound {
+		if b.timer.leave(); s.moves(b) {
 			s.restartTimer(b)
 		}
 		s.noteActivity(b)
@@ -134,14 +142,18 @@ func (s *Shard) retireHolders(most int) {
 }
 
 func (s *Shard) noteActivity(b *Branch) {
-	a := b.waiting()
-	if b.coarsened || a.moves() && (!b.timer.inLine() || s.now.Sub(b.holdsSince) >= wire.CycleBound) {
+	was, a := b.activity, b.waiting()
+	if b.coarsened || a.moves() && !s.moves(b) {
 		a = idle
 	}
-	if a != b.activity {
-		b.activity = a
-		for _, h := range b.Held.Holdings() {
-			s.recount(holdingOf(h))
+	if a == was {
+		return
+	}
+	b.activity = a
+	for _, locks := range b.Held.Holdings() {
+		h := holdingOf(locks)
+		if s.recount(h); a.moves() != was.moves() {
+			s.wakeAll(&h.parked)
 		}
 	}
 }

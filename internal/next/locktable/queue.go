@@ -95,7 +95,7 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 
 func (w *Wait) activity() activity {
 	a := blocked
-	if w.cause.long() {
+	if w.cause.standsStill() {
 		a = stuck
 	}
 	if w.deep {
@@ -111,7 +111,7 @@ func (s *Shard) stand(w *Wait, o *obstacle, newCause bool) {
 		s.handOn(w, companionsOf)
 	}
 	w.key, w.mode, w.cause, w.deep = o.at.Lo, o.in.Mode, o.cause, o.deep()
-	w.wasStuck = w.wasStuck || o.cause.long()
+	w.wasStuck = w.wasStuck || o.cause.standsStill()
 	if v := o.ahead(); v != nil {
 		w.place, w.behind, w.behindSerial = follower, v, v.serial
 		w.join(&v.followers)

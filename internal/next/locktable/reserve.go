@@ -8,22 +8,26 @@ import (
 )
 
 // want makes need that of w, and gives it entries that are in no tree yet. With no room for them it changes nothing.
+// A key of a run pays for an entry too. That is more than its grant takes, which therefore is not refused.
 func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
 	if len(w.need) > 0 && slices.EqualFunc(w.need, need, sameClaim) {
 		return false, true
 	}
-	entries, spans, copied := 0, 0, 0
+	entries, spans, bytes := 0, 0, int64(0)
 	runs := make([]bool, 0, 8)
 	for i := range need {
-		runs = append(runs, w.holding.table.index.takesAsSpan(&need[i]))
-		if entries += len(need[i].Keys); runs[i] {
-			entries, spans = entries-len(need[i].Keys)+2, spans+1
+		c := &need[i]
+		runs = append(runs, w.holding.table.index.takesAsSpan(c))
+		if runs[i] {
+			entries, spans, bytes = entries+2, spans+1, bytes+claimBytes+entryBytes*int64(len(c.Keys))
+		} else {
+			entries += len(c.Keys)
 		}
-		if w.asked(&need[i]) == nil {
-			copied += len(need[i].Keys)
+		if bytes += claimBytes; w.asked(c) == nil {
+			bytes += keyBytes * int64(len(c.Keys))
 		}
 	}
-	if !s.charge(w, entryBytes*int64(max(entries, cap(w.entries)))+claimBytes*int64(len(need)+spans)+keyBytes*int64(copied)) {
+	if !s.charge(w, bytes+entryBytes*int64(max(entries, cap(w.entries)))) {
 		return false, false
 	}
 	w.unindex()

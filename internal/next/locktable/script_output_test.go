@@ -36,9 +36,9 @@ func describe(manner wire.Manner, r Result) string {
 
 func describeQueuing(w *Wait) (text string) {
 	q := w.Queuing()
-	for i, is := range []bool{true, q.Deep, q.Long, q.Aside, q.Outside, w.place == inTail} {
+	for i, is := range []bool{true, q.Deep, q.Long, q.Moving, q.Aside, q.Outside, w.place == inTail} {
 		if is {
-			text += [...]string{" waiting", ", deep", ", long", ", aside", ", outside", ", in a tail"}[i]
+			text += [...]string{" waiting", ", deep", ", long", ", moving", ", aside", ", outside", ", in a tail"}[i]
 		}
 	}
 	if w.Retreats() > 0 {

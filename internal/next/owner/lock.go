@@ -149,7 +149,7 @@ func (s *shard) queuingChanged(w *locktable.Wait) {
 
 func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
 	q, reply := w.Queuing(), s.newNotice(wire.Kind_QUEUED, branchOf(w.Branch))
-	reply.Id, reply.Deep, reply.Long, reply.Aside = w.ID, q.Deep, q.Long, q.Aside
+	reply.Id, reply.Deep, reply.Long, reply.Moving, reply.Aside = w.ID, q.Deep, q.Long, q.Moving, q.Aside
 	reply.Retreats, reply.Passes = uint32(w.Retreats()), w.Passes()
 	if q.Long || traced {
 		reply.Blocker = s.blockerOf(w)

@@ -299,7 +299,7 @@ const (
 	Kind_LEFT Kind = 5
 	// Answers the request with the same id.
 	Kind_ANSWER Kind = 6
-	// The LOCK with this id waits. It comes again whenever deep, long or aside changes.
+	// The LOCK with this id waits. It comes again whenever deep, long, moving or aside changes.
 	Kind_QUEUED Kind = 7
 	// Someone waits for a lock of the transaction, which is YIELDING or may have passed the idle limit.
 	Kind_WANTED Kind = 8
@@ -910,6 +910,8 @@ type Reply struct {
 	Deep  bool `protobuf:"varint,25,opt,name=deep,proto3" json:"deep,omitempty"`
 	Long  bool `protobuf:"varint,26,opt,name=long,proto3" json:"long,omitempty"`
 	Aside bool `protobuf:"varint,27,opt,name=aside,proto3" json:"aside,omitempty"`
+	// With long: only because a holder has stood in moving queues all that time. A call that may not yield is BLOCKED by that, and not STUCK.
+	Moving bool `protobuf:"varint,34,opt,name=moving,proto3" json:"moving,omitempty"`
 	// Who is in the way. It comes with CONFLICT for NO_WAIT, with a QUEUED that is long or traced, and with the answer to an UNDO
 	// that has withdrawn a wait. With WANTED it is the other's wait for this transaction.
 	Blocker *Blocker `protobuf:"bytes,28,opt,name=blocker,proto3" json:"blocker,omitempty"`
@@ -1140,6 +1142,13 @@ func (x *Reply) GetLong() bool {
 func (x *Reply) GetAside() bool {
 	if x != nil {
 		return x.Aside
+	}
+	return false
+}
+
+func (x *Reply) GetMoving() bool {
+	if x != nil {
+		return x.Moving
 	}
 	return false
 }
@@ -1423,7 +1432,7 @@ const file_rowlock_next_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xbe\a\n" +
+	"wantRoutes\"\xd6\a\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.next.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1453,7 +1462,8 @@ const file_rowlock_next_link_proto_rawDesc = "" +
 	"\x06passes\x18\x18 \x01(\bR\x06passes\x12\x12\n" +
 	"\x04deep\x18\x19 \x01(\bR\x04deep\x12\x12\n" +
 	"\x04long\x18\x1a \x01(\bR\x04long\x12\x14\n" +
-	"\x05aside\x18\x1b \x01(\bR\x05aside\x12/\n" +
+	"\x05aside\x18\x1b \x01(\bR\x05aside\x12\x16\n" +
+	"\x06moving\x18\" \x01(\bR\x06moving\x12/\n" +
 	"\ablocker\x18\x1c \x01(\v2\x15.rowlock.next.BlockerR\ablocker\x12\x12\n" +
 	"\x04call\x18\x1d \x01(\x04R\x04call\x12\"\n" +
 	"\ridle_limit_ns\x18\x1e \x01(\x03R\vidleLimitNs\x12\x1f\n" +

@@ -1,0 +1,114 @@
+package locktable
+
+import (
+	"slices"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/wire"
+)
+
+const shared, exclusive = keyspace.Shared, keyspace.Exclusive
+
+// Under traffic that never leaves its keys free, a call is granted once those ahead of it have gone.
+func TestNobodyStarves(t *testing.T) {
+	dice, all := newDice(), keysEvery(2, 0, 14)
+	oneOfAll := func(r *rig) Request { return r.request(exclusive, all[dice.IntN(len(all))]) }
+	writer := func(r *rig) Request { return r.request(exclusive, ints(0)...) }
+	for _, c := range []struct {
+		name          string
+		traffic, call func(*rig) Request
+	}{
+		{"a writer among readers", func(r *rig) Request { return r.request(shared, ints(0)...) }, writer},
+		{"a writer among shared ranges", func(r *rig) Request { return asRange(r.request(shared, ints(-dice.IntN(9), dice.IntN(9))...)) }, writer},
+		{"many keys among hot keys", oneOfAll, func(r *rig) Request { return r.request(exclusive, all...) }},
+		{"a range", oneOfAll, func(r *rig) Request { return asRange(r.request(shared, ints(0, 99)...)) }},
+		{"a replacement", oneOfAll, func(r *rig) Request { return r.request(exclusive, keysEvery(2, -5, 33)...) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			const ahead = 30
+			r := newRig(t, 10, 1<<30, Bounds{})
+			arrive := func() {
+				if b, req := r.Begin(), c.traffic(r); r.Lock(b, &req, r.clock).Outcome == Granted {
+					r.granted = append(r.granted, b)
+				}
+			}
+			for range ahead {
+				arrive()
+			}
+			patient := r.lockAs(Waiting, c.call(r))
+			for gone := 0; !slices.Contains(r.granted, patient); gone++ {
+				if gone == ahead {
+					t.Fatal("all who came first have gone, and it still waits")
+				}
+				arrive()
+				first := r.granted[0]
+				r.granted = r.granted[1:]
+				r.finish(first)
+			}
+		})
+	}
+}
+
+// Ranges over key 1 and key 11 in turn stop a writer of both, each just before the last has left.
+func TestRangesThatShareNoKeyStarveNobody(t *testing.T) {
+	for _, p := range []wire.Progress{wire.Progress_RUNNING, wire.Progress_STUCK} {
+		r := newRig(t, 100, 1<<30, Bounds{})
+		reader := r.lockAs(Granted, asRange(r.request(shared, ints(0, 5)...)))
+		writer := r.open(Waiting, ints(1, 11)...)
+		for passes := range wire.RetreatsForRanges {
+			r.say(reader, p)
+			r.drain()
+			lo := 10 - passes%2*10
+			next := r.lockAs(Granted, asRange(r.request(shared, ints(lo, lo+5)...)))
+			r.finish(reader)
+			reader = next
+		}
+		heldUp := r.lockAs(Waiting, asRange(r.request(shared, ints(10, 15)...)))
+		r.finish(reader)
+		r.finish(writer)
+		if !slices.Equal(r.granted, []*Branch{writer, heldUp}) {
+			t.Errorf("behind %v readers, %d calls were granted, and not the writer and then the reader", p, len(r.granted))
+		}
+	}
+}
+
+func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
+	r, keys := newRig(t, 10, 1<<30, Bounds{}), keysEvery(2, 0, 6)
+	r.open(Granted, ints(-1)...)
+	for range crowd {
+		r.open(Waiting, ints(-1)...)
+	}
+	holder := r.open(Granted, keys[0])
+	patient := r.open(Waiting, keys...)
+	for i := range keys {
+		r.open(Waiting, keys[i])
+		previous := holder
+		if i+1 < len(keys) {
+			holder = r.open(Granted, keys[i+1])
+		}
+		r.finish(previous)
+	}
+	if !slices.Equal(r.granted, []*Branch{patient}) {
+		t.Fatalf("%d calls were granted, and it should be just the one that was stopped by each key in turn", len(r.granted))
+	}
+}
+
+// If parts went first, as the calls of holders do, each plain call would be passed 64 times.
+func TestPartsAndPlainCallsTakeAHotKeyInTurn(t *testing.T) {
+	r := newRig(t, 10, 1<<30, Bounds{})
+	queue := []*Branch{r.open(Granted, ints(0)...)}
+	for i := range 500 {
+		req := r.request(exclusive, ints(0)...)
+		if i%3 == 0 {
+			req = asPart(req)
+		}
+		queue = append(queue, r.lockAs(Waiting, req))
+	}
+	for _, holder := range queue {
+		r.finish(holder)
+	}
+	if !slices.Equal(r.granted, queue[1:]) {
+		t.Error("they were not served in the order in which they came")
+	}
+}
