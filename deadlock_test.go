@@ -180,12 +180,6 @@ func TestACycleAfterAHolderCoarsenedOverTheKey(t *testing.T) {
 	first, second := start(t, a, p, x, 5, 150), start(t, b, q, x, 1)
 	wantWaiting(t, first, second)
 	lock(t, b, p, x, 1, 2, 8, 9)
-	if weighedWhenItsCallBegins { // and then b had nothing
-		wantOutcome(t, second, rowlock.ErrDeadlock)
-		release(t, b, d)
-		wantOutcome(t, first, nil)
-		return
-	}
 	wantVictim(t, a, first, second)
 }
 

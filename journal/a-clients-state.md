@@ -50,7 +50,7 @@ Frames that go out together made 10,000 integers, and 1,000 keys of 256 bytes, t
 
 | test | why |
 | --- | --- |
-| `TestACycleAfterAHolderCoarsenedOverTheKey` | Changed rule 14: weight is fixed when a call begins, so the other member is the victim. |
+| `TestACycleAfterAHolderCoarsenedOverTheKey` | Changed rule 14: weight is fixed when a call begins, so the survivor now locks two keys beforehand. |
 | The gateway's tests of a victim that has not been told: those that use `stallVictim`, `TestAVictimThatHasSentNoKeepAliveKeepsItsLocksUntilItKnows` and `TestAVictimThatIsHeardButDoesNotHearKeepsItsLocksOnlyWhileItMayTrustThem` | Changed rule 15: it can lose its locks untold. They now check that the winner has the key only after the caller's trust has ended, and within 2 s. The known issue of a caller in HTTP/1 that does not acknowledge is one of them, and passes by that rule. |
 | `TestNobodyYieldsForACallThatItsCallerHasCancelled`, `TestNorForANewCallUntilItsCallerHasShownThatItWaits`, and the known issue `TestNorForOneThatItHasCancelledInHTTP1` | Gone, by changed rule 24: a waiter counts until its owner hears it withdrawn. No owner asks a client anything. |
 | The four known issues of a victim through a call that a caller of the public API has cancelled | Gone, by changed rule 13: a call counts until its owner hears it withdrawn. |
