@@ -57,6 +57,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | --- | --- |
 | **The lock table** | |
 | [exact-keys](exact-keys.md) | a hash table, an ordered tree, and sorted runs |
+| [records](records.md) | records name their call; a segmented hash table, runs and logs |
 | [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
 | [hot-keys](hot-keys.md) | replaced: first come, first served |
 | [jams](jams.md) | holders go first, and newcomers need a permit |

@@ -21,7 +21,7 @@ func (s *Store) absorb(h *Holding, first, last uint64) (changed bool) {
 	}
 	if changed = len(doubles) > 0; changed {
 		for _, l := range doubles {
-			h.tally.recorded -= int32(l.record.keys.len() - len(l.rest))
+			h.tally.recorded[l.record.mode.Index()] -= int32(l.record.keys.len() - len(l.rest))
 		}
 		s.remove(h, doubles)
 	}

@@ -181,6 +181,14 @@ func BenchmarkLongestStep(b *testing.B) {
 	}{
 		{"settlement", usualLimits, func(w *stopwatch, txn *Branch) { w.fill(txn, x, 8*million, 1000, false) }},
 		{"settlement by single rows", usualLimits, func(w *stopwatch, txn *Branch) { w.fill(txn, x, million, 1, false) }},
+		{"settlement by single rows beside a shared key", Limits{Budget: 10_000}, func(w *stopwatch, txn *Branch) {
+			w.lock(txn, keyspace.Shared, key(-5))
+			w.fill(txn, x, million, 1, false)
+		}},
+		{"1M calls coarsened beside a shared key", Limits{Budget: million}, func(w *stopwatch, txn *Branch) {
+			w.lock(txn, keyspace.Shared, key(-5))
+			w.fill(txn, x, million, 1, false)
+		}},
 		{"4M hashed keys", Limits{Budget: 4 * million}, func(w *stopwatch, txn *Branch) { w.fill(txn, x, 4*million, 1000, true); coarsen(w, txn) }},
 		{"1M calls coarsened", Limits{Budget: million}, func(w *stopwatch, txn *Branch) { w.fill(txn, x, million, 1, false); coarsen(w, txn) }},
 		{"100000 calls rolled back", Limits{Budget: million}, func(w *stopwatch, txn *Branch) { w.fill(txn, x, 100_000, 1, false); rollBack(w, txn, 2) }},

@@ -27,12 +27,12 @@ type Holding struct {
 	Table  *Table
 
 	store   *Store
-	era     uint64    // its records are those of this era, so one assignment ends them all
-	records []*record // by call, without the coarsened ranges
+	eras    [keyspace.NumModes]uint64 // it holds only records of these, so one assignment ends all in a mode
+	records []*record                 // by call, without the coarsened ranges
 	coarse  []*record
 	trees   [places]trees
-	dead    int // the records in trees that it no longer holds
-	log     int // one more than its position in Table.logs, or 0
+	dead    [keyspace.NumModes]int32 // the records in trees that it no longer holds
+	log     int                      // one more than its position in Table.logs, or 0
 	tally   tally
 	version uint64 // rises by one with each record that is added, and with each loss but that of the latest records
 	floor   uint64 // the calls below it have nothing left to absorb
@@ -82,8 +82,9 @@ func (s *Store) Open(b *Branch, table keyspace.Table) (h *Holding, newHolding, n
 	}
 	if h = s.spareHoldings.get(); h == nil {
 		h = &Holding{store: s}
+		s.endEras(h, allModes)
 	}
-	h.Branch, h.Table, h.era, h.floor = b, t, s.unique(), 0
+	h.Branch, h.Table, h.floor = b, t, 0
 	t.holdings++
 	b.add(h)
 	return h, true, newTable, Fits

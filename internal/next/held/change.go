@@ -191,7 +191,7 @@ func (s *Store) addCoarsened(h *Holding, c *Change, now clock.Time) {
 	for ends := range slices.Chunk(c.keys, 2) {
 		ranges = append(ranges, boundsOf(ends))
 	}
-	weight, taken := h.tally.weight(), coarseningCut(cover{{c.mode, ranges}})
+	weight, taken := h.tally.weight(), coarseningCut(h, cover{{c.mode, ranges}})
 	s.cut(h, &taken)
 	for ends := range slices.Chunk(c.keys, 2) {
 		s.add(h, &Change{form: Coarsened, mode: c.mode, keys: ends}, now)

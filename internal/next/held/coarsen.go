@@ -121,10 +121,8 @@ func (s *Store) planCover(h *Holding, a *Ask, p *Plan, c cover) {
 	if len(c) == 0 {
 		return
 	}
-	taken := coarseningCut(c)
-	if p.cover, p.tally = c, (tally{}); !taken.takesAll(h) {
-		p.tally = s.tallyAfter(h, &taken, taken.losses(h))
-	}
+	taken := coarseningCut(h, c)
+	p.cover, p.tally = c, s.tallyAfter(h, &taken, taken.losses(h))
 	for _, r := range c {
 		p.tally.addRanges(r.mode, Coarsened, len(r.ranges))
 	}

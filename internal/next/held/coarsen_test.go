@@ -91,3 +91,16 @@ func TestCoarsenedRangeLeavesOutWhatIsUndoneAndNotYetFreed(t *testing.T) {
 	ranges := b.Holding(testTable).Ranges(nil)
 	must(t, len(ranges) == 1 && ranges[0].Range == keyspace.Range{Lo: key(1), Hi: key(4)}, "it has %v", ranges)
 }
+
+func TestStagedCallReliesOnKeysThatARangeAbsorbsWhileItWaits(t *testing.T) {
+	r := newRig(plenty, usualLimits)
+	b := r.Begin()
+	r.lock(b, exclusive, key(5))
+	r.lockRange(b, exclusive, 0, 10)
+	h, waiting := b.Holding(testTable), Ask{Call: 3, Floor: 2}
+	r.Stage(h, &waiting, exclusive, []keyspace.Key{key(5), key(20)})
+	must(t, r.Prepare(h, &Ask{Call: 4, Floor: 3}), "the range absorbs nothing")
+	r.ask = waiting
+	expect(t, r.finish(h), Fits)
+	must(t, h.Entries() == 3 && h.Holds(key(5)) && h.Holds(key(20)), "it has %+v", h.Summary())
+}

@@ -13,10 +13,19 @@ type cut struct {
 	keys        []keyspace.Key
 	cover       cover
 	coarsens    bool    // only then does it take coarsened ranges
+	whole       modeSet // a coarsening takes all in these, which needs no look at each record
 	by          *record // the explicit range that absorbs, which does not take itself
 }
 
-func coarseningCut(c cover) cut { return cut{last: math.MaxUint64, cover: c, coarsens: true} }
+func coarseningCut(h *Holding, c cover) cut {
+	taken := cut{last: math.MaxUint64, cover: c, coarsens: true}
+	for _, mode := range keyspace.Modes {
+		if bounds, any := h.boundsIn(setOf(mode)); !any || c.absorbs(mode, bounds) {
+			taken.whole |= setOf(mode)
+		}
+	}
+	return taken
+}
 
 // absorbingCut is for an explicit range. A rollback could part it from the records before its savepoint.
 func absorbingCut(mode keyspace.Mode, r keyspace.Range, savepoint uint64) cut {
@@ -37,18 +46,10 @@ func (c *cut) takes(r *record, span keyspace.Range) bool {
 	return true
 }
 
-// takesAll reports whether c is sure to leave nothing of h. That is the usual way to coarsen, and takes no look at each record.
+// takesAll reports whether c is sure to leave nothing of h.
 func (c *cut) takesAll(h *Holding) bool {
-	if !c.coarsens {
-		from, to := h.calls(c.first, c.last)
-		return len(c.keys)+len(c.cover)+len(h.coarse) == 0 && to-from == len(h.records)
-	}
-	for _, mode := range keyspace.Modes {
-		if bounds, any := h.boundsIn(setOf(mode)); any && !c.cover.absorbs(mode, bounds) {
-			return false
-		}
-	}
-	return true
+	from, to := h.calls(c.first, c.last)
+	return c.whole == allModes || len(c.keys)+len(c.cover)+len(h.coarse) == 0 && to-from == len(h.records)
 }
 
 // A loss is what is taken from one record. If that is all of it, both lists are empty.
@@ -80,7 +81,7 @@ func split(r *record, goes func(i int, k keyspace.Key) bool) (l loss, any bool) 
 	return l, true
 }
 
-// losses lists what c takes from h.
+// losses lists what c takes from h, but for whole modes.
 func (c *cut) losses(h *Holding) (losses []loss) {
 	if len(c.cover)+len(c.keys) == 0 {
 		from, to := h.calls(c.first, c.last)
@@ -113,7 +114,7 @@ func (c *cut) candidates(h *Holding, visit func(*record)) {
 		})
 		return
 	}
-	all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()
+	all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()&^c.whole
 	for place := range h.trees {
 		h.trees[place].meet(&all, modes, nil, func(r *record) bool {
 			h.store.looks++
@@ -135,7 +136,10 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 	losses := c.losses(h)
 	h.tally = s.tallyAfter(h, c, losses)
 	s.remove(h, losses)
-	return len(losses) > 0
+	if c.whole != 0 {
+		s.Refund(s.dropModes(h, c.whole))
+	}
+	return len(losses) > 0 || c.whole != 0
 }
 
 // remove carries out losses that have been counted.

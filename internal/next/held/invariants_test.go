@@ -44,13 +44,13 @@ func checkHolding(t failer, h *Holding) {
 			inTrees += len(checkTree(t, root))
 		}
 	}
-	must(t, inTrees == len(h.records)+len(h.coarse)+h.dead, "%d records are in trees, with %d dead", inTrees, h.dead)
+	must(t, inTrees == len(h.records)+len(h.coarse)+sum(&h.dead), "%d records are in trees, with %d dead", inTrees, h.dead)
 	h.each(allModes, func(r *record) bool {
 		must(t, r.held() && r.holding == h && r.table == h.Table, "a listed record is not held")
 		recorded += r.keys.len()
 		return true
 	})
-	must(t, recorded == int(h.tally.recorded), "%d keys are recorded, and %d counted", recorded, h.tally.recorded)
+	must(t, recorded == sum(&h.tally.recorded), "%d keys are recorded, and %d counted", recorded, h.tally.recorded)
 	n := describe(h)
 	for _, mode := range keyspace.Modes {
 		must(t, h.tally.entriesIn(mode) == n.entriesIn()[mode], "the tally %+v is not that of %v", h.tally, n.items)

@@ -92,6 +92,6 @@ func TestRecordsOfOpenCallsAreLimitedUntilTheyReturn(t *testing.T) {
 	}
 	expect(t, concurrent(), OverRecords)
 	expect(t, r.lock(b, exclusive, key(-1)), Fits)
-	must(t, b.Holding(testTable).tally.recorded == 5001, "calls that have returned still have records of the same keys")
+	must(t, sum(&b.Holding(testTable).tally.recorded) == 5001, "calls that have returned still have records of the same keys")
 	checkStore(t, r.Store, []*Branch{b}, 0)
 }

@@ -16,7 +16,7 @@ var modelTables = []keyspace.Table{1, 1, 1, 1, 2, keyspace.Sharded(1)}
 // modelKeys has words, and between them shorter and longer keys with the same heads.
 var modelKeys = func() (keys []keyspace.Key) {
 	for i := range uint64(24) {
-		word := keyspace.Word(i * i << 8)
+		word := keyspace.Int(int64(i * i << 8))
 		if keys = append(keys, word); i >= 16 {
 			keys = append(keys, keyspace.Bytes(word.Append(nil)[:7]), keyspace.Bytes(append(word.Append(nil), "tail"...)))
 		}
@@ -193,6 +193,12 @@ func (m *model) stage(x *modelTxn, c *modelCall, claims []Claim) bool {
 			}
 		}
 	}
+	// Staging forgets what the call can rely on now, even if a range above its floor absorbs that while it waits.
+	n := x.naive[c.holding.Table.ID]
+	c.asked = slices.DeleteFunc(c.asked, func(i item) bool {
+		after, weight := n.withExact(&c.ask, []item{i})
+		return len(after.items) == len(n.items) && weight == n.weight()
+	})
 	return true
 }
 
@@ -251,7 +257,7 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 	if after.has(isCoarsened) {
 		after.folded = max(after.folded+weight-after.weight(), 1)
 	}
-	must(m.t, p.Status != Fits || p.Entries == after.entries(), "%d entries are planned for %v", p.Entries, after.items)
+	must(m.t, p.Status != Fits || p.Entries == after.entries(), "%+v is planned for %+v, under %+v, and would make\n%v into\n%v", p, c.ask, m.limits, n.items, after.items)
 	return after
 }
 

@@ -42,7 +42,7 @@ func (o *outline) addKeys(keys *keyList) {
 }
 
 func (o *outline) addHolding(h *Holding) {
-	if bounds, any := h.boundsIn(setOf(o.mode)); any && o.most == 1 && h.dead == 0 {
+	if bounds, any := h.boundsIn(setOf(o.mode)); any && o.most == 1 && h.dead[o.mode.Index()] == 0 {
 		o.add(bounds)
 		return
 	}

@@ -131,7 +131,7 @@ func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
 		if !table.IsSharded() && len(p.folded) == 0 && p.tally.counted(table) <= p.Limit {
 			p.Limit = limits.Budget // a budget of 1 has no room for a range in each writing mode
 		}
-	case p.tally.recorded > h.tally.recorded && int(p.tally.recorded) > limits.mostRecords():
+	case sum(&p.tally.recorded) > max(sum(&h.tally.recorded), limits.mostRecords()):
 		p.Status, p.Limit = OverRecords, limits.mostRecords()
 	}
 }

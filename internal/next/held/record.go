@@ -61,7 +61,10 @@ type log struct {
 	holding *Holding
 }
 
-func (r *record) held() bool { return !r.dead && r.era == r.holding.era }
+func (r *record) held() bool { return !r.dead && r.current() }
+
+// current reports whether r is in its holding's trees, dead or not.
+func (r *record) current() bool { return r.era == r.holding.eras[r.mode.Index()] }
 
 // newRecord returns an indexed record for h, of the keys or the range in c. It is in no list and no tally.
 func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
@@ -70,7 +73,7 @@ func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
 		r = new(record)
 		r.id = s.points.records.add(r)
 	}
-	r.holding, r.table, r.era, r.dead, r.doubled, r.piled = h, h.Table, h.era, false, false, false
+	r.holding, r.table, r.era, r.dead, r.doubled, r.piled = h, h.Table, h.eras[c.mode.Index()], false, false, false
 	r.form, r.mode, r.call, r.savepoint, r.absorbed, r.since = c.form, c.mode, c.first, c.savepoint, c.weight, now
 	r.span, r.serial, r.place = boundsOf(c.keys), s.random(), ranged
 	if c.form == Keys {
@@ -118,7 +121,7 @@ func (s *Store) index(r *record) {
 
 func (s *Store) unindex(r *record) {
 	h, t, m := r.holding, r.table, r.mode.Index()
-	if r.era == h.era {
+	if r.current() {
 		h.trees[r.place][m] = h.trees[r.place][m].remove(r)
 	}
 	if s.allowance -= recordWork; r.place != hashed {
@@ -133,8 +136,8 @@ func (s *Store) unindex(r *record) {
 // free returns the bytes of a record that is no longer held, and takes it out of every index.
 func (s *Store) free(r *record) (bytes int64) {
 	s.unindex(r)
-	if r.era == r.holding.era {
-		r.holding.dead--
+	if r.current() {
+		r.holding.dead[r.mode.Index()]--
 	}
 	r.own = node{}
 	if r.holding.imaged || !s.spareRecords.put(r) {
@@ -145,9 +148,40 @@ func (s *Store) free(r *record) (bytes int64) {
 	return int64(r.bytes)
 }
 
+// endEras takes all records in some modes out of the hands of h. They stay in its lists.
+func (s *Store) endEras(h *Holding, modes modeSet) {
+	era := s.unique()
+	for m := range h.eras {
+		if modes.has(m) {
+			h.eras[m], h.dead[m], h.trees[ranged][m], h.trees[run][m], h.trees[hashed][m] = era, 0, nil, nil, nil
+		}
+	}
+}
+
+// dropModes takes from h all its records in some modes, which have been counted. It returns the bytes that it has freed so far.
+func (s *Store) dropModes(h *Holding, modes modeSet) (bytes int64) {
+	s.endEras(h, modes)
+	h.version++
+	for _, list := range [...]*[]*record{&h.records, &h.coarse} {
+		all := *list
+		dead := all[:0]
+		*list = nil
+		for _, r := range all {
+			if modes.has(r.mode.Index()) {
+				dead = append(dead, r)
+			} else {
+				*list = append(*list, r)
+			}
+		}
+		bytes += s.bury(&dead)
+	}
+	return bytes
+}
+
 // dropAll empties h in a time that does not grow with it. It returns the bytes that it has freed so far.
 func (s *Store) dropAll(h *Holding) (bytes int64) {
-	h.era, h.trees, h.dead, h.tally = s.unique(), [places]trees{}, 0, tally{}
+	s.endEras(h, allModes)
+	h.tally = tally{}
 	if t := h.Table; h.log != 0 {
 		if last := pop(&t.logs); last.holding != h {
 			t.logs[h.log-1], last.holding.log = last, h.log
@@ -196,5 +230,5 @@ func (s *Store) replace(r *record, keys []keyspace.Key, absorbed int64) {
 
 func (h *Holding) kill(r *record) {
 	r.dead = true
-	h.dead++
+	h.dead[r.mode.Index()]++
 }

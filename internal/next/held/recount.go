@@ -17,22 +17,28 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 		r, n := l.record, l.record.keys.len()-len(l.rest)
 		switch {
 		case r.form != Keys:
-			t.addRanges(r.mode, r.form, -1)
-			t.absorbed -= r.absorbed
+			t.dropRange(r)
 		case r.doubled:
-			t.recorded -= int32(n)
+			t.recorded[r.mode.Index()] -= int32(n)
 			doubles[r.mode.Index()] += n
 		default:
 			t.addKeys(r.mode, -n)
 		}
 	}
+	h.trees[ranged].meet(&Claim{Form: Explicit, Range: keyspace.AllKeys}, c.whole, nil, func(r *record) bool {
+		t.dropRange(r)
+		return true
+	})
 	first := h.latest(losses)
 	for i, mode := range keyspace.Modes {
 		switch {
-		case first != nil:
+		case c.whole.has(i):
+			t.count(mode, -int(t.keys[i]))
+			t.recorded[i] = 0
+		case first != nil && c.whole == 0:
 			t.count(mode, int(first.counted[i]-t.keys[i]))
 		case doubles[i] == 0:
-		case c.coarsens && h.recordedIn(mode) < 2*doubles[i]:
+		case c.coarsens && int(h.tally.recorded[i]) < 2*doubles[i]:
 			t.count(mode, s.countLeft(h, c, mode)-int(t.keys[i]))
 		default:
 			s.uncountDoubles(&t, c, mode, losses)
@@ -55,11 +61,6 @@ func (h *Holding) latest(losses []loss) (first *record) {
 		return nil
 	}
 	return first
-}
-
-func (h *Holding) recordedIn(mode keyspace.Mode) (keys int) {
-	h.each(setOf(mode), func(r *record) bool { keys += r.keys.len(); return true })
-	return keys
 }
 
 // countLeft returns how many keys count in mode after a coarsening. That takes a key's weaker records with its stronger, so none changes mode.

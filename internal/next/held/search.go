@@ -121,7 +121,7 @@ func (s *Store) probe(h *Holding, c *Claim, yield func(*Claim, Lock) bool) bool 
 			if !modes.has(m) {
 				continue
 			}
-			own := groupOf(m, h.era)
+			own := groupOf(m, h.eras[m])
 			for _, others := range [...][]member{crowd.between(groupOf(m, 0), own), crowd.between(own+1, groupOf(m+1, 0))} {
 				for _, o := range others {
 					if r := s.points.records.at(o.id); r.holds(t, k) && !yield(c, r.lock(only(k))) {
@@ -170,7 +170,7 @@ const (
 
 // meetKeys visits the records of h, in some modes, that list one of the ascending keys, with its position.
 func (h *Holding) meetKeys(keys []keyspace.Key, modes modeSet, visit func(r *record, at int) step) bool {
-	if h.tally.recorded == 0 || len(keys) == 0 {
+	if h.tally.all == 0 || len(keys) == 0 {
 		return true
 	}
 	c := Claim{Keys: keys}
@@ -203,7 +203,7 @@ func (h *Holding) meetCrowd(c *crowd, k keyspace.Key, modes modeSet, visit func(
 			continue
 		}
 		then := next
-		for own := c.between(groupOf(m, h.era), groupOf(m, h.era)+1); len(own) > 0 && then == next; own = own[1:] {
+		for own := c.between(groupOf(m, h.eras[m]), groupOf(m, h.eras[m])+1); len(own) > 0 && then == next; own = own[1:] {
 			if r := h.store.points.records.at(own[0].id); r.holds(h.Table, k) {
 				then = visit(r)
 			}

@@ -6,11 +6,11 @@ import "rowlock/internal/core/keyspace"
 type tally struct {
 	keys     [keyspace.NumModes]int32 // the exact ones, each once, in its strongest mode
 	ranges   [keyspace.NumModes]int32
-	coarse   int32 // those of the ranges that are coarsened
-	all      int32 // entries
-	recorded int32 // the keys again, once for each of their records
-	absorbed int64 // the weight that explicit ranges stand for
-	folded   int64 // and coarsened ones
+	coarse   int32                    // those of the ranges that are coarsened
+	all      int32                    // entries
+	recorded [keyspace.NumModes]int32 // the keys again, once for each of their records
+	absorbed int64                    // the weight that explicit ranges stand for
+	folded   int64                    // and coarsened ones
 }
 
 func sum(counts *[keyspace.NumModes]int32) (n int) {
@@ -81,7 +81,7 @@ func (t *tally) move(from, to keyspace.Mode) {
 // addKeys counts records of n keys that the holding does not have in any mode.
 func (t *tally) addKeys(mode keyspace.Mode, n int) {
 	t.count(mode, n)
-	t.recorded += int32(n)
+	t.recorded[mode.Index()] += int32(n)
 }
 
 // countOnce corrects addKeys for a key that the holding has already, in the mode had, unless that is zero.
@@ -92,7 +92,11 @@ func (t *tally) countOnce(mode, had keyspace.Mode) {
 	}
 }
 
-// addRanges counts n ranges. It may be negative.
+func (t *tally) dropRange(r *record) {
+	t.addRanges(r.mode, r.form, -1)
+	t.absorbed -= r.absorbed
+}
+
 func (t *tally) addRanges(mode keyspace.Mode, form Form, n int) {
 	t.ranges[mode.Index()] += int32(n)
 	t.all += 2 * int32(n)
