@@ -388,6 +388,12 @@ func TestAHerdIsLeftOutButHidesNoCycle(t *testing.T) {
 			if r.run(time.Second); r.sent > 3*8 {
 				t.Errorf("the herd has cost %d changes", r.sent)
 			}
+			for _, t := range r.txns[1:50] {
+				r.release(t)
+			}
+			if r.run(time.Second); r.sent > 2*3*8 {
+				t.Errorf("with half of it gone, the herd has cost %d changes", r.sent)
+			}
 			if silent {
 				r.lastHeard = r.now
 			}

@@ -102,10 +102,14 @@ func (s *shard) look(now clock.Time, f func()) {
 func (s *shard) onTime(now clock.Time) {
 	s.lock(now)
 	s.workAt = 0
+	// Only here: after each step, a backlog of edges would make every request to the shard cost a slice.
+	if s.state == serving && s.isDue(s.reporter.Due()) {
+		s.reporter.Work(s.now)
+	}
 	s.unlock()
 }
 
-// due returns when doWork next has something to do, or 0.
+// due returns when onTime next has something to do, or 0.
 func (s *shard) due() clock.Time {
 	return earlier(earlier(s.locks.Due(), s.reporter.Due()), s.idle.next)
 }
@@ -114,9 +118,6 @@ func (s *shard) due() clock.Time {
 func (s *shard) doWork() {
 	if s.isDue(s.locks.Due()) {
 		s.locks.Work(s.now)
-	}
-	if s.isDue(s.reporter.Due()) {
-		s.reporter.Work(s.now)
 	}
 	if s.isDue(s.idle.next) {
 		s.remindIdle()

@@ -23,7 +23,7 @@ type herd = list.List[wait]
 
 // leaveOut reports whether a wait that has come of age need not be reported yet.
 func (r *Reporter) leaveOut(w *wait, now clock.Time) bool {
-	if w.reported != nil || w.followed || w.Holder() || len(r.waits) < herdSlices*r.cfg.Slice {
+	if w.reported != nil || w.followed || w.Holder() || w.herd == nil && len(r.waits) < herdSlices*r.cfg.Slice {
 		return false
 	}
 	silent := r.cfg.Heard(w.Branch).Add(silentAfter)
