@@ -48,6 +48,8 @@ func (h *Holder) recount(c *Call) (fits bool) {
 	case c.op == pickOp && c.seenFree == 0: // only the keys that it can have count
 		c.miscounted = nil
 		return !h.beginRound(c, true)
+	case y.withdrawing > 0 && !slices.ContainsFunc(c.txn.branches, func(br *branch) bool { return br.route.isAway(h.now) }):
+		h.watch(c.txn) // those keys would count twice
 	case y.counter == nil:
 		y.recount = recount{limit: y.limit, counter: c, own: len(c.parts), total: y.entries + y.beside()}
 		h.peek(c, a)

@@ -31,7 +31,10 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 			hurried, i = hurried+1, i-1
 		}
 	}
-	s.picks.at = picked
+	if s.picks.at = picked; w.Manner == wire.Manner_PEEK { // it sees far more than it will take, so no limit applies
+		res.Outcome, res.Picked = Granted, picked
+		return
+	}
 	if !s.picks.all(w, r, picked) {
 		res.refuse(held.Invalid, 0)
 		return
