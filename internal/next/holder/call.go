@@ -102,6 +102,9 @@ func (c *Call) Asked() (table keyspace.Table, mode keyspace.Mode) {
 	return table, mode
 }
 
+// Number returns what its owners call a call for locks that has started, or else 0. LockAvailable uses the numbers that follow too.
+func (c *Call) Number() uint64 { return c.first }
+
 func (c *Call) reset(op op) {
 	c.empty()
 	*c = Call{Data: c.Data, op: op, packing: c.packing}

@@ -93,7 +93,7 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
 	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1
 	m.EmptyHanded = m.Holder && !goesFirst
-	if q.manner != wire.Manner_PEEK {
+	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
 		m.Total = uint32(p.ask.total)
 	}
 	if p.ask.shape == wire.Shape_PICK {
@@ -158,7 +158,7 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 		if c.refused == nil || p.before(c.refused) {
 			c.refused = p
 		}
-	case !c.miscount(p.ask, reply):
+	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
 		h.fail(c, refusal(p.ask.table, reply))
 	}
 }

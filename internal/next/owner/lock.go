@@ -35,7 +35,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	}
 	b.lastCall = s.now
 	switch result := s.locks.Lock(b.locks, req, s.now); {
-	case result.Outcome == locktable.Staged || r.Manner == wire.Manner_SHADOW:
+	case result.Outcome == locktable.Staged || result.Outcome == locktable.Waiting && r.Manner == wire.Manner_SHADOW:
 	case result.Outcome == locktable.Waiting:
 		s.beganToWait(b, &result, r)
 	default:
@@ -64,9 +64,6 @@ func (s *shard) beginFor(ss *Session, r *wire.Request) *branch {
 
 // refuseLock answers a LOCK that has not reached the lock table.
 func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.Status, why string) {
-	if r.Manner == wire.Manner_SHADOW {
-		return
-	}
 	reply := s.newAnswer(r.Id, status)
 	reply.Text = why
 	if b != nil {
@@ -159,7 +156,7 @@ func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
 
 // waitDone is locktable.Config.Done.
 func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
-	if s.state != serving || w.Manner == wire.Manner_SHADOW {
+	if s.state != serving {
 		return
 	}
 	b := branchOf(w.Branch)

@@ -163,11 +163,11 @@ const (
 	Manner_NO_WAIT Manner = 1
 	// Likewise, but it is a part of a call that will wait afterwards. So a closed gate refuses it too, if it is a newcomer's.
 	Manner_TRY Manner = 2
-	// It has edges, but reserves nothing and is never answered. It shows what else a slow call needs.
+	// It has edges, but reserves nothing. It shows what else a slow call needs. It is answered only if it is refused, which fails the call.
 	Manner_SHADOW Manner = 3
 	// It takes and reserves nothing, and is answered once nothing long is in its way. A transaction that has yielded waits so.
 	Manner_AWAIT Manner = 4
-	// It takes nothing, and is answered at once with the entries that a grant would leave, and for PICK with what is free.
+	// It takes nothing, and is answered at once with the entries that a grant would leave, or for PICK with what is free.
 	Manner_PEEK Manner = 5
 )
 
