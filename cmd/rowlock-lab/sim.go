@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
-	"rowlock/lab/sim"
 )
 
 func init() {
@@ -35,7 +33,7 @@ func init() {
 			debug.SetGCPercent(2000) // a seed's heap is tiny, and collecting it often keeps the cores from working
 			debug.SetMemoryLimit(2 << 30)
 			began := time.Now()
-			counts, violations := sim.Sweep(cmd.Context(), first, seeds, parallel)
+			counts, violations := sweepSeeds(cmd.Context(), first, seeds, parallel)
 			for _, v := range violations {
 				fmt.Fprintln(cmd.OutOrStdout(), v)
 			}
@@ -57,7 +55,7 @@ func init() {
 
 func replay(out io.Writer, seed uint64) error {
 	trace := bufio.NewWriter(out)
-	counts, violation := sim.Run(seed, trace)
+	counts, violation := runSeed(seed, trace)
 	if violation != nil {
 		fmt.Fprintln(trace, violation)
 		return errors.Join(errBroken, trace.Flush())

@@ -60,6 +60,7 @@ func (c *coordinator) dial(n *Node) {
 	w.feeds = append(slices.DeleteFunc(w.feeds, func(f *feed) bool { return f.near == nil && f.far == nil }), f)
 	w.Post(&c.Process, &n.Process, func() {
 		if !f.reports.closed {
+			n.Touch()
 			f.near = n.Owner.OpenFeed(f.wake, n.Clock())
 			n.chooseFirst()
 		}
@@ -97,9 +98,21 @@ func (n *Node) bestFeed() (best *feed) {
 func (n *Node) chooseFirst() {
 	if best := n.bestFeed(); best != n.first {
 		if n.first = best; best != nil {
+			n.Touch()
 			best.near.SetFirst(n.Clock())
 		}
 	}
+}
+
+// Searched reports whether n has a feed that works, and that no fault slows.
+func (n *Node) Searched() bool {
+	w := n.world
+	slows := func(f *Fault) bool {
+		return f.Extra > 0 && f.To+f.Extra > w.Now && (f.joins(n.Host, Etcd) || f.joins(Etcd, n.Host))
+	}
+	return !slices.ContainsFunc(w.Faults, slows) && slices.ContainsFunc(w.feeds, func(f *feed) bool {
+		return f.node == n && f.near != nil && f.far != nil && f.coordinator.reaches(n) && max(f.reports.held, f.orders.held) <= w.Now
+	})
 }
 
 func (f *feed) wake() {
@@ -143,6 +156,7 @@ func (f *feed) takeOrder(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s  %s", n.Name, f.coordinator.Name, w.showOrder(o))
 	}
+	n.touch(int(o.Shard))
 	f.near.Receive(o, n.Clock())
 }
 
@@ -155,6 +169,7 @@ func (f *feed) closeAtSearcher() {
 
 func (f *feed) closeAtOwner() {
 	if f.reports.write(nil); f.near != nil {
+		f.node.Touch()
 		f.near.Close(f.node.Clock())
 		f.near = nil
 		f.node.chooseFirst()

@@ -167,6 +167,9 @@ func (k *conn) request(b []byte) {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
 	k.far.NoteWait(n.world.Now - k.up.arrived + n.world.Lateness)
+	if r.Epoch != 0 {
+		n.touch(int(r.Shard))
+	}
 	n.Owner.Receive(k.far, r, n.Clock())
 	if !k.down.closed {
 		k.client.Spoke[n] = n.world.Now

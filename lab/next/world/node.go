@@ -26,6 +26,8 @@ type Node struct {
 	askAt       clock.Time           // when it next asks, or 0
 	placement   placement            // as it last heard
 	epochs      []uint64             // by shard: of the state that it has, or 0
+	inherited   []bool               // by shard: it was last opened with the branches of the epoch before
+	touched     uint64               // the shards that the present step may have changed, modulo 64
 	memory      *held.Memory
 	busyWith    map[int]func() // the shards that are being frozen, copied or opened, and how to finish that at once
 	leaving     map[int]*move
@@ -39,7 +41,7 @@ type Node struct {
 }
 
 func (w *World) startNode(machine int) {
-	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, leaving: map[int]*move{}, arriving: map[int]*move{}}
+	n := &Node{epochs: make([]uint64, w.Shards), inherited: make([]bool, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, leaving: map[int]*move{}, arriving: map[int]*move{}}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.memory = held.NewMemory(w.Memory)
 	n.Owner = owner.New(owner.Config{
@@ -54,6 +56,7 @@ func (w *World) startNode(machine int) {
 // step follows each event.
 func (n *Node) step() {
 	n.world.observer.NodeStepped(n)
+	n.touched = 0
 	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
 		n.askAt = due
 		n.After(n.until(due), func() {
@@ -63,8 +66,24 @@ func (n *Node) step() {
 			}
 		})
 	}
-	n.workAt(&n.alarm, n.Owner.Due(), n.Owner.Work)
+	n.workAt(&n.alarm, n.Owner.Due(), n.doWork)
 }
+
+func (n *Node) doWork(now clock.Time) {
+	n.Touch()
+	n.Owner.Work(now)
+}
+
+func (n *Node) touch(shard int) { n.touched |= 1 << (shard % 64) }
+
+// Touched is false if the step that has just ended cannot have changed the shard. Whoever calls the Owner from outside must say so by Touch.
+func (n *Node) Touched(shard int) bool { return n.touched>>(shard%64)&1 != 0 }
+
+// Touch says that the present step may have changed any shard.
+func (n *Node) Touch() { n.touched = ^uint64(0) }
+
+// Inherited reports whether n last opened the shard with the branches of the epoch before.
+func (n *Node) Inherited(shard int) bool { return n.inherited[shard] }
 
 // Leased reports whether n runs, and may grant.
 func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.grantee.Until() }
@@ -190,7 +209,7 @@ func (n *Node) open() {
 			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
 			n.inSlices(shard, func() { must(0, n.Owner.Open(shard, s.epoch, s.inherit, n.Clock())) }, func() {
 				delete(n.arriving, shard)
-				n.epochs[shard] = s.epoch
+				n.epochs[shard], n.inherited[shard] = s.epoch, s.inherit
 				n.world.etcd.opened(n, shard, s.epoch)
 			})
 		}
@@ -203,6 +222,7 @@ func (n *Node) drop(shard int) {
 	}
 	delete(n.leaving, shard)
 	delete(n.arriving, shard)
+	n.touch(shard)
 	n.Owner.Drop(shard, n.Clock())
 	n.grantee.Forget(shard)
 	n.epochs[shard] = 0

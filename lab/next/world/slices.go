@@ -27,6 +27,7 @@ func (n *Node) inSlices(shard int, long, then func()) {
 		if dropped {
 			return
 		}
+		n.touch(shard)
 		n.suspend = func() { yield(struct{}{}) }
 		_, more := next()
 		n.suspend = nil

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	cycleBound = 2 * time.Second
+	// oneFailover is as long as that of a paused owner can take under the default lease. The bound holds through it.
+	oneFailover = 1100 * ms
+	// shownWithin is when the owners must know all that a holder's call waits for.
+	shownWithin = 300 * ms
+)
+
+// A need says that a call cannot return while another transaction keeps what it has in a shard.
+type need struct {
+	call   *call
+	holder *txn
+	shard  int
+}
+
+type timedNeed struct {
+	need
+	since time.Duration
+}
+
+func (n timedNeed) String() string {
+	return fmt.Sprintf("(%s) waits for %s in shard %d since %.3f s", n.call, n.holder, n.shard, n.since.Seconds())
+}
+
+// An outage is the time up to an audit that has found some shards without an owner, or their owner without a searcher.
+type outage struct {
+	from, to             time.Duration
+	unserved, unsearched uint64
+}
+
+// auditCycles looks for a cycle that has stood too long. No client's fault is an excuse for one that the owners have.
+func (r *run) auditCycles() {
+	r.noteOutage()
+	needs := r.findNeeds()
+	for needs = onCycles(needs); len(needs) > 0; needs = onCycles(needs) {
+		// Without the youngest needs there may be an older cycle.
+		var since time.Duration
+		var shards uint64
+		for _, n := range needs {
+			since, shards = max(since, n.since), shards|1<<n.shard
+		}
+		_, lost := r.outageSince(since, shards)
+		if age := r.Now - since; age > cycleBound+max(0, lost-oneFailover) {
+			r.fail(Broken, "after %v, and %v without an owner or a searcher: %v", age, lost, needs)
+		} else if lost <= oneFailover {
+			r.counts.LongestCycle = max(r.counts.LongestCycle, age)
+		}
+		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })
+	}
+}
+
+// onCycles drops the needs that lie on none.
+func onCycles(needs []timedNeed) (kept []timedNeed) {
+	for _, n := range needs {
+		reached := []*txn{n.holder}
+		for i := 0; i < len(reached); i++ {
+			for _, next := range needs {
+				if next.call.txn == reached[i] && !slices.Contains(reached, next.holder) {
+					reached = append(reached, next.holder)
+				}
+			}
+		}
+		if slices.Contains(reached, n.call.txn) {
+			kept = append(kept, n)
+		}
+	}
+	return kept
+}
+
+func (r *run) noteOutage() {
+	o := outage{from: r.audited, to: r.Now}
+	for shard := range r.views {
+		if v := &r.views[shard]; !v.served() || v.openedAt > o.from {
+			o.unserved |= 1 << shard
+		} else if !v.node.Searched() {
+			o.unsearched |= 1 << shard
+		}
+	}
+	if o.unserved|o.unsearched != 0 {
+		r.outages = append(r.outages, o)
+	}
+}
+
+// outageSince returns for how long some of the shards have had no owner, and for how long no owner or no searcher.
+func (r *run) outageSince(since time.Duration, shards uint64) (unserved, either time.Duration) {
+	for i := len(r.outages) - 1; i >= 0 && r.outages[i].to > since; i-- {
+		o := r.outages[i]
+		if o.unserved&shards != 0 {
+			unserved += o.to - max(o.from, since)
+		}
+		if (o.unserved|o.unsearched)&shards != 0 {
+			either += o.to - max(o.from, since)
+		}
+	}
+	return unserved, either
+}
+
+// findNeeds returns those that the owners have, and those that follow from what the applications know, which outlast a move.
+func (r *run) findNeeds() (needs []timedNeed) {
+	before, now := r.needs, map[need]time.Duration{}
+	add := func(n need, since time.Duration) {
+		if n.call.state != returned && n.call.txn != n.holder {
+			needs = append(needs, timedNeed{n, since})
+		}
+	}
+	// These are known only at audits.
+	sample := func(n need) {
+		if _, twice := now[n]; !twice {
+			since, stood := before[n]
+			if !stood {
+				since = r.Now
+			}
+			now[n] = since
+			add(n, since)
+		}
+	}
+	for e := range r.edges {
+		add(need{e.call, e.holder, e.shard}, e.since)
+	}
+	r.queuedNeeds(sample)
+	r.knownNeeds(sample)
+	r.needs = now
+	return needs
+}
+
+// queuedNeeds yields, for each wait that only a queue blocks, the holders that the front of that queue waits for.
+func (r *run) queuedNeeds(yield func(need)) {
+	for shard := range r.views {
+		v := &r.views[shard]
+		for _, w := range v.waits {
+			front := w
+			for steps := 0; front.ahead != nil && !v.isBlocked(front.ask) && steps < len(v.waits); steps++ {
+				front = v.waitOf(front.ahead)
+			}
+			for _, e := range v.edges {
+				if e.ask == front.ask && front.ask != w.ask {
+					yield(need{w.call, e.holder, shard})
+				}
+			}
+		}
+	}
+}
+
+func (v *view) isBlocked(a *ask) bool {
+	return slices.ContainsFunc(v.edges, func(e *edge) bool { return e.ask == a })
+}
+
+// knownNeeds yields the calls for what another has been told that it holds, whatever the owners have been sent.
+// One that its owner does not have counts only while its client could have sent it.
+func (r *run) knownNeeds(yield func(need)) {
+	for _, t := range r.open {
+		for _, c := range t.calls {
+			if !c.canWait() || c.state != out || t.cause != nil || len(t.granted) == 0 {
+				continue
+			}
+			for _, q := range c.requests {
+				for _, o := range r.open {
+					if o != t && o.lost == nil && o.believed[q.table].conflicts(q.claim()) {
+						r.knownNeedsOf(q, o, yield)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
+	for shard, there := range r.tables[q.table].in {
+		v, n := &r.views[shard], need{q.call, holder, shard}
+		inWay := func(h hold) bool { return h.txn == holder && h.table == q.table && h.conflicts(q.claim()) }
+		if !holder.believed[q.table].conflicts(q.claim().without(^there)) || !slices.ContainsFunc(v.holds, inWay) {
+			continue
+		}
+		shown := slices.ContainsFunc(v.edges, func(e *edge) bool { return e.call == q.call && e.holder == holder })
+		if shown || !r.cutOff(q.txn.client, r.Now) {
+			yield(n)
+		}
+		if !shown && !holder.condemned && !q.txn.condemned && r.calm(q.txn.client, r.Now) && r.lasts(Visible, n, shownWithin) {
+			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"time"
+
+	"rowlock/internal/next/deadlock"
+	"rowlock/internal/next/wire"
+	"rowlock/lab/next/world"
+)
+
+func (r *run) planFaults() {
+	sometime := func(times int, f func()) {
+		for range times {
+			r.After(r.Between(warmUp+100*time.Millisecond, r.length), f)
+		}
+	}
+	sometime(r.faults, func() { r.fault(oneOf(r.Rand, r.Clients...)) })
+	sometime(r.moves, r.move)
+	sometime(r.kills, r.kill)
+	sometime(r.searchFaults, r.harmSearch)
+	if r.faults > 0 && r.OneIn(4) {
+		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
+	}
+	r.planLasting()
+}
+
+// faultLength favours the lengths around a lease, where the mistakes are.
+func (r *run) faultLength() time.Duration {
+	return oneOf(r.Rand, r.Between(0, 400*ms), r.Between(800*ms, 1000*ms), r.Between(1400*ms, 1650*ms),
+		r.Between(1000*ms, 2200*ms), r.Between(2200*ms, 5000*ms))
+}
+
+// ambush strikes while a rare request is under way, which faults at random times seldom manage.
+func (r *run) ambush(c *world.Client, m *wire.Request) {
+	rare := m.Op == wire.Op_UNDO || m.Op == wire.Op_RESUME || m.Shape == wire.Shape_PICK || m.Manner > wire.Manner_TRY || m.Frame > 0
+	if !rare || r.ambushes == 0 || r.Now > r.length || !r.OneIn(6) {
+		return
+	}
+	r.ambushes--
+	n := r.views[m.Shard].node
+	r.After(r.Between(0, 2*r.Latency), func() {
+		switch r.Rand.IntN(4) {
+		case 0:
+			r.Deafen(n.Host, c.Host, r.faultLength())
+		case 1:
+			r.Pause(&n.Process, r.faultLength())
+		case 2:
+			r.Stall(r.faultLength())
+		default:
+			r.fault(c)
+		}
+	})
+}
+
+// ambushAnswer sends a client on a detour as it asks for a lock. The owner may stand still for just so long that its lease
+// lapses, so that what is held up on the old connection has an announcement of the shard before the answer.
+func (r *run) ambushAnswer(c *world.Client, m *wire.Request) {
+	if r.detours == 0 || m.Op != wire.Op_LOCK || r.Now > r.length || r.disturbed(r.Now, world.Everyone) || !r.OneIn(8) {
+		return
+	}
+	r.detours--
+	n := r.views[m.Shard].node
+	if !r.OneIn(4) {
+		r.Lapse(n)
+	}
+	r.Detour(c, n, oneOf(r.Rand, r.faultLength(), r.Between(3*time.Second, 4*time.Second)))
+}
+
+// ambushOrder strikes a member's client, its owner or the searcher while a cycle is being ended.
+func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
+	if len(o.Hops) == 0 || r.orderAmbushes == 0 || r.Now > r.length || !r.OneIn(4) {
+		return
+	}
+	r.orderAmbushes--
+	c, shard := r.txn(max(oneOf(r.Rand, o.Hops...).Seq, 1)).client, int(o.Shard)
+	r.After(r.Between(0, 4*r.Latency), oneOf(r.Rand,
+		func() { r.Pause(&c.Process, r.faultLength()) },
+		func() { r.replace(c) },
+		func() { r.fault(c) },
+		func() { r.harm(n) },
+		func() { r.Stall(r.faultLength()) },
+		func() { r.Slow(n.Host, world.Etcd, r.faultLength()/4, r.faultLength()) },
+		func() { r.MoveAtOnce(0, shard, oneOf(r.Rand, r.Nodes...), r.harmMove) },
+		r.harmSearch,
+	))
+}
+
+func (r *run) harmSearch() {
+	if r.OneIn(2) {
+		r.CutFeed()
+	} else {
+		r.PauseCoordinator(r.faultLength())
+	}
+}
+
+func (r *run) fault(c *world.Client) {
+	n, d := oneOf(r.Rand, r.Nodes...), r.faultLength()
+	some := world.Hosts(r.Rand.Uint64())
+	sides := oneOf(r.Rand, [][2]world.Hosts{
+		{c.Host, n.Host}, {n.Host, c.Host}, {c.Host, ^c.Host}, {^c.Host, c.Host}, {n.Host, ^n.Host}, {n.Host, world.Etcd}, {some, ^some},
+	}...)
+	switch r.Rand.IntN(16) {
+	case 0, 1:
+		r.Partition(sides[0], sides[1], d)
+	case 2, 3:
+		r.Deafen(sides[0], sides[1], d)
+	case 4:
+		r.Slow(sides[0], sides[1], oneOf(r.Rand, d/50, d/5, d), d)
+	case 5, 6, 7:
+		r.Cut(oneOf(r.Rand, 0, d/50, d))
+	case 8, 9:
+		r.Stall(d)
+	case 10, 11:
+		r.Pause(&c.Process, d)
+	case 12, 13:
+		r.harm(n)
+	case 14:
+		r.replace(c)
+	default:
+		if r.OneIn(2) {
+			r.Stale(n, d)
+		} else {
+			r.LoseQuorum(d)
+		}
+	}
+}
+
+func (r *run) harm(n *world.Node) {
+	if r.OneIn(2) {
+		r.Pause(&n.Process, r.faultLength())
+	} else {
+		r.Restart(n, r.OneIn(2), r.faultLength())
+	}
+}
+
+// replace ends a client, by a crash or by Close, and starts another.
+func (r *run) replace(c *world.Client) {
+	if r.closing[c] || c.Lease == wire.MaxLease { // the run would have to outlast it
+		return
+	}
+	r.closing[c] = true
+	crash := func() { r.Crash(&c.Process, r.OneIn(2)).To = r.Now + c.Lease + time.Second }
+	r.addClient()
+	if !r.OneIn(3) {
+		crash()
+		return
+	}
+	c.After(0, func() {
+		r.Logf("%s closes", c.Name)
+		c.Holder.Close(c.Clock())
+		c.After(500*time.Millisecond, func() {
+			c.Holder.Hangup(c.Clock())
+			crash()
+		})
+	})
+}
+
+func (r *run) move() {
+	var underWay time.Duration
+	if r.OneIn(8) {
+		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
+	}
+	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), r.harmMove)
+}
+
+// moveSuddenly follows each step of a node.
+func (r *run) moveSuddenly(n *world.Node) {
+	if r.suddenMoves == 0 || r.Now > r.length || !r.OneIn(r.moveOdds) {
+		return
+	}
+	shard, to := r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...)
+	if v := &r.views[shard]; v.node == n && to != n && v.open && len(v.holds) > 0 {
+		r.suddenMoves--
+		r.MoveAtOnce(oneOf(r.Rand, 0, 0, 0, r.Between(0, 100*ms)), shard, to, r.harmMove)
+	}
+}
+
+func (r *run) harmMove(from, to *world.Node) {
+	if r.faults > 1 && r.OneIn(10) {
+		victim := oneOf(r.Rand, from, to)
+		r.After(0, func() { r.harm(victim) })
+	}
+}
+
+func (r *run) kill() {
+	if len(r.open) == 0 {
+		return
+	}
+	t := oneOf(r.Rand, r.open...)
+	r.Logf("an operator kills %s", t)
+	t.killed = true
+	for _, n := range r.Nodes {
+		n.After(0, func() {
+			n.Touch()
+			r.killing = t
+			n.Owner.Kill(deadlock.TxnID{Client: t.client.Holder.ID(), Seq: t.Seq}, "killed", n.Clock())
+		})
+	}
+}

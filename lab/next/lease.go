@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/core/lease"
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+	"rowlock/lab/next/world"
+)
+
+// drawLease favours the leases that a fault can outlast. Under those between the default and the longest fault, a
+// transaction is first in doubt, and then loses its locks.
+func (r *run) drawLease() time.Duration {
+	if !r.anyLease {
+		return holder.DefaultLease
+	}
+	return oneOf(r.Rand, holder.DefaultLease, holder.DefaultLease, wire.MinLease, wire.MaxLease,
+		r.Between(wire.MinLease, holder.DefaultLease), r.Between(holder.DefaultLease, 3*time.Second),
+		r.Between(holder.DefaultLease, 3*time.Second), r.Between(2*time.Second, 6*time.Second))
+}
+
+func (r *run) mayAmbushCommit(t *txn) bool {
+	return r.commitAmbushes > 0 && r.Now < r.length && t.cause == nil && len(t.granted) > 0 && t.client.Lease != holder.DefaultLease
+}
+
+// ambushCommit strikes between a transaction's last call and its release, and returns how long its commit takes.
+// Faults at random times seldom have it release in doubt: they find it in a call, which waits until the doubt is over.
+func (r *run) ambushCommit(t *txn) time.Duration {
+	r.commitAmbushes--
+	c, d := t.client, r.Between(time.Second, 6*time.Second)
+	switch r.Rand.IntN(3) {
+	case 0:
+		r.After(0, func() { r.Pause(&c.Process, d) })
+	case 1:
+		r.Partition(c.Host, ^c.Host, d)
+	default:
+		// It is the last to hear that an owner has been replaced.
+		n := oneOf(r.Rand, r.Nodes...)
+		r.After(0, func() { r.Restart(n, true, d) })
+		r.Partition(c.Host, ^c.Host, d)
+	}
+	return r.Between(d/2, d)
+}
+
+// auditDoubt looks for a transaction that lives on, though its client has had no word for a whole lease from a shard where it has locks.
+func (r *run) auditDoubt() {
+	const noticed = 3 * holder.TickEvery
+	for _, t := range r.open {
+		c := t.client
+		if t.cause != nil || c.Dead || r.pausedSince(c, r.Now-noticed) {
+			continue
+		}
+		for shard := range r.views {
+			// The client's clock may be slow.
+			if silence := r.Now - r.lastHeard(c, shard); silence > c.Lease+c.Lease/50+noticed && r.believesIn(t, shard) {
+				r.fail(DoubtEnds, "%s lives on under a lease of %v, and shard %d has been silent for %v", t, c.Lease, shard, silence)
+			}
+		}
+	}
+}
+
+func (r *run) pausedSince(c *world.Client, since time.Duration) bool {
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Pause && f.A == c.Host && f.To > since })
+}
+
+// lastHeard returns when c last had a reply from any node that has owned the shard.
+func (r *run) lastHeard(c *world.Client, shard int) (last time.Duration) {
+	for _, n := range r.Nodes {
+		if r.views[shard].owners&n.Host != 0 {
+			last = max(last, c.Heard[n.Host])
+		}
+	}
+	return last
+}
+
+// believesIn reports whether t has been granted a lock in the shard, and has not given it up.
+func (r *run) believesIn(t *txn, shard int) bool {
+	for i, tb := range r.tables {
+		for _, k := range tb.keys {
+			if t.believed[i].all&(1<<numberOf(k)) != 0 && tb.id.ShardOf(k, r.Shards) == shard {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// harmCoordinators does one of the things under which an earlier design of the leases failed.
+func (r *run) harmCoordinators() {
+	switch r.Rand.IntN(7) {
+	case 0:
+		r.RestartCoordinators(1, r.faultLength())
+	case 1:
+		r.RestartCoordinators(3, r.faultLength()/4)
+	case 2:
+		r.MoveCoordinator(r.faultLength())
+	case 3:
+		r.Recover(r.OneIn(2))
+	default:
+		r.SetLease(oneOf(r.Rand, lease.Default, time.Second, lease.Max))
+	}
+}
+
+// auditFailovers requires a reason for each: the node had crashed, or faults had kept it from the coordinators for longer than
+// docs/guarantees.md says that it outlasts.
+func (r *run) auditFailovers() {
+	for _, failover := range r.Faults {
+		if failover.Kind != world.Failover {
+			continue
+		}
+		// The coordinators may have waited for as long as any lease, and before that for the end of their own trouble or etcd's.
+		since := failover.From - lease.Max - aftermath
+		for _, f := range slices.Backward(r.Faults) {
+			if f.A == world.Etcd && f.To >= since {
+				since = min(since, f.From)
+			}
+		}
+		var apart time.Duration
+		for _, f := range r.Faults {
+			if !silences(f, failover.A) || f.From > failover.From || f.To+4*f.Extra < since {
+				continue
+			}
+			apart += min(f.To, failover.From) - f.From + 4*f.Extra
+			if f.Kind == world.Crash {
+				apart = world.Forever
+			}
+		}
+		tolerated := 600 * time.Millisecond
+		if failover.Long {
+			tolerated = 1100 * time.Millisecond
+		}
+		if apart < tolerated {
+			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)
+		}
+	}
+}
+
+// silences reports whether f can keep the coordinators from hearing one of the nodes. Their own trouble, and etcd's, must depose nobody.
+func silences(f *world.Fault, nodes world.Hosts) bool {
+	if f.Kind == world.Failover || f.Kind == world.Moving || f.Kind == world.Stale {
+		return false
+	}
+	return f.A != world.Etcd && f.Among(nodes|world.Etcd)
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/lab/next/world"
+)
+
+// Counts say how much evidence a verdict rests on.
+type Counts struct {
+	Seeds, Steps, Faults, Moves          int
+	Txns, Grants, Coarsened              int
+	Victims, Passes, Aborts, Unavailable int
+	Unlocks, Surveyed, Scans             int
+	Spanned, Framed                      int // calls of several parts that were granted, and requests of several frames
+	Recalls, Shadows                     int
+	Doubted                              int // releases that were asked for after the trust in a lock had run out
+	Yields, Returned, Idlers             int // calls that yielded, retries that came back, and those whom the idle limit ended
+	KeptOut                              int // times that an audit has found a call outside a gate
+	Compared                             int // times that a copy was compared with its shard
+	Simulated                            time.Duration
+	LongestCycle                         time.Duration // of those that met no more than one failover, to the nearest audit
+}
+
+// all returns those that are sums.
+func (c *Counts) all() []*int {
+	return []*int{
+		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
+		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.Returned, &c.Idlers,
+		&c.KeptOut, &c.Compared,
+	}
+}
+
+func (c *Counts) add(o Counts) {
+	theirs := o.all()
+	for i, n := range c.all() {
+		*n += *theirs[i]
+	}
+	c.Simulated, c.LongestCycle = c.Simulated+o.Simulated, max(c.LongestCycle, o.LongestCycle)
+}
+
+func (c Counts) String() string {
+	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy\n"+
+		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields, %d returns\n"+
+		"%d victims, %d recalls, %d queues reordered, %d idlers, %d other aborts, %d calls unavailable, %d releases in doubt; longest cycle %v",
+		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared,
+		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.Returned,
+		c.Victims, c.Recalls, c.Passes, c.Idlers, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(ms))
+}
+
+func (r *run) total() Counts {
+	c := r.counts
+	c.Seeds, c.Steps, c.Simulated, c.Txns = 1, r.Steps, r.Now, len(r.txns)
+	for _, f := range r.Faults {
+		if f.Kind == world.Moving {
+			c.Moves++
+		} else {
+			c.Faults++
+		}
+	}
+	return c
+}
+
+func (r *run) addOwnersCounts(c *Counts) {
+	for _, n := range r.Nodes {
+		stats := n.Owner.Stats(n.Clock())
+		c.Coarsened, c.Passes = c.Coarsened+int(stats.Coarsenings), c.Passes+int(stats.Passes)
+	}
+}
+
+// Sweep plays the seeds from first on, so many at a time, until all are done or ctx ends.
+// It returns the violations in order of seed.
+func Sweep(ctx context.Context, first uint64, seeds, parallel int) (total Counts, violations []*Violation) {
+	var mu sync.Mutex
+	var running sync.WaitGroup
+	var taken atomic.Int64
+	for range parallel {
+		running.Go(func() {
+			for i := taken.Add(1) - 1; i < int64(seeds) && ctx.Err() == nil; i = taken.Add(1) - 1 {
+				counts, violation := Run(first+uint64(i), nil)
+				mu.Lock()
+				total.add(counts)
+				if violation != nil {
+					violations = append(violations, violation)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	running.Wait()
+	slices.SortFunc(violations, func(a, b *Violation) int { return cmp.Compare(a.Seed, b.Seed) })
+	return total, violations
+}

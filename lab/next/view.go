@@ -1,0 +1,348 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/held"
+	"rowlock/internal/next/locktable"
+	"rowlock/internal/next/wire"
+	"rowlock/lab/next/world"
+)
+
+// A view is the state of a shard at the node that last opened it. When that node freezes the shard or dies,
+// its locks stay as they were until another opens it, since nobody can be granted anything meanwhile.
+type view struct {
+	node     *world.Node
+	owners   world.Hosts // all that the shard has had
+	open     bool
+	openedAt time.Duration
+	sight
+	holds    []hold
+	edges    []*edge
+	copy     copyState
+	compared uint64 // the digest of the copy
+}
+
+func (v *view) served() bool { return v.open && v.node.Leased() }
+
+// stale reports whether the shard is between two owners, so that the view shows a lock table that may be gone.
+func (v *view) stale() bool { return v.node == nil || v.node.Dead || !v.open }
+
+// A sight is what has been read off a lock table.
+type sight struct {
+	records []record
+	waits   []wait
+	doomed  []*txn
+	digest  uint64 // of its branches and their records, in any order
+}
+
+// A record is a range, or some keys, that one call has added in one table.
+type record struct {
+	claim
+	txn    *txn
+	table  int
+	number uint64 // its call's, or 0 for a coarsened range
+	form   held.Form
+}
+
+type wait struct {
+	*ask
+	need     claim
+	retreats int
+	outside  bool
+	ahead    *ask // only to time the cycles that a queue's order makes
+}
+
+// An ask is a LOCK: one part of a call, as one owner gets it.
+type ask struct {
+	*call
+	table, shard int
+	manner       wire.Manner
+	weight       int64
+}
+
+// A hold is the sum of one transaction's records in one table of a shard.
+type hold struct {
+	claim
+	txn     *txn
+	table   int
+	records []record
+}
+
+// A standing is what the views say of one transaction.
+type standing struct {
+	asks                map[uint64]*ask // by id
+	has, coarse         [maxTables]claim
+	exact               [maxTables]keySet
+	present             bool // it holds or awaits something
+	hadRange, coarsened bool
+	waited              []*edge // all that have ever led from it
+	blocked             []*edge // and to it
+	hasWaited           bool
+	condemned           bool // an owner has made it a victim
+}
+
+// Requested is for world.Observer.
+func (r *run) Requested(c *world.Client, m *wire.Request) {
+	r.ambush(c, m)
+	r.ambushAnswer(c, m)
+	if m.Op != wire.Op_LOCK || m.Frame > 0 {
+		return
+	}
+	t := r.txn(m.Txn)
+	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight}
+	if t.asks == nil {
+		t.asks = map[uint64]*ask{}
+	}
+	t.asks[m.Id] = a
+	r.dependOn(t, a.shard)
+	r.checkCallsWeight(a, int(m.Retreats))
+	r.checkReturn(t, a)
+	if m.More {
+		r.counts.Framed++
+	}
+	if m.Manner == wire.Manner_SHADOW {
+		r.counts.Shadows++
+	}
+}
+
+// Replied is for world.Observer. It comes in the middle of a step, so the views are as they were before that.
+func (r *run) Replied(_ *world.Node, _ *world.Client, m *wire.Reply) {
+	switch t := r.txn(m.Txn); m.Kind {
+	case wire.Kind_RECALL:
+		r.counts.Recalls++
+	case wire.Kind_QUEUED:
+		t.wasStuck = t.wasStuck || m.Long
+	}
+}
+
+// Opened is for world.Observer.
+func (r *run) Opened(n *world.Node, shard int) {
+	v := &r.views[shard]
+	v.node, v.openedAt, v.owners, v.copy = n, r.Now, v.owners|n.Host, noCopy
+	for _, t := range r.open {
+		if t.shards&(1<<shard) != 0 {
+			t.hosts |= n.Host
+		}
+	}
+	frozen := v.digest
+	if r.look(shard); n.Inherited(shard) && v.digest != frozen {
+		r.fail(Copied, "%s opens shard %d with other locks than were frozen", n.Name, shard)
+	}
+}
+
+// NodeStepped is for world.Observer.
+func (r *run) NodeStepped(n *world.Node) {
+	for shard := range r.views {
+		if r.views[shard].node == n && n.Touched(shard) {
+			r.look(shard)
+			r.checkCopy(shard)
+		}
+	}
+	r.killing = nil
+	r.surveySometimes(n)
+	r.moveSuddenly(n)
+}
+
+// look brings the view of a shard up to date, and checks it if it has changed.
+func (r *run) look(shard int) {
+	v, s := &r.views[shard], &r.scratch
+	*s = sight{records: s.records[:0], waits: s.waits[:0], doomed: s.doomed[:0]}
+	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open {
+		*s = sight{append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
+	}
+	if v.digest == s.digest && slices.Equal(v.waits, s.waits) {
+		return
+	}
+	v.sight, *s = *s, v.sight
+	r.version++
+	r.sumHolds(v)
+	r.findEdges(v)
+	r.checkView(v)
+	for _, t := range v.doomed {
+		if !slices.Contains(s.doomed, t) {
+			r.judgeVerdict(t, shard)
+		}
+	}
+	r.sumUp()
+	r.checkBeliefs()
+}
+
+// read adds one branch to r.scratch.
+func (r *run) read(b *locktable.Branch) {
+	t, s := r.txn(b.ID.Seq), &r.scratch
+	for _, h := range b.Held.Holdings() {
+		for l := range h.Locks {
+			s.add(record{claimOf(spanOf(l.Keys), l.Mode), t, placeOf(h.Table.ID), l.Call, l.Form})
+		}
+	}
+	if s.digest += digestOf(b); b.Doomed() {
+		s.doomed = append(s.doomed, t)
+	}
+	for w := range b.Waits {
+		s.waits = append(s.waits, r.readWait(t, w))
+	}
+}
+
+func (s *sight) add(l record) {
+	if n := len(s.records) - 1; n >= 0 && l.form == held.Keys {
+		if last := &s.records[n]; last.txn == l.txn && last.table == l.table && last.number == l.number && last.form == held.Keys {
+			last.add(l.claim)
+			return
+		}
+	}
+	s.records = append(s.records, l)
+}
+
+func (r *run) readWait(t *txn, w *locktable.Wait) wait {
+	a := t.asks[w.ID]
+	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside}, &r.tables[a.table]
+	if ahead := w.Ahead(); ahead != nil {
+		found.ahead = r.txn(ahead.Branch.ID.Seq).asks[ahead.ID]
+	}
+	if a.manner == wire.Manner_AWAIT {
+		return found
+	}
+	if found.need = a.claimIn(a.table); !a.isRange() {
+		found.need = found.need.without(^tb.in[a.shard])
+	}
+	if !tb.id.IsSharded() && t.entries[a.table] > tb.limits.Budget {
+		for _, c := range w.Need() {
+			if c.Form == held.Coarsened {
+				found.need.add(claimOf(spanOf(c.Range), c.Mode))
+			}
+		}
+	}
+	return found
+}
+
+func (r *run) sumHolds(v *view) {
+	v.holds = v.holds[:0]
+	for records := v.records; len(records) > 0; {
+		h, n := hold{txn: records[0].txn, table: records[0].table}, 0
+		for ; n < len(records) && records[n].txn == h.txn && records[n].table == h.table; n++ {
+			h.add(records[n].claim)
+		}
+		h.records, records = records[:n], records[n:]
+		v.holds = append(v.holds, h)
+	}
+}
+
+// checkView checks what one shard has, by itself.
+func (r *run) checkView(v *view) {
+	var all [maxTables]claim
+	for i := range v.holds {
+		h := &v.holds[i]
+		if all[h.table].conflicts(h.claim) {
+			r.fail(Exclusion, "in table %d, %s is granted %v, and others %v", h.table, h.txn, h.claim, all[h.table])
+		}
+		all[h.table].add(h.claim)
+		r.checkBound(h)
+	}
+	r.checkRights(v)
+}
+
+// checkRights requires that each record and each wait is what some call has asked for, and still has a right to.
+func (r *run) checkRights(v *view) {
+	for i := range v.records {
+		l := &v.records[i]
+		t, tb, allowed := l.txn, &r.tables[l.table], claim{}
+		switch c := t.callOf(l.number); {
+		case l.form == held.Coarsened && !tb.id.IsSharded() && t.entries[l.table] > tb.limits.Budget:
+			allowed = t.mayCover(l.table)
+		case c == nil:
+		case c.void != "":
+			r.fail(c.void, "%s has left %v", c, l.claim)
+		default:
+			allowed, c.wasGranted = c.claimIn(l.table), true
+		}
+		if extra := l.beyond(allowed); extra != 0 {
+			r.fail(OnlyAsked, "%s holds %v in table %d by call %d", t, extra, l.table, l.number)
+		}
+	}
+	for _, w := range v.waits {
+		allowed := w.txn.mayCover(w.table)
+		if allowed.add(w.claimIn(w.table)); w.need.beyond(allowed) != 0 {
+			r.fail(OnlyAsked, "%s awaits %v", w.call, w.need)
+		}
+		if w.void != "" && w.manner != wire.Manner_AWAIT { // which holds up nobody
+			r.fail(w.void, "%s still waits", w.call)
+		}
+	}
+}
+
+// checkRightsOf follows when t has lost a right. A shard that is between two owners is judged once it is open again.
+func (r *run) checkRightsOf(t *txn) {
+	for shard := range r.views {
+		if v := &r.views[shard]; t.shards&(1<<shard) != 0 && !v.stale() {
+			r.checkRights(v)
+		}
+	}
+}
+
+func (r *run) checkBound(h *hold) {
+	var exact claim
+	var ranges, writingRanges int
+	for i := range h.records {
+		if l := &h.records[i]; l.form == held.Keys {
+			exact.add(l.claim)
+		} else if ranges++; l.written != 0 {
+			writingRanges++
+		}
+	}
+	tb := &r.tables[h.table]
+	all, written := exact.all.len()+2*ranges, exact.written.len()+2*writingRanges
+	if all > tb.limits.ExactLimit+2 || !tb.id.IsSharded() && written > tb.limits.Budget+2 {
+		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", h.txn, all, h.table, written, tb.limits)
+	}
+}
+
+// sumUp brings each transaction's standing in line with the views, and checks it.
+func (r *run) sumUp() {
+	for _, t := range r.open {
+		t.has, t.coarse, t.exact, t.present = [maxTables]claim{}, [maxTables]claim{}, [maxTables]keySet{}, false
+	}
+	for shard := range r.views {
+		v := &r.views[shard]
+		for i := range v.records {
+			l := &v.records[i]
+			r.appear(l.txn)
+			l.txn.add(l, r.tables[l.table].in[shard])
+			l.txn.noteHolds(r.Now)
+		}
+		for _, w := range v.waits {
+			r.appear(w.txn)
+			w.txn.hasWaited = true
+		}
+	}
+	for _, t := range r.open {
+		for _, c := range t.calls {
+			r.noteContention(c)
+		}
+		r.checkStanding(t)
+	}
+	r.open = slices.DeleteFunc(r.open, func(t *txn) bool { return !t.present && (t.cause != nil || t.client.Dead) })
+}
+
+func (r *run) appear(t *txn) {
+	if !t.present && (t.cause != nil || t.client.Dead) && !slices.Contains(r.open, t) {
+		r.open = append(r.open, t)
+	}
+	t.present = true
+}
+
+// add counts a record for the keys that lie in its shard.
+func (s *standing) add(l *record, there keySet) {
+	s.has[l.table].add(l.without(^there))
+	switch l.form {
+	case held.Keys:
+		s.exact[l.table] |= l.all
+	case held.Coarsened:
+		s.coarse[l.table].add(l.claim)
+		s.hadRange, s.coarsened = true, true
+	default:
+		s.hadRange = true
+	}
+}

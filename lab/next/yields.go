@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"rowlock/internal/next/holder"
+	"rowlock/internal/next/wire"
+	"rowlock/lab/next/world"
+)
+
+const (
+	mostYields = 3
+	longAfter  = 100 * ms
+	// A yield that is due, and a retry whose obstacle has gone, come within this.
+	yieldBound = 500 * ms
+)
+
+// A conduct is what the oracle knows of a transaction's part in yielding, on either side.
+type conduct struct {
+	yielded           int      // with earlier attempts; calls that were out together count once
+	mayHaveYielded    int      // the same, but each call counts
+	yieldedTo, awaits []*yield // its own, and those of an earlier attempt. A retry waits for the obstacle of one
+
+	heldFrom, heldUntil time.Duration // when the views first showed a lock of it, and last
+	wasStuck            bool
+	idleSince           time.Duration
+}
+
+type yield struct {
+	*holder.YieldError
+	at time.Duration
+}
+
+// keys returns what the call waited for, and in which table.
+func (y *yield) keys() (table int, _ claim) {
+	return placeOf(y.Stuck.Table), claimOf(spanOf(y.Stuck.Keys), y.Stuck.Mode)
+}
+
+// inherit makes t a retry of last, as WithRetryOf does.
+func (t *txn) inherit(last *txn) {
+	t.Retry(&last.Txn)
+	t.Priority, t.MayYield, t.yielded, t.mayHaveYielded = last.Priority, last.MayYield, last.yielded, last.mayHaveYielded
+	if t.awaits = last.yieldedTo; t.awaits == nil && last.Awaits() {
+		t.awaits = last.awaits
+	}
+}
+
+func (c *conduct) noteHolds(now time.Duration) {
+	c.heldFrom, c.heldUntil = cmp.Or(c.heldFrom, now), now
+}
+
+// mayBeLong reports whether t has coarsened, has been stuck, or has held a lock for long.
+func (r *run) mayBeLong(t *txn) bool {
+	if t.present {
+		t.heldUntil = r.Now
+	}
+	return t.heldUntil-t.heldFrom >= fast(longAfter) || t.hadRange || t.wasStuck || !r.calm(t.client, t.began)
+}
+
+// judgeYield follows a call that has failed with ErrYield.
+func (r *run) judgeYield(c *call) {
+	t := c.txn
+	r.counts.Yields++
+	y, told := errors.AsType[*holder.YieldError](c.Err)
+	if !told || !t.MayYield || t.Priority > 0 || !c.locks() {
+		r.fail(RightYield, "%s, with priority %d, may not yield: %v", c, t.Priority, c.Err)
+	}
+	t.yieldedTo, t.yielded, t.mayHaveYielded = append(t.yieldedTo, &yield{y, r.Now}), max(t.yielded, c.yielded+1), t.mayHaveYielded+1
+	if t.yielded > mostYields {
+		r.fail(RightYield, "%s yields a fourth time", c)
+	}
+	if y.HeldUp.Holder.Seq != t.Seq || !r.heldUp(c, r.txn(y.HeldUp.Waiter.Seq), placeOf(y.HeldUp.Table)) {
+		r.fail(RightYield, "%s has not held up whom it says: %v", c, y)
+	}
+	r.checkObstacle(c, &yield{YieldError: y})
+	if !r.OneIn(4) {
+		t.stepsLeft = 0 // as Run does; the others carry on with what they hold
+	}
+}
+
+// heldUp reports whether waiter has waited for the transaction of c while that was busy.
+func (r *run) heldUp(c *call, waiter *txn, table int) bool {
+	// No view shows a wait that is refused memory for its edges in the step in which it begins.
+	return r.Memory < ampleMemory && slices.ContainsFunc(waiter.made, func(q *request) bool { return q.table == table }) ||
+		slices.ContainsFunc(c.txn.blocked, func(e *edge) bool { return e.txn == waiter && e.table == table && e.stoodSince(c.busySince) })
+}
+
+func (r *run) checkObstacle(c *call, y *yield) {
+	t, o, v := c.txn, r.txn(y.Stuck.Holder.Seq), &r.views[y.Shard]
+	table, keys := y.keys()
+	switch {
+	case y.Stuck.Waiter.Seq != t.Seq || !c.names(table):
+		r.fail(RightYield, "%s is told of another call: %v", c, y)
+	case o == nil:
+		// A shard is silent for as long as its client has not heard from it since a fault.
+		if v.served() && v.openedAt < c.began && r.calm(t.client, min(c.began-aftermath, t.client.Heard[v.node.Host])) {
+			r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
+		}
+	case !c.canWait():
+		r.fail(RightYield, "%s waits for no transaction, and yields to one: %v", c, y)
+	case !r.mayBeLong(o) || keys.all&(c.claimIn(table).all|t.mayCover(table).all) == 0 ||
+		!slices.ContainsFunc(o.blocked, func(e *edge) bool { return e.shard == y.Shard && e.table == table }):
+		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
+	}
+}
+
+// checkReturn follows each LOCK. A retry must not ask for anything while the long lock that it has yielded to is still there.
+func (r *run) checkReturn(t *txn, a *ask) {
+	obstacles := t.awaits
+	if obstacles == nil || a.manner == wire.Manner_AWAIT {
+		return
+	}
+	t.awaits = nil
+	r.counts.Returned++
+	if r.Memory == ampleMemory && !slices.ContainsFunc(obstacles, r.mayHaveGone) { // an AWAIT needs memory
+		r.fail(RetryWaits, "%s asks for locks, after %v", t, obstacles[0])
+	}
+}
+
+// mayHaveGone is also true of a lock that has moved, since that is young again.
+func (r *run) mayHaveGone(y *yield) bool {
+	o := r.txn(y.Stuck.Holder.Seq)
+	if o == nil || o.cause != nil || o.condemned || r.disturbed(o.began, world.Everyone) {
+		return true
+	}
+	since, there := o.believesSince(y.keys())
+	return !there || since > y.at-slow(longAfter)
+}
+
+// auditYields looks for a yield that is due and does not come, and for a retry that holds something or does not come back.
+func (r *run) auditYields() {
+	for _, t := range r.open {
+		if t.Awaits() && t.heldFrom != 0 {
+			r.fail(RetryWaits, "%s holds something while it awaits its obstacle", t)
+		}
+		if t.cause != nil || len(t.calls) == 0 || !t.MayYield || !r.calm(t.client, r.Now) {
+			continue
+		}
+		if c := r.dueYield(t); c != nil && r.lasts(DueYield, c, yieldBound) {
+			r.fail(DueYield, "%s waits for an idle holder, and others wait for it", c)
+		}
+		if t.Awaits() && t.awaits != nil && !slices.ContainsFunc(t.awaits, r.isThere) && r.lasts(RetryWaits, t, yieldBound) {
+			r.fail(RetryWaits, "%s has not come back after %v", t, t.awaits)
+		}
+	}
+}
+
+// isThere reports whether anybody holds or awaits what was yielded to, or its shard has no owner who could say otherwise.
+func (r *run) isThere(y *yield) bool {
+	v := &r.views[y.Shard]
+	if !v.served() || y.Stuck.Holder.Seq == 0 {
+		return !v.served()
+	}
+	table, keys := y.keys()
+	return slices.ContainsFunc(v.holds, func(h hold) bool { return h.table == table && h.conflicts(keys) }) ||
+		slices.ContainsFunc(v.waits, func(w wait) bool { return w.table == table && w.need.conflicts(keys) })
+}
+
+// dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.
+func (r *run) dueYield(t *txn) *call {
+	holdsUp := func(e *edge) bool { return e.end == stands && (e.part == nil || e.part.succeeded()) && r.queues(e) }
+	if t.Priority > 0 || t.mayHaveYielded >= mostYields || t.condemned || !slices.ContainsFunc(t.blocked, holdsUp) {
+		return nil
+	}
+	for _, e := range t.waited {
+		if e.end == stands && r.queues(e) && r.isIdle(e.holder, longAfter) {
+			return e.call
+		}
+	}
+	return nil
+}
+
+// judgeIdler follows when the idle limit has ended t. Those who have yielded to it wait without an edge.
+func (r *run) judgeIdler(t *txn) {
+	r.counts.Idlers++
+	awaited := slices.ContainsFunc(r.txns, func(o *txn) bool { return o.yieldedTo != nil })
+	if !r.isIdle(t, fast(r.IdleLimit)) || len(t.blocked) == 0 && !awaited {
+		r.fail(IdleLimit, "%s: %v", t, t.cause)
+	}
+}
+
+func (r *run) auditIdlers() {
+	for e := range r.edges {
+		t := e.holder
+		if r.IdleLimit > 0 && r.isIdle(t, 0) && t.cause == nil && r.queues(e) && r.calm(t.client, r.Now) && r.lasts(IdleLimit, e, r.IdleLimit+time.Second) &&
+			r.isIdle(t, r.IdleLimit+time.Second) {
+			r.fail(IdleLimit, "%s lives on, and %v", t, e)
+		}
+	}
+}
