@@ -16,7 +16,13 @@ const sliceEffort = 384
 const sliceSteps = 64
 
 // Work does one bounded slice of what other steps, or the time, have made due. The owner calls it after a step while Due is not in the future.
-func (s *Shard) Work(now clock.Time) {
+func (s *Shard) Work(now clock.Time) { s.work(now, true) }
+
+// WorkUrgently may take the place of Work after a step, if Work is to follow anyway. It leaves out tidying up, unless memory is short.
+// After millions of keys that takes seconds. If each request did a slice of it, each would cost fifty times what it does otherwise.
+func (s *Shard) WorkUrgently(now clock.Time) { s.work(now, false) }
+
+func (s *Shard) work(now clock.Time, tidy bool) {
 	s.now = now
 	s.wakeTimedOut(sliceSteps)
 	s.tickGates()
@@ -27,7 +33,7 @@ func (s *Shard) Work(now clock.Time) {
 		s.reviewSome(h)
 	}
 	// While many calls wait to be granted, tidying up can wait, unless memory is short.
-	if effort := s.lookAtDue(); s.store.Busy() && (effort > 0 || s.config.Held.Memory.Scarce()) {
+	if effort := s.lookAtDue(); s.store.Busy() && (tidy && effort > 0 || s.config.Held.Memory.Scarce()) {
 		s.store.Work()
 	}
 	s.tellUntold()

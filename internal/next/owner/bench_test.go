@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,4 +60,19 @@ func runShortTransactions(b *testing.B, shards int, open uint64) {
 	if stats := r.Stats(r.now); stats.Waits+stats.Refused != 0 || stats.Txns > 2*int(open) {
 		b.Fatalf("%+v", stats)
 	}
+}
+
+// BenchmarkOneShardOnManyThreads has each thread lock and release keys of its own, through its own session.
+func BenchmarkOneShardOnManyThreads(b *testing.B) {
+	r := newRig(b, Config{})
+	var clients atomic.Int64
+	b.RunParallel(func(pb *testing.PB) {
+		client, ss := clients.Add(1), NewSession(new(encoder))
+		r.Receive(ss, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: tokenOf(int(client)), Generation: 1, LeaseNs: int64(time.Hour)}}, r.now)
+		lock, release := lockOf(1, 1, span(100*client, 8)...), releaseOf(1)
+		for lock.Epoch, release.Epoch = 1, 1; pb.Next(); {
+			r.Receive(ss, lock, r.now)
+			r.Receive(ss, release, r.now)
+		}
+	})
 }

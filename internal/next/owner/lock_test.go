@@ -220,3 +220,30 @@ func TestUnderAnIdleLimitAHolderIsToldHowLongItHasBlockedOthers(t *testing.T) {
 		})
 	}
 }
+
+// Otherwise each would cost many times what it usually does, for seconds, and an owner that was half full would be overloaded.
+func TestBystandersDoNotTidyUpAfterAHugeTransaction(t *testing.T) {
+	r := newRig(t, Config{})
+	r.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 1 << 20} })
+	large, bystander := r.connect(1), r.connect(2)
+	for call := range int64(5000) {
+		large.ok(lockOf(1, uint64(1+call), span(10*call, 10)...))
+	}
+	before := r.config.Memory.Used()
+	r.noWork = true
+	large.ok(releaseOf(1))
+	left := r.config.Memory.Used()
+	for txn := range uint64(200) {
+		bystander.ok(lockOf(txn, 1, 5))
+		next := bystander.waits(lockOf(1000+txn, 1, 5))
+		bystander.ok(releaseOf(txn))
+		bystander.wantGranted(next, true)
+		bystander.ok(releaseOf(1000 + txn))
+	}
+	if now := r.config.Memory.Used(); left < before/2 || now < left-before/100 {
+		t.Errorf("of %d bytes the release has left %d, and the bystanders %d", before, left, now)
+	}
+	if r.pass(0); r.config.Memory.Used() > before/20 {
+		t.Errorf("%d of %d bytes are never freed", r.config.Memory.Used(), before)
+	}
+}

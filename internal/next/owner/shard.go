@@ -77,11 +77,16 @@ func (s *shard) lock(now clock.Time) {
 }
 
 // unlock ends a step that may have changed something. What that has made due begins at once, so that a key is handed over without a timer.
+// A backlog is left to Owner.Work, or bystanders would pay for it.
 func (s *shard) unlock() {
 	if s.state == serving {
 		due := s.due()
-		if due != 0 && due <= s.now && s.o.leased(s.now) {
-			s.doWork()
+		if s.isDue(due) && s.o.leased(s.now) {
+			if backlog := s.isDue(s.workAt); backlog {
+				s.locks.WorkUrgently(s.now)
+			} else {
+				s.doWork()
+			}
 			due = s.due()
 		}
 		if due != 0 && (s.workAt == 0 || max(due, s.now) < s.workAt) {
