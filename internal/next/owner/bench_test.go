@@ -76,3 +76,16 @@ func BenchmarkOneShardOnManyThreads(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkNewEpoch is how long the clients of a shard with 100,000 transactions wait for it, before they can RESUME.
+func BenchmarkNewEpoch(b *testing.B) {
+	r := newRig(b, Config{})
+	p := r.connect(1)
+	for txn := range uint64(100_000) {
+		p.ok(lockOf(txn, 1, int64(txn)))
+	}
+	for b.Loop() {
+		r.must(r.Freeze(0, r.now))
+		r.open(0, true)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -68,6 +69,7 @@ type Server struct {
 	surveying chan struct{} // one at a time
 	unwritten unwritten
 	timing    timing
+	yielded   atomic.Int64 // a clock.Time: see between
 
 	mu    sync.Mutex
 	links map[*link]struct{} // nil once closed

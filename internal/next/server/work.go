@@ -56,9 +56,14 @@ func (s *Server) workAWhile() (due, now clock.Time) {
 	return due, now
 }
 
-// between is owner.Config.Between.
+// between is owner.Config.Between. It yields by the clock, since on a busy core that takes far longer than a slice, and clients wait for the shard.
 func (s *Server) between() clock.Time {
 	s.unwritten.write()
+	if now := clock.Now(); now.Sub(clock.Time(s.yielded.Load())) < transport.YieldEvery {
+		return now
+	}
 	transport.YieldToNetwork()
-	return clock.Now()
+	now := clock.Now()
+	s.yielded.Store(int64(now))
+	return now
 }
