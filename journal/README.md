@@ -100,6 +100,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [the-link](the-link.md) | frames on TCP, or a gRPC stream |
 | [running-a-node](running-a-node.md) | one polling thread; replaced: one mutex |
 | [a-nodes-cores](a-nodes-cores.md) | several owners behind the same links |
+| [a-nodes-state](a-nodes-state.md) | one owner, with a mutex for each shard and session; credit as a window of bytes |
 | [a-clients-cores](a-clients-cores.md) | more holders, but only while one cannot keep up |
 | [one-reader](one-reader.md) | one goroutine reads all of a client's links, and a node no longer spins; where the lost throughput went |
 | [large-steps](large-steps.md) | make the work unnecessary, slice the rest, and count every step |
