@@ -79,7 +79,6 @@ The owner's tests were written anew for the new messages. These have no successo
 | several workers are one node; reports count whichever worker hears them | there are no workers; the limits and counts are checked in the owner's tests |
 | a client talks down another's credit | a client says nothing about credit |
 | a small transaction pays for a large one that moves with it; a move makes memory scarce | a move estimates no shares |
-| `TestOnlyAGateThatStaysClosedIsAJam`, `TestCallsThatWaitForARangeShutTheGateToNoKeyOutsideIt` | not ported: `Jams` has no test in this package |
 
 `TestKill/a_client_that_will_not_let_go` counts trust only up to VICTIM, and its deadline, since later trust is for the client's other transactions. `TestMetrics` finds the server's goroutines under either package's path.
 The forged links in package `callers` commit the same offences in the new messages.
