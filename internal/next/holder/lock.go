@@ -103,7 +103,7 @@ func (h *Holder) stepLock(c *Call) {
 	if absent != nil && h.giveUp(c, absent.branch) {
 		return
 	}
-	if absent != nil || c.stance != keeping {
+	if absent != nil || c.stance != keeping && c.count[waiting] > 0 {
 		h.giveBackRounds(c)
 		h.giveBackHeld(c, func(*part) bool { return true })
 	}
@@ -159,7 +159,7 @@ func (h *Holder) queued(reply *wire.Reply) {
 	h.step(c)
 }
 
-// recalled handles RECALL. The waiting part keeps its place.
+// recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it at its next wait, since it is sent only once.
 func (h *Holder) recalled(reply *wire.Reply) {
 	t := h.txns[reply.Txn]
 	if t == nil {
@@ -167,7 +167,7 @@ func (h *Holder) recalled(reply *wire.Reply) {
 	}
 	for c := range t.locking.all {
 		if c.number == reply.Call {
-			if c.count[waiting] > 0 && c.stance == keeping {
+			if c.stance == keeping {
 				c.stance = recalled
 				h.step(c)
 			}

@@ -53,6 +53,7 @@ func (h *Holder) recount(c *Call) (fits bool) {
 	case y.counter == nil:
 		y.recount = recount{limit: y.limit, counter: c, own: len(c.parts), total: y.entries + y.beside()}
 		h.peek(c, a)
+		return !c.busy() && h.endRecount(c) // a LockTable may have nothing to ask
 	}
 	return false
 }
@@ -82,7 +83,7 @@ func (h *Holder) peek(c *Call, a *ask) {
 
 func (c *Call) framesOf(a *ask) (frames []frame) {
 	for i := range c.parts {
-		if p := &c.parts[i]; p.ask == a {
+		if p := &c.parts[i]; p.ask == a && a.shape != wire.Shape_RANGE {
 			frames = append(frames, p.frames...)
 		}
 	}
@@ -135,7 +136,7 @@ func (h *Holder) endRecount(c *Call) (fits bool) {
 	a, y := c.miscounted, c.miscounted.tally
 	c.count[idle] = int32(y.own)
 	c.parts = slices.Delete(c.parts, y.own, len(c.parts))
-	if a.exact, a.total = true, y.total; y.added <= 0 {
+	if a.exact, a.total = true, y.total; y.added <= 0 && a.shape != wire.Shape_RANGE {
 		a.total = 0 // to ask again for what is held changes nothing, even if the limit has been lowered
 	}
 	if a.total > y.limit {

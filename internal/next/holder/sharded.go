@@ -116,7 +116,7 @@ func (t *Txn) tallyOf(table keyspace.Table) *tally {
 
 func (c *Call) admitTableLock(a *ask) {
 	y, floor := a.tally, c.txn.locking.oldest().first
-	a.exact, a.total = true, 0
+	a.total = 0
 	if slices.ContainsFunc(y.locks, func(l tableLock) bool { return l.call < floor && l.mode.Covers(a.mode) }) {
 		return
 	}
