@@ -105,10 +105,12 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 }
 
 func (s *shard) replayVerdict(b *branch, v *wire.Verdict) {
+	deadline := s.now.Add(time.Duration(v.GraceNs))
 	if b.verdict == nil {
-		s.sentence(b, v.Cycle, v.Text, s.now.Add(time.Duration(v.GraceNs)))
+		s.sentence(b, v.Cycle, v.Text, deadline)
 		s.locks.Doom(b.locks, s.now)
 	}
+	b.verdict.deadline = min(b.verdict.deadline, deadline)
 	if v.Freed {
 		s.empty(b)
 	}

@@ -21,6 +21,7 @@ import (
 //	 2. An image is taken only when nothing is queued. So it goes before the changes that are made while it is read.
 //	 3. Waits are not copied. Their clients ask again, and queues go by age.
 //	 4. Once the shard is frozen, one more pass takes in the remaining branches, and how long each client had been silent.
+//	    It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
 //	 5. What is queued is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
 type stream struct {
 	number   uint64
@@ -136,11 +137,12 @@ func (s *shard) visit(b *branch) *wire.Entry {
 	isNew := !s.streams(b)
 	heard, known := st.heard[b.id.Client]
 	heardLater := st.heard != nil && (!known || b.heard > heard)
-	if !isNew && !heardLater {
+	repeatsVerdict := st.heard != nil && b.verdict != nil
+	if !isNew && !heardLater && !repeatsVerdict {
 		return nil
 	}
 	e := entryOf(b.id)
-	if isNew {
+	if isNew || repeatsVerdict {
 		b.inStream, e.Head = st.number, s.headOf(b)
 	}
 	if isNew && b.locks != nil {
