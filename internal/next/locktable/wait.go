@@ -116,6 +116,10 @@ func (w *Wait) Retreats() int { return w.retreats }
 // Need returns what w would need now. It is good until the next step, or the next call of Need.
 func (w *Wait) Need() []held.Claim {
 	s := w.Branch.shard
+	// A replacement that keeps gaps goes round what others hold. Planned afresh, it might go round the very holder that w is parked on.
+	if w.looked != 0 && hasForm(w.need, held.Coarsened) {
+		return w.need
+	}
 	if w.Manner != wire.Manner_AWAIT {
 		if s.store.Plan(w.Holding, &w.ask, &s.need); s.need.Status == held.Fits || s.need.Status == held.OverMemory {
 			return s.need.Need
