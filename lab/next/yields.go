@@ -120,10 +120,10 @@ func (r *run) checkReturn(t *txn, a *ask) {
 	}
 }
 
-// mayHaveGone is also true of a lock that has moved, since that is young again.
+// mayHaveGone is also true of a lock that is no longer long: one that has moved, or whose holder will yield it to the first who waits.
 func (r *run) mayHaveGone(y *yield) bool {
 	o := r.txn(y.Stuck.Holder.Seq)
-	if o == nil || o.cause != nil || o.condemned || r.disturbed(o.began, world.Everyone) {
+	if o == nil || o.cause != nil || o.condemned || o.MayYield && o.wasStuck || r.disturbed(o.began, world.Everyone) {
 		return true
 	}
 	since, there := o.believesSince(y.keys())
