@@ -48,7 +48,7 @@ func (h *Holder) recount(c *Call) (fits bool) {
 	case c.op == pickOp && c.seenFree == 0: // only the keys that it can have count
 		c.miscounted = nil
 		return !h.beginRound(c, true)
-	case y.withdrawing > 0 && !slices.ContainsFunc(c.txn.branches, func(br *branch) bool { return br.route.isAway(h.now) }):
+	case y.withdrawing > 0 && !slices.ContainsFunc(c.txn.branches, h.withdrawsInVain):
 		h.watch(c.txn) // those keys would count twice
 	case y.counter == nil:
 		y.recount = recount{limit: y.limit, counter: c, own: len(c.parts), total: y.entries + y.beside()}
@@ -56,6 +56,12 @@ func (h *Holder) recount(c *Call) (fits bool) {
 		return !c.busy() && h.endRecount(c) // a LockTable may have nothing to ask
 	}
 	return false
+}
+
+// withdrawsInVain reports whether br is giving back keys of a sharded table to a shard that is away.
+func (h *Holder) withdrawsInVain(br *branch) bool {
+	reserves := func(q *request) bool { return q.undo.reserved > 0 }
+	return br.route.isAway(h.now) && slices.ContainsFunc(append(br.out.snapshot(), br.unsent.snapshot()...), reserves)
 }
 
 // peek gives c a further part for each shard in question.

@@ -26,7 +26,7 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 		}
 	}
 	var withdrawn withdrawal
-	if len(holdings) > 0 {
+	if len(holdings) > 0 && len(keys) == 0 { // beside an unlock, a call on another table can AWAIT something in this one
 		withdrawn = s.withdraw(b, only, r)
 	}
 	var retained []*wire.Retained

@@ -445,7 +445,7 @@ type Request struct {
 	Table uint64 `protobuf:"varint,7,opt,name=table,proto3" json:"table,omitempty"`
 	// A keyspace.Mode.
 	Mode uint32 `protobuf:"varint,8,opt,name=mode,proto3" json:"mode,omitempty"`
-	// Packed by package keyspace, in at most MaxKeyBytes. With UNDO: only these keys are given back, and no range.
+	// Packed by package keyspace, in at most MaxKeyBytes. With UNDO: only these keys are given back, and no range, and no wait ends.
 	Keys []byte `protobuf:"bytes,9,opt,name=keys,proto3" json:"keys,omitempty"`
 	// The calls of a transaction are numbered from 1, in the order in which they began. Each round of a PICK has its own number.
 	// With PROGRESS: the call that waits. Its own parts are no reason to yield.
