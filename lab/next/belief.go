@@ -148,6 +148,9 @@ func (r *run) checkWeight(t *txn) {
 	}
 	least, most, believed := 0, 0, 0
 	for _, q := range t.made {
+		if t.hadRange && (q.void != "" || q.unlocked != 0 || q.Err != nil || t.leftInBackground) {
+			ranges[q.table] |= q.keys // a key counts in its strongest mode, and a range that has absorbed a weaker one does not get it back
+		}
 		if q.isRange() {
 			ranges[q.table] |= q.keys
 			most += 2 * r.Shards

@@ -10,9 +10,15 @@ const (
 	cycleBound = 2 * time.Second
 	// oneFailover is as long as that of a paused owner can take under the default lease. The bound holds through it.
 	oneFailover = 1100 * ms
-	// shownWithin is when the owners must know all that a holder's call waits for.
-	shownWithin = 300 * ms
 )
+
+// shownWithin is when the owners must know all that a holder's call waits for. Its requests may wait a second for credit.
+func (r *run) shownWithin() time.Duration {
+	if r.MostCredit != 0 || r.Lateness != 0 {
+		return 1300 * ms
+	}
+	return 300 * ms
+}
 
 // A need says that a call cannot return while another transaction keeps what it has in a shard.
 type need struct {
@@ -183,7 +189,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown || !r.cutOff(q.txn.client, r.Now) {
 			yield(n)
 		}
-		if !shown && !holder.condemned && !q.txn.condemned && r.calm(q.txn.client, r.Now) && r.lasts(Visible, n, shownWithin) {
+		if !shown && v.served() && !holder.condemned && !q.txn.condemned && r.calm(q.txn.client, r.Now) && r.lasts(Visible, n, r.shownWithin()) {
 			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
 		}
 	}

@@ -214,7 +214,9 @@ func (r *run) mayNeed(q *request) claim {
 func (r *run) mayBeOver(q *request) bool {
 	t, tb := q.txn, &r.tables[q.table]
 	if tb.id.IsSharded() {
-		return q.shardedEntries() > tb.limits.ExactLimit
+		// What a failed call has asked of a shard that is away may have been granted, and counts apart until that shard answers.
+		unknown := func(o *request) bool { return o.table == q.table && o.call != q.call && o.Err != nil && o.void == "" }
+		return q.shardedEntries() > tb.limits.ExactLimit || !r.calm(t.client, q.began) && slices.ContainsFunc(t.made, unknown)
 	}
 	asks := func(mode keyspace.Mode) bool { return t.asked[q.table][mode.Index()] != 0 }
 	if tb.limits.Budget == 1 && asks(keyspace.NoKeyUpdate) && asks(keyspace.Exclusive) {

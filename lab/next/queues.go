@@ -118,7 +118,8 @@ func (r *run) auditParts() {
 	}
 }
 
-// auditGates looks for a call that is kept outside though its transaction holds a lock, or though no holder behind that gate waits.
+// auditGates looks for a call that is kept outside though its transaction holds a lock, or though it is the oldest
+// and no holder behind that gate waits.
 func (r *run) auditGates() {
 	for shard := range r.views {
 		v := &r.views[shard]
@@ -131,7 +132,8 @@ func (r *run) auditGates() {
 			busy := func(h hold) bool {
 				return r.shareGate(h.table, w.table) && (len(h.txn.calls) > 0 || !r.calm(h.txn.client, r.Now))
 			}
-			if (holds || !slices.ContainsFunc(v.holds, busy)) && r.lasts(Admitted, w.ask, gateBound) {
+			older := func(o wait) bool { return o.outside && r.shareGate(o.table, w.table) && o.began < w.began }
+			if (holds || !slices.ContainsFunc(v.holds, busy) && !slices.ContainsFunc(v.waits, older)) && r.lasts(Admitted, w.ask, gateBound) {
 				r.fail(Admitted, "%s stays outside in shard %d; it holds a lock: %t", w.call, shard, holds)
 			}
 		}

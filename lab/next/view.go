@@ -150,7 +150,7 @@ func (r *run) NodeStepped(n *world.Node) {
 func (r *run) look(shard int) {
 	v, s := &r.views[shard], &r.scratch
 	*s = sight{records: s.records[:0], waits: s.waits[:0], doomed: s.doomed[:0]}
-	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open {
+	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open && !v.node.Leaving(shard) { // a lease can end during a freeze
 		*s = sight{append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
 	}
 	if v.digest == s.digest && slices.Equal(v.waits, s.waits) {

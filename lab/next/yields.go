@@ -120,14 +120,15 @@ func (r *run) checkReturn(t *txn, a *ask) {
 	}
 }
 
-// mayHaveGone is also true of a lock that is no longer long: one that has moved, or whose holder will yield it to the first who waits.
+// mayHaveGone is also true of a lock that is no longer long: one that has moved or been absorbed, or whose holder will yield it to the first who waits.
 func (r *run) mayHaveGone(y *yield) bool {
 	o := r.txn(y.Stuck.Holder.Seq)
 	if o == nil || o.cause != nil || o.condemned || o.MayYield && o.wasStuck || r.disturbed(o.began, world.Everyone) {
 		return true
 	}
 	since, there := o.believesSince(y.keys())
-	return !there || since > y.at-slow(longAfter)
+	absorbs := func(q *request) bool { return q.isRange() && (q.state != returned || q.ended > y.at-slow(longAfter)) }
+	return !there || since > y.at-slow(longAfter) || slices.ContainsFunc(o.made, absorbs)
 }
 
 // auditYields looks for a yield that is due and does not come, and for a retry that holds something or does not come back.
