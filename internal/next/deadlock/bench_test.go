@@ -2,6 +2,7 @@ package deadlock_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -121,6 +122,18 @@ func BenchmarkCycles(b *testing.B) {
 		{"5,000 with 2 waits each", func(r *rig) { r.tangle(5000, 2) }},
 		{"5,000 with 5 waits each", func(r *rig) { r.tangle(5000, 5) }},
 		{"20,000 with 3 waits each", func(r *rig) { r.tangle(20_000, 3) }},
+		{"10,000 that read 3 of 2,000 keys and write one", func(r *rig) {
+			random := rand.New(rand.NewPCG(1, 2))
+			for i := range 4 * 10_000 {
+				if k := random.IntN(2000); i < 10_000 {
+					r.lock(r.begin(), k%16, share(k))
+				} else if i < 30_000 {
+					r.lock(r.txns[i%10_000], k%16, share(k))
+				} else {
+					r.lock(r.txns[i%10_000], k%16, write(k))
+				}
+			}
+		}},
 		{"5,000 upgraders", func(r *rig) {
 			for range 5000 {
 				r.lock(r.begin(), 0, share(0))
