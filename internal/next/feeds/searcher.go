@@ -2,20 +2,24 @@ package feeds
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/next/deadlock/search"
 	"rowlock/internal/next/wire"
 	"rowlock/internal/notify"
 )
 
-// maxUnsent is more orders than a searcher can have on trial. Only an owner that reads nothing leaves so many.
-const maxUnsent = 1 << 17
+const (
+	// maxUnread is how many reports wait for the searcher. The rest wait at their owners, as edges that are yet to be sent.
+	maxUnread = 1024
+	// maxUnsent is more orders than a searcher can have on trial. Only an owner that reads nothing leaves so many.
+	maxUnsent = 1 << 17
+)
 
 // Config is what a Searcher needs from its node.
 type Config struct {
@@ -28,23 +32,23 @@ type Config struct {
 
 // A Searcher runs a search.Searcher over feeds from all owners.
 type Searcher struct {
-	cfg  Config
-	kick notify.Signal
-
-	mu     sync.Mutex
-	search *search.Searcher
+	cfg    Config
+	search *search.Searcher // work alone touches it
+	steps  chan func()
 }
 
 // NewSearcher starts nothing.
 func NewSearcher(cfg Config) *Searcher {
-	return &Searcher{cfg: cfg, kick: notify.New(), search: search.New(search.Config{})}
+	return &Searcher{cfg: cfg, search: search.New(search.Config{}), steps: make(chan func(), maxUnread)}
 }
 
-// Run searches whenever there are owners, until ctx ends.
+// Run searches whenever there are owners, until ctx ends. It is called once.
 func (s *Searcher) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
+	var worker, tasks sync.WaitGroup
+	worker.Go(s.work)
+	defer worker.Wait()
+	defer close(s.steps)
 	defer tasks.Wait()
-	tasks.Go(func() { s.work(ctx) })
 	followed := map[string]context.CancelFunc{}
 	for ctx.Err() == nil {
 		owners, _, changed := s.cfg.Peers()
@@ -69,25 +73,34 @@ func (s *Searcher) Run(ctx context.Context) {
 	}
 }
 
-// work does what the time makes due, and what is too long for the goroutines that read.
-func (s *Searcher) work(ctx context.Context) {
+// work takes all reports that have come before it searches on. If they only took turns with the search, as under a mutex,
+// the answers in a tangle would be read too late to count.
+func (s *Searcher) work() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		select {
-		case <-s.kick:
+		case step, open := <-s.steps:
+			if !open {
+				return
+			}
+			step()
 		case <-timer.C:
-		case <-ctx.Done():
-			return
 		}
-		s.mu.Lock()
+		for range len(s.steps) {
+			(<-s.steps)()
+		}
 		s.search.Work(clock.Now())
-		due := s.search.Due()
-		s.mu.Unlock()
-		if timer.Stop(); due != 0 {
-			timer.Reset(due.Sub(clock.Now()))
+		now := clock.Now()
+		switch due := s.search.Due(); {
+		case due == 0:
+			timer.Stop()
+		case due <= now:
+			transport.YieldToNetwork() // on one core, leases and answers take turns with a long search
+			fallthrough
+		default:
+			timer.Reset(due.Sub(now))
 		}
-		runtime.Gosched() // on one core, leases take turns with a long search
 	}
 }
 
@@ -136,27 +149,22 @@ func (s *Searcher) read(f *incoming) {
 	var writer sync.WaitGroup
 	writer.Go(func() { f.write(); f.hangUp() })
 	var feed *search.Feed
-	s.step(func() { feed = s.search.Open(f.send) })
-	for err := error(nil); err == nil; {
-		var report wire.Report
-		if err = f.link.Receive(&report); err == nil {
-			f.heard.Store(int64(clock.Now()))
-			s.step(func() { err = feed.Receive(&report, clock.Now()) })
+	s.steps <- func() { feed = s.search.Open(f.send) }
+	for {
+		report := new(wire.Report)
+		if f.link.Receive(report) != nil {
+			break
+		}
+		f.heard.Store(int64(clock.Now()))
+		s.steps <- func() {
+			if feed.Receive(report, clock.Now()) != nil {
+				f.hangUp()
+			}
 		}
 	}
 	f.hangUp()
-	s.step(feed.Close)
+	s.steps <- func() { feed.Close() }
 	writer.Wait()
-}
-
-// step leaves the searching to work, so that what several owners report at about one time is searched together.
-func (s *Searcher) step(f func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.search.Due()
-	if f(); s.search.Due() != before {
-		s.kick.Send()
-	}
 }
 
 func (f *incoming) send(o *wire.Order) {
