@@ -43,6 +43,13 @@ func TestASingleNodeSearchesForCycles(t *testing.T) {
 	c.wantCycleEnded(c.dialSeeds(p.addr), [2]rowlock.Table{0, 1})
 }
 
+func TestThoseThatGrantLeasesSearchForCycles(t *testing.T) {
+	withEachKindOfEtcd(t, 4, func(_ *testing.T, c cluster, _ func()) {
+		c.awaitEven()
+		c.wantCycleEnded(c.dial(), [2]rowlock.Table{0, 1})
+	})
+}
+
 func TestACycleEndsWhileTheFirstSearcherIsPaused(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})

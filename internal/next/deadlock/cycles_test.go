@@ -251,6 +251,52 @@ func TestHopsThatNeverStandTogetherMakeNoVictim(t *testing.T) {
 	}
 }
 
+// ask delivers the next order of a trial to one shard, and its answer.
+func (r *rig) ask(shard int, want wire.Order_Step) {
+	r.t.Helper()
+	l := r.links[shard]
+	if r.searchers[0].Work(r.now); len(l.orders) == 0 || l.orders[0].Step != want {
+		r.t.Fatalf("shard %d has the orders %v, want %v", shard, l.orders, want)
+	}
+	r.deliverOrder(l)
+	r.deliverReport(l)
+}
+
+func TestAHopThatEndsBetweenTheChecksMakesNoVictim(t *testing.T) {
+	r := newRig(t, setup{shards: 2})
+	txns := r.holders(2)
+	r.ring(txns)
+	r.now = r.now.Add(soon)
+	r.exchange()
+	r.ask(0, wire.Order_CHECK)
+	r.withdraw(txns[1])
+	r.ask(1, wire.Order_CHECK)
+	r.run(time.Second)
+	r.wantVictims()
+}
+
+// The victim's key lies only in the range that the waiter would coarsen into, and for a while that need not coarsen.
+func TestAWaitThatShrinksAndGrowsBreaksItsPin(t *testing.T) {
+	r := newRig(t, setup{shards: 2, budget: 3})
+	idle, waiter, inGap := r.begin(), r.begin(), r.begin()
+	r.lock(idle, 0, write(9))
+	r.lock(inGap, 0, write(5))
+	r.lock(waiter, 1, write(1))
+	r.lock(waiter, 0, write(1, 2, 3))
+	r.lock(waiter, 0, write(9))
+	r.lock(inGap, 1, write(1))
+	r.now = r.now.Add(soon)
+	r.exchange()
+	r.ask(0, wire.Order_CHECK)
+	r.undo(waiter, 1, 9, 3)
+	r.ask(1, wire.Order_CHECK)
+	r.ask(1, wire.Order_CONFIRM)
+	r.withdraw(inGap)
+	r.lock(waiter, 0, write(3))
+	r.ask(0, wire.Order_CUT)
+	r.wantVictims()
+}
+
 func TestASilentOwnerHidesNoOtherCycleOfTheSameVictim(t *testing.T) {
 	r := newRig(t, setup{shards: 3})
 	txns := r.holders(3)
