@@ -70,6 +70,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [lock-memory](lock-memory.md) | whom to refuse |
 | [sharded-limit](sharded-limit.md) | guess high, and count only when refused |
 | **Deadlocks** | |
+| [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
 | [finding-cycles](finding-cycles.md) | probes, not detectors |
 | [tangles](tangles.md) | a sweep on demand, and a cap on probes |
 | [credit-for-probes](credit-for-probes.md) | a slow client says how many probes it can read |
