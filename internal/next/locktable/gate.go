@@ -119,7 +119,7 @@ func (h *holding) takePermit() {
 // recount must follow when h has gained or lost locks, and when its branch's activity has changed.
 func (s *Shard) recount(h *holding) {
 	g, a := h.gate, h.branch.activity
-	if h.held.Entries() == 0 {
+	if h.held.Entries() == 0 || h.branch.lingers {
 		a = idle
 	}
 	if a == h.counted {

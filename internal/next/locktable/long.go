@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"container/heap"
+	"strings"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/fifo"
@@ -50,13 +51,11 @@ func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time)
 	if turning := since.Add(wire.LongAfter); turning > s.now && !b.slow() {
 		return cause{}, turning
 	}
-	if s.moves(b) {
-		if Trial == "B" {
-			return cause{}, s.now.Add(wire.LongAfter)
-		}
-		return cause{b, b.serial, true}, s.now.Add(wire.LongAfter)
+	moving := b.activity.moves() || b.activity == stuckDeep && strings.Contains(Trial, "depth")
+	if moving && strings.Contains(Trial, "B") {
+		return cause{}, s.now.Add(wire.LongAfter)
 	}
-	return cause{b, b.serial, false}, 0
+	return cause{b, b.serial, moving}, 0
 }
 
 func (s *Shard) tellWanted(w *Wait, in *held.Claim, l *held.Lock) {

@@ -136,7 +136,7 @@ func conflict(a, b []held.Claim) bool {
 	})
 }
 
-// mostTicked is how many gates, or holders, one tick sees to.
+// mostTicked is how many gates, or calls outside, one tick sees to.
 const mostTicked = 256
 
 // tickGates is the clock of the gates that keep calls outside.
@@ -145,7 +145,6 @@ func (s *Shard) tickGates() {
 		return
 	}
 	s.nextTick = s.now.Add(gateTick)
-	s.retireHolders(mostTicked)
 	for range min(s.closedGates, mostTicked) {
 		g := s.closed.first()
 		s.closed.push(&g.link, g)

@@ -1,6 +1,8 @@
 package locktable
 
 import (
+	"strings"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
@@ -37,6 +39,7 @@ type progress struct {
 	timer      link[Branch] // in Shard.active, unless it has held its locks too long to count
 	timerEnds  clock.Time
 	activity   activity
+	lingers    bool
 }
 
 // SetProgress takes a client's word for its transaction, which is no newcomer from now on. call is the one that waits elsewhere.
@@ -122,16 +125,17 @@ func (s *Shard) restartTimer(b *Branch) {
 	s.active.push(&b.timer, b)
 }
 
-// moves reports whether b is on its way to its end. One that stands in a queue is believed for as long as a cycle may last.
-// Beyond that it is a long transaction on its way from statement to statement, or its client has paused.
+// moves reports whether b is on its way to its end. One that stands in a queue is believed for as long as its client is heard from:
+// a paused client cannot say that the call has been granted.
 func (s *Shard) moves(b *Branch) bool {
 	a := b.waiting()
-	small := !b.coarsened && b.Held.Weight() < keyspace.ManyKeys
-	return a.moves() && small && s.now.Sub(b.holdsSince) < wire.CycleBound && (a != running || s.now < b.timerEnds)
+	if !a.moves() || b.coarsened || b.Held.Weight() >= keyspace.ManyKeys {
+		return false
+	}
+	return s.now < b.timerEnds || a != running && !s.config.Silent(b)
 }
 
-// retireHolders stops gates from counting holders that no longer move.
-// Only gates care, so this waits for a grant or their clock, and a calm shard needs no timer.
+// retireHolders sees to those that may have ceased to move. While nobody waits it is left to the next grant, so a calm shard needs no timer.
 func (s *Shard) retireHolders(most int) {
 	for b := s.active.first(); b != nil && b.timerEnds <= s.now && most > 0; b, most = s.active.first(), most-1 {
 		if b.timer.leave(); s.moves(b) {
@@ -150,9 +154,10 @@ func (s *Shard) noteActivity(b *Branch) {
 		return
 	}
 	b.activity = a
+	b.lingers = b.lingers || was.waits() && a == running && s.now.Sub(b.holdsSince) >= wire.CycleBound && !strings.Contains(Trial, "nolinger")
 	for _, locks := range b.Held.Holdings() {
 		h := holdingOf(locks)
-		if s.recount(h); a.moves() != was.moves() {
+		if s.recount(h); a.moves() != was.moves() || (a == stuckDeep) != (was == stuckDeep) && strings.Contains(Trial, "depth") {
 			s.wakeAll(&h.parked)
 		}
 	}

@@ -20,6 +20,8 @@ type Config struct {
 	Queuing func(*Wait)
 	// Wanted is told, once for each SetProgress, that a call waits for a branch that is YIELDING, and not just for parts of its stuck call.
 	Wanted func(holder *Branch, by Block)
+	// Silent, unless nil, reports whether the client of a branch has missed a renewal.
+	Silent func(*Branch) bool
 	// Observer, unless nil, follows the waits and the holders.
 	Observer Observer
 }
@@ -127,6 +129,9 @@ const (
 func NewShard(c Config) *Shard {
 	if c.Observer == nil {
 		c.Observer = noObserver{}
+	}
+	if c.Silent == nil {
+		c.Silent = func(*Branch) bool { return false }
 	}
 	c.Bounds.Passes, c.Bounds.Front = cmp.Or(c.Bounds.Passes, maxPasses), cmp.Or(c.Bounds.Front, crowd)
 	c.Held.Extra.Branch, c.Held.Extra.Holding, c.Held.Extra.Table = c.Held.Extra.Branch+branchBytes, holdingBytes, tableBytes

@@ -24,6 +24,7 @@ func (s *Shard) WorkUrgently(now clock.Time) { s.work(now, false) }
 
 func (s *Shard) work(now clock.Time, tidy bool) {
 	s.now = now
+	s.retireHolders(sliceSteps)
 	s.wakeTimedOut(sliceSteps)
 	s.tickGates()
 	if s.wakeQueue.line.first() != nil {
@@ -48,6 +49,9 @@ func (s *Shard) Due() (due clock.Time) {
 		return 0
 	}
 	consider := func(t clock.Time) { due = min(cmp.Or(due, t), t) }
+	if b := s.active.first(); b != nil {
+		consider(b.timerEnds)
+	}
 	if len(s.timers) > 0 {
 		consider(s.timers[0].timerEnds)
 	}
