@@ -37,7 +37,7 @@
 //     check that passes a settlement also passes the deletes that wait for it.
 //  7. A lock is long once it has been held for 100 ms, and so are all those of a holder that has coarsened or is stuck.
 //     A holder that will yield first gets 100 ms to do so. A call is stuck if it is parked on a long lock or on a stuck call.
-//     Its scope is then the key that stops it.
+//     Its scope is then the key that stops it. If that holder has only stood in moving queues, gates count both as blocked.
 //  8. Under rules 6 and 7 a call steps aside, and gives back its parts in other tables. That is a retreat if it is its first, or
 //     is for a lock that was granted since its last. After 3 retreats rule 7 no longer narrows its scope, and after 16 nor does
 //     a range that was asked for. A coarsened range always does.

@@ -30,23 +30,20 @@ func (r *rig) jam() (deep []*Branch) {
 	return deep
 }
 
-// keepJammed renews the jam each second, for the given time or until b is let in. No member of it ever finishes.
-func (r *rig) keepJammed(b *Branch, d time.Duration) (lasted time.Duration) {
+// timeOutside lets time pass until b is let in, for at most d.
+func (r *rig) timeOutside(b *Branch, d time.Duration) (lasted time.Duration) {
 	for ; lasted < d && b.Held.Weight() == 0; lasted += gateTick {
-		if lasted%time.Second == 0 {
-			r.config.Bounds.Passes = 255 // or those that join would count as passing the call outside
-			r.jam()
-		}
 		r.sleep(gateTick)
 	}
 	return lasted
 }
 
+// With several calls out at once, a transaction can be in one deep wait or another for as long as it likes.
 func TestAJamThatNeverEndsStillLetsTheOldestIn(t *testing.T) {
 	r := newRig(t, 10, 1<<30, Bounds{})
 	r.jam()
 	for _, newcomer := range []*Branch{r.open(Waiting, ints(-1)...), r.open(Waiting, ints(-2)...)} {
-		if lasted := r.keepJammed(newcomer, time.Minute); lasted != (longestRest+1)*gateTick {
+		if lasted := r.timeOutside(newcomer, time.Minute); lasted != (longestRest+1)*gateTick {
 			t.Errorf("it was outside for %v", lasted)
 		}
 	}
@@ -57,7 +54,7 @@ func TestAJamThatNeverEndsLetsInACallerWhoGivesUpAndTriesAgain(t *testing.T) {
 	r.jam()
 	for range 10 {
 		newcomer := r.open(Waiting, ints(-1)...)
-		if r.keepJammed(newcomer, 3*time.Second); newcomer.Held.Weight() > 0 {
+		if r.timeOutside(newcomer, 3*time.Second); newcomer.Held.Weight() > 0 {
 			return
 		}
 		r.finish(newcomer)
@@ -69,6 +66,7 @@ func TestAJamThatNeverEndsLetsInACallerWhoGivesUpAndTriesAgain(t *testing.T) {
 func TestHoldersThatOutlastAJamDoNotKeepTheGateShut(t *testing.T) {
 	r := newRig(t, 10, 1<<30, Bounds{})
 	long, newcomer := r.jam(), r.open(Waiting, ints(-1)...)
+	r.config.Silent = func(b *Branch) bool { return slices.Contains(long[8:], b) }
 	for lasted := time.Duration(0); newcomer.Held.Weight() == 0; lasted += gateTick {
 		if lasted > wire.CycleBound+wire.LongAfter {
 			t.Fatal("it is still outside")

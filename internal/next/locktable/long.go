@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"container/heap"
-	"strings"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/fifo"
@@ -23,9 +22,6 @@ func (c cause) long() bool { return c.branch != nil }
 
 func (c cause) standsStill() bool { return c.long() && !c.moving }
 
-// Trial selects a rule that is on trial, by -ldflags -X.
-var Trial string
-
 // slow reports whether all locks of b are long, however young. A wait in this shard does not make it so: it may be about to yield.
 func (b *Branch) slow() bool {
 	return b.coarsened || b.said == wire.Progress_STUCK || b.said == wire.Progress_STUCK_DEEP
@@ -36,7 +32,7 @@ func (b *Branch) yields(l *held.Lock) bool {
 	return b.said == wire.Progress_YIELDING && (l.Call != b.stuckCall || l.Form == held.Coarsened)
 }
 
-// judge says whether a lock in the way of w is long, and when that is to be judged again. A holder that yields is told, and gets time to do so.
+// judge says whether a lock in the way of w is long, or else when it will be. A holder that yields is told, and gets time to do so.
 // Otherwise all who wait for it would be stuck at once, and yield too.
 func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time) {
 	b, since := BranchOf(l.Holding), l.Since
@@ -51,10 +47,7 @@ func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time)
 	if turning := since.Add(wire.LongAfter); turning > s.now && !b.slow() {
 		return cause{}, turning
 	}
-	moving := b.activity.moves() || b.activity == stuckDeep && strings.Contains(Trial, "depth")
-	if moving && strings.Contains(Trial, "B") {
-		return cause{}, s.now.Add(wire.LongAfter)
-	}
+	moving := b.activity.moves() && (b.activity != running || s.now < b.timerEnds) // while nobody waited, it was not retired
 	return cause{b, b.serial, moving}, 0
 }
 

@@ -1,8 +1,6 @@
 package locktable
 
 import (
-	"strings"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
@@ -36,10 +34,12 @@ type progress struct {
 	coarsened bool
 
 	holdsSince clock.Time
-	timer      link[Branch] // in Shard.active, unless it has held its locks too long to count
+	timer      link[Branch] // in Shard.active, unless it has run for too long or is stuck
 	timerEnds  clock.Time
 	activity   activity
-	lingers    bool
+	// It has got through a wait after holding locks for as long as a cycle may last. So it is a long transaction that only goes on
+	// to its next statement, and gates do not wait for it to finish.
+	lingers bool
 }
 
 // SetProgress takes a client's word for its transaction, which is no newcomer from now on. call is the one that waits elsewhere.
@@ -138,10 +138,11 @@ func (s *Shard) moves(b *Branch) bool {
 // retireHolders sees to those that may have ceased to move. While nobody waits it is left to the next grant, so a calm shard needs no timer.
 func (s *Shard) retireHolders(most int) {
 	for b := s.active.first(); b != nil && b.timerEnds <= s.now && most > 0; b, most = s.active.first(), most-1 {
-		if b.timer.leave(); s.moves(b) {
+		b.timer.leave()
+		s.noteActivity(b)
+		if a := b.waiting(); a == blocked || a == blockedDeep {
 			s.restartTimer(b)
 		}
-		s.noteActivity(b)
 	}
 }
 
@@ -154,11 +155,11 @@ func (s *Shard) noteActivity(b *Branch) {
 		return
 	}
 	b.activity = a
-	b.lingers = b.lingers || was.waits() && a == running && s.now.Sub(b.holdsSince) >= wire.CycleBound && !strings.Contains(Trial, "nolinger")
+	b.lingers = b.lingers || was.waits() && a == running && s.now.Sub(b.holdsSince) >= wire.CycleBound
 	for _, locks := range b.Held.Holdings() {
 		h := holdingOf(locks)
-		if s.recount(h); a.moves() != was.moves() || (a == stuckDeep) != (was == stuckDeep) && strings.Contains(Trial, "depth") {
-			s.wakeAll(&h.parked)
+		if s.recount(h); a.moves() != was.moves() {
+			s.wakeAll(&h.parked) // see cause.moving
 		}
 	}
 }

@@ -89,7 +89,8 @@ func TestSameStepsGiveSameAnswers(t *testing.T) {
 	suite.Check(t, 1, func(t *rapid.T) {
 		seed, steps := draw(t)
 		s := shape{keys: 20, budget: 9, txns: 10, memory: 96 << 10}
-		if newWorld(t, s, seed).run(steps) != newWorld(t, s, seed).run(steps) {
+		first := newWorld(t, s, seed).run(steps)
+		if first != newWorld(t, s, seed).run(steps) {
 			t.Fatal("two runs differ")
 		}
 	})

@@ -231,7 +231,7 @@ func (w *world) checkGates() {
 			if gates[h.gate] == nil {
 				gates[h.gate] = &counts{}
 			}
-			if c, a := gates[h.gate], h.branch.activity; a != idle && locks.Entries() > 0 {
+			if c, a := gates[h.gate], h.branch.activity; a != idle && locks.Entries() > 0 && !h.branch.lingers {
 				if c.holders[a]++; a.moves() && h.permit.expected() {
 					c.expected++
 				}

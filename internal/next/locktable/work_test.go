@@ -13,7 +13,7 @@ func TestAnUncontendedTransactionAllocatesNothingAndLeavesNoWork(t *testing.T) {
 	r, keys := newRig(t, keyspace.DefaultBudget, 1<<30, Bounds{}), keysEvery(1, 1, 30)
 	r.pileUp(100)
 	allocations := testing.AllocsPerRun(100, func() {
-		if r.Release(r.open(Granted, keys...), r.clock); r.Due() != 0 {
+		if r.Release(r.open(Granted, keys...), r.clock); r.slices() > 0 {
 			t.Fatal("there is work to do")
 		}
 	})

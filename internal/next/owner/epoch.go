@@ -87,7 +87,7 @@ func (s *shard) create() {
 			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.mirrorChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
-		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Observer: s.reporter,
+		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Silent: s.silent, Observer: s.reporter,
 	})
 	s.reporter.Follow(s.locks)
 }

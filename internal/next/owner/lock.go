@@ -137,6 +137,17 @@ func (s *shard) beganToWait(b *branch, result *locktable.Result, r *wire.Request
 	}
 }
 
+// silent is locktable.Config.Silent.
+func (s *shard) silent(locks *locktable.Branch) bool {
+	ss := branchOf(locks).session
+	if ss == nil {
+		return true
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return s.now.Sub(ss.heard) > wire.RenewEvery+wire.LongAfter
+}
+
 // queuingChanged is locktable.Config.Queuing.
 func (s *shard) queuingChanged(w *locktable.Wait) {
 	if w.Manner != wire.Manner_SHADOW {
