@@ -65,13 +65,13 @@ func TestAJamThatNeverEndsLetsInACallerWhoGivesUpAndTriesAgain(t *testing.T) {
 // Long transactions only go on to their next statement, and a paused client says no more.
 func TestHoldersThatOutlastAJamDoNotKeepTheGateShut(t *testing.T) {
 	r := newRig(t, 10, 1<<30, Bounds{})
-	long, newcomer := r.jam(), r.open(Waiting, ints(-1)...)
-	r.config.Silent = func(b *Branch) bool { return slices.Contains(long[8:], b) }
+	long, paused, newcomer := r.jam(), r.jam(), r.open(Waiting, ints(-1)...)
+	r.config.Silent = func(b *Branch) bool { return slices.Contains(paused, b) }
 	for lasted := time.Duration(0); newcomer.Held.Weight() == 0; lasted += gateTick {
 		if lasted > wire.CycleBound+wire.LongAfter {
 			t.Fatal("it is still outside")
 		}
-		for _, b := range long[:8] {
+		for _, b := range long {
 			r.say(b, wire.Progress_RUNNING)
 			r.say(b, wire.Progress_BLOCKED_DEEP)
 		}

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/next/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/holder"
 	"rowlock/lab/suite"
 )
 
