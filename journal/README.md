@@ -88,6 +88,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [named-coordinators](named-coordinators.md) | an operator names them, and etcd never starts from a disk |
+| [keepers](keepers.md) | up to 15 nodes hold the record, and every start, recovery and init needs their promises |
 | [the-only-coordinator](the-only-coordinator.md) | it is never moved, and coordinators that were given up ask their seeds before they start |
 | [coordinator-healing](coordinator-healing.md) | replaced: never trust a disk while there is a choice |
 | [short-gaps](short-gaps.md) | replaced: call an election when a voter returns, so that healing fits between faults |
@@ -165,7 +166,7 @@ The [glossary](../docs/glossary.md) defines the present ones.
 | crumb | back pointer |
 | gate, at a link | credit queue |
 | herd | wake queue. The benchmark `herd` keeps the name, for the thundering herd that it sets off |
-| keeper | a coordinator's supervisor |
+| keeper, before there were [keepers](keepers.md) | a coordinator's supervisor |
 | nudge | blocking notice |
 | rider | piggyback |
 | stake | branch |

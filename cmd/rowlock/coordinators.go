@@ -22,7 +22,8 @@ func init() {
 They must be running, with empty data folders and the same --cluster. Other nodes join by themselves, before or afterwards.
 With an external etcd (--etcd) there are no coordinators: name any of the nodes, or all, and the cluster is founded in that etcd.
 
-It asks those nodes, their seeds, and the nodes that have them as seeds. It refuses if one of them belongs to a cluster of that name.
+It refuses unless those nodes, and all the seeds in their --join, answer and are empty. It also asks the nodes that have them as seeds,
+and refuses if one of them belongs to a cluster of that name. An init that has failed can be repeated.
 If one of them was given a backup by "rowlock restore", the cluster starts from that. Nodes that have just started get 3 s to find one another.
 
 Never run it for a cluster that exists, even if its coordinators have lost their folders: fences would start again from the bottom.
@@ -53,51 +54,48 @@ That is what "rowlock recover" and "rowlock restore" are for.`,
 	cmd.Flags().MarkHidden("addr")
 }
 
-// recoverWithin is well over all that a node waits for before it hands out a recovery, and bounds that if the command is interrupted.
-const recoverWithin = 20 * time.Second
-
 func init() {
 	var r api.Recover
 	cmd := &cobra.Command{
 		Use:   "recover COORDINATOR... [--stopped NODE,...]",
-		Short: "Replace a cluster whose coordinators cannot start",
-		Long: `Give the cluster a new id, and make the running nodes at these addresses its coordinators: one, three or five of them.
-Use it only when "rowlock status" says that the cluster waits for coordinators, and you cannot start nodes at their addresses, or their folders are lost.
+		Short: "Give other coordinators to a cluster whose own cannot start",
+		Long: `Make the running nodes at these addresses the cluster's coordinators: one, three or five of them.
+Use it only when "rowlock status" says that the cluster waits for nodes that you cannot start, or whose folders are lost.
 
-Each old coordinator that does not answer must be named with --stopped. That is your promise that it is not just out of reach,
-and that it will never start again with its data folder or a copy of that: empty the folder first. If the promise is false, two clusters may grant the same locks.
+Each old coordinator that does not answer must be named with --stopped. That is your promise that it is not just out of reach.
+If enough keepers answer with their folders, that is all: the cluster keeps its id, and loses nothing.
 
-Every transaction is aborted. The other nodes, and the clients, follow by themselves once they reach a node that has the new id.
-Table settings are those of the latest data folder in reach, the node's at --addr included, and epochs start well above its highest.
-To be certain that fences rise, pass the largest fence in your storage as --above-fence.`,
+Otherwise the recovery is forced, and the cluster gets a new id. Every keeper that does not answer must be named with --stopped too,
+and the promise is that none of them will ever start again with its data folder or a copy of that: empty the folders first.
+The command knows only the keepers that the folders in reach list, so stop any other node that is out of reach too.
+If a promise is false, two clusters may grant the same locks.
+
+Every transaction is aborted. The other nodes, and the clients, follow by themselves, unless they were given the whole of an id that has changed.
+After a forced recovery, table settings are those of the latest data folder in reach, and epochs start well above its highest.
+To be certain that fences rise then, pass the largest fence in your storage as --above-fence.`,
 		Example: "  rowlock recover --addr 10.0.0.1:7400 10.0.0.1:7400 10.0.0.4:7400 10.0.0.5:7400 --stopped n2,n3",
 		Args:    namesCoordinators,
 	}
-	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the old coordinators, and those of a recovery that failed, by name or address, that have stopped, and will never start from their folders again")
+	cmd.Flags().StringSliceVar(&r.Stopped, "stopped", nil, "the silent nodes, by name or address, that have stopped; in a forced recovery, that will never start from their folders again")
 	cmd.Flags().Uint64Var(&r.SkipEpochs, "skip-epochs", 10_000, "how many epochs a shard may have gone through that no folder in reach knows of")
 	cmd.Flags().Int64Var(&r.AboveFence, "above-fence", 0, "make every new fence larger than this one")
-	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
+	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) (err error) {
 		r.Coordinators = args
 		if !cmd.Flag("addr").Changed {
 			t.addr = args[0]
 		}
 		// A node that is silent now is sent nothing that it could carry out later.
-		stats, err := t.Stats(ctx, t.addr)
-		if err != nil {
+		if r.As, err = t.Moment(ctx, t.addr, r); err != nil {
 			return err
 		}
-		if stats.Clock != 0 {
-			within := recoverWithin
-			if deadline, ok := ctx.Deadline(); ok {
-				within = min(within, time.Until(deadline))
-			}
-			r.Until, r.ClockID = stats.Clock+int64(within), stats.ClockID
+		if deadline, ok := ctx.Deadline(); ok {
+			r.WithinMs = max(time.Until(deadline).Milliseconds(), 1)
 		}
 		f, err := t.Recover(ctx, t.addr, r)
 		if err != nil {
 			return err
 		}
-		if len(r.Stopped) > 0 {
+		if f.Forced && len(r.Stopped) > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "do not start %s again except with an empty data folder, or the old cluster may start too\n", strings.Join(r.Stopped, " or "))
 		}
 		return reportFounded(ctx, cmd, t, args[0], f)
@@ -114,11 +112,10 @@ FROM may be running or dead, but a quorum must be alive. Nobody is aborted. If F
 
 A cluster's only coordinator cannot be moved. A new machine at a coordinator's old address needs no command.
 
-If a coordinator was away during the last move, and has not been seen since, the command may refuse: with its folder, former coordinators could
-start a second cluster. Start that node, or name it with --stopped, which is your promise that it will never start from that folder again.`,
+If FROM is dead and one of only three keepers, a full start still waits for it. Start it, or name it with --stopped, which does what "rowlock give-up" does.`,
 		Args: cobra.ExactArgs(2),
 	}
-	cmd.Flags().StringSliceVar(&stopped, "stopped", nil, "the nodes, by name or address, that missed the last move, and will never start from their folders again")
+	cmd.Flags().StringSliceVar(&stopped, "stopped", nil, "keepers, by name or address, that will never start from their folders again")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
 		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1], Stopped: stopped})
 		if err != nil {
@@ -127,6 +124,30 @@ start a second cluster. Start that node, or name it with --stopped, which is you
 			return printJSON(cmd, list)
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), "the coordinators are now", names(list.Nodes))
+		if s, unknown := t.Status(ctx, t.addr); unknown == nil {
+			printAwaitedKeepers(cmd.ErrOrStderr(), s)
+		}
+		return err
+	})
+}
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "give-up --addr ADDR KEEPER...",
+		Short: "Promise that a keeper's data folder is gone for good",
+		Long: `Promise that these keepers, given by name or address, have stopped, and will never start again with their data folders or copies of those.
+Other nodes then take their places. The cluster does that by itself after a minute, except where there are only three keepers:
+the silent one's folder and one old folder could then start a second cluster. "rowlock status" says when this command is needed.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	adminCommand(cmd, 15*time.Second, func(ctx context.Context, t target, args []string) error {
+		keepers, err := t.GiveUp(ctx, t.addr, api.GiveUp{Keepers: args})
+		if err != nil {
+			return err
+		} else if t.json {
+			return printJSON(cmd, keepers)
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), "the cluster no longer counts on the folder of", strings.Join(args, " or "))
 		return err
 	})
 }

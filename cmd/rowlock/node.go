@@ -21,7 +21,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "node --dir DIR (--cluster NAME --join ADDRS [--etcd ADDRS] | --single)",
 		Short: "Run one node",
-		Long: `Run one node. It joins the cluster of the nodes at --join, provided that this has the name --cluster.
+		Long: `Run one node. It joins the cluster of the nodes at --join, provided that this has the name, or the id, --cluster.
 It never founds that cluster: the nodes of a new one wait for "rowlock init". Once its folder belongs to a cluster, it returns only to that one.
 
 With --single it is a cluster by itself, for trying things. With --etcd it joins the cluster in that etcd, and waits for "rowlock init" while there is none.
@@ -57,7 +57,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "the node's own data folder")
 	f.StringVar(&cfg.Name, "name", "", "its name (default: its advertised address)")
-	f.StringVar(&cfg.Cluster, "cluster", "", "the `name` of its cluster, the same on every node: it joins no cluster with another")
+	f.StringVar(&cfg.Cluster, "cluster", "", "the `name` of its cluster, the same on every node, or that cluster's whole id: it joins no other")
 	f.StringSliceVar(&cfg.Join, "join", nil, "addresses of nodes of that cluster, best its coordinators'")
 	// --single spares a trial the step "rowlock init". It is off because a node that has lost its folder must not found a second
 	// cluster, and a restart of a lone node aborts everyone. Use it for development and tests. Its gain was not measured
@@ -66,6 +66,10 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	// --etcd spares the operator the choice and care of coordinators. It is off because it needs an etcd to be run beside the cluster.
 	// Use it if you already run one well. No gain was measured (journal/leases-finished.md).
 	f.StringSliceVar(&cfg.Etcd, "etcd", nil, "addresses of an external etcd, to use instead of embedding one")
+	// --scratch keeps a full start from waiting for a folder that a restart empties. It is off because each further keeper is one more
+	// folder that a second cluster would need. Turn it on where --dir does not last, as with an emptyDir. There is no gain to measure
+	// (journal/keepers.md).
+	f.BoolVar(&cfg.Scratch, "scratch", false, "its folder may not outlive a restart, so never make it a keeper")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
 	// --idle-limit ends a forgotten transaction that others wait for, with no operator. It is off because it also aborts one that only

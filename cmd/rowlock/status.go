@@ -35,6 +35,8 @@ func printStatus(out io.Writer, s api.Status) error {
 		cmp.Or(s.Cluster, "(none)"), s.From, health(s), s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
 	if len(s.Coordinators.Nodes) > 0 {
 		fmt.Fprintln(out, "coordinators:", names(s.Coordinators.Nodes))
+		fmt.Fprintln(out, "keepers:", names(s.Keepers.All()))
+		printAwaitedKeepers(out, s)
 	}
 	printVersions(out, s.Nodes)
 	fmt.Fprintln(out)
@@ -50,6 +52,16 @@ func printStatus(out io.Writer, s api.Status) error {
 	}
 	printJams(w, s.Jams)
 	return w.Flush()
+}
+
+// printAwaitedKeepers names those that have left the cluster, and that only an operator can replace.
+func printAwaitedKeepers(out io.Writer, s api.Status) {
+	for _, k := range s.Keepers.Nodes {
+		listed := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Addr == k.Addr })
+		if s.Quorum && len(s.Keepers.Nodes) == 3 && !listed && !slices.Contains(s.Keepers.GivenUp, k.Addr) {
+			fmt.Fprintf(out, "a full start would wait for the keeper %s: start it, or if its folder is gone for good, run \"rowlock give-up %[1]s\"\n", k.Name)
+		}
+	}
 }
 
 // printVersions shows how far an upgrade has got.

@@ -164,7 +164,7 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 	}
 	for line, want := range map[string]string{
 		"node --cluster x --listen FREE --dir " + others:                  "is not a file of rowlock's",
-		"node --cluster x --listen FREE --dir " + earlier:                 "take a backup with that release",
+		"node --cluster x --listen FREE --dir " + earlier:                 "is not a data folder that can be read",
 		"up --dir NEW --wrong":                                            "unknown flag: --wrong",
 		"up --dir NEW --nodes 0":                                          "--nodes must be above 0",
 		"up --dir NEW --shards 5000":                                      "1 to 4096 shards",
@@ -178,6 +178,8 @@ func TestAMistakeGetsOneClearLine(t *testing.T) {
 		"node --single --listen FREE --dir " + live.Dir:                   "in use by another rowlock process",
 		"node --cluster x --listen FREE --join LIVE --dir " + foreign.Dir: "data folder of another cluster",
 		"node --cluster x --dir NEW --listen FREE --join LIVE --shards 3": "rowlock init",
+		"node --dir NEW --listen FREE --cluster x/y":                      "or a whole ID",
+		"node --dir NEW --listen FREE --single --scratch":                 "leave out --scratch",
 		"node --dir NEW --listen FREE --join LIVE":                        "--cluster",
 		"node --dir NEW --listen FREE --join LIVE --single":               "not both",
 		"owner --addr FREE --table 1":                                     "no answer from",

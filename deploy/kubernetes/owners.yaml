@@ -47,6 +47,7 @@ spec:
             - --listen=[$(POD_IP)]:7400
             - --advertise=$(ROWLOCK_ADDR)
             - --join=rowlock-coordinator-0.$(DOMAIN):7400,rowlock-coordinator-1.$(DOMAIN):7400,rowlock-coordinator-2.$(DOMAIN):7400
+            - --scratch # its folder goes with the pod, so no full start may wait for it
             - --lock-memory=2GiB
             - --log-json
           ports:

@@ -67,14 +67,8 @@ func Write(path string, v any) error {
 	if err == nil {
 		err = errors.Join(dir.Sync(), dir.Close())
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMayTakeEffect, err)
-	}
-	return nil
+	return err
 }
-
-// ErrMayTakeEffect is in the error of a write after which the file may yet have the new contents.
-var ErrMayTakeEffect = errors.New("the write may take effect all the same")
 
 // resolve returns the file that a write to path should replace or make, and its permissions.
 func resolve(path string) (string, fs.FileMode, error) {

@@ -11,9 +11,14 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/bootstrap"
 )
 
 // An operator's requests that read or change the shard map.
+
+func (n *node) commands() bootstrap.Commands {
+	return bootstrap.Commands{Greeter: n.greeter, Floor: n.floor.Load, Log: n.log, Store: n.store, Shards: n.cfg.Shards, Defaults: n.cfg.Defaults}
+}
 
 // readMap returns the map as a quorum has it.
 func (n *node) readMap(ctx context.Context) (*placement.Incarnation, *placement.Map, error) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"rowlock/internal/cluster/record"
@@ -19,6 +19,8 @@ const DefaultLockMemory = 2 << 30
 
 // minLockMemory has room for a few links. A node without would take its share of the shards, and serve nobody.
 const minLockMemory = 1 << 20
+
+var wholeID = regexp.MustCompile(`^[^/]*/[A-Z2-7]{12}$`)
 
 // Ports are a node's four addresses, each as host:port.
 type Ports struct {
@@ -43,9 +45,10 @@ type Config struct {
 	HTTPNames []string // more names by which a browser may reach it
 	MaxTxns   int      // as in owner.Config
 
-	Cluster string   // the name of the only cluster that it may belong to; needed unless it has Single or Etcd
+	Cluster string   // the name, or the whole ID, of the only cluster that it may belong to; needed unless it has Single or Etcd
 	Join    []string // the Addr of some of that cluster's nodes
 	Single  bool     // it is a cluster by itself, which it founds if its folder is empty
+	Scratch bool     // its folder may not outlive the process, so it is never a keeper
 	Etcd    []string // an external etcd, used instead of coordinators
 
 	Capacity   float64 // its weight in placement; with 0 it owns no shard
@@ -64,6 +67,17 @@ type Config struct {
 
 // external reports whether the cluster has an external etcd, and so no coordinators.
 func (c *Config) external() bool { return len(c.Etcd) > 0 }
+
+// clusterName returns the name in Cluster.
+func (c *Config) clusterName() string { return record.Cluster{ID: c.Cluster}.Name() }
+
+// pinned returns Cluster if that is a whole ID, and otherwise nothing.
+func (c *Config) pinned() string {
+	if c.Cluster == c.clusterName() {
+		return ""
+	}
+	return c.Cluster
+}
 
 // complete fills in the defaults, and says what is wrong.
 func (c *Config) complete() error {
@@ -87,8 +101,10 @@ func (c *Config) complete() error {
 		return errors.New("a node is a cluster by itself (--single) or part of another (--cluster, --join, --etcd), not both")
 	case !c.Single && !c.external() && c.Cluster == "":
 		return errors.New("a node needs the name of its cluster (--cluster), or --single to be one by itself")
-	case strings.Contains(c.Cluster, "/") || len(c.Cluster) > 64:
-		return fmt.Errorf("a cluster's name has no slash, and at most 64 bytes, unlike %q", c.Cluster)
+	case len(c.clusterName()) > 64 || c.pinned() != "" && !wholeID.MatchString(c.Cluster):
+		return fmt.Errorf(`--cluster takes a name, which has no slash and at most 64 bytes, or a whole ID as "rowlock status" prints it, unlike %q`, c.Cluster)
+	case c.Single && c.Scratch:
+		return errors.New("a node that is a cluster by itself (--single) is its only keeper: leave out --scratch")
 	case !c.Single && !c.external() && (c.Shards != 0 || c.Defaults != record.Settings{}):
 		return errors.New(`a cluster's shards, budget and exact limit are given to "rowlock init", not to its nodes`)
 	}

@@ -2,14 +2,15 @@ package node_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -65,10 +66,10 @@ func TestMovingEveryCoordinatorAbortsNobody(t *testing.T) {
 	c.wantCoordinators("n3 n4 n5")
 	check()
 
-	// The new ones start again without the old.
+	// The new ones start again with one more keeper, which is all that they need of the old.
 	c.setBudget("7", 70)
 	c.kill(everyNode(6)...)
-	c.start(3, 4, 5)
+	c.start(2, 3, 4, 5)
 	c.status()
 	c.wantBudget(3, "7", 70)
 }
@@ -379,7 +380,7 @@ func TestAnOldDiskAndAMovedCoordinatorStartNoSecondCluster(t *testing.T) {
 }
 
 // n0 dies, and is moved to n3. n1 is moved to n4, and its folder is emptied. Later n0 is mended, and n2 comes back with an old folder,
-// while these three cannot reach n3 and n4. Only their --join can tell them that this is no power loss.
+// while these three cannot reach n3 and n4.
 func TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
@@ -397,7 +398,7 @@ func TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster(t *testing.T
 	c.empty(1)
 	goBack()
 	c.start(0, 1, 2)
-	c.waitsFor(0, "which --join names", 0, 1, 2)
+	c.waitsFor(0, "keepers", 0, 1, 2)
 	heal()
 	c.wantCoordinators("n2 n3 n4")
 	c.wantBudget(0, "7", 70)
@@ -421,40 +422,37 @@ func TestEmptiedSeedsHelpToStartNoSecondCluster(t *testing.T) {
 	c.empty(1, 3, 4)
 	goBack()
 	c.start(3, 4, 0, 1, 2)
-	c.waitsFor(0, "which --join names", 0, 1, 2)
+	c.waitsFor(0, "keepers", 0, 1, 2)
 	heal()
 	c.wantCoordinators("n2 n5 n6")
 }
 
-// No --join names the newcomers, so nothing would keep n0, an emptied n1 and an old disk of n2's from starting.
-func TestASecondMoveWaitsForACoordinatorThatMissedTheFirst(t *testing.T) {
-	suite.Long(t)
-	for name, wayOut := range map[string]func(cluster) (flags []string){
-		"until it has heard": func(c cluster) []string { c.start(0); c.status(); return nil },
-		"or is given up":     func(cluster) []string { return []string{"--stopped", "n0"} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Wrap: joinOnly(3)})
-			c.kill(0)
-			c.move(1, 0, 3)
-			// The cluster remembers through a full stop.
-			c.kill(1, 2, 3, 4)
-			c.start(1, 2, 3, 4)
-			c.status()
-			second := "move-coordinator --addr " + c.addr(2) + " n1 " + c.addr(4)
-			localtest.WantMistake(t, second, "is not known to have heard of the last move")
-			c.command(append(strings.Fields(second), wayOut(c)...)...)
-			c.wantCoordinators("n2 n3 n4")
-		})
+// startWithThreeKeepers has three coordinators, and keeps the other nodes from being keepers until lasting is called, which restarts them.
+func startWithThreeKeepers(t *testing.T, nodes int) (c cluster, network proxies, lasting func()) {
+	var lasts atomic.Bool
+	c, network = startBehindProxies(t, local.Config{Nodes: nodes, Coordinators: 3, Shards: 6, Wrap: joinOnly(3),
+		Args: func(i int) []string { return []string{"--scratch=" + strconv.FormatBool(i >= 3 && !lasts.Load())} }})
+	return c, network, func() {
+		lasts.Store(true)
+		c.kill(everyNode(nodes)[3:]...)
+		c.start(everyNode(nodes)[3:]...)
+		c.status()
 	}
 }
 
 // startFormerCoordinators moves that many coordinators. It then starts the first three nodes behind a partition, with their folders
 // from before, and with no seed but one another. The key that is held is in the real cluster.
-func startFormerCoordinators(t *testing.T, moves int) (c cluster, held *rowlock.Txn, table rowlock.Table, heal func()) {
-	c, network := startBehindProxies(t, local.Config{Nodes: 3 + moves, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+// If they were then the only keepers, that is more old folders than the cluster can tell from a power loss.
+func startFormerCoordinators(t *testing.T, moves int, onlyKeepers bool) (c cluster, held *rowlock.Txn, table rowlock.Table, heal func()) {
+	var network proxies
+	lasting := func() {}
+	if onlyKeepers {
+		c, network, lasting = startWithThreeKeepers(t, 3+moves)
+	} else {
+		c, network = startBehindProxies(t, local.Config{Nodes: 3 + moves, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+	}
 	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+	lasting()
 	for i := range moves {
 		c.move(2, i, 3+i)
 		c.status()
@@ -478,7 +476,7 @@ func TestASecondClusterGivesWayOnceItMeetsTheRealOne(t *testing.T) {
 	for moves, want := range map[int]string{1: "n1 n2 n3", 2: "n2 n3 n4", 3: "n3 n4 n5"} {
 		t.Run(itoa(moves), func(t *testing.T) {
 			t.Parallel()
-			c, _, table, heal := startFormerCoordinators(t, moves)
+			c, _, table, heal := startFormerCoordinators(t, moves, true)
 			second, fence := c.hold(c.dialVia(0), table)
 			if moves == 2 {
 				c.kill(4) // it asks its seeds as it starts, and they are the second cluster
@@ -503,75 +501,14 @@ func TestASecondClusterGivesWayOnceItMeetsTheRealOne(t *testing.T) {
 	}
 }
 
-// Each --join is changed after the moves, as docs/operations.md says, and does not go back with the folders.
-func TestOldFoldersWaitForTheCoordinatorsThatTheirJoinNowNames(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	var seeds []string
-	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 2, Wrap: func(i int, argv []string) []string {
-		if argv = joinOnly(3)(i, argv); seeds != nil {
-			argv[slices.Index(argv, "--join")+1] = strings.Join(seeds, ",")
-		}
-		return argv
-	}})
-	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
-	for i := range 2 {
-		c.move(2, i, 3+i)
-		c.status()
-	}
-	seeds = []string{c.addr(2), c.addr(3), c.addr(4)}
-	heal := network.apart(everyNode(3), []int{3, 4})
-	c.kill(0, 1, 2)
-	for _, restore := range goBack {
-		restore()
-	}
-	c.start(0, 1, 2)
-	c.eventually("n0 waits for the new coordinators", func() bool {
-		h, _ := c.admin.Hello(t.Context(), c.addr(0), api.Greeting{})
-		if h.Serves() {
-			t.Fatal("a second cluster has started")
-		}
-		return strings.Contains(h.Waiting, "in the place of a coordinator")
-	})
-	heal()
-	c.eventually("n0 has heard of the moves", func() bool {
-		h, err := c.admin.Hello(t.Context(), c.addr(0), api.Greeting{})
-		return err == nil && h.Disk.Coordinators.Has(c.addr(4))
-	})
-	c.wantCoordinators("n2 n3 n4")
-}
-
-// Release 0.1.0 notes that a folder has caught up only if it is a coordinator's.
-func TestOneEmptyFolderIsEnoughBesideASeedThatHasOnlyRunTheLastRelease(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
-	c.kill(everyNode(4)...)
-	var fields map[string]json.RawMessage
-	path := filepath.Join(c.Nodes()[3].Dir, "node.json")
-	_, err := folder.Read(path, &fields)
-	delete(fields, "caught_up")
-	c.must(errors.Join(err, folder.Write(path, fields), os.RemoveAll(c.Nodes()[2].Dir)))
-	c.start(everyNode(4)...)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	c.must(c.WaitReady(ctx))
-}
-
 func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	t.Parallel()
-	c, held, table, _ := startFormerCoordinators(t, 2)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if client, err := rowlock.Dial(ctx, []string{c.addr(0)}); err == nil {
-			defer client.Close()
-			if _, err := client.Begin().Lock(ctx, table, rowlock.Exclusive, rowlock.Int(1)); err == nil && held.Validate(ctx) == nil {
-				t.Fatal("the key is held twice")
-			}
-		}
-	}
+	c, held, _, heal := startFormerCoordinators(t, 2, false)
+	c.waitsFor(0, "4 of the 5 keepers must answer", 0, 1, 2)
+	c.must(held.Validate(t.Context()))
+	heal()
+	c.wantCoordinators("n2 n3 n4")
+	c.wantBudget(0, "7", 70)
 }
 
 // n3 has taken the place of n0, and has been left alone with n1. Old folders then start a group by the list from before, which n3 is not on.
@@ -579,8 +516,9 @@ func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
 func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	c, network := startBehindProxies(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+	c, network, lasting := startWithThreeKeepers(t, 4)
 	goBack := []func(){c.copyDisk(1), c.copyDisk(2)}
+	lasting()
 	c.move(2, 0, 3)
 	c.status()
 	c.kill(0, 2)
@@ -608,56 +546,22 @@ func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 	}
 }
 
-// n3 has taken the place of n0 while n2 was down. With one old folder, n1's, the three first coordinators start a group by the list from before,
-// in which n0 and n1 are left alone for a while. n0 is cut off, and never learns that the real list has started again. Then n1 restarts beside it.
-func TestAReplacedCoordinatorStartsNoSecondClusterWithOneOther(t *testing.T) {
+// n3 has taken the place of n0 while n2 was down. n0 is emptied and n1's folder goes back, so none of the three knows of the move.
+func TestOneOldFolderAndACoordinatorThatMissedTheMoveStartNothing(t *testing.T) {
 	suite.Long(t)
-	for name, fills := range map[string]bool{"whose folder is put back again": false, "whose disk has been full": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, network := startBehindProxies(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
-			goBack, forget := c.copyDisk(1), c.copyDisk(1)
-			c.kill(2)
-			c.move(1, 0, 3)
-			network.apart([]int{0}, []int{3})
-			meetTheNewcomer := network.apart([]int{1, 2}, []int{3})
-			c.kill(0, 1)
-			c.empty(0)
-			goBack()
-			c.start(0, 1, 2)
-			c.hold(c.dialVia(0), 0)
-			c.awaitVotes(0, 1, 2)
-			c.kill(2)
-			time.Sleep(15 * time.Second) // time for the others to draw any conclusion
-
-			network.apart([]int{0}, []int{2})
-			meetTheFormer := network.apart([]int{0}, []int{1})
-			c.kill(1)
-			if fills {
-				inTheWay := filepath.Join(c.Nodes()[1].Dir, "node.json.new")
-				c.must(errors.Join(os.RemoveAll(inTheWay), os.Mkdir(inTheWay, 0o700)))
-				forget = func() { c.must(os.Remove(inTheWay)) }
-			}
-			meetTheNewcomer()
-			c.start(1, 2)
-			if c.awaitVotes(2, 3); !fills {
-				c.awaitVotes(1)
-			}
-
-			c.kill(1)
-			network.apart([]int{1}, []int{2, 3})
-			meetTheFormer()
-			forget()
-			held, _ := c.hold(c.dialVia(2, 3), 6)
-			c.start(1)
-			for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-				if s, _ := c.admin.Status(t.Context(), c.addr(0)); s.Quorum {
-					c.hold(c.dialVia(0), 6)
-					t.Fatalf("n0 has granted the key as well, and its first holder's check says: %v", held.Validate(t.Context()))
-				}
-			}
-		})
-	}
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 6, Wrap: joinOnly(3)})
+	goBack := c.copyDisk(1)
+	c.kill(2)
+	c.move(1, 0, 3)
+	heal := network.apart(everyNode(3), []int{3})
+	c.kill(0, 1)
+	c.empty(0)
+	goBack()
+	c.start(0, 1, 2)
+	c.waitsFor(0, "3 of the 4 keepers must answer", 0, 1, 2)
+	heal()
+	c.wantCoordinators("n1 n2 n3")
 }
 
 func (c cluster) awaitVotes(nodes ...int) {
@@ -716,9 +620,9 @@ func TestTwoEmptyDisksOfThreeWaitForRecovery(t *testing.T) {
 	wantKept()
 }
 
-func TestRecoveryMakesANewIDThatNodesAndClientsFollow(t *testing.T) {
+func TestAForcedRecoveryMakesANewIDThatNodesAndClientsFollow(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 6})
+	c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 6, Args: scratch(5)})
 	old, client := c.status().Cluster, c.dial()
 	table := rowlock.Table(6 + c.status().Nodes[5].Shards[0])
 	held, fence := c.hold(client, table)
@@ -729,7 +633,7 @@ func TestRecoveryMakesANewIDThatNodesAndClientsFollow(t *testing.T) {
 		return strings.Contains(s.Problem, "waiting for n1") && strings.Contains(s.Problem, "rowlock recover")
 	})
 	named := []string{"recover", c.addr(0), c.addr(3), c.addr(4)}
-	localtest.WantMistake(t, strings.Join(named, " ")+" --stopped n1", "n2 does not answer")
+	localtest.WantMistake(t, strings.Join(named, " ")+" --stopped n1", "may still serve at n2")
 	above := int64(50_000) << wire.FenceCountBits
 	c.command(append(named, "--stopped", "n1,n2", "--above-fence", itoa(int(above)))...)
 
@@ -807,85 +711,4 @@ func TestOfTwoRecoveriesAtOnceOnlyOneTakesEffect(t *testing.T) {
 // stallDisk makes the next write of a folder wait: to open a named pipe for writing waits for a reader.
 func (c cluster) stallDisk(dir string) {
 	c.eventually("a pipe is in the file's way", func() bool { return syscall.Mkfifo(filepath.Join(dir, "node.json.new"), 0o600) == nil })
-}
-
-// The write of the first recovery can end at any time, and n1 would then start that cluster.
-func TestNoRecoveryIsMadeBesideOneThatHasFailedAndMayYetTakeEffect(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
-	c.kill(0)
-	for _, i := range []int{1, 2} {
-		c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(i)); return err == nil && !s.Quorum })
-	}
-	c.stallDisk(c.Nodes()[1].Dir)
-	onto := func(i int, stopped ...string) (api.Founded, error) {
-		return c.admin.Recover(t.Context(), c.addr(2), api.Recover{Coordinators: []string{c.addr(i)}, Stopped: stopped, SkipEpochs: 1000})
-	}
-	c.eventually("n1 is writing the first recovery", func() bool {
-		_, err := onto(1, "n0")
-		return err != nil && strings.Contains(err.Error(), "n1 did not take")
-	})
-	wantRefusal := func(text string) {
-		c.eventually("the second recovery is refused with "+text, func() bool {
-			_, err := onto(2, "n0")
-			if err == nil {
-				t.Fatal("the cluster was recovered again")
-			}
-			return strings.Contains(err.Error(), text)
-		})
-	}
-	wantRefusal("still writing")
-	c.kill(1)
-	wantRefusal("an earlier recovery")
-	c.kill(2)
-	c.start(2)
-	wantRefusal("an earlier recovery")
-	var founded api.Founded
-	c.eventually("it goes through once n1 is given up", func() bool { founded, _ = onto(2, "n0", "n1"); return founded.Cluster != "" })
-	if founded.Epoch < 2000 {
-		t.Errorf("it begins at epoch %d, which n1 may have used", founded.Epoch)
-	}
-}
-
-func TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
-	c.awaitEven()
-	c.kill(0)
-	for _, i := range []int{1, 2} {
-		c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(i)); return err == nil && !s.Quorum })
-	}
-	onto := func(ctx context.Context, i int) (api.Founded, error) {
-		return c.admin.Recover(ctx, c.addr(i), api.Recover{Coordinators: []string{c.addr(i)}, Stopped: []string{"n0"}, SkipEpochs: 1000})
-	}
-	c.must(c.Signal(1, syscall.SIGSTOP))
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	if _, err := onto(ctx, 1); err == nil {
-		t.Fatal("a paused node has answered")
-	}
-	var founded api.Founded
-	c.eventually("the second recovery goes through", func() bool { founded, _ = onto(t.Context(), 2); return founded.Cluster != "" })
-	c.must(c.Signal(1, syscall.SIGCONT))
-	var s api.Status
-	c.eventually("n1 has a quorum", func() bool { s, _ = c.admin.Status(t.Context(), c.addr(1)); return s.Quorum })
-	if s.Cluster != founded.Cluster {
-		t.Errorf("n1 serves the cluster %s beside %s", s.Cluster, founded.Cluster)
-	}
-}
-
-// The second command reaches a node whose name comes first, and so would hand nothing to the one that stalls.
-func TestNorIsAClusterFoundedBesideAnInitThatMayYetTakeEffect(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c := cluster{TB: t}
-	stalled, other := c.newProcess(), c.newProcess()
-	c.awaitAnswers(stalled.run("--cluster", "ledger", "--name", "n1").addr)
-	c.stallDisk(stalled.dir)
-	go c.admin.Init(t.Context(), stalled.addr, api.Init{Coordinators: []string{stalled.addr}, Shards: 1, Closed: true})
-	c.eventually("it is writing", func() bool { h, _ := c.admin.Hello(t.Context(), stalled.addr, api.Greeting{}); return h.Adopting != "" })
-	c.awaitAnswers(other.run("--cluster", "ledger", "--name", "n0", "--join", stalled.addr).addr)
-	localtest.WantMistake(t, "init "+other.addr, "still writing")
 }

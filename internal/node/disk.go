@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/migrate"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/folder"
 )
@@ -18,8 +19,6 @@ import (
 const (
 	diskFile    = "node.json"
 	restoreFile = "restore.json"
-	agreedFile  = "recoveries.json"
-	claimFile   = "init.json"
 	etcdFolder  = "etcd"
 )
 
@@ -36,7 +35,9 @@ func readDisk(cfg Config) (savedDisk, error) {
 	path := filepath.Join(cfg.Dir, diskFile)
 	_, err := folder.Read(path, &d)
 	if errors.As(err, new(*json.UnmarshalTypeError)) {
-		return d, fmt.Errorf("%s is from a release that chose its own coordinators: take a backup with that release, and restore it into empty folders", cfg.Dir)
+		if d, err = migrateDisk(cfg, path); err != nil {
+			return d, err
+		}
 	} else if err != nil && cfg.Single {
 		return d, err // taken for empty, it would found a cluster
 	} else if err != nil {
@@ -45,11 +46,14 @@ func readDisk(cfg Config) (savedDisk, error) {
 	} else if d.Cluster.ID == "" && isForeign(path) {
 		return d, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
 	}
+	d.Checkpoint = migrate.Keepers(d.Checkpoint)
 	listed := d.Coordinators.All()
 	switch self := cfg.self(); {
 	case d.Cluster.ID == "":
-	case d.Cluster.Name() != cfg.Cluster:
+	case d.Cluster.Name() != cfg.clusterName():
 		return d, fmt.Errorf("%s is the data folder of another cluster (%s, and this node is for %q)", cfg.Dir, d.Cluster.ID, cfg.Cluster)
+	case cfg.pinned() != "" && cfg.pinned() != d.Cluster.ID:
+		return d, errOtherID(cfg, d.Cluster.ID)
 	case (len(listed) == 0) != cfg.external():
 		return d, fmt.Errorf("%s is the data folder of a cluster %s an external etcd, and that changes only by a backup and a restore", cfg.Dir, with(len(listed) == 0))
 	case !cfg.external() && d.TLS != (cfg.Certs != ""):
@@ -58,6 +62,20 @@ func readDisk(cfg Config) (savedDisk, error) {
 		return d, fmt.Errorf("%s is the data folder of the node at %s: use that address, or an empty folder", cfg.Dir, listed[0].Addr)
 	}
 	return d, nil
+}
+
+// migrateDisk rewrites the file of a folder from before named coordinators.
+func migrateDisk(cfg Config, path string) (d savedDisk, err error) {
+	if d.Disk, d.TLS, err = migrate.Folder(path, filepath.Join(cfg.Dir, etcdFolder), cfg.clusterName()); err != nil {
+		return d, fmt.Errorf("%s is not a data folder that can be read, so give the node another: %w", cfg.Dir, err)
+	}
+	cfg.Log.Info("migrating a data folder from before named coordinators", "cluster", d.Cluster.ID, "epoch", d.Epoch, "settings", len(d.Tables))
+	return d, folder.Write(path, d)
+}
+
+func errOtherID(cfg Config, id string) error {
+	return fmt.Errorf("%s is the data folder of the cluster %s, and this node is for %s: "+
+		"if a forced recovery has changed the ID, start it with the new one as --cluster", cfg.Dir, id, cfg.Cluster)
 }
 
 // isForeign reports whether the file is whole, and holds something other than a savedDisk.
@@ -95,7 +113,10 @@ func (n *node) save(d membership.Disk) error {
 		return err
 	}
 	n.savedEarlier = earlier
-	n.stopPromising(n.supervisor.Disk(), d)
+	n.stopPromising(d)
+	if !d.Counts() {
+		n.promised.Send()
+	}
 	n.setEtcdMembers(d)
 	if old := n.id(); old != "" && old != d.Cluster.ID {
 		n.unsaved.Store(nil)
@@ -110,25 +131,30 @@ func (n *node) save(d membership.Disk) error {
 // stalledAfter is how long a write may hold up a node that is stopping. That is a very slow disk's sync, and a small part of closeWithin.
 const stalledAfter = 2 * time.Second
 
-var errStalled = fmt.Errorf("a write has stalled, and the node is stopping: %w", folder.ErrMayTakeEffect)
+var errStalled = errors.New("a write has stalled, or the node is stopping")
 
 // write gives up on a stalled disk once the node is stopping, and from then on takes it for a full one. All that learns from other nodes
 // waits for a write, and so would the hand-over. One that was given up may still take effect, as after a crash, so none may follow it.
 func (n *node) write(d savedDisk) error {
-	if n.diskStalled {
+	if n.diskClosed {
 		return errStalled
 	}
 	done := make(chan error, 1)
 	go func() { done <- folder.Write(filepath.Join(n.cfg.Dir, diskFile), d) }()
-	for !n.diskStalled {
+	for !n.diskClosed {
 		select {
 		case err := <-done:
 			return err
 		case <-time.After(stalledAfter):
-			n.diskStalled = n.stopping.Load()
+			n.diskClosed = n.stopping.Load()
 		}
 	}
 	return errStalled
+}
+
+// closeDisk comes when a node ends. A request that is still running must not write over what the process's next node has saved.
+func (n *node) closeDisk() {
+	_ = n.supervisor.WithDisk(func(membership.Disk) error { n.diskClosed = true; return nil })
 }
 
 // followUnsaved is for a recovery that the folder cannot take. An owner needs no disk, and if the process ends
@@ -159,7 +185,8 @@ func Restore(dir string, b record.Backup) error {
 		return err
 	}
 	defer release()
-	if _, err := os.Stat(filepath.Join(dir, diskFile)); err == nil {
+	var saved savedDisk // one that has only agreed to an init which failed will do
+	if _, err := folder.Read(filepath.Join(dir, diskFile), &saved); err != nil || saved.Cluster.ID != "" {
 		return fmt.Errorf("%s already belongs to a cluster: restore into an empty folder", dir)
 	}
 	if old, err := readBackup(dir, record.Cluster{}); err != nil || old != nil && !b.Origin().Covers(*old) {

@@ -20,7 +20,9 @@ import (
 
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -69,12 +71,12 @@ func deleteEverything(t *testing.T, etcd string) {
 }
 
 // withEachKindOfEtcd runs a test with coordinators and with an external etcd. lose ends every node, and empties all folders and that etcd.
-func withEachKindOfEtcd(t *testing.T, nodes int, test func(t *testing.T, c cluster, lose func())) {
+func withEachKindOfEtcd(t *testing.T, nodes int, seeds func(int, []string) []string, test func(t *testing.T, c cluster, lose func())) {
 	t.Parallel()
 	for _, kind := range []string{"coordinators", "external"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			cfg := local.Config{Nodes: nodes, Shards: 3}
+			cfg := local.Config{Nodes: nodes, Shards: 3, Wrap: seeds}
 			if kind == "external" {
 				cfg.Etcd = etcdtest.Start(t)
 			}
@@ -93,7 +95,7 @@ func withEachKindOfEtcd(t *testing.T, nodes int, test func(t *testing.T, c clust
 // The node that has the backup is the last to start, and "rowlock init" does not name it.
 func TestInitUsesABackupInAnyNode(t *testing.T) {
 	suite.Long(t)
-	withEachKindOfEtcd(t, 4, func(t *testing.T, c cluster, lose func()) {
+	withEachKindOfEtcd(t, 4, joinOnly(4), func(t *testing.T, c cluster, lose func()) {
 		file, fences := c.backUp()
 		lose()
 		c.restoreInto(c.Nodes()[3].Dir, file, fences)
@@ -117,7 +119,7 @@ func TestInitUsesABackupInAnyNode(t *testing.T) {
 }
 
 func TestANodeWithABackupJoinsNoClusterThatWasFoundedWithoutIt(t *testing.T) {
-	withEachKindOfEtcd(t, 2, func(t *testing.T, c cluster, lose func()) {
+	withEachKindOfEtcd(t, 2, joinOnly(1), func(t *testing.T, c cluster, lose func()) {
 		file, fences := c.backUp()
 		lose()
 		c.restoreInto(c.Nodes()[1].Dir, file, fences)
@@ -147,6 +149,14 @@ func TestInitFindsABackupInANodeThatIsNobodysSeed(t *testing.T) {
 	if fence := c.fenceAt(first.addr); fence <= fences[0] {
 		t.Errorf("the fence went from %#x to %#x", fences[0], fence)
 	}
+}
+
+// foundThenAddSeed leaves p as a cluster by itself, with a seed that is silent. No cluster can be founded beside such a seed.
+func (c cluster) foundThenAddSeed(p *process, etcd, seed string) {
+	c.command("init", "--shards", "1", p.run("--cluster", "ledger", "--etcd", etcd).addr)
+	p.awaitReady(1)
+	p.kill()
+	p.run("--cluster", "ledger", "--etcd", etcd, "--join", seed).awaitReady(1)
 }
 
 // The other node has called its seed in vain for a while, and so calls seldom. It is paused to make sure that "rowlock init" comes first.
@@ -179,9 +189,7 @@ func TestInitStraightAfterAStartHearsOfTheNodesThatHaveItAsASeed(t *testing.T) {
 		t.Parallel()
 		c, etcd := cluster{TB: t}, etcdtest.Start(t)
 		seed, live := c.newProcess(), c.newProcess()
-		live.run("--cluster", "ledger", "--etcd", etcd, "--join", seed.addr)
-		c.command("init", "--shards", "1", live.addr)
-		live.awaitReady(1)
+		c.foundThenAddSeed(live, etcd, seed.addr)
 		deleteEverything(t, etcd)
 		live.await("it has lost its quorum", func(s api.Status) bool { return !s.Quorum })
 		startSeedBeside(t, seed, live, "--cluster", "ledger", "--etcd", etcd)
@@ -230,9 +238,7 @@ func TestInitHearsOfAHealthyNodeOfAnotherExternalEtcd(t *testing.T) {
 	t.Parallel()
 	c := cluster{TB: t}
 	seed, live := c.newProcess(), c.newProcess()
-	live.run("--cluster", "ledger", "--etcd", etcdtest.Start(t), "--join", seed.addr)
-	c.command("init", "--shards", "1", live.addr)
-	live.awaitReady(1)
+	c.foundThenAddSeed(live, etcdtest.Start(t), seed.addr)
 	c.awaitAnswers(seed.run("--cluster", "ledger", "--etcd", etcdtest.Start(t)).addr)
 	localtest.WantMistake(t, "init "+seed.addr, "already belongs to the cluster")
 }
@@ -635,8 +641,8 @@ func TestInitHearsOfAHealthyOwnerThoughItsNodeIsCutOffFromTheGrantors(t *testing
 	}
 }
 
-func TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+// Neither reaches the other, and the seed that they have in common is silent.
+func TestTwoInitsBesideASilentSeedBothRefuse(t *testing.T) {
 	t.Parallel()
 	c := cluster{TB: t}
 	a, b, dead := c.newProcess(), c.newProcess(), c.newProcess()
@@ -649,9 +655,25 @@ func TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails(t *testing.T) {
 			errs <- err
 		}()
 	}
-	if first, second := <-errs, <-errs; first == nil && second == nil {
-		t.Error("both founded a cluster")
+	for range 2 {
+		if err := <-errs; err == nil || !strings.HasPrefix(err.Error(), api.NoAnswer+" "+dead.addr) || !strings.Contains(err.Error(), "without that seed") {
+			t.Errorf("an init got %v", err)
+		}
 	}
+	dead.run(flags...)
+	c.command("init", a.addr)
+	if a.awaitReady(3).Cluster != b.awaitReady(3).Cluster {
+		t.Error("there are two clusters")
+	}
+}
+
+func TestInitRefusesBesideANodeOfAnotherExternalEtcd(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	seed := c.newProcess().run("--cluster", "ledger", "--etcd", etcdtest.Start(t))
+	p := c.newProcess().run("--cluster", "ledger", "--etcd", etcdtest.Start(t), "--join", seed.addr)
+	c.awaitAnswers(seed.addr, p.addr)
+	localtest.WantMistake(t, "init "+p.addr, "start both with the same --etcd")
 }
 
 // A recluse is a node that reaches its seed, and that no other node can reach.
@@ -696,12 +718,16 @@ func TestOfTwoInitsAtOnceThatReachOneNodeInCommonOneFails(t *testing.T) {
 	}
 }
 
-// It never hears of the cluster, and cannot tell whether the first command has succeeded.
+// It has only promised, and cannot tell whether the first command has succeeded.
 func TestANodeRemembersAnInitThroughARestartUntilItsFolderIsEmptied(t *testing.T) {
 	t.Parallel()
 	c := cluster{TB: t}
 	a, b, common := c.newRecluses()
-	c.must(a.init())
+	parties := []membership.State{c.hello(a.addr).State, c.hello(common.addr).State}
+	first, err := membership.PlanInit(record.Backup{Shards: 1}.First("ledger", []record.Node{parties[0].Node}), parties)
+	c.must(err)
+	_, err = c.admin.Take(t.Context(), common.addr, first.Rounds()[0].Request)
+	c.must(err)
 	restart := func() { c.awaitAnswers(common.run("--cluster", "ledger", "--name", "n2").addr) }
 	common.kill()
 	restart()
@@ -715,30 +741,34 @@ func TestANodeRemembersAnInitThroughARestartUntilItsFolderIsEmptied(t *testing.T
 	c.must(b.init())
 }
 
-// The node that cannot write is the first by name, so the others must not go on waiting for it.
 func TestAnInitThatHasFailedCanBeRepeatedWithoutTheNodeThatFailedIt(t *testing.T) {
 	t.Parallel()
-	for _, file := range []string{"init.json", "node.json"} {
-		t.Run(file, func(t *testing.T) {
-			t.Parallel()
-			c := cluster{TB: t}
-			bad := c.newProcess().run("--cluster", "ledger", "--name", "n0")
-			good := c.newProcess().run("--cluster", "ledger", "--name", "n1", "--join", bad.addr)
-			c.awaitAnswers(bad.addr, good.addr)
-			c.must(os.Mkdir(filepath.Join(bad.dir, file+".new"), 0o700))
-			localtest.WantMistake(t, "init "+good.addr, file)
-			bad.kill()
-			c.eventually("it is repeated", func() bool {
-				_, err := c.admin.Init(t.Context(), good.addr, api.Init{Coordinators: []string{good.addr}, Shards: 1})
-				return err == nil
-			})
-		})
-	}
+	c := cluster{TB: t}
+	bad := c.newProcess().run("--cluster", "ledger", "--name", "n0")
+	good := c.newProcess().run("--cluster", "ledger", "--name", "n1", "--join", bad.addr)
+	c.awaitAnswers(bad.addr, good.addr)
+	c.must(os.Mkdir(filepath.Join(bad.dir, "node.json.new"), 0o700))
+	localtest.WantMistake(t, "init "+good.addr, "node.json")
+	bad.kill()
+	good.kill()
+	c.command("init", good.run("--cluster", "ledger", "--name", "n1").addr)
 }
 
-// Only grantors and owners call the seeds that all have in common.
+// Its write can end at any time. The second command reaches it only as a seed.
+func TestNoClusterIsFoundedBesideAnInitThatIsStillWriting(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := cluster{TB: t}
+	stalled, other := c.newProcess(), c.newProcess()
+	c.awaitAnswers(stalled.run("--cluster", "ledger", "--name", "n1").addr)
+	c.stallDisk(stalled.dir)
+	go c.admin.Init(t.Context(), stalled.addr, api.Init{Coordinators: []string{stalled.addr}, Shards: 1, Closed: true})
+	c.awaitAnswers(other.run("--cluster", "ledger", "--name", "n0", "--join", stalled.addr).addr)
+	localtest.WantMistake(t, "init "+other.addr, "did not agree")
+}
+
+// The only node that can reach it has no shards, and grants no leases.
 func TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	t.Parallel()
 	var seedless atomic.Bool
 	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3,
@@ -752,7 +782,7 @@ func TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers(t *testing.T) {
 	c.kill(4)
 	c.empty(4)
 	defer network.apart([]int{4}, []int{0, 1, 2})()
-	time.Sleep(4 * time.Second) // n3 asks one grantor a second for its seeds
+	time.Sleep(4 * time.Second) // so that n3 has settled on whom it calls
 	seedless.Store(true)
 	c.start(4)
 	c.awaitAnswers(c.addr(4))

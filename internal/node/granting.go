@@ -42,6 +42,9 @@ func (n *node) grantLeases(in *placement.Incarnation) {
 		}
 		var controlling sync.WaitGroup
 		controlling.Go(func() { controller.Run(in, s, n.log) })
+		if !n.cfg.external() {
+			controlling.Go(func() { n.chooseKeepers(in, s) })
+		}
 		s.Run()
 		controlling.Wait()
 	}
@@ -56,13 +59,20 @@ func (n *node) service() *granting.Service {
 }
 
 // stopPromising is this coordinator's part in rule 6 of package lease. It comes before anyone is told that d has been saved.
-func (n *node) stopPromising(old, d membership.Disk) {
+func (n *node) stopPromising(d membership.Disk) {
 	switch g := n.grantor.Load(); {
 	case g == nil:
-	case d.Cluster.ID != g.cluster.ID, d.Promised != old.Promised && d.Promised > g.cluster.Generation:
+	case d.Cluster.ID != g.cluster.ID:
 		g.Retire()
 	case d.Cluster.Group == g.cluster.Group:
 		g.Supersede(d.Coordinators.Version)
+	}
+}
+
+// stopGranting comes before the node says that it has accepted a plan, whether or not it can save that.
+func (n *node) stopGranting() {
+	if g := n.grantor.Load(); g != nil {
+		g.Retire()
 	}
 }
 

@@ -297,7 +297,7 @@ func TestSettingsComeBackWithANodeThatMissedARecovery(t *testing.T) {
 	for name, restarts := range map[string]bool{"from a pause": false, "with its folder": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+			c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1, Args: scratch(1, 2)})
 			c.kill(2)
 			c.setBudget("9", 12345)
 			c.awaitSavedBudget(1, 12345)
@@ -433,8 +433,18 @@ func TestThreeOfFiveWaitForAFourth(t *testing.T) {
 	suite.Long(t)
 	for name, wayOut := range map[string]func(cluster){
 		"with its disk": func(c cluster) { c.start(3) },
-		"empty":         func(c cluster) { c.empty(3); c.start(3) },
-		"both empty":    func(c cluster) { c.empty(3, 4); c.start(3, 4) },
+		"and an empty one is not enough": func(c cluster) {
+			c.empty(3)
+			c.start(3)
+			c.waitsFor(0, "4 of the 5 keepers must answer", 0, 1, 2)
+			c.start(4)
+		},
+		"both empty, and recovered": func(c cluster) {
+			c.empty(3, 4)
+			c.start(3, 4)
+			c.waitsFor(0, "are empty", 0, 1, 2)
+			c.command(append([]string{"recover"}, c.Seeds()...)...)
+		},
 		"recovered": func(c cluster) {
 			c.command("recover", c.addr(0), c.addr(1), c.addr(2), "--stopped", "n3,n4")
 		},

@@ -15,6 +15,7 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
 	"rowlock/internal/node/discovery"
 	"rowlock/internal/node/shards"
 	"rowlock/internal/selected/server"
@@ -30,11 +31,8 @@ var errOutranked = errors.New("its raft group did not know that the coordinators
 // discover returns once the node belongs to a cluster.
 func (n *node) discover(ctx context.Context) error {
 	if n.id() == "" && n.cfg.Single {
-		first, err := record.Found(n.cfg.Cluster, []record.Node{n.self}, n.cfg.Shards, n.cfg.Defaults, n.greeter.Backup)
-		if err != nil {
-			return err
-		}
-		return n.supervisor.Init(first)
+		_, err := n.commands().Init(ctx, api.Init{Coordinators: []string{n.self.Addr}, Shards: n.cfg.Shards, Defaults: n.cfg.Defaults, Closed: true})
+		return err
 	}
 	remind := time.Now().Add(coordinator.WarnAfter)
 	// Nodes that start together find their cluster within milliseconds, so the pauses begin short.
@@ -70,7 +68,7 @@ func (n *node) lookInEtcd(ctx context.Context) error {
 	if err != nil {
 		n.log.Warn("cannot read the cluster in the external etcd", "why", err)
 		return nil
-	} else if c.Cluster.Name() != n.cfg.Cluster || len(c.Coordinators.Nodes) > 0 {
+	} else if !n.greeter.MayJoin(c.Cluster) || len(c.Coordinators.Nodes) > 0 {
 		return fmt.Errorf("the etcd at %s %w (%s)", n.cfg.Etcd[0], discovery.ErrOtherCluster, c.Cluster.ID)
 	}
 	return n.supervisor.Learn(c)
@@ -128,6 +126,11 @@ func (n *node) hearsEtcd() bool {
 // connect waits for a quorum of an etcd that holds this node's cluster.
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
 	err = n.retryUntilQuorum(ctx, func(ctx context.Context) error {
+		if n.cfg.external() && n.supervisor.Disk().Cluster.Group == "" { // the folder has just been migrated
+			if err := placement.MigrateExternal(ctx, n.store, n.id()); err != nil {
+				return err
+			}
+		}
 		c, err := n.supervisor.Refresh(ctx)
 		cluster = c.Cluster
 		if err == nil || errors.Is(err, coordinator.ErrDisk) {
@@ -252,7 +255,7 @@ func (n *node) checkName(ctx context.Context, members []record.Member) error {
 }
 
 func (n *node) member() record.Member {
-	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
+	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Scratch: n.cfg.Scratch, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
 		Forgotten: n.epochs.forgotten.Load(), Returns: n.lease.Returns(), Versions: wire.Spoken}
 }
 
@@ -283,10 +286,11 @@ func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end con
 func (n *node) saveCheckpoints(in *placement.Incarnation) {
 	for ctx := in.Context(); ctx.Err() == nil; {
 		m, changed := in.View.Map()
-		err := n.supervisor.Learn(m.Checkpoint(in.Cluster()))
-		if disk := n.supervisor.Disk(); err == nil && (disk.Cluster.Group != in.Cluster().Group || !disk.CaughtUp) {
+		err := n.supervisor.Follow(m.Checkpoint(in.Cluster()))
+		if disk := n.supervisor.Disk(); err == nil && (disk.Cluster.Group != in.Cluster().Group || !disk.Counts()) {
 			// Another node has told of a later group. If that is one that bad disks have made the cluster forget, it must give way.
 			// Or the folder could not be written when the node joined, and may still have the cluster from before a recovery.
+			// Or it has agreed to a plan that has failed.
 			_, err = n.supervisor.Refresh(ctx)
 		}
 		if err == nil {
@@ -299,6 +303,7 @@ func (n *node) saveCheckpoints(in *placement.Incarnation) {
 		}
 		select {
 		case <-changed:
+		case <-n.promised:
 		case <-ctx.Done():
 		}
 	}

@@ -51,12 +51,12 @@ func (n *node) leave(ctx context.Context) {
 	}
 }
 
-// awaitUnneeded waits until the cluster can do without this node, or for progressWithin. With an external etcd, another
-// first takes its place as a grantor, and it stays for as long as it may be needed as a witness of that.
+// awaitUnneeded waits until the cluster can do without this node, or for progressWithin. Another first takes its place as a keeper,
+// if too few would be left. With an external etcd, another takes its place as a grantor, and it stays for as long as it may be needed as a witness of that.
 func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) error {
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		m, _ := in.View.Map()
-		if !n.backsLeases(m) {
+		if !n.backsLeases(m) && !n.isNeededAsKeeper(ctx, in) {
 			if granted := n.supervisor.AskToStop(ctx); granted {
 				return nil
 			}

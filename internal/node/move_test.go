@@ -460,7 +460,7 @@ func TestACoordinatorWhoseDiskStallsStillStops(t *testing.T) {
 
 func TestAnOwnerThatCannotWriteFollowsARecovery(t *testing.T) {
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4, Args: scratch(3)})
 	c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(c.Nodes()[3].Dir, "node.json.new"), 0o700) == nil })
 	c.kill(1, 2)
 	c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(t.Context(), c.addr(0)); return err == nil && !s.Quorum })
@@ -472,7 +472,7 @@ func TestAnOwnerThatCannotWriteFollowsARecovery(t *testing.T) {
 func TestAnOwnerThatCouldNotSaveARecoveryServesAndSavesItOnceItCan(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 2, Args: func(i int) []string { return []string{"--capacity", itoa(i / 3)} }})
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 2, Args: func(i int) []string { return append(scratch(3)(i), "--capacity", itoa(i/3)) }})
 	fences := c.fences(2)
 	c.kill(1, 2, 3)
 	file := filepath.Join(c.Nodes()[3].Dir, "node.json")

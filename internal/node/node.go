@@ -9,7 +9,7 @@
 //
 //  1. The process holds the data folder (Run).
 //  2. A node lasts for as long as its cluster keeps its ID (runOnce). It has the ports, the lock server and the lease.
-//     "rowlock recover" makes a new ID, and nothing that knew the old one is kept, clients' connections least of all.
+//     A forced recovery makes a new ID, and nothing that knew the old one is kept, clients' connections least of all.
 //  3. An incarnation is one unbroken membership of the cluster (join.go). It owns shards, and may grant leases. When the
 //     coordinators find it overdue, or start etcd afresh, the node drops every shard and joins again as the next.
 //
@@ -37,7 +37,6 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 	"rowlock/internal/folder"
-	"rowlock/internal/node/bootstrap"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/discovery"
 	"rowlock/internal/node/gateway"
@@ -50,21 +49,21 @@ import (
 var errRecovered = errors.New("its cluster has been recovered under a new ID")
 
 type node struct {
-	cfg         Config
-	self        record.Node
-	log         *slog.Logger
-	network     *network
-	callers     *callers.Frontend
-	store       *store.Store
-	supervisor  *coordinator.Supervisor
-	greeter     *discovery.Greeter
-	reservation bootstrap.Reservation
-	lease       *renewal.Renewer
-	detector    *detector
-	tasks       sync.WaitGroup
-	restart     context.CancelCauseFunc
-	backupUsed  bool // its cluster was founded from the backup in its folder; only save touches this
-	diskStalled bool // a write has been given up; likewise
+	cfg        Config
+	self       record.Node
+	log        *slog.Logger
+	network    *network
+	callers    *callers.Frontend
+	store      *store.Store
+	supervisor *coordinator.Supervisor
+	greeter    *discovery.Greeter
+	lease      *renewal.Renewer
+	detector   *detector
+	tasks      sync.WaitGroup
+	restart    context.CancelCauseFunc
+	backupUsed bool          // its cluster was founded from the backup in its folder; only save touches this
+	diskClosed bool          // a write has been given up, or the node has ended; likewise
+	promised   notify.Signal // for saveCheckpoints
 
 	savedEarlier []record.Checkpoint // savedDisk.Earlier; only for save, and within Supervisor.WithDisk
 	// unsaved is what the process's next node starts from, since the folder could not take it: see followUnsaved.
@@ -132,7 +131,9 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 		return nil, err
 	}
 	if successor := unsaved.Swap(nil); successor != nil {
-		saved = *successor
+		if saved = *successor; cfg.pinned() != "" {
+			return nil, errOtherID(cfg, saved.Cluster.ID)
+		}
 	}
 	disk := saved.Disk
 	backup, err := readBackup(cfg.Dir, disk.Cluster)
@@ -140,13 +141,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 		return nil, err
 	}
 	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier, drained: drained,
-		unsaved: unsaved}
-	if err := n.reservation.Load(filepath.Join(cfg.Dir, agreedFile), disk.Cluster.ID); err != nil {
-		n.log.Warn("the recoveries that this node has agreed to cannot be read", "why", err)
-	}
-	if err := n.reservation.LoadClaim(filepath.Join(cfg.Dir, claimFile)); err != nil {
-		n.log.Warn("the init that this node has agreed to cannot be read", "why", err)
-	}
+		unsaved: unsaved, promised: notify.New()}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}
@@ -155,12 +150,11 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	n.store = store.New(n.network.etcdDial)
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
-	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.Cluster, Seeds: cfg.Join, External: cfg.external(), Peers: n.network.peers,
-		Started: clock.Now(), Draining: n.draining, Underway: n.reservation.Underway, Claimed: n.reservation.Claimed,
-		Backup: backup, Map: n.lastMap, Etcd: n.store}
+	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.clusterName(), Pinned: cfg.pinned(), Seeds: cfg.Join, ExternalEtcd: cfg.Etcd,
+		Peers: n.network.peers, Started: clock.Now(), Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
-		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved,
-		Survey: n.greeter.CoordinatorReports, Canvass: n.greeter.Canvass, Seeds: cfg.Join, Log: n.log})
+		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved, Promised: n.stopGranting,
+		Survey: n.greeter.Survey, Ask: n.network.peers.Take, Canvass: n.greeter.Canvass, Scratch: cfg.Scratch, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
 	n.epochs.sawOnDisk(disk.Checkpoint, saved.Earlier)
 	n.earlier = append(slices.Concat(earlier, saved.Earlier), disk.Checkpoint)
@@ -181,6 +175,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	}
 	end(nil)
 	n.tasks.Wait()
+	n.closeDisk()
 	if cluster, m := n.lastMap(); m != nil {
 		n.earlier = append(n.earlier, m.Checkpoint(cluster))
 	}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,9 +12,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"rowlock"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -21,17 +25,102 @@ import (
 	"rowlock/lab/suite"
 )
 
-// loseTheOnlyCoordinator kills n0, and waits until the others have noticed.
-func (c cluster) loseTheOnlyCoordinator() {
+// lose kills the nodes, and waits until the others have noticed that there is no quorum.
+func (c cluster) lose(nodes ...int) {
 	c.Helper()
-	c.kill(0)
-	for _, n := range c.Nodes()[1:] {
-		c.eventually("the quorum is lost", func() bool { s, err := c.admin.Status(c.Context(), n.Addr); return err == nil && !s.Quorum })
+	c.kill(nodes...)
+	for i, n := range c.Nodes() {
+		c.eventually("the quorum is lost", func() bool {
+			if !c.Running(i) {
+				return true
+			}
+			s, err := c.admin.Stats(c.Context(), n.Addr)
+			return err == nil && s.CutOff
+		})
 	}
 }
 
-func (c cluster) recoverOnto(ctx context.Context, via, onto int) (api.Founded, error) {
-	return c.admin.Recover(ctx, c.addr(via), api.Recover{Coordinators: []string{c.addr(onto)}, Stopped: []string{"n0"}, SkipEpochs: 1000})
+func onto(addr string, stopped ...string) api.Recover {
+	return api.Recover{Coordinators: []string{addr}, Stopped: stopped, SkipEpochs: 1000}
+}
+
+// wantRefusal asks node via until it refuses the recovery with the text. It may never carry it out.
+func (c cluster) wantRefusal(via int, r api.Recover, text string) {
+	c.Helper()
+	c.eventually("the recovery is refused with "+text, func() bool {
+		founded, err := c.admin.Recover(c.Context(), c.addr(via), r)
+		if err == nil {
+			c.Fatalf("n%d has started %s", via, founded.Cluster)
+		}
+		return strings.Contains(err.Error(), text)
+	})
+}
+
+func (c cluster) recoverVia(via int, r api.Recover) (founded api.Founded) {
+	c.Helper()
+	c.eventually("the recovery goes through", func() bool { founded, _ = c.admin.Recover(c.Context(), c.addr(via), r); return founded.Cluster != "" })
+	return founded
+}
+
+func (c cluster) hello(addr string) api.Hello {
+	h, _ := c.admin.Hello(c.Context(), addr, api.Greeting{})
+	return h
+}
+
+// Two of three coordinators are lost, and four of six keepers answer. The two come back with their folders, out of the others' reach.
+func TestARecoveryWithTheKeepersQuorumKeepsTheID(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 6})
+	id, client := c.status().Cluster, c.dial()
+	held, _ := c.hold(client, 7)
+	wantKept := c.makeHistory(6)
+	c.lose(1, 2)
+	named := "recover " + c.addr(0) + " " + c.addr(3) + " " + c.addr(4)
+	localtest.WantMistake(t, named+" --stopped n1", "no answer from n2")
+	c.command(strings.Fields(named + " --stopped n1,n2")...)
+	if c.hold(client, 7); !errors.Is(held.Release(t.Context()), rowlock.ErrAborted) {
+		t.Error("the old holder was not aborted")
+	}
+	heal := network.apart([]int{1, 2}, []int{0, 3, 4, 5})
+	c.start(1, 2)
+	c.waitsFor(1, "waiting for n0", 1, 2)
+	heal()
+	wantKept()
+	if c.wantCoordinators("n0 n3 n4"); c.status().Cluster != id {
+		t.Errorf("the cluster %s became %s", id, c.status().Cluster)
+	}
+}
+
+// All three coordinators are lost. Whatever has become of a command at n3, one at n4 may not go on without it.
+func TestAForcedRecoveryNamesEverySilentKeeper(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 2})
+	c.lose(0, 1, 2)
+	heal := network.apart([]int{3}, []int{4})
+	c.wantRefusal(3, onto(c.addr(3), "n0", "n1", "n2"), "may still serve at n4")
+	c.wantRefusal(4, onto(c.addr(4), "n0", "n1", "n2"), "may still serve at n3")
+	heal()
+	if founded := c.recoverVia(3, onto(c.addr(3), "n0", "n1", "n2")); !founded.Forced {
+		t.Errorf("it was not forced: %+v", founded)
+	}
+	defer network.apart([]int{3}, []int{4})()
+	c.wantRefusal(4, onto(c.addr(4), "n0", "n1", "n2"), "n3 (")
+}
+
+// n5 is down while two coordinators are moved. The first three have really stopped, and n5 reaches neither of the others.
+func TestARecoveryAtANodeThatMissedTwoMovesNamesTheNewCoordinators(t *testing.T) {
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 1})
+	c.eventually("n5 has saved the keepers", func() bool { return len(c.hello(c.addr(5)).Disk.Keepers.All()) == 6 })
+	c.kill(5)
+	c.move(2, 0, 3)
+	c.move(2, 1, 4)
+	c.kill(0, 1, 2)
+	defer network.apart([]int{5}, []int{3, 4})()
+	c.start(5)
+	for _, name := range []string{"n3 (", "n4 ("} {
+		c.wantRefusal(5, onto(c.addr(5), "n0", "n1", "n2"), name)
+	}
 }
 
 // The way to the node keeps the request until the command has timed out, and the node never hears that its caller has gone.
@@ -39,7 +128,7 @@ func TestARecoveryIsNotCarriedOutAfterItsCommandHasTimedOut(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Coordinators: 1, Shards: 1})
-	c.loseTheOnlyCoordinator()
+	c.lose(0)
 	held, forward := make(chan []byte, 100), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.addr(1)})
 	way := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/v1/recover" {
@@ -62,221 +151,128 @@ func TestARecoveryIsNotCarriedOutAfterItsCommandHasTimedOut(t *testing.T) {
 
 	c.kill(1)
 	c.start(1)
-	late.Until += int64(time.Hour) // as if the node had run for that long before
-	c.eventually("the next process refuses it too", func() bool {
-		founded, err := c.admin.Recover(t.Context(), c.addr(1), late)
-		if err == nil {
-			t.Fatalf("the late request founded %q after a restart", founded.Cluster)
-		}
-		return strings.Contains(err.Error(), "has restarted")
-	})
+	late.As.Clock += int64(time.Hour) // as if the node had run for that long before
+	c.wantRefusal(1, late, "has restarted")
 }
 
-// The operator gives up within the deadline, and the node, which reaches no other, does not hear of that.
-func TestNorIsOneWhoseCallerHasGoneUnheardJustBefore(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+// The operator was right that n0 had stopped, gave the command up, and started n0 again. By the time the request arrives, n0 serves out of reach.
+func TestALateRecoveryIsRefusedOnceEtcdHasStartedAgain(t *testing.T) {
 	t.Parallel()
-	c, network := startBehindProxies(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
-	c.loseTheOnlyCoordinator()
-	defer network.apart([]int{1}, []int{2})()
-	stats, err := c.admin.Stats(t.Context(), c.addr(1))
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Coordinators: 1, Shards: 1})
+	c.lose(0)
+	late := onto(c.addr(1), "n0")
+	var err error
+	late.As, err = c.admin.Moment(t.Context(), c.addr(1), late)
 	c.must(err)
-	heldUp := api.Recover{Coordinators: []string{c.addr(1)}, Stopped: []string{"n0"}, SkipEpochs: 1000, Until: stats.Clock + int64(20*time.Second),
-		ClockID: stats.ClockID}
-	second, err := c.recoverOnto(t.Context(), 2, 2)
-	c.must(err)
-	if first, err := c.admin.Recover(t.Context(), c.addr(1), heldUp); err == nil {
-		t.Errorf("n1 has founded %s beside %s", first.Cluster, second.Cluster)
+	c.start(0)
+	c.awaitVotes(0)
+	defer network.apart([]int{0}, []int{1, 2, 3})()
+	late.As.Clock += int64(time.Hour) // so that it is not just too late
+	c.wantRefusal(1, late, "started afresh")
+}
+
+func TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 6, Coordinators: 1, Shards: 3})
+	c.lose(0)
+	c.must(c.Signal(1, syscall.SIGSTOP))
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := c.admin.Recover(ctx, c.addr(1), onto(c.addr(1), "n0")); err == nil {
+		t.Fatal("a paused node has answered")
+	}
+	founded := c.recoverVia(2, onto(c.addr(2), "n0"))
+	c.must(c.Signal(1, syscall.SIGCONT))
+	if s := c.status(); s.Cluster != founded.Cluster || len(s.Nodes) != 5 || len(s.Coordinators.Nodes) != 1 {
+		t.Errorf("after the recovery of %s the status is %+v", founded.Cluster, s)
 	}
 }
 
-// n1 is still writing the first recovery, and n2 reaches no node that knows of it.
-func TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	t.Parallel()
-	c, network := startBehindProxies(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
-	c.loseTheOnlyCoordinator()
-	defer network.apart([]int{1}, []int{2})()
-	c.stallDisk(c.Nodes()[1].Dir)
-	go c.recoverOnto(t.Context(), 1, 1)
-	c.eventually("n1 is writing", func() bool { h, _ := c.admin.Hello(t.Context(), c.addr(1), api.Greeting{}); return h.Adopting != "" })
-	if second, err := c.recoverOnto(t.Context(), 2, 2); err == nil {
-		t.Errorf("n2 has founded %s, and n1 founds another when its disk is back", second.Cluster)
-	}
-}
-
-// n2 would forget at its restart that it has agreed to the first recovery, which n1 would be writing.
-func TestNoRecoveryBeginsThatANodeInReachCannotRemember(t *testing.T) {
+// n2 would forget at its restart that it has agreed.
+func TestAForcedRecoveryWaitsUntilAKeeperThatCannotWriteIsGivenUp(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
-	c.loseTheOnlyCoordinator()
-	c.stallDisk(c.Nodes()[1].Dir)
-	obstacle := filepath.Join(c.Nodes()[2].Dir, "recoveries.json.new")
-	c.must(os.Mkdir(obstacle, 0o700))
-	c.eventually("the recovery is refused because of n2", func() bool {
-		_, err := c.recoverOnto(t.Context(), 2, 1)
-		if h, _ := c.admin.Hello(t.Context(), c.addr(1), api.Greeting{}); h.Adopting != "" {
-			t.Fatalf("n1 is writing %s, and after a restart n2 would found another cluster beside it", h.Adopting)
-		}
-		return err != nil && strings.Contains(err.Error(), "n2 cannot write to its data folder")
-	})
-}
-
-func TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
-	c.awaitEven()
-	c.loseTheOnlyCoordinator()
-	c.must(os.Mkdir(filepath.Join(c.Nodes()[2].Dir, "recoveries.json.new"), 0o700))
-	c.eventually("the recovery is refused because of n2", func() bool {
-		_, err := c.recoverOnto(t.Context(), 2, 1)
-		if err == nil {
-			t.Fatal("it went through")
-		}
-		return strings.Contains(err.Error(), "n2 cannot write to its data folder")
-	})
+	c.lose(0)
+	c.must(os.Mkdir(filepath.Join(c.Nodes()[2].Dir, "node.json.new"), 0o700))
+	c.wantRefusal(2, onto(c.addr(1), "n0"), "cannot write to the data folder, so mend or stop")
 	c.kill(2)
-	c.eventually("it goes through", func() bool { _, err := c.recoverOnto(t.Context(), 1, 1); return err == nil })
+	c.wantRefusal(1, onto(c.addr(1), "n0"), "may still serve at n2")
+	c.recoverVia(1, onto(c.addr(1), "n0", "n2"))
 }
 
-// n0 takes the first recovery, and n3 hears of it. n1 and n2 keep the old cluster, and could start that again.
-func TestARecoveryThatHasFailedHalfWayRetiresNobodyForTheNext(t *testing.T) {
+// failHalfWay carries out the first rounds of a forced recovery onto a new node, and no more. n0 has been lost, and n1 and n2 run.
+func (c cluster) failHalfWay(rounds int) (founder *process, id string) {
+	founder = c.newProcess().run("--cluster", c.ClusterName(), "--name", "new")
+	c.awaitAnswers(founder.addr)
+	states := []membership.State{c.hello(founder.addr).State, c.hello(c.addr(1)).State, c.hello(c.addr(2)).State}
+	latest := states[1].Disk.Learn(states[2].Disk.Checkpoint).Checkpoint
+	p, err := membership.PlanRecovery(membership.Recovery{Coordinators: []record.Node{states[0].Node}, Stopped: []string{"n0"}, SkipEpochs: 1000},
+		latest, states, "test")
+	c.must(err)
+	for _, round := range p.Rounds()[:rounds] {
+		for _, addr := range round.To {
+			_, err := c.admin.Take(c.Context(), addr, round.Request)
+			c.must(err)
+		}
+	}
+	return founder, p.First.Cluster.ID
+}
+
+// n1 and n2 have only promised. They cannot know whether the new node has got further, and they remember that through a restart.
+func TestARecoveryAsksForTheCoordinatorOfOneThatFailedHalfWay(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.lose(0)
+	founder, _ := c.failHalfWay(1)
+	founder.kill()
+	c.kill(1, 2)
+	c.start(1, 2)
+	c.wantRefusal(2, onto(c.addr(2), "n0"), "may still serve at new")
+	if founded := c.recoverVia(2, onto(c.addr(2), "n0", "new")); founded.Epoch < 2000 {
+		t.Errorf("it begins at epoch %d, which the other may have used", founded.Epoch)
+	}
+}
+
+func TestAForcedRecoveryThatOneCoordinatorHasTakenFinishesByItself(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	fences := c.fences(1)
+	c.lose(0)
+	founder, id := c.failHalfWay(2)
+	if s := founder.awaitReady(3); s.Cluster != id {
+		t.Errorf("the status is %+v", s)
+	}
+	c.fencesRose(fences)
+}
+
+// The operator has changed their mind, and n0 is back.
+func TestTheOldClusterStartsOnlyOnceAFailedRecoveryCannotTakeEffect(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
-	c.kill(0, 1, 2)
-	for _, i := range []int{1, 2} {
-		obstacle := filepath.Join(c.Nodes()[i].Dir, "node.json.new")
-		c.must(os.RemoveAll(obstacle))
-		c.must(os.Mkdir(obstacle, 0o700))
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	id, wantKept := c.status().Cluster, c.makeHistory(1)
+	c.lose(0)
+	founder, _ := c.failHalfWay(1)
+	founder.kill()
+	c.start(0)
+	c.waitsFor(0, "waiting for new", 0)
+	founder.run("--cluster", c.ClusterName(), "--name", "new")
+	if wantKept(); c.status().Cluster != id {
+		t.Errorf("the cluster %s became %s", id, c.status().Cluster)
 	}
-	c.start(0, 1, 2)
-	refusal := func(stopped ...string) string {
-		_, err := c.admin.Recover(t.Context(), c.addr(3), api.Recover{Coordinators: []string{c.addr(3)}, Stopped: stopped, SkipEpochs: 1000})
-		if err == nil {
-			return ""
-		}
-		return err.Error()
-	}
-	wantRefusal := func() string {
-		why := refusal()
-		if why == "" {
-			t.Fatal("the cluster was recovered, although n1 and n2 still have the old one")
-		}
-		return why
-	}
-	c.eventually("n3 has the ID of a recovery that has failed", func() bool {
-		wantRefusal()
-		h, _ := c.admin.Hello(t.Context(), c.addr(3), api.Greeting{})
-		return len(h.Disk.Cluster.Former) > 0
-	})
-	c.kill(1, 2)
-	c.eventually("the next asks for n1", func() bool { return strings.Contains(wantRefusal(), "the coordinator n1 does not answer") })
-	c.eventually("it goes through once both are given up", func() bool { return refusal("n1", "n2") == "" })
 }
 
-// The checkpoint of a recovery that failed long ago has reached n3 alone, and the cluster has its quorum back.
+// Only the operator's false word gets it this far: n3 has the ID of a forced recovery, and the cluster that it was to replace still serves.
 func TestNoRecoveryIsMadeBesideTheQuorumOfAFormerCluster(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
 	p := c.newProcess().run("--cluster", c.ClusterName())
 	c.awaitAnswers(p.addr)
-	hello := func(addr string) api.Hello {
-		h, _ := c.admin.Hello(t.Context(), addr, api.Greeting{})
-		return h
-	}
-	old := hello(c.addr(0)).Disk
-	failed, err := old.Recovered([]record.Node{hello(p.addr).Node}, 1000, 0)
-	c.must(err)
-	failed.Cluster.Retired = old.Coordinators.Nodes
+	failed := c.hello(c.addr(0)).Disk.Successor([]record.Node{c.hello(p.addr).Node})
 	c.eventually("n3 has taken it", func() bool {
-		_ = c.admin.Adopt(t.Context(), c.addr(3), failed) // it closes its connections then
-		return hello(c.addr(3)).Disk.Cluster.ID == failed.Cluster.ID
+		_, _ = c.admin.Take(t.Context(), c.addr(3), membership.Request{Step: membership.Save, Plan: &membership.Plan{First: failed}}) // it closes its connections then
+		return c.hello(c.addr(3)).Disk.Cluster.ID == failed.Cluster.ID
 	})
-	c.eventually("the recovery is refused", func() bool {
-		founded, err := c.admin.Recover(t.Context(), c.addr(3), api.Recover{Coordinators: []string{p.addr}, SkipEpochs: 1000})
-		if err == nil {
-			t.Fatalf("n3 has founded %s beside a live cluster", founded.Cluster)
-		}
-		return strings.Contains(err.Error(), "has a quorum")
-	})
-}
-
-// The checkpoint of a recovery that failed before a move reaches n4 after it. To the next recovery, n3 may as well be cut off.
-func TestARecoveryAsksForACoordinatorThatWasMovedInAfterTheLastOneFailed(t *testing.T) {
-	recoverAfterAFailureAndAMove(t, true)
-}
-
-func TestSoItDoesIfNoNodeInReachHasHeardOfThatMove(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	recoverAfterAFailureAndAMove(t, false)
-}
-
-func recoverAfterAFailureAndAMove(t *testing.T, heard bool) {
-	suite.Long(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
-	p := c.newProcess().run("--cluster", c.ClusterName())
-	c.awaitAnswers(p.addr)
-	hello := func(addr string) api.Hello {
-		h, _ := c.admin.Hello(t.Context(), addr, api.Greeting{})
-		return h
-	}
-	old := hello(c.addr(0)).Disk
-	failed, err := old.Recovered([]record.Node{hello(p.addr).Node}, 1000, 0)
-	c.must(err)
-	failed.Cluster.Retired = old.Coordinators.Nodes
-	if heard {
-		c.move(2, 0, 3)
-		c.eventually("n4 has saved the move", func() bool { return hello(c.addr(4)).Disk.Coordinators.Has(c.addr(3)) })
-		c.kill(0, 1, 2, 3)
-	} else {
-		c.kill(4)
-		c.move(2, 0, 3)
-		c.kill(0, 1, 2, 3)
-		c.start(4)
-	}
-	c.eventually("n4 has taken the recovery", func() bool {
-		_ = c.admin.Adopt(t.Context(), c.addr(4), failed) // it closes its connections then
-		return hello(c.addr(4)).Disk.Cluster.ID == failed.Cluster.ID
-	})
-	recoverWithout := func(stopped ...string) error {
-		_, err := c.admin.Recover(t.Context(), c.addr(4), api.Recover{Coordinators: []string{p.addr}, Stopped: stopped, SkipEpochs: 1000})
-		return err
-	}
-	c.eventually("the recovery asks for n3", func() bool {
-		err := recoverWithout("n0", "n1", "n2")
-		if err == nil {
-			t.Fatal("the cluster was recovered, although n3 is a coordinator of the old one")
-		}
-		return strings.Contains(err.Error(), "the coordinator n3 does not answer")
-	})
-	c.eventually("it goes through once n3 is given up", func() bool { return recoverWithout("n0", "n1", "n2", "n3") == nil })
-}
-
-// n2's folder and one old copy of n0's would be enough to start the cluster from before the move.
-func TestARecoveryAsksForACoordinatorThatMissedTheLastMove(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 1})
-	c.kill(2)
-	c.move(0, 2, 3)
-	c.eventually("n0 has saved the move", func() bool {
-		h, _ := c.admin.Hello(t.Context(), c.addr(0), api.Greeting{})
-		return len(h.Disk.Moved.From) > 0
-	})
-	c.kill(1, 3)
-	recoverWithout := func(stopped ...string) error {
-		_, err := c.admin.Recover(t.Context(), c.addr(0), api.Recover{Coordinators: []string{c.addr(0)}, Stopped: stopped, SkipEpochs: 1000})
-		return err
-	}
-	c.eventually("the recovery asks for n2", func() bool {
-		err := recoverWithout("n1", "n3")
-		if err == nil {
-			t.Fatal("the cluster was recovered, although n2 has not heard of its move")
-		}
-		return strings.Contains(err.Error(), "the coordinator n2 does not answer")
-	})
-	c.eventually("it goes through once n2 is given up", func() bool { return recoverWithout("n1", "n2", "n3") == nil })
+	c.wantRefusal(3, onto(p.addr), "has a quorum")
 }

@@ -12,7 +12,6 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
-	"rowlock/internal/node/bootstrap"
 	"rowlock/internal/node/console"
 	"rowlock/internal/node/inspect"
 	"rowlock/internal/node/metrics"
@@ -26,8 +25,7 @@ const (
 
 // routes is the whole admin interface. Package api has its messages and a client, and package access says who may use what.
 func (n *node) routes() *http.ServeMux {
-	commands := bootstrap.Commands{Greeter: n.greeter, Floor: n.floor.Load, Reservation: &n.reservation, Log: n.log,
-		Store: n.store, Shards: n.cfg.Shards, Defaults: n.cfg.Defaults}
+	commands := n.commands()
 	inspector := inspect.New(inspect.Config{Self: n.self, Server: n.server.Load, Incarnation: n.incarnation, Peers: n.network.peers, Log: n.log,
 		Checkpoint: func() record.Checkpoint { return n.supervisor.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum, CheckWrites: n.checkWrites})
 	mux := http.NewServeMux()
@@ -57,21 +55,20 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("POST /v1/drain", accept(n.drain))
 	mux.Handle("POST /v1/kill", accept(inspector.Kill))
 	mux.Handle("POST /v1/init", accept(commands.Init))
+	mux.Handle("POST /v1/moment", accept(commands.Moment))
 	mux.Handle("POST /v1/recover", accept(commands.Recover))
 	mux.Handle("POST /v1/coordinators/move", accept(func(ctx context.Context, r api.MoveCoordinator) (record.Coordinators, error) {
 		return commands.MoveCoordinator(ctx, r, n.readMap)
+	}))
+	mux.Handle("POST /v1/keepers/give-up", accept(func(ctx context.Context, r api.GiveUp) (record.Keepers, error) {
+		return commands.GiveUp(ctx, r, n.readMap)
 	}))
 
 	// What other nodes call.
 	mux.HandleFunc("POST /v1/lease", n.serveLease)
 	mux.Handle("GET /v1/overdue", answer(n.getOverdue))
 	mux.Handle("POST /v1/hello", accept(n.greeter.Hello))
-	mux.Handle("POST /v1/reserve", accept(commands.Reserve))
-	mux.Handle("POST /v1/remember", accept(commands.Remember))
-	mux.Handle("POST /v1/claim", accept(commands.Claim))
-	mux.Handle("POST /v1/adopt", acceptUpTo(maxPeerRequest, func(ctx context.Context, first record.Checkpoint) (none struct{}, _ error) {
-		return none, commands.Adopt(ctx, first)
-	}))
+	mux.Handle("POST /v1/plan", acceptUpTo(maxPeerRequest, commands.Take))
 	mux.Handle("POST /v1/handover/{step}", answer(n.receiveShard))
 	n.mountCore(mux)
 	mux.Handle("POST /v1/node/kill", accept(inspector.KillHere))

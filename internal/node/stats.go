@@ -15,7 +15,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
-	"rowlock/internal/node/bootstrap"
 	"rowlock/internal/node/gctune"
 	"rowlock/internal/node/metrics"
 	"rowlock/internal/node/renewal"
@@ -28,9 +27,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 	if r.FormValue("gc") != "" {
 		runtime.GC()
 	}
-	s := n.stats()
-	s.Clock, s.ClockID = int64(clock.Now()), bootstrap.ClockID
-	return s, nil
+	return n.stats(), nil
 }
 
 func (n *node) stats() api.Stats {

@@ -12,7 +12,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
-| m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
@@ -42,9 +41,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A part of a silent client's call makes a victim, though that call still waits](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md) |
 |  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
-|  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
-|  | [A recovery that failed half way made the next one forget the old cluster](a-recovery-that-failed-half-way-made-the-next-forget-the-old-cluster.md) |
-|  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
 |  | [A replacement that has no room otherwise takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
 |  | [A replacement whose way is clear waits for its own client](a-replacement-whose-way-is-clear-waits-for-its-client.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
@@ -60,7 +56,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
 |  | [A call yields for a waiter that a caller of the public API has cancelled](a-yield-for-a-call-that-its-caller-has-cancelled.md) |
 |  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |
-|  | [After an upgrade across a full stop, an owner's folder from 0.1.0 counts as empty](an-owners-folder-from-0-1-0-counts-as-empty.md) |
 |  | [Another cluster at a dead coordinator's address kept the others out](another-cluster-at-a-dead-coordinators-address-kept-others-out.md) |
 |  | [Under a raised budget, asking again adds weight after a large call has failed](asking-again-adds-weight-after-a-large-call-has-failed.md) |
 |  | [With lock memory full, asking again inside a range adds weight](asking-again-adds-weight-with-memory-full.md) |
@@ -71,10 +66,8 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [`Grant.Entries` counts keys that a range in the same grant absorbs](entries-count-keys-that-a-reported-range-absorbs.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
-|  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
-|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 |  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
 |  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
@@ -85,6 +78,8 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 | --- | --- |
 |  | [A heavy move to a node of 0.1.0 granted a key twice](a-heavy-move-to-0-1-0-granted-a-key-twice.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
+| m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
+|  | [After an upgrade across a full stop, an owner's folder from 0.1.0 counts as empty](an-owners-folder-from-0-1-0-counts-as-empty.md) |
 
 ## Fixed
 
@@ -419,3 +414,9 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [`rowlock up` hung without a word on a full disk](up-hung-on-a-full-disk.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
 |  | [Waiting for far clients made a stopping node give up or be killed](waiting-for-far-clients-made-stops-fail.md) |
+|  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
+|  | [A recovery that failed half way made the next one forget the old cluster](a-recovery-that-failed-half-way-made-the-next-forget-the-old-cluster.md) |
+|  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
+|  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
+|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
+|  | [A data folder from before 0.1.0 was refused](a-folder-from-before-0-1-0-was-refused.md) |

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** The reservations may take 6 s in place of 3 s, and last 11 s in place of 8 s. That is how long a failed recovery can hold up the next.
 
 **Test.** `TestADiskThatIsQuickEnoughForAnInitIsSoForARecovery` in `internal/node/bootstrap/claim_test.go`.
+
+**Since then.** The [keepers](../keepers.md) have replaced the reservations. Every round of a plan has those 5 s: see `TestWhatAPartysDiskDoesToAnInit` in `internal/cluster/coordinator/plans_test.go`.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** The operator must then repeat the command.
 
 **Test.** `TestAnEarlierRecoveryIsHeededThoughItIsReportedLate` in `internal/node/bootstrap/reserve_test.go`.
+
+**Since then.** The [keepers](../keepers.md) have replaced this fix, and its tests with theirs.

@@ -1,6 +1,6 @@
 # A recovery that had failed took effect later, beside the one that replaced it
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -20,10 +20,12 @@ A recovery now hands out nothing until every node that it has reached has saved 
 
 `TestNoRecoveryBeginsThatANodeInReachCannotRemember` and `TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped` are in `internal/node/recover_test.go`. The twins have `TestEveryNodeThatARecoveryReachesIsAskedToRememberIt` and `TestANodeWithoutAClusterRemembersARecoveryThroughARestart` in `internal/node/bootstrap/reserve_test.go`.
 
-**Still open.** A key can be held twice if the second command reaches none of the nodes that the first one did. No protocol among the nodes alone can prevent that, if a cluster can be recovered from any node. To the second command, nodes that are cut off look exactly as they would if they had died with the coordinators, before any first command, and then it must go through. To ask for every silent node to be named would narrow it, but not end it, since the first command may have named a node that joined later than any folder in reach knows. `TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach` in `internal/node/recover_test.go` shows it.
+**What that left open.** A key can be held twice if the second command reaches none of the nodes that the first one did. No protocol among the nodes alone can prevent that, if a cluster can be recovered from any node. To the second command, nodes that are cut off look exactly as they would if they had died with the coordinators, before any first command, and then it must go through. To ask for every silent node to be named would narrow it, but not end it, since the first command may have named a node that joined later than any folder in reach knows. `TestNoRecoveryIsMadeBesideAFailedOneWhoseNodesAreAllOutOfReach` in `internal/node/recover_test.go` shows it.
 
 **Tried, and not kept.** A tester proposed two ways that rest on the operator. Both were built, and each narrows the case without ending it.
 
 The first made a recovery refuse until every silent seed and owner that it knew of was named with `--stopped`. Both open tests were then refused at their first recovery, and so showed nothing. Four other tests broke, among them `TestSettingsComeBackWithANodeThatMissedARecovery` and `TestARecoveryGoesThroughOnceANodeThatCannotRememberItIsStopped`. `--stopped` promises that a folder is never used again, so an owner that was merely away could not come back, with the settings that only it has. A weaker promise, only about the nodes of failed recoveries, would need a new flag, and was not built.
 
 The second had the command write the nodes that it names to a file on the operator's machine before it sent anything, and made the next refuse unless those were named again or given up. With real processes, in the case of the open test, the second command was refused if it had the same home folder. From another it founded a second cluster. With no home folder it could not recover at all, and the Kubernetes manifests run the command where it can write to none. The open tests use the admin API, which such a file does not guard.
+
+**The last fix.** Any two recoveries now have one of the [keepers](../keepers.md) in common, unless the operator has given up all that the first reached. So the first is either seen by the next, or can never serve. The reservations and `recoveries.json` are gone. An owner that is merely away must now be given up too, if it is a keeper and the recovery is forced. `TestAForcedRecoveryNamesEverySilentKeeper` and `TestTheOldClusterStartsOnlyOnceAFailedRecoveryCannotTakeEffect` are in `internal/node/recover_test.go`, and `TestForcedRecoveriesThatRaceStartOneCluster` in the simulator.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** A restart beside a dead coordinator stops the cluster, as it does in release 0.1.0.
 
 **Test.** `TestAReplacedCoordinatorStartsNoSecondClusterWithOneOther` in `internal/node/coordinators_test.go`.
+
+**Since then.** The [keepers](../keepers.md) have replaced this fix, and its tests with theirs.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** After such a failure the node must be restarted, or stopped for good and named.
 
 **Test.** `TestANodeAgreesToNoRecoveryAfterAWriteThatMayYetTakeEffect` in `internal/node/bootstrap/reserve_test.go`.
+
+**Since then.** The [keepers](../keepers.md) have replaced this fix, and its tests with theirs.

@@ -12,4 +12,4 @@ Ids: m9. State: fixed.
 
 **Cost.** A member's record has one more field. A new leader of etcd renews all its leases, so a dead grantor may be replaced up to 3 s later for each election. Failovers, moves and settings still leave a few revisions each, and the status does not yet show an etcd that refuses writes.
 
-**Test.** `TestAnIdleClusterWritesNothingToAnExternalEtcd` in `internal/node/lease_test.go`, and `TestAGrantorWritesHeartbeatsOnlyWhileAMemberNeedsThem` in `internal/cluster/granting/choose_test.go`.
+**Test.** `TestAnIdleClusterWritesNothingToAnExternalEtcd` in `internal/node/lease_test.go`.

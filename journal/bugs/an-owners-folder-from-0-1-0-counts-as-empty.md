@@ -1,6 +1,6 @@
 # After an upgrade across a full stop, an owner's folder from 0.1.0 counts as empty
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a tester of the running system.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: open.
 **Cost.** None.
 
 **Test.** `TestOneEmptyFolderIsEnoughBesideASeedThatHasOnlyRunTheLastRelease` in `internal/node/coordinators_test.go`.
+
+**Changed rule.** A full start goes by the [keepers](../keepers.md), and no longer waits for seeds. The keepers of a folder of 0.1.0 are its coordinators, so no owner's folder counts. The test is gone with the rule.

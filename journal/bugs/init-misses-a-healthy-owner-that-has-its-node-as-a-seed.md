@@ -1,6 +1,6 @@
 # `rowlock init` misses a healthy owner that has the named node as a seed
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -18,4 +18,6 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 That costs about eight small requests a second for each seed that is not connected as a grantor, whatever the size of the cluster. With more than eight owners it costs nothing while the seeds are the coordinators, under the addresses that those advertise, even if one is down. `TestInitHearsOfAHealthyOwnerThoughItsNodeIsCutOffFromTheGrantors` in `internal/node/founding_test.go` shows the fix, and `TestHundredsOfNodesTakeTurnsToCallASeedAndLeaveACoordinatorAlone` in `internal/node/discovery/reach_test.go` counts the calls.
 
-**Still open.** A mistaken `init` still founds a second cluster at an empty node that is cut off from all the grantors, has no seed that it can reach, and is named only by nodes that do not call it in its first 3 s. Those are the nodes without shards, and among more than eight owners, those whose turn has not come, or all if the address is a coordinator's. To end it, every node would have to call every second, which is the load that was taken out above. `TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers` in `internal/node/founding_test.go` shows it.
+**What that left open.** A mistaken `init` still founds a second cluster at an empty node that is cut off from all the grantors, has no seed that it can reach, and is named only by nodes that do not call it in its first 3 s. Those are the nodes without shards, and among more than eight owners, those whose turn has not come, or all if the address is a coordinator's. To end it, every node would have to call every second, which is the load that was taken out above. `TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers` in `internal/node/founding_test.go` shows it.
+
+**The last fix.** Every node now calls each seed that does not grant its lease, once a second, and takes no turns. The greeting gets an empty answer, and costs nothing while the seeds are the coordinators and all of them run. `init` also [refuses beside a silent seed](../keepers.md), and beside a node that was given a whole id. `TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers` passes.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** After a dead coordinator has been moved, a recovery needs its name until the next move, even if it heard of its own move in the meantime and was then switched off.
 
 **Test.** `TestARecoveryAsksForACoordinatorThatMissedTheLastMove` in `internal/node/recover_test.go`.
+
+**Since then.** The [keepers](../keepers.md) have replaced this fix, and its tests with theirs.

@@ -22,3 +22,5 @@ The first form of this fix took any answer of a seed for proof that it knew of n
 **Cost.** Availability: a second move may be refused, and a start with an empty folder waits for a seed that is silent, or whose own folder is empty. A coordinator makes a few small requests a second. etcd has one more key, and folders and greetings have new fields, all of which 0.1.0 ignores. A move that a node of 0.1.0 begins or finishes is not checked or recorded. The waiver assumes that a node's flags do not go back with its folder.
 
 **Test.** `TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster`, `TestEmptiedSeedsHelpToStartNoSecondCluster`, `TestASecondMoveWaitsForACoordinatorThatMissedTheFirst` and `TestASecondClusterGivesWayOnceItMeetsTheRealOne` in `internal/node/coordinators_test.go`. `TestWhichSeedsMayHideAMove` in `internal/node/discovery/canvass_test.go`. `TestFormerCoordinatorsReturn` in `internal/cluster/membership/former_test.go` simulates it, and six planted bugs weaken the three rules.
+
+**Since then.** The [keepers](../keepers.md) have replaced this fix, and its tests with theirs.

@@ -1,6 +1,6 @@
 # Several old folders from before two moves can start a second cluster behind a partition
 
-Ids: m11. State: open.
+Ids: m11. State: ended by a changed rule, not fixed.
 
 **Found by** the review of 01b90d7.
 
@@ -17,3 +17,5 @@ Only something that does not go back with a folder can help: an operator's word 
 **Cost.** `node.json` and greetings have a new field. A full stop takes an operator if a coordinator's address has left `--join` before it was moved, the node with that `--join` has not voted since, and a seed that it has gained is silent or empty. The status names that seed, and the operator starts it or takes it out again. A tester showed that documented steps can lead there: a move, an edit of `--join`, a move back and a loss of power. So can new names for the same nodes, or an edit at an only coordinator. That tester also showed that the wait does not come if `--join` has other names for the coordinators, or was edited before the copies were made.
 
 **Test.** `TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster` in `internal/node/coordinators_test.go` shows the open case. `TestOldFoldersWaitForTheCoordinatorsThatTheirJoinNowNames` beside it, and `TestOnlyASeedThatHasTakenACoordinatorsPlaceIsWaitedFor` in `internal/cluster/membership/decide_test.go`, are for a changed `--join`.
+
+**Changed rule.** A full start now needs a quorum of up to 15 [keepers](../keepers.md), so the three folders of this case wait, in any cluster that had five nodes with lasting folders when they were copied. The rule that went by `--join` is gone. What no protocol can prevent is now [a stated assumption](../../docs/guarantees.md#there-is-one-cluster): 2 old folders of 3 keepers, 4 of 5, or 9 of 15. `TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster` passes, and `TestASecondClusterGivesWayOnceItMeetsTheRealOne` covers what is beyond the assumption.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** If the target of a move still runs 0.1.0 and has not joined etcd yet, a full stop with one empty folder needs `rowlock recover`.
 
 **Test.** `TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo` in `internal/cluster/membership/decide_test.go`.
+
+**Since then.** The [keepers](../keepers.md) have replaced this fix, and its tests with theirs.

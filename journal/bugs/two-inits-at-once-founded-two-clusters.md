@@ -1,6 +1,6 @@
 # Two `rowlock init` commands at once founded two clusters if they named different coordinators
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -22,6 +22,8 @@ That costs two rounds of requests, and a write on each node. With 100 nodes on t
 
 `TestOfTwoInitsAtOnceThatReachOneNodeInCommonOneFails`, `TestANodeRemembersAnInitThroughARestartUntilItsFolderIsEmptied` and `TestAnInitThatHasFailedCanBeRepeatedWithoutTheNodeThatFailedIt` are in `internal/node/founding_test.go`, and `TestAnInitIsEitherCancelledOrTaken` is in `internal/node/bootstrap/claim_test.go`.
 
-**Still open.** Two commands that reach no node in common can both succeed, and by reading so can two whose nodes were given different external etcds. Each sees exactly what it would see if it were the only one and the other nodes had not been started. No protocol can prevent that while `init` goes on beside a seed that is silent. That is a choice, and the other would end it for nodes that have a seed in common. `TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails` in `internal/node/founding_test.go` shows it.
+**What that left open.** Two commands that reach no node in common can both succeed, and by reading so can two whose nodes were given different external etcds. Each sees exactly what it would see if it were the only one and the other nodes had not been started. No protocol can prevent that while `init` goes on beside a seed that is silent. That is a choice, and the other would end it for nodes that have a seed in common. `TestOfTwoInitsAtOnceThatReachDifferentNodesOneFails` in `internal/node/founding_test.go` shows it.
 
 **Tried, and not kept.** Nine lines made `init` refuse while any seed of a named node was silent. The test above then passed. Of the 37 tests of `internal/node` that found, restore or recover a cluster, this broke two: `TestAnInitThatHasFailedCanBeRepeatedWithoutTheNodeThatFailedIt`, and `TestANodeWithABackupJoinsNoClusterThatWasFoundedWithoutIt`. Both found a cluster while a seed is stopped. The first follows the advice of `init` itself, to stop a node that cannot write, and that node is the only seed, so to ask for a majority of the seeds would fail it too. The fix is possible if those cases are given up, and the operator restarts the named nodes without the silent seed.
+
+**The last fix.** `init` now refuses unless its nodes and all their seeds answer and are empty, and each must save [a promise](../keepers.md), which has replaced the claims and `init.json`. It also refuses beside a node with another external etcd. To found twice among nodes with no seed in common is [an operator's false word](../../docs/guarantees.md#there-is-one-cluster). `TestTwoInitsBesideASilentSeedBothRefuse` and `TestInitRefusesBesideANodeOfAnotherExternalEtcd` are in `internal/node/founding_test.go`, and `TestInitsThatRaceFoundOneCluster` in the simulator.

@@ -12,4 +12,4 @@ Ids: u7. State: fixed.
 
 **Cost.** In a cluster that already has two nodes of one name, the first to be upgraded does not start until it has a name of its own, unless it is a coordinator.
 
-**Test.** `TestTwoNodesOfOneNameAreKeptApart` in `internal/node/founding_test.go`, `TestAMoveTakesNoNameThatTwoCoordinatorsHave` in `internal/cluster/record/record_test.go`, and `TestOneNameGivesUpNoTwoCoordinators` in `internal/node/bootstrap/names_test.go`.
+**Test.** `TestTwoNodesOfOneNameAreKeptApart` in `internal/node/founding_test.go`, `TestAMoveTakesNoNameThatTwoCoordinatorsHave` in `internal/cluster/record/record_test.go`, and `TestOneNameGivesUpNoTwoCoordinators` in `internal/cluster/membership/decide_test.go`.

@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** None.
 
-**Test.** `TestAClaimThatCannotBeWrittenIsARefusal` in `internal/node/bootstrap/claim_test.go`.
+**Test.** `TestWhatAPartysDiskDoesToAnInit` in `internal/cluster/coordinator/plans_test.go`.

@@ -130,7 +130,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	resumed, restored := c.firstWith("node.json") >= 0, c.firstWith("restore.json") >= 0
+	resumed, restored := slices.ContainsFunc(c.Nodes(), holdsCluster), c.firstWith("restore.json") >= 0
 	for i := range c.nodes {
 		if err := c.StartNode(i); err != nil {
 			return err
@@ -141,6 +141,9 @@ func (c *Cluster) form(ctx context.Context) error {
 	}
 	if err == nil {
 		err = unlessHopeless(ctx, c.WaitReady, c.firstProblem)
+	}
+	if err == nil && !resumed && c.cfg.Etcd == "" {
+		err = c.until(ctx, c.keepersAreChosen)
 	}
 	if err == nil && (resumed || restored) {
 		err = c.setDefaults(ctx)
@@ -168,6 +171,26 @@ func (c *Cluster) checkBackups() error {
 	return nil
 }
 
+// holdsCluster reports whether the node's folder has more than a promise to an init that failed.
+func holdsCluster(n Node) bool {
+	var saved record.Checkpoint
+	_, err := folder.Read(filepath.Join(n.Dir, "node.json"), &saved)
+	return err != nil || saved.Cluster.ID != ""
+}
+
+// keepersAreChosen returns nil once a new cluster has all the keepers that it will choose, so that a fault always meets the same ones.
+func (c *Cluster) keepersAreChosen(ctx context.Context) error {
+	s, err := c.cfg.API.Status(ctx, c.Nodes()[0].Addr)
+	want := min(len(slices.DeleteFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Scratch })), record.MaxKeepers)
+	if want == 2 {
+		want = 1
+	}
+	if err == nil && (s.Keepers.Changing() || len(s.Keepers.Nodes) != want) {
+		return fmt.Errorf("it has %d keepers, and is to have %d", len(s.Keepers.All()), want)
+	}
+	return err
+}
+
 // firstWith returns the first node that has a file in its folder, or -1.
 func (c *Cluster) firstWith(file string) int {
 	return slices.IndexFunc(c.Nodes(), func(n Node) bool {
@@ -179,8 +202,10 @@ func (c *Cluster) firstWith(file string) int {
 // Init does what "rowlock init" does. Start has done it, so it is only for nodes that have all lost their folders since.
 func (c *Cluster) Init(ctx context.Context) error { return c.found(ctx, false) }
 
+func (c *Cluster) coordinators() int { return cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5)) }
+
 func (c *Cluster) found(ctx context.Context, closed bool) error {
-	init := api.Init{Coordinators: c.Seeds()[:cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5))], Expect: c.cfg.Nodes, Closed: closed}
+	init := api.Init{Coordinators: c.Seeds()[:c.coordinators()], Expect: c.cfg.Nodes, Closed: closed}
 	// A node that has a backup is the one to ask, since it may be the last to start.
 	via := c.firstWith("restore.json")
 	if via < 0 {
@@ -198,13 +223,10 @@ func foundOnce(init func(context.Context) error) func(context.Context) error {
 	begun := false
 	return func(ctx context.Context) error {
 		err := init(ctx)
-		switch {
-		case err == nil, begun && strings.Contains(err.Error(), "already belongs to the cluster"):
+		if err == nil || begun && strings.Contains(err.Error(), "already belongs to the cluster") {
 			return nil
-		case begun && strings.Contains(err.Error(), "is still writing the cluster"):
-			return errors.New(err.Error()) // no longer a refusal
 		}
-		begun = begun || strings.Contains(err.Error(), "did not take the cluster")
+		begun = begun || strings.Contains(err.Error(), "may yet take effect")
 		return err
 	}
 }
@@ -273,7 +295,7 @@ func unlessHopeless(ctx context.Context, wait func(context.Context) error, probl
 	go func() {
 		for saidBefore := false; clock.Sleep(ctx, hopelessAfter) == nil; {
 			why := problem(ctx)
-			says := strings.Contains(why, "too few coordinators have their data folders")
+			says := strings.Contains(why, "too few keepers have their data folders")
 			if says && saidBefore {
 				giveUp(fmt.Errorf("%w: %s", errHopeless, why))
 			}

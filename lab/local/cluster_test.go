@@ -11,16 +11,14 @@ import (
 )
 
 func TestAClusterThatItsOwnFailedInitHasFoundedIsNoMistake(t *testing.T) {
-	late := errors.New("n2 did not take the cluster c/A: context deadline exceeded")
-	writing := api.Invalid(errors.New("n2 (n2:1) is still writing the cluster c/A, and would start that"))
+	late := errors.New("n2 did not agree: the command may yet take effect")
 	founded := api.Invalid(errors.New("n0 (n0:1) already belongs to the cluster c/A, and a cluster is founded only once"))
 	for name, c := range map[string]struct {
 		answers []error
 		want    error
 	}{
-		"its own":        {[]error{late, founded}, nil},
-		"on a slow disk": {[]error{late, writing, founded}, nil},
-		"another's":      {[]error{errors.New("connection refused"), founded}, founded},
+		"its own":   {[]error{late, founded}, nil},
+		"another's": {[]error{errors.New("connection refused"), founded}, founded},
 	} {
 		got := new(Cluster).until(t.Context(), foundOnce(func(context.Context) (answer error) {
 			answer, c.answers = c.answers[0], c.answers[1:]
@@ -34,8 +32,8 @@ func TestAClusterThatItsOwnFailedInitHasFoundedIsNoMistake(t *testing.T) {
 
 func TestAStartEndsIfTheCoordinatorsKeepAskingForAnOperator(t *testing.T) {
 	for problem, want := range map[string]error{
-		"too few coordinators have their data folders to be sure of the last epoch": errHopeless,
-		"the coordinators are about to start etcd afresh":                           context.DeadlineExceeded,
+		"too few keepers have their data folders to be sure of the last epoch": errHopeless,
+		"the coordinators are about to start etcd afresh":                      context.DeadlineExceeded,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

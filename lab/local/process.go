@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"rowlock/internal/cluster/record"
 )
 
 // A process is a node, and its latest run. The Cluster's mutex guards it.
@@ -46,7 +48,11 @@ func (c *Cluster) command(i int) []string {
 			"--etcd-advertise", p.front.Etcd, "--peer-advertise", p.front.Peer)
 	}
 	var seeds []string
-	for _, seed := range c.nodes[:min(len(c.nodes), 7)] {
+	named := c.nodes[:min(len(c.nodes), 7)]
+	if len(c.nodes) > record.MaxKeepers {
+		named = c.nodes[:c.coordinators()] // every node would call any other seed once a second
+	}
+	for _, seed := range named {
 		seeds = append(seeds, seed.Addr)
 	}
 	argv = append(argv, "--cluster", c.name, "--join", strings.Join(seeds, ","))

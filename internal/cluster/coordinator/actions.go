@@ -17,31 +17,22 @@ import (
 	"rowlock/internal/cluster/store"
 )
 
-// accept binds this attempt to a plan even if that cannot be saved, so that the others can go on without this node.
-func (sv *Supervisor) accept(p *membership.Plan) error {
-	err := sv.update(func(s membership.State) membership.State { return s.Accept(p) })
-	if err != nil {
-		_ = sv.update(func(s membership.State) membership.State { return s.Bind(p) }) // it writes nothing
-	}
-	return err
-}
-
 // found starts the member of the accepted plan.
 // A party that cannot start one stays in the plan, so that the others go on without it.
 func (sv *Supervisor) found() error {
 	if err := sv.mayStart(); err != nil {
 		return err
 	}
-	if err := sv.update(membership.State.Found); err != nil {
+	if err := sv.update(membership.State.Start); err != nil {
 		return err
 	}
 	plan := sv.state.Load().Plan
-	sv.cfg.Log.Info("starting etcd afresh from a checkpoint", "generation", plan.Generation, "voters", len(plan.Parties), "epochs_above", plan.Floor)
+	sv.cfg.Log.Info("starting etcd afresh from a checkpoint", "generation", plan.Generation, "voters", len(plan.Voters), "epochs_above", plan.First.Cluster.Floor)
 	peers := map[string][]url.URL{}
-	for _, p := range plan.Parties {
+	for _, p := range plan.Voters {
 		peers[p.Attempt] = []url.URL{sv.cfg.url(p.Peer)}
 	}
-	return sv.start(peers, plan.Group)
+	return sv.start(peers, plan.First.Cluster.Group)
 }
 
 // start gives up the attempt if etcd does not start.
@@ -138,12 +129,12 @@ func (sv *Supervisor) vote(ctx context.Context) (err error) {
 		}
 		return sv.announceAgain(m)
 	}
-	if s.Phase == membership.Founding {
+	if s.Phase == membership.Starting {
 		// Until this write no group is named in etcd, so it goes straight to the one member that is known to be right.
 		own := store.Over(m.clientPipes.dial)
 		defer own.Close()
 		if m.founding == nil {
-			m.founding = placement.NewFounding(s.Plan.First())
+			m.founding = placement.NewFounding(s.Plan.First)
 		}
 		err = m.founding.Continue(ctx, own)
 	} else {
@@ -185,7 +176,7 @@ func (sv *Supervisor) removeOld(ctx context.Context) error {
 }
 
 // finishMove is the incoming coordinator's last step, once it votes.
-func (sv *Supervisor) finishMove(ctx context.Context, answers []membership.State) error {
+func (sv *Supervisor) finishMove(ctx context.Context) error {
 	c, err := sv.confirm(ctx, sv.Disk().Coordinators)
 	if err != nil || !c.Coordinators.Moving() {
 		return err
@@ -203,7 +194,7 @@ func (sv *Supervisor) finishMove(ctx context.Context, answers []membership.State
 	if voters := slices.DeleteFunc(members, func(m store.Member) bool { return m.Learner }); len(voters) < 2 {
 		return errors.New("the move waits for a second voter")
 	}
-	if err := placement.FinishMove(ctx, group, list, membership.AfterMove(c, answers)); err != nil {
+	if err := placement.FinishMove(ctx, group, list, c.Moved.Next(list.Move)); err != nil {
 		return err
 	}
 	_, err = sv.Refresh(ctx)

@@ -94,20 +94,26 @@ func voters(t *testing.T, n int) (rigs []*rig) {
 		}
 		return reports
 	}
+	ask := func(_ context.Context, addr string, request membership.Request) (membership.Report, error) {
+		return rigs[slices.Index(record.Addrs(nodes), addr)].Take(request)
+	}
 	for range n {
 		etcd, peer := listen(t), listen(t)
 		self := record.Node{Addr: peer.Addr().String(), Etcd: etcd.Addr().String(), Peer: peer.Addr().String()}
-		r := &rig{Supervisor: New(Config{Dir: filepath.Join(t.TempDir(), "etcd"), Self: self, Store: s, Survey: survey,
+		r := &rig{Supervisor: New(Config{Dir: filepath.Join(t.TempDir(), "etcd"), Self: self, Store: s, Survey: survey, Ask: ask,
 			Save: func(membership.Disk) error { return nil }, Log: slog.New(slog.DiscardHandler)})}
 		r.serve(etcd, peer)
 		t.Cleanup(r.stop)
 		rigs, nodes, endpoints = append(rigs, r), append(nodes, self), append(endpoints, self.Etcd)
 	}
 	s.SetMembers(endpoints)
-	first := record.Backup{Shards: 1}.First("test", nodes)
+	var parties []membership.State
 	for _, r := range rigs {
-		must(t, r.Init(first))
+		parties = append(parties, r.Report().State)
 	}
+	p, err := membership.PlanInit(record.Backup{Shards: 1}.First("test", nodes), parties)
+	must(t, err)
+	must(t, rigs[0].Carry(t.Context(), p))
 	untilVoting(t, rigs...)
 	return rigs
 }
@@ -120,6 +126,9 @@ func stepUntil(t *testing.T, what string, holds func() bool, rigs ...*rig) {
 			t.Fatalf("it never came true that %s", what)
 		}
 		for _, r := range rigs {
+			for _, other := range rigs {
+				_ = r.Learn(other.Known().Checkpoint) // as a survey does; one that cannot save it has heard it
+			}
 			r.step(t.Context())
 		}
 	}
@@ -367,7 +376,7 @@ func TestAVoterThatOutlivedItsPeersVotesAgain(t *testing.T) {
 		peer.stop()
 		untilVoting(t, peers...)
 	}
-	if stale := r.Report(); len(stale.Voters) != 5 || slices.ContainsFunc(peers, func(p *rig) bool { return slices.Contains(stale.Voters, p.Report().Party()) }) {
+	if stale := r.Report(); len(stale.Voters) != 5 || slices.ContainsFunc(peers, func(p *rig) bool { return slices.Contains(stale.Voters, p.Report().Voter()) }) {
 		t.Fatalf("it has heard of the changes: %+v", stale.Voters)
 	}
 	heal()

@@ -137,7 +137,7 @@ func TestAMemberThatCannotWriteAtItsStartIsAnError(t *testing.T) {
 		r := voters(t, 1)[0]
 		r.stop()
 		stepUntil(t, "it has accepted a plan", func() bool { return r.Report().Phase == membership.Accepted }, r)
-		must(t, r.update(membership.State.Found))
+		must(t, r.update(membership.State.Start))
 		attempt := r.Report().Attempt
 		path := filepath.Join(r.cfg.Dir, attempt, obstacle)
 		must(t, os.MkdirAll(filepath.Dir(path), 0o700))

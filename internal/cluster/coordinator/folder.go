@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
-// A member's folder is named after its attempt, and etcd puts only "member" in it. Release 0.1.0 did the same.
+// A member's folder is named after its attempt, and etcd puts only "member" in it.
 var attemptName = regexp.MustCompile(fmt.Sprintf("^[A-Z2-7]{%d}$", attemptLength))
 
 // removeMemberFolders removes what members have left in dir, and nothing else. With "--dir /var/lib", dir is another program's.

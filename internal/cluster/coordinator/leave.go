@@ -34,7 +34,7 @@ func (sv *Supervisor) AskToStop(ctx context.Context) bool {
 	sv.stopping.Store(true)
 	staying := 0
 	for _, r := range sv.cfg.Survey(ctx) {
-		if r.Serves() && !r.Stopping && slices.Contains(self.Voters, r.Party()) {
+		if r.Serves() && !r.Stopping && slices.Contains(self.Voters, r.Voter()) {
 			staying++
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // A coordinator cannot list the nodes that may know better than its folder, since some may have joined after that was written.
-// So they call it, and it waits for long enough that each has done so (rule 8 of package membership).
+// So they call it, and it waits for long enough that each has done so (rule 10 of package membership).
 const (
 	// CallAfter is how long a node goes without an answer from etcd before it calls the coordinators. That is two of its checks.
 	CallAfter = time.Second
@@ -18,12 +18,6 @@ const (
 	// listenFor leaves time for a second call, if the first was lost.
 	listenFor = CallAfter + 2*CallEvery
 )
-
-// A canvass is one call of Config.Canvass that began when the coordinator had been without a quorum for listenFor.
-type canvass struct {
-	attempt string
-	unheard []string
-}
 
 // listen canvasses for as long as this node is a coordinator that does not serve.
 func (sv *Supervisor) listen(ctx context.Context) {
@@ -43,6 +37,7 @@ func (sv *Supervisor) listen(ctx context.Context) {
 		if began.Sub(served) < listenFor {
 			continue // the callers are remembered, and most waits are over sooner
 		}
-		sv.listened.Store(&canvass{self.Attempt, sv.cfg.Canvass(ctx)})
+		sv.cfg.Canvass(ctx)
+		sv.listened.Store(&self.Attempt)
 	}
 }

@@ -164,10 +164,10 @@ func (m *member) find(id types.ID) *etcdmembership.Member {
 }
 
 // voters lists them in the order of their IDs. A member's name is its attempt.
-func (m *member) voters() (voters []membership.Party) {
+func (m *member) voters() (voters []membership.Voter) {
 	for _, v := range m.members() {
 		if u, err := url.Parse(v.PeerURLs[0]); err == nil && !v.IsLearner {
-			voters = append(voters, membership.Party{Peer: u.Host, Attempt: v.Name})
+			voters = append(voters, membership.Voter{Peer: u.Host, Attempt: v.Name})
 		}
 	}
 	return voters

@@ -83,7 +83,7 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 	ctx, cancel := context.WithTimeout(ctx, reviewWithin)
 	defer cancel()
 	if s != nil {
-		err = c.beat(ctx, s.MemberList().Members)
+		err = c.cfg.In.KeepAlive(ctx, c.cfg.Addr)
 	}
 	var alive []record.Node
 	if err == nil {
@@ -111,15 +111,6 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 		return nodes[:min(len(nodes), 1)], nil
 	}
 	return nodes[:mostChosen], nil
-}
-
-// beat shows that this grantor reaches etcd. It writes revisions only for as long as some member can read nothing else.
-func (c *chooser) beat(ctx context.Context, members []record.Member) error {
-	needsWrites := func(m record.Member) bool { return !m.ReadsKeepAlives }
-	if len(members) == 0 || slices.ContainsFunc(members, needsWrites) {
-		return c.cfg.In.Heartbeat(ctx, c.cfg.Addr)
-	}
-	return c.cfg.In.KeepAlive(ctx, c.cfg.Addr)
 }
 
 func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record.Node, err error) {

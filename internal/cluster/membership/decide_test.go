@@ -11,68 +11,89 @@ import (
 
 // coordinators returns the states of a cluster that has just lost its power, with one letter for each:
 // g for a good disk, o for an old one, e for an empty one, and - for a node that is silent and so is left out.
+// All are keepers. Those after a space are no coordinators.
 func coordinators(disks string) (states []State) {
-	good := record.Checkpoint{Cluster: record.Cluster{ID: "test/1", Group: "last", Generation: 7}, Revision: 900, Epoch: 500, Tables: record.Tables{"7": {Budget: 70}}}
+	seats, _, _ := strings.Cut(disks, " ")
+	disks = strings.ReplaceAll(disks, " ", "")
+	good := record.Checkpoint{Cluster: record.Cluster{ID: "test/1", Shards: 1, Group: "last", Generation: 7}, Revision: 900, Epoch: 500, Tables: record.Tables{"7": {Budget: 70}}}
 	for i := range disks {
 		name := string(rune('a' + i))
-		good.Coordinators.Nodes = append(good.Coordinators.Nodes, record.Node{Name: name, Addr: name, Peer: name})
+		good.Keepers.Nodes = append(good.Keepers.Nodes, record.Node{Name: name, Addr: name, Peer: name})
 	}
+	good.Coordinators.Nodes = good.Keepers.Nodes[:len(seats)]
 	old := good
 	old.Cluster.Generation, old.Revision, old.Epoch, old.Tables = 6, 5000, 3, nil
 	for i, kind := range disks {
-		disk := map[rune]Disk{'g': {Checkpoint: good, CaughtUp: true}, 'o': {Checkpoint: old, CaughtUp: true}, 'e': {Checkpoint: old}}[kind]
+		disk := map[rune]Disk{'g': {Checkpoint: good, Filled: true}, 'o': {Checkpoint: old, Filled: true}, 'e': {Checkpoint: old}}[kind]
 		if kind != '-' {
-			states = append(states, State{Node: good.Coordinators.Nodes[i], Disk: disk}.Stop("attempt"+string(rune('a'+i))))
+			states = append(states, State{Node: good.Keepers.Nodes[i], Disk: disk}.Stop("attempt"+string(rune('a'+i))))
 		}
 	}
 	return states
 }
 
+// decide is Decide for the first of the states, once that has learnt from the others, as it does in a survey.
+func decide(states []State, waited time.Duration) Decision {
+	self := states[0]
+	for _, s := range states[1:] {
+		self = self.Learn(s.Disk.Checkpoint)
+	}
+	return Decide(self, states[1:], waited)
+}
+
+// takeAll has each of the states take the round's step, and returns those that did.
+func takeAll(round Round, states []State) (took []State) {
+	for i, s := range states {
+		if next, err := s.Take(round.Request); err == nil && slices.Contains(round.To, s.Node.Addr) {
+			states[i], took = next, append(took, next)
+		}
+	}
+	return took
+}
+
 func TestWhenTheCoordinatorsStartAfterAFullStop(t *testing.T) {
 	for disks, waitsFor := range map[string]string{
-		"g": "", "ggg": "", "ogg": "", "egg": "", "gggg-": "", "-oggg": "", "eggg-": "", "eeggg": "",
-		"e":     "are empty",
-		"eeg":   "those of a, b are empty",
-		"eegg-": "those of a, b are empty",
-		"gg-":   "waiting for c:",
-		"og-":   "waiting for c:",
-		"g--":   "waiting for b, c:",
-		"ggg--": "waiting for all but one of d, e:",
+		"g": "", "ggg": "", "ogg": "", "egg": "", "gggg-": "", "-oggg": "", "egggg": "", "eee gggggggggggg": "", "ggg gggggg------": "",
+		"e":                "are empty",
+		"eeg":              "those of a, b are empty",
+		"eegg-":            "those of a, b are empty",
+		"eeggg":            "those of a, b are empty",
+		"eggg-":            "waiting for e: 4 of the 5 keepers",
+		"ooo --":           "waiting for d, e: 4 of the 5 keepers",
+		"g g-":             "waiting for c: 3 of the 3 keepers",
+		"ooo ooooo-------": "9 of the 15 keepers",
+		"gg-":              "waiting for c:",
+		"og-":              "waiting for c:",
+		"g--":              "waiting for b, c:",
+		"ggg--":            "waiting for all but one of d, e:",
 	} {
 		states := coordinators(disks)
 		// However long they wait, a silent node may be serving out of reach.
-		d := Decide(states[0], states[1:], 1000*time.Hour)
+		d := decide(states, 1000*time.Hour)
 		if waitsFor != "" {
 			if d.Action != Wait || !strings.Contains(d.Why, waitsFor) || !strings.Contains(d.Why, "rowlock recover") {
 				t.Errorf("%s: got %+v, want a wait with %q", disks, d, waitsFor)
 			}
-		} else if d.Action != Accept {
+		} else if d.Action != Propose {
 			t.Errorf("%s: got %+v, want a plan", disks, d)
-		} else if first := d.Plan.First(); first.Cluster.Floor != 600 || first.Cluster.Generation != 8 || first.Tables["7"].Budget != 70 {
+		} else if first := d.Plan.First; first.Cluster.Floor != 600 || first.Cluster.Generation != 8 || first.Tables["7"].Budget != 70 {
 			t.Errorf("%s: it starts from %+v", disks, first)
 		}
 	}
 }
 
-func TestOnlyASeedThatHasTakenACoordinatorsPlaceIsWaitedFor(t *testing.T) {
-	for _, c := range []struct {
-		before, now, unheard string
-		want                 Action
-	}{
-		{"a b c", "a b x", "x", Wait},
-		{"a b c", "a b x", "", Accept},
-		{"a b c", "a b c x", "x", Accept},
-		{"a b c y", "a b c x", "x", Accept},
-		{"a b c x", "a b x", "x", Accept},
-		{"a b y", "a b x", "x", Accept},
-		{"", "a b x", "x", Accept}, // as in a folder of release 0.1.0
-	} {
-		states := coordinators("ggg")
-		states[1].Seeds = strings.Fields(c.before)
-		states[1] = states[1].Join("last").Stop("next")
-		states[1].Seeds, states[1].Unheard = strings.Fields(c.now), strings.Fields(c.unheard)
-		if d := Decide(states[0], states[1:], time.Hour); d.Action != c.want {
-			t.Errorf("%+v: got %+v", c, d)
+// Three new coordinators could outvote the old ones, and no folder that the next plan reads would know of them.
+func TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove(t *testing.T) {
+	for saved, want := range map[int]Action{4: Wait, 5: Join} {
+		states := coordinators("ggg gggggg")
+		list, _ := states[0].Disk.Coordinators.Begin("c", states[3].Node)
+		for i := range saved {
+			states[i].Disk.Coordinators = list
+		}
+		states[0] = states[0].Join("last").Vote()
+		states[0].HasLeader = true
+		if d := Decide(states[3], states, time.Hour); d.Action != want {
+			t.Errorf("%d of 9 have saved it: got %+v", saved, d)
 		}
 	}
 }
@@ -82,60 +103,82 @@ func TestALiveQuorumIsJoinedWhateverTheDisk(t *testing.T) {
 		states := coordinators(disks)
 		states[1] = states[1].Join("last").Vote()
 		states[1].HasLeader = true
-		if d := Decide(states[0], states[1:], 0); d.Action != Join {
+		if d := decide(states, 0); d.Action != Join {
 			t.Errorf("%s: got %+v", disks, d)
 		}
 	}
 }
 
-// The fourth party reported, then joined the old group of two voters, and the first party was one of those until it restarted.
-// The seeded schedules do not come upon this.
-func TestNobodyStartsBeforeEveryPartyHasAccepted(t *testing.T) {
-	states := coordinators("gggg-")
-	plan := Decide(states[0], states[1:], 0).Plan
-	for i := range 3 {
-		states[i] = states[i].Accept(plan)
-	}
-	joined := states[3].Join("last")
-	for _, c := range []struct {
-		fourth []State
-		want   Action
-	}{{nil, Wait}, {states[3:], Wait}, {[]State{joined}, Stop}, {[]State{states[3].Stop("later")}, Stop}, {[]State{states[3].Accept(plan)}, Found}} {
-		if d := Decide(states[0], slices.Concat(states[1:3], c.fourth), 0); d.Action != c.want {
-			t.Errorf("with the fourth as %+v: got %v, want %v", c.fourth, d.Action, c.want)
-		}
-	}
-	for _, moved := range []State{joined.Stop("later"), states[3].Stop("restarted")} {
-		if d := Decide(moved, states[:3], 0); d.Action == Accept {
-			t.Errorf("another attempt accepts %+v", d.Plan)
+// The fourth party has reported, and changes before the plan reaches it. The seeded schedules seldom come upon that.
+func TestNoPlanGoesOnWithAPartyThatHasChanged(t *testing.T) {
+	for name, change := range map[string]func(State) State{
+		"unchanged":            func(s State) State { return s },
+		"has joined":           func(s State) State { return s.Join("last") },
+		"has joined, and left": func(s State) State { return s.Join("last").Stop("later") },
+		"has saved a change":   func(s State) State { s.Disk.Revision++; return s },
+		"has saved an epoch":   func(s State) State { s.Disk.Epoch++; return s },
+		"has promised another": func(s State) State { s.Disk.Promised = 8; return s },
+	} {
+		states := coordinators("gggg-")
+		promise := decide(states, 0).Plan.Rounds()[0]
+		states[3] = change(states[3])
+		if err := promise.Enough(takeAll(promise, states)); (err == nil) != (name == "unchanged") {
+			t.Errorf("the fourth %s: got %v", name, err)
 		}
 	}
 }
 
+// The old group's last change reaches the folders after the plan was made without it.
+func TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup(t *testing.T) {
+	states := coordinators("ggg")
+	late := states[0].Disk.Checkpoint
+	late.Revision++
+	before := states[0].Disk
+	takeAll(decide(states, 0).Plan.Rounds()[0], states)
+	for i, s := range states {
+		states[i] = s.CatchUp(late, before) // the read began before the promise
+	}
+	if Saved(late, states) {
+		t.Error("it counts as saved")
+	}
+	for i, s := range states {
+		states[i] = s.CatchUp(late, s.Disk) // the group still serves, so the plan has failed
+	}
+	if !Saved(late, states) {
+		t.Error("a fresh read has lifted no promise")
+	}
+}
+
+func TestOnlyAReadThroughAQuorumFillsAnEmptyFolder(t *testing.T) {
+	c := coordinators("ggg")[0].Disk.Checkpoint
+	told := State{}.Learn(c)
+	saved, _ := told.Take(Request{Save, &Plan{First: c}})
+	if told.Disk.Filled || saved.Disk.Filled || !told.CatchUp(c, told.Disk).Disk.Filled {
+		t.Errorf("told: %v; asked to save: %v", told.Disk.Filled, saved.Disk.Filled)
+	}
+}
+
 // Twice the fifth alone has saved a plan's checkpoint before the power failed. If the others then took a generation that
-// is lower, its stale checkpoint would later pass for the latest. The seeded schedules do not come upon this either.
+// is lower, its stale checkpoint would later pass for the latest. The seeded schedules do not come upon this.
 func TestAGenerationIsAboveEveryPlanThatWasAccepted(t *testing.T) {
 	states := coordinators("ggggg")
 	for range 2 {
-		plan := Decide(states[0], states[1:], 0).Plan
+		rounds := decide(states, 0).Plan.Rounds()
+		takeAll(rounds[0], states)
+		takeAll(rounds[1], states[4:])
 		for i, s := range states {
-			s = s.Accept(plan)
-			if i == 4 {
-				s = s.Found()
-			}
 			states[i] = s.Stop(s.Attempt + "'")
 		}
 	}
-	if plan := Decide(states[0], states[1:4], 0).Plan; plan.Generation <= states[4].Disk.Cluster.Generation {
+	if plan := decide(states[:4], 0).Plan; plan.Generation <= states[4].Disk.Cluster.Generation {
 		t.Errorf("generation %d follows %d", plan.Generation, states[4].Disk.Cluster.Generation)
 	}
 }
 
 // moving returns the states of a, b, c and d just after a power loss, while d is taking c's place. All have saved that.
 func moving(t *testing.T) (states []State, before record.Checkpoint) {
-	states = coordinators("gggg")
+	states = coordinators("ggg g")
 	before = states[0].Disk.Checkpoint
-	before.Coordinators.Nodes = before.Coordinators.Nodes[:3]
 	list, err := before.Coordinators.Begin("c", states[3].Node)
 	if err != nil {
 		t.Fatal(err)
@@ -147,39 +190,39 @@ func moving(t *testing.T) (states []State, before record.Checkpoint) {
 	return states, before
 }
 
-// A change may have been saved by a and d alone, or before the move by a and c. If a's disk is bad, only that other one has it.
-func TestAPlanDuringAMoveLeavesOutNobody(t *testing.T) {
+// The old coordinator and any one other may be the group's only voters.
+func TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator(t *testing.T) {
 	states, _ := moving(t)
-	if d := Decide(states[0], states[1:], 0); d.Action != Accept {
-		t.Fatalf("with all four: got %+v", d)
-	}
-	for silent := 1; silent < 4; silent++ {
-		if d := Decide(states[0], slices.Delete(slices.Clone(states), silent, silent+1)[1:], time.Hour); d.Action != Wait {
-			t.Errorf("a plan leaves out %s: %+v", states[silent].Node.Name, d)
+	for silent, want := range map[int]Action{1: Wait, 2: Propose, 3: Wait} {
+		if d := decide(slices.Delete(slices.Clone(states), silent, silent+1), time.Hour); d.Action != want {
+			t.Errorf("without %s: got %+v", states[silent].Node.Name, d)
 		}
 	}
 }
 
-// A change may have been saved by any two of a, b and d. The folder of c, which is leaving, makes up for none of them.
-func TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo(t *testing.T) {
+// A change may have been saved by any three of the four keepers.
+func TestTwoEmptyFoldersWaitDuringAMoveToo(t *testing.T) {
 	for _, empty := range [][2]int{{0, 1}, {0, 3}, {1, 3}} {
 		states, _ := moving(t)
-		states[empty[0]].Disk.CaughtUp, states[empty[1]].Disk.CaughtUp = false, false
-		if d := Decide(states[0], states[1:], time.Hour); d.Action != Wait || !strings.Contains(d.Why, "are empty") {
+		states[empty[0]].Disk.Filled, states[empty[1]].Disk.Filled = false, false
+		if d := decide(states, time.Hour); d.Action != Wait || !strings.Contains(d.Why, "are empty") {
 			t.Errorf("with the folders %v empty: got %+v", empty, d)
 		}
 	}
 }
 
-// While only a has the new list, one bad disk leaves three old coordinators that would start without d.
+// While only a has the new list, b and c still grant leases under the old one. The keepers that are no coordinators all have it.
 func TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove(t *testing.T) {
 	for saved := range 4 {
-		states, before := moving(t)
-		for i := range 3 {
-			states[i] = states[i].Join("last").Vote()
-			states[i].HasLeader = true
-			if i >= saved {
-				states[i].Disk.Checkpoint = before
+		states := coordinators("ggg gggg")
+		list, _ := states[0].Disk.Coordinators.Begin("c", states[3].Node)
+		for i := range states {
+			if i < saved || i >= 3 {
+				states[i].Disk.Coordinators = list
+			}
+			if i < 3 {
+				states[i] = states[i].Join("last").Vote()
+				states[i].HasLeader = true
 			}
 		}
 		voting := states[3].Join("last").Vote()
@@ -188,30 +231,9 @@ func TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove(t *testing.T) {
 			if saved < 2 {
 				next = Wait
 			}
-			if d := Decide(newcomer, states[:3], time.Hour); d.Action != next {
+			if d := Decide(newcomer, states, time.Hour); d.Action != next {
 				t.Errorf("the newcomer is %s, and %d have saved the move: got %v, want %v", newcomer.Phase, saved, d.Action, next)
 			}
-		}
-	}
-}
-
-// b stays, but was away while d took c's place. If c is emptied and a's disk goes back, b's is the second of three that know of no move.
-func TestAMoveWaitsForEveryCoordinatorThatMissedTheLast(t *testing.T) {
-	for missed, name := range []string{"a", "b", "c"} {
-		states, before := moving(t)
-		c := states[3].Disk.Checkpoint
-		states[missed].Disk.Checkpoint = before
-		c.Moved, c.Coordinators = AfterMove(c, states), c.Coordinators.Finish()
-		next, _ := c.Coordinators.Begin("b", record.Node{Name: "e", Addr: "e"})
-		if err := CheckMove(c, next, states, nil); err == nil || !strings.HasPrefix(err.Error(), name+" is not known") {
-			t.Errorf("%s has missed the last move: got %v", name, err)
-		}
-		if err := CheckMove(c, next, states, []string{name}); err != nil {
-			t.Errorf("%s has been given up: got %v", name, err)
-		}
-		states[missed].Disk.Checkpoint = c
-		if err := CheckMove(c, next, states, nil); err != nil {
-			t.Errorf("%s has caught up: got %v", name, err)
 		}
 	}
 }
@@ -237,7 +259,7 @@ func TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed(t *testing.T) {
 func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 	for restarted, want := range []Action{Wait, Wait, Stop} {
 		states := coordinators("ggg")
-		voters := []Party{states[0].Party(), states[1].Party(), states[2].Party()}
+		voters := []Voter{states[0].Voter(), states[1].Voter(), states[2].Voter()}
 		for i := range states {
 			states[i] = states[i].Join("last").Vote()
 			states[i].Voters = voters
@@ -245,7 +267,7 @@ func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 				states[i] = states[i].Stop("later")
 			}
 		}
-		if d := Decide(states[0], states[1:], time.Hour); d.Action != want {
+		if d := decide(states, time.Hour); d.Action != want {
 			t.Errorf("with %d restarted: got %+v, want %v", restarted, d, want)
 		}
 	}
@@ -256,18 +278,71 @@ func TestAPlanNeedsAMajorityThatCanSaveIt(t *testing.T) {
 	for disks, mayBeFull := range map[string]int{"ggg": 1, "gggg-": 1, "ggggg": 2} {
 		for full := range mayBeFull + 2 {
 			states := coordinators(disks)
-			p := Decide(states[0], states[1:], 0).Plan
-			for i := range states {
-				if i < full {
-					states[i] = states[i].Bind(p)
-				} else {
-					states[i] = states[i].Accept(p)
-				}
+			promise := decide(states, 0).Plan.Rounds()[0]
+			took := takeAll(promise, states)
+			for i := range full {
+				took[i].Disk.Promised = 0
 			}
-			if d := Decide(states[len(states)-1], states, 0); (d.Action == Found) != (full <= mayBeFull) {
-				t.Errorf("%s, of which %d are full: got %+v", disks, full, d)
+			if err := promise.Enough(took); (err == nil) != (full <= mayBeFull) {
+				t.Errorf("%s, of which %d are full: got %v", disks, full, err)
 			}
 		}
+	}
+}
+
+func TestNoMemberStartsBeforeAMajorityHaveSavedItsFirstRecord(t *testing.T) {
+	for saved := range 4 {
+		states := coordinators("ggg")
+		rounds := decide(states, 0).Plan.Rounds()
+		takeAll(rounds[0], states)
+		if err := rounds[1].Enough(takeAll(rounds[1], states[:saved])); (err == nil) != (saved >= 2) || rounds[2].Step != Start {
+			t.Errorf("%d have saved it: got %v", saved, err)
+		}
+		if d := Decide(states[0], states[1:], 0); d.Action != Wait {
+			t.Errorf("a voter that has not been told to start does %+v", d)
+		}
+	}
+}
+
+func TestWhenARecoveryIsForced(t *testing.T) {
+	for _, test := range []struct {
+		disks, stopped string
+		forced         bool
+		refusal        string
+	}{
+		{"g-- gggg-", "b c", false, ""},
+		{"g-- gggg-", "b", false, "no answer from c,"},
+		{"g-- ggg--", "b c", true, "may still serve at g, h:"},
+		{"g-- ggg--", "b c g h", true, ""},
+		{"gee", "", true, ""},
+		{"gg-", "", true, "may still serve at c:"},
+	} {
+		states := coordinators(test.disks)
+		r := Recovery{Coordinators: []record.Node{states[0].Node}, Stopped: strings.Fields(test.stopped)}
+		p, err := PlanRecovery(r, states[0].Disk.Checkpoint, states, "test")
+		switch {
+		case test.refusal != "":
+			if err == nil || !strings.Contains(err.Error(), test.refusal) {
+				t.Errorf("%+v: got %v", test, err)
+			}
+		case err != nil || (p.First.Cluster.ID != "test/1") != test.forced || p.First.Epoch < 500+record.EpochMargin || p.First.Tables["7"].Budget != 70:
+			t.Errorf("%+v: got %+v (%v)", test, p, err)
+		}
+	}
+}
+
+func TestOneNameGivesUpNoTwoCoordinators(t *testing.T) {
+	states := coordinators("g--")
+	latest := states[0].Disk.Checkpoint
+	latest.Coordinators.Nodes[2].Name = "b"
+	latest.Coordinators.Nodes[1].Addr, latest.Coordinators.Nodes[2].Addr = "b:1", "c:1"
+	r := Recovery{Coordinators: []record.Node{states[0].Node}, Stopped: []string{"b"}}
+	if _, err := PlanRecovery(r, latest, states, "test"); err == nil {
+		t.Error("one promise was taken for both")
+	}
+	r.Stopped = []string{"b:1", "c:1"}
+	if _, err := PlanRecovery(r, latest, states, "test"); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -287,12 +362,12 @@ func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T
 		}
 		states[i] = s.Stop("later")
 	}
-	if d := Decide(states[0], states[1:3], time.Hour); d.Action != Wait || !strings.HasPrefix(d.Why, "waiting for d:") {
+	if d := decide(states[:3], time.Hour); d.Action != Wait || !strings.HasPrefix(d.Why, "waiting for d:") {
 		t.Errorf("without d: got %+v", d)
 	}
 	states[3].Disk = Disk{}.Learn(moved) // an empty folder
-	d := Decide(states[0], states[1:], 0)
-	if d.Action != Accept || d.Plan.Generation <= 8 || d.Plan.Floor <= 9000 || !d.Plan.From.Coordinators.Has("d") {
+	d := decide(states, 0)
+	if d.Action != Propose || d.Plan.Generation <= 8 || d.Plan.First.Cluster.Floor <= 9000 || !d.Plan.From.Coordinators.Has("d") {
 		t.Errorf("with d: got %+v, and the plan %+v", d, d.Plan)
 	}
 }
@@ -300,9 +375,9 @@ func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T
 // Of five voters, a is silent, and b and c have restarted. Only a plan can do without a, and that needs d and e to stop.
 func TestTheLastTwoMembersOfFiveStopWaitingForASilentThird(t *testing.T) {
 	states := coordinators("ggggg")
-	var voters []Party
+	var voters []Voter
 	for _, s := range states {
-		voters = append(voters, s.Party())
+		voters = append(voters, s.Voter())
 	}
 	for i := range states {
 		states[i] = states[i].Join("last").Vote()

@@ -6,54 +6,39 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
-	"rowlock/lab/suite"
 )
 
 // TestFormerCoordinatorsReturn is TestSeededSchedules with an ending that chance would hardly find. Coordinators are moved, often
 // while one is away. Then those of an earlier list start again, cut off from the rest, and any that has been replaced may have been emptied.
-// With one old folder, or after one move, there is never a second group. Otherwise it must give way once the partition has healed.
+// There is a second group only if as many folders are out of date as the assumptions rule out. It must then give way once the partition has healed.
 func TestFormerCoordinatorsReturn(t *testing.T) {
-	var moves, refused, second int
-	schedules := suite.Seeds(*seeds / 3)
-	for seed := *firstSeed; seed < *firstSeed+max(schedules, 1); seed++ {
-		w := newWorld(uint64(seed))
-		if *seeds == 1 {
-			w.trace = t.Logf
-		}
-		if w.size == 1 {
-			continue
-		}
-		w.runWithFormerCoordinators()
-		if w.broken != "" {
-			t.Fatalf("seed %d, with %d coordinators: %s", seed, w.size, w.broken)
-		}
-		moves, refused, second = moves+w.moves, refused+w.former.refused, second+w.former.secondClusters
-	}
-	t.Logf("%d schedules had %d moves, %d that were refused, and %d second clusters that gave way", schedules, moves, refused, second)
+	search(t, *seeds/3, 0, (*world).runWithFormerCoordinators)
 }
 
 type former struct {
-	lists    []pastList
-	returned bool
-	oldDisks int
-	oneMove  bool // no second move had begun since the list of those that returned
-
-	refused, secondClusters int
+	lists      []pastList
+	returned   bool
+	tooManyOld bool
 }
 
-// A pastList is one that a move has ended, with a copy of each of its coordinators' folders from just before.
+// A pastList is one that a move has ended, with a copy of each folder from just before.
 type pastList struct {
 	record.Coordinators
-	copies map[*machine]Disk
+	keepers record.Keepers
+	copies  map[*machine]Disk
 }
 
 func (f *former) hasReturned() bool { return f != nil && f.returned }
 
 // looksLikeAPowerLoss is the case in which, by the package's comment, no rule can prevent a second group.
-func (f *former) looksLikeAPowerLoss() bool { return f != nil && f.oldDisks > 1 && !f.oneMove }
+func (f *former) looksLikeAPowerLoss() bool { return f != nil && f.tooManyOld }
 
 func (w *world) runWithFormerCoordinators() {
+	if w.size == 1 {
+		return
+	}
 	w.former, w.anyDisks, w.unlucky = new(former), false, nil
+	w.found()
 	if everyNodeIsASeed := w.IntN(3) == 0; everyNodeIsASeed {
 		for _, m := range w.machines {
 			for _, seed := range w.machines {
@@ -82,20 +67,20 @@ func (w *world) runWithFormerCoordinators() {
 		w.step()
 	}
 	if len(w.able()) > 1 {
-		w.former.secondClusters++
+		w.seen["second clusters"]++
 	}
 
 	clear(w.cuts)
-	for deadline := w.now + 10*time.Minute; w.broken == ""; w.step() {
-		if able := w.able(); len(able) == 1 && w.whole() && w.group(able[0]).holds.Coordinators.Version >= known {
-			return
-		} else if w.now > deadline {
-			w.fail("the former coordinators have not given way: list %d was saved, and %v can commit", known, able)
+	w.runUntil("the former coordinators have not given way", func() bool {
+		able := w.able()
+		if len(able) == 0 && w.emptied {
+			return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.Disk.Coordinators.Version < known })
 		}
-	}
+		return len(able) == 1 && w.whole() && w.group(able[0]).holds.Coordinators.Version >= known
+	})
 }
 
-// operate begins a move as an operator would, who keeps any promise that the command asks for.
+// operate begins a move as an operator would.
 func (w *world) operate() {
 	to := pick(w, w.machines)
 	for try := 0; try < 10 && (to.Phase != Idle || to.away); try++ {
@@ -114,20 +99,12 @@ func (w *world) operate() {
 	if err != nil {
 		return
 	}
-	var stopped []string
-	for _, n := range g.holds.Moved.Unaware {
-		if m := w.at(n.Addr); m.away && !next.Has(n.Addr) && w.IntN(3) == 0 {
-			w.stop(m)
-			m.Disk, stopped = Disk{}, append(stopped, n.Name)
-		}
+	if w.IntN(3) == 0 {
+		w.giveUp(pick(w, w.machines))
 	}
-	if CheckMove(g.holds, next, w.answers(to), stopped) != nil {
-		w.former.refused++
-		return
-	}
-	past := pastList{list, map[*machine]Disk{}}
-	for _, n := range list.Nodes {
-		past.copies[w.at(n.Addr)] = w.at(n.Addr).Disk
+	past := pastList{list, g.holds.Keepers, map[*machine]Disk{}}
+	for _, m := range w.machines {
+		past.copies[m] = m.Disk
 	}
 	w.former.lists = append(w.former.lists, past)
 	// The one that is away is as a rule the one that is replaced. Otherwise it misses a move that it is no part of.
@@ -137,44 +114,63 @@ func (w *world) operate() {
 	w.begin(g, next)
 }
 
-// bringBack starts the coordinators of a past list behind a partition. It returns the latest list that another folder shows to be saved.
+// bringBack starts the coordinators of a past list, and some of its keepers, behind a partition.
+// It returns the latest list that another folder shows to be saved.
 func (w *world) bringBack(past pastList) (known int) {
-	w.former.returned = true
 	var present record.Checkpoint
 	for _, g := range w.groups {
 		if g.holds.After(present) {
 			present = g.holds
 		}
 	}
-	w.former.oneMove = present.Coordinators.Version <= past.Version+2
-	one, many := pick(w, past.Nodes), w.IntN(3) == 0
+	side := slices.DeleteFunc(record.Union(past.Nodes, past.keepers.All()), func(n record.Node) bool { return !past.Has(n.Addr) && w.IntN(3) == 0 })
+	one, many, old := pick(w, side), w.IntN(3) == 0, 0
 	for _, m := range w.machines {
-		m.away, m.frozenUntil = false, 0
-		if !past.Has(m.Node.Addr) {
-			known = max(known, m.Disk.savedList())
-			if !m.up {
+		if m.away, m.frozenUntil = false, 0; !record.Among(side, m.Node.Addr) {
+			if known = max(known, m.Disk.savedList()); !m.up {
 				w.boot(m)
 			}
 			continue
 		}
-		for _, other := range w.machines {
-			until := time.Duration(0)
-			if !past.Has(other.Node.Addr) {
-				until = w.now + time.Hour
-			}
-			w.cuts[[2]*machine{m, other}], w.cuts[[2]*machine{other, m}] = until, until
-		}
-		switch replaced := !record.Among(present.Coordinators.All(), m.Node.Addr); {
-		case m.Node == one || many && w.IntN(4) > 0:
+		w.cutOff(m, side)
+		switch replaced := !present.Keepers.Has(m.Node.Addr); {
+		case slices.Contains(present.Keepers.GivenUp, m.Node.Addr):
+		case m.Node.Addr == one.Addr || many && w.IntN(4) > 0:
 			m.Disk = past.copies[m]
-			w.former.oldDisks++
-		case replaced && m.Disk.Coordinators.Version > past.Version && w.IntN(4) > 0:
-			m.Disk = Disk{}
+			old++
+		case (replaced || len(present.Keepers.Nodes) > 3 && len(present.Keepers.Old) != 3) && m.Disk.Keepers.Version > past.keepers.Version && w.IntN(4) > 0:
+			m.Disk, w.emptied = Disk{}, true
 		}
 		w.trace("%v %s returns with generation %d, list %d", w.now, m.Node.Name, m.Disk.Cluster.Generation, m.Disk.Coordinators.Version)
 		w.boot(m)
 	}
+	w.former.returned, w.former.tooManyOld = true, old > 1 && w.couldStartFromOldFolders(side, past)
 	return known
+}
+
+// couldStartFromOldFolders counts as the documents do: 2 of 3 keepers, 4 of 5, and so on, those that have been away among them.
+func (w *world) couldStartFromOldFolders(side []record.Node, past pastList) bool {
+	return slices.ContainsFunc(side, func(n record.Node) bool {
+		c := w.at(n.Addr).Disk.Checkpoint
+		return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
+			old := slices.DeleteFunc(slices.Clone(list), func(k record.Node) bool {
+				d := w.at(k.Addr).Disk
+				return !record.Among(side, k.Addr) || !d.Filled || d.Coordinators.Version > past.Version+2
+			})
+			return len(old) >= map[int]int{3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 5}[len(list)] && len(list) > 0
+		})
+	})
+}
+
+// cutOff lets a machine hear those of its side, and no others.
+func (w *world) cutOff(m *machine, side []record.Node) {
+	for _, other := range w.machines {
+		until := time.Duration(0)
+		if !record.Among(side, other.Node.Addr) {
+			until = w.now + time.Hour
+		}
+		w.cuts[[2]*machine{m, other}], w.cuts[[2]*machine{other, m}] = until, until
+	}
 }
 
 // finds reports whether m would take g for its etcd: g has a member at an address that m knows, and m does not disown it.
@@ -187,12 +183,10 @@ func (w *world) finds(m *machine, g *group) bool {
 // canvass is rules 3 and 4 of package discovery.
 func (w *world) canvass(m *machine) {
 	if !m.Serves() {
-		m.Listening, m.Unheard = false, nil
+		m.Listening = !record.Among(m.Disk.Coordinators.All(), m.Node.Addr) // only a coordinator listens
 		for _, addr := range m.Seeds {
-			if seed := w.at(addr); !w.hears(m, seed) {
-				m.Unheard = append(m.Unheard, addr)
-			} else if seed.Disk.Cluster.ID != "" {
-				m.State = m.Learn(seed.Disk.Checkpoint)
+			if seed := w.at(addr); w.hears(m, seed) {
+				w.learn(m, seed.Disk.Checkpoint)
 			}
 		}
 	}

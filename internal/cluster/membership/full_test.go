@@ -1,27 +1,15 @@
 package membership
 
-import (
-	"testing"
-
-	"rowlock/lab/suite"
-)
+import "testing"
 
 // TestFullDisks is TestSeededSchedules with disks that fill up and are freed again, any number at once.
 // If the coordinators and their folders are still the first ones, a quorum must then form beside one that stays full.
 func TestFullDisks(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(suite.Seeds(*seeds/3), 1); seed++ {
-		w := newWorld(uint64(seed))
-		if *seeds == 1 {
-			w.trace = t.Logf
-		}
-		w.runWithFullDisks()
-		if w.broken != "" {
-			t.Fatalf("seed %d, with %d coordinators: %s", seed, w.size, w.broken)
-		}
-	}
+	search(t, *seeds/3, 0, (*world).runWithFullDisks)
 }
 
 func (w *world) runWithFullDisks() {
+	w.found()
 	calm, steps := 10+w.IntN(150), []int{200, 4000, 4000}[w.IntN(3)]
 	for range steps {
 		if w.step(); w.IntN(calm) == 0 {
@@ -34,36 +22,21 @@ func (w *world) runWithFullDisks() {
 	}
 	clear(w.cuts)
 	w.unlucky = nil
-	moved := false
-	for _, g := range w.groups {
-		moved = moved || g.holds.Coordinators.Version > 1
+	undisturbed := !w.anyDisks && !w.emptied
+	for _, m := range w.machines {
+		c := m.Disk.Checkpoint
+		undisturbed = undisturbed && !m.bad && (m.Disk.Filled || m.Scratch) && c.Coordinators.Version == 1 && len(c.Coordinators.Nodes) == w.size
 	}
 	for _, m := range w.machines {
 		m.frozenUntil, m.full = 0, false
 		w.boot(m)
 	}
-	if m := w.machines[w.IntN(w.size)]; w.size > 1 && w.badDisks == 0 && !moved {
+	if m := w.machines[w.IntN(w.size)]; w.size > 1 && undisturbed {
 		m.full = true
-		w.runUntil("there is no quorum beside one full disk", func() bool { return w.live(m) != nil })
+		w.runUntil("there is no quorum beside one full disk", func() bool { return len(w.able()) > 0 && w.live(m) != nil })
 		m.full = false
 	}
-	if !w.anyDisks {
+	if !w.anyDisks && !w.emptied {
 		w.runUntil("it has not healed", w.whole)
 	}
-}
-
-// failToSave takes back what a step has written. The process still knows it.
-func (w *world) failToSave(m *machine, disk Disk) {
-	unsaved := m.Disk.Checkpoint
-	if m.Disk = disk; !m.oldRelease && disk.Cluster.ID != "" {
-		m.State = m.Hear(unsaved)
-	}
-}
-
-// actWithFullDisk reports whether the action needs a write, and so has failed.
-func (w *world) actWithFullDisk(m *machine, d Decision) (failed bool) {
-	if d.Action == Accept && m.Phase == Idle {
-		m.State, m.since = m.Bind(d.Plan), w.now
-	}
-	return d.Action == Accept || d.Action == Found || d.Action == Join || d.Action == FinishMove
 }

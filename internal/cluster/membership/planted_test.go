@@ -20,27 +20,45 @@ import (
 // The go command that it runs would not use the race detector, so a build for that leaves it out.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
+	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace"}
+	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
+	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912,
+		"a party accepts though it has promised another init": 2317,
+		"an init that has been superseded takes effect":       508, "empty folders count among more than three": 185, "a bare majority of the keepers starts": 185}
 	for _, bug := range []struct{ name, file, old, new, want string }{
-		{"a bare majority starts", "decide.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups|fences fall|setting is lost"},
-		{"a move leaves out a node", "decide.go", "if list.Moving() {\n\t\treturn 0", "if list.Moving() {\n\t\treturn 1", "TestAPlanDuringAMoveLeavesOutNobody"},
-		{"the first party's checkpoint is taken", "state.go", "(c.After(d.Checkpoint) ||", "(c.Cluster.Generation > d.Cluster.Generation ||", "setting is lost"},
-		{"no epochs are skipped", "decide.go", "p.From.Epoch+record.EpochMargin", "p.From.Epoch", "fences fall"},
-		{"one new party makes a cluster new", "decide.go", "return s.New }) >= list.Majority()", "return s.New }) >= 1", "fences fall"},
-		{"a minority saves", "state.go", ">= c.Coordinators.Majority()", ">= c.Coordinators.Majority()-1", "fences fall|setting is lost"},
-		{"idle coordinators save", "state.go", "s.Phase == Voting && s.Group == c.Cluster.Group && ", "", "fences fall|setting is lost"},
-		{"a move need not be saved", "decide.go", "list.Version\n\t}) >= list.Majority()", "list.Version\n\t}) >= 0", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
+		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups"},
+		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "former: two groups"},
+		{"empty folders count among more than three", "quorum.go", "if len(list) == 3 {\n\t\t\tfilled = 2", "if len(list) >= 3 {\n\t\t\tfilled = 2", "former: two groups"},
+		{"a minority saves", "quorum.go", "<= len(list)/2", "< len(list)/2", "fences fall|setting is lost"},
+		{"the new keepers alone save a change of keepers", "../record/keepers.go", "{k.Nodes, k.Old}", "{k.Nodes}", "TestAChangeOfKeepersTakesMajoritiesOfBothListsAndAllOfThree"},
+		{"two of three keepers change the keepers", "steward.go", "len(list) == 3 &&", "false &&", "former: two groups"},
+		{"a folder counts under a list that it has left", "quorum.go", "d.Keepers.Version == c", "d.Keepers.Version >= c", "TestAFolderCountsOnlyUnderItsOwnListOfKeepers"},
+		{"a keeper saves below its promise", "disk.go", "d.Filled && d.Promised <= max(d.Cluster.Generation, d.Lifted)", "d.Filled", "TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup"},
+		{"a read from before a promise lifts it", "state.go", "before.generation()", "s.Disk.generation()", "TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup"},
+		{"hearsay fills an empty folder", "disk.go", "d.Checkpoint = c\n", "d.Checkpoint, d.Filled = c, true\n", "TestOnlyAReadThroughAQuorumFillsAnEmptyFolder"},
+		{"a party accepts though its attempt has changed", "plan.go", "if sameAttempt && s.Phase == Idle &&", "if s.Phase == Idle &&", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
+		{"a party accepts though its folder has changed", "plan.go", " && p.covers(s.Known())", "", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
+		{"a group starts before its first record is saved", "plan.go", "if !Saved(p.First, took) {", "if false {", "TestNoMemberStartsBeforeAMajorityHaveSavedItsFirstRecord"},
+		{"a plan starts that only one party has saved", "plan.go", "case !byMajorities(p.From.Keepers, took, hasSaved):", "case false:", "TestAPlanNeedsAMajorityThatCanSaveIt"},
+		{"a party that cannot write holds the others up", "plan.go", "case !byMajorities(p.From.Keepers, took, hasSaved):", "case count(p.From.Keepers.All(), took, hasSaved) < len(took):", "TestFullDisks"},
+		{"the first party's checkpoint is taken", "disk.go", "(c.After(d.Checkpoint) ||", "(c.Cluster.Generation > d.Cluster.Generation ||", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
+		{"no epochs are skipped", "plan.go", "c.Cluster.Floor += record.EpochMargin", "", "fences fall"},
+		{"a recovery needs no quorum of keepers", "commands.go", "checkKeepers(latest, parties) != nil", "false", "TestWhenARecoveryIsForced"},
+		{"a recovery leaves out a silent coordinator", "commands.go", "silent(record.Union(latest.Coordinators.All(), p.Earlier), parties)", "nil", "TestWhenARecoveryIsForced"},
+		{"a forced recovery leaves out a silent keeper", "commands.go", "p.stopped = silent(consulted, parties)", "", "forced: two groups"},
+		{"a forced recovery forgets one that has failed", "plan.go", "s.Disk.Founding = p.Founding", "s.Disk.Founding = &Founding{ID: p.Founding.ID, Generation: p.Generation}", "forced: two groups"},
+		{"an init goes on beside a silent seed", "commands.go", "answer, ok := answers[seed]\n\t\t\tif !ok {", "answer, ok := answers[seed]\n\t\t\tif !ok {\ncontinue", "init: two clusters"},
+		{"an init forgets one that has failed", "plan.go", "s.Disk.Founding = p.Founding", "s.Disk.Founding = &Founding{ID: p.Founding.ID, Generation: p.Generation}", "init: two clusters"},
+		{"an init that has been superseded takes effect", "plan.go", "(stands || ", "(stands || true || ", "init: two clusters"},
+		{"a party accepts though it has promised another init", "plan.go", "if d.Founding != nil && len", "if false && len", "init: two clusters"},
+		{"a move leaves out any one node", "quorum.go", "len(without(left, []record.Node{list.Move.From})) == 0", "len(left) <= 1", "TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator"},
+		{"the old coordinators need not have a move", "decide.go", "hasMove) >= list.Majority()", "hasMove) >= 0", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
+		{"the keepers need not have a move", "decide.go", "byMajorities(c.Keepers, states, keepsMove) &&", "keepsMove != nil &&", "TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove"},
 		{"the only coordinator is moved", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case false:", "two groups"},
-		{"a plan starts that only one party has saved", "decide.go", " && accepted > parties/2", "", "TestAPlanNeedsAMajorityThatCanSaveIt"},
-		{"a party that cannot write holds the others up", "decide.go", "accepted+len(unsaved) == parties && ", "accepted == parties && ", "TestFullDisks"},
 		{"a member outlives its quorum", "decide.go", "superseded || quorumIsDead(self, states)", "superseded", "not healed"},
-		{"a move begins while a coordinator is unaware of the last", "move.go", "if !givenUp && ", "if false && !givenUp && ", "former: two groups"},
-		{"only the one that is replaced can be unaware", "move.go", "return hasSaved(n, c, list.Version, states)", "return n != list.Move.From || hasSaved(n, c, list.Version, states)", "TestAMoveWaitsForEveryCoordinatorThatMissedTheLast"},
-		{"an empty folder counts while a seed is silent", "decide.go", "&& len(unheard) > 0:", "&& false:", "former: two groups"},
-		{"a higher generation outranks a finished move", "state.go", " || d.MissedMove(c)):", "):", "former: not given way"},
-		{"an outranked member goes on", "decide.go", " && !s.Outranked", "", "TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed"},
-		{"a folder that is leaving makes up for an empty one", "decide.go", "count(list.Nodes, parties, func(s State) bool { return s.Disk.CaughtUp })", "count(list.All(), parties, func(s State) bool { return s.Disk.CaughtUp })", "TestTwoEmptyFoldersOfThreeWaitDuringAMoveToo"},
-		{"any move may leave out the old coordinator", "decide.go", "target.Disk.SavedMove == list.Version", "target.Phase == Idle", "TestAPlanDuringAMoveLeavesOutNobody"},
-		{"a finished move is forgotten", "state.go", "c.Coordinators.Version < d.savedList()", "false", "former: not given way"},
+		{"a higher generation outranks a finished move", "disk.go", " || d.MissedMove(c)):", "):", "former: not given way"},
+		{"an outranked member goes on", "state.go", "s.Ending = Outranked", "", "TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed"},
+		{"a finished move is forgotten", "disk.go", "c.Coordinators.Version < d.savedList()", "false", "former: not given way"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
@@ -54,12 +72,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			os.WriteFile(overlay, replace, 0o600)
 			os.WriteFile(changed, []byte(strings.Replace(string(source), bug.old, bug.new, 1)), 0o600)
 			test, failure := "SeededSchedules", `seed \d+.*(`+bug.want+`).*`
-			if want, ok := strings.CutPrefix(bug.want, "former: "); ok {
-				test, failure = "FormerCoordinatorsReturn", `seed \d+.*(`+want+`).*`
+			if schedule, want, ok := strings.Cut(bug.want, ": "); ok {
+				test, failure = schedules[schedule], `seed \d+.*(`+want+`).*`
 			} else if strings.HasPrefix(bug.want, "Test") {
 				test, failure = bug.want, "--- FAIL: "+bug.want
 			}
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-seeds", "30000",
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", test, ".", "-first", strconv.Itoa(first[bug.name]), "-seeds", "12000",
 				"-heal="+strconv.FormatBool(bug.want == "not healed")).CombinedOutput()
 			found := regexp.MustCompile(failure).Find(out)
 			t.Logf("%s", found)

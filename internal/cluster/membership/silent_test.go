@@ -5,44 +5,32 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/lab/suite"
+	"rowlock/internal/cluster/record"
 )
 
 // TestASilentCoordinatorOfThree is TestSeededSchedules for three coordinators, of which one is away for a while.
-// Then supervisors stall, old folders return, moves begin, and processes restart as release 0.1.0 or as this one.
+// Then supervisors stall, old folders return, moves begin, and processes restart.
 // The cluster must then heal, and go on through a full stop during the move of a dead coordinator.
 func TestASilentCoordinatorOfThree(t *testing.T) {
-	var groups, moves, badDisks int
-	schedules := max(suite.Seeds(*seeds/3), 1)
-	for seed := *firstSeed; seed < *firstSeed+schedules; seed++ {
-		w := newWorldOf(uint64(seed), 3)
-		if *seeds == 1 {
-			w.trace = t.Logf
-		}
-		w.runWithOneSilent()
-		if w.broken != "" {
-			t.Fatalf("seed %d: %s", seed, w.broken)
-		}
-		groups, moves, badDisks = groups+len(w.groups), moves+w.moves, badDisks+w.badDisks
-	}
-	t.Logf("%d schedules had %d raft groups, %d moves and %d bad disks", schedules, groups, moves, badDisks)
+	search(t, *seeds/3, 3, (*world).runWithOneSilent)
 }
 
 func (w *world) runWithOneSilent() {
+	w.found()
 	w.unlucky = nil
-	mixed, pace := w.IntN(3) == 0, 50+w.IntN(400)
+	pace := 50 + w.IntN(400)
 	w.runUntil("it has not started", w.whole)
 	w.isolate(w.machines[w.IntN(3)])
 	for range 250 {
 		w.step()
 	}
 	for range 10 {
-		w.faultOfThree(mixed)
+		w.faultOfThree()
 		for range w.IntN(pace) {
 			w.step()
 		}
 	}
-	if w.anyDisks || !*heal {
+	if w.anyDisks || w.emptied || !*heal {
 		return
 	}
 	clear(w.cuts)
@@ -52,13 +40,6 @@ func (w *world) runWithOneSilent() {
 		}
 	}
 	w.runUntil("it has not healed", w.wholeAndQuiet)
-	for _, m := range w.machines {
-		if m.oldRelease {
-			m.oldRelease = false
-			w.boot(m)
-			w.runUntil("it has not healed after an upgrade", w.wholeAndQuiet)
-		}
-	}
 	if w.broken != "" {
 		return
 	}
@@ -70,28 +51,28 @@ func (w *world) runWithOneSilent() {
 	w.stopDuringAMove(staying, dead)
 }
 
-func (w *world) runUntil(problem string, holds func() bool) {
-	for deadline := w.now + 10*time.Minute; w.broken == "" && !holds(); w.step() {
-		if w.now > deadline {
-			w.fail("%s", problem)
-		}
-	}
-}
-
 // wholeAndQuiet also asks that the last fault has left no trace, such as an answer on its way, so that the next is the only one.
 func (w *world) wholeAndQuiet() bool {
 	return w.whole() && !slices.ContainsFunc(w.machines, func(m *machine) bool {
-		return m.next != nil || m.started && !slices.Equal(m.Voters, w.group(m.Group).voters)
+		return m.next != nil || m.bad || !m.Disk.Filled || m.started && !slices.Equal(m.Voters, w.group(m.Group).voters)
 	})
 }
 
-// stopDuringAMove cuts the power at any time after the target has noted the move.
+// stopDuringAMove cuts the power at any time after the keepers have saved the move, and have done without the dead one.
 func (w *world) stopDuringAMove(staying, dead *machine) {
 	g := w.live(staying)
 	to := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !g.holds.Coordinators.Has(m.Node.Addr) })]
 	next, _ := g.holds.Coordinators.Begin(dead.Node.Addr, to.Node)
 	w.begin(g, next)
-	w.runUntil("the move has not been noted", func() bool { return to.Disk.SavedMove == next.Version })
+	dead.Disk = Disk{}
+	begun := g.holds.Revision
+	w.runUntil("the move has not been saved", func() bool {
+		if k := g.holds.Keepers; k.Has(dead.Node.Addr) && !slices.Contains(k.GivenUp, dead.Node.Addr) {
+			w.changeKeepers(g, k, k.GiveUp([]string{dead.Node.Addr}))
+		}
+		k := g.holds.Keepers
+		return !k.Has(dead.Node.Addr) && !k.Changing() && Saved(record.Checkpoint{Cluster: g.holds.Cluster, Revision: begun, Keepers: k}, w.answers(to))
+	})
 	for range w.IntN(100) {
 		w.step()
 	}
@@ -112,7 +93,7 @@ func (w *world) isolate(m *machine) {
 	}
 }
 
-func (w *world) faultOfThree(mixed bool) {
+func (w *world) faultOfThree() {
 	m := pick(w, w.machines[:3])
 	if list := m.Disk.Coordinators.All(); len(list) > 0 {
 		m = w.at(pick(w, list).Addr)
@@ -129,10 +110,7 @@ func (w *world) faultOfThree(mixed bool) {
 		clear(w.cuts)
 		m.busyUntil = w.now + time.Duration(w.IntN(1500))*time.Millisecond
 	case dice < 14:
-		m.oldRelease = mixed && w.IntN(2) == 0
-		if w.crash(m); m.oldRelease {
-			m.Disk.SavedMove = 0
-		}
+		w.crash(m)
 		if !m.up && w.IntN(4) > 0 {
 			w.boot(m)
 		}
@@ -153,12 +131,4 @@ func (w *world) faultOfThree(mixed bool) {
 			}
 		}
 	}
-}
-
-// reads returns what m understands of an answer.
-func (m *machine) reads(s State) State {
-	if m.oldRelease {
-		s.Heard, s.Disk.SavedMove = nil, 0
-	}
-	return s
 }

@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,31 +23,38 @@ var (
 	firstSeed = flag.Int("first", 0, "the seed of the first; with -seeds 1 and -v it is traced")
 )
 
+// The schedules make much garbage, and keep almost nothing.
+func init() { debug.SetGCPercent(2000) }
+
 // TestSeededSchedules runs the real decisions and transitions against a model of etcd, through crashes, pauses, one-way cuts,
-// late messages, bad disks and moves. The steps between them are those of package coordinator, and any may be delayed.
+// late messages, bad disks, moves, changes of keepers and recoveries. The steps between them are those of package coordinator, and any may be delayed.
 func TestSeededSchedules(t *testing.T) {
-	var groups, moves, badDisks int
-	schedules := suite.Seeds(*seeds)
+	search(t, *seeds, 0, (*world).run)
+}
+
+// search runs that many schedules, with the given number of coordinators, or if that is 0, with any.
+func search(t *testing.T, schedules, size int, run func(*world)) {
+	t.Parallel()
+	seen := map[string]int{}
+	schedules = max(suite.Seeds(schedules), 1)
 	for seed := *firstSeed; seed < *firstSeed+schedules; seed++ {
-		w := newWorld(uint64(seed))
+		w := newWorld(uint64(seed), size, seen)
 		if *seeds == 1 {
 			w.trace = t.Logf
 		}
-		w.run()
-		if w.broken != "" {
+		if run(w); w.broken != "" {
 			t.Fatalf("seed %d, with %d coordinators: %s", seed, w.size, w.broken)
 		}
-		groups, moves, badDisks = groups+len(w.groups), moves+w.moves, badDisks+w.badDisks
 	}
-	t.Logf("%d schedules had %d raft groups, %d moves and %d bad disks", schedules, groups, moves, badDisks)
+	t.Logf("%d schedules had %v", schedules, seen)
 }
 
 // A group models etcd. It can commit while a majority of its voters run.
 type group struct {
-	name     string
-	voters   []Party
-	learners []Party
-	holds    record.Checkpoint // its Cluster.ID is empty until it is filled
+	name         string
+	voters       []Voter
+	learners     []Voter
+	first, holds record.Checkpoint // their Cluster.ID is empty until it is filled
 }
 
 type machine struct {
@@ -55,53 +64,52 @@ type machine struct {
 	full        bool // its disk, in the schedules of full_test.go
 	frozenUntil time.Duration
 	busyUntil   time.Duration // its supervisor and its view of etcd stall, while its member goes on
-	oldRelease  bool          // in the schedules of silent_test.go
+	boots       int
+	hasRead     bool    // through a quorum, in this process
+	surveyed    []State // the last answers, which say whom else to ask
+	steward     Steward
 	since       time.Duration
 	next        func() // what its supervisor does next; nil between decisions
 	copies      []Disk
-	lost        *Disk // what it had before its disk went bad, until that is made good
+	bad         bool // its folder is old, or one of three and empty, and has not caught up since
 }
 
 type world struct {
 	*rand.Rand
-	now      time.Duration
-	size     int
-	anyDisks bool     // many disks may be bad at once, and then no coordinator of three or five is moved
-	unlucky  *machine // if set, the power often fails just as this one starts a group, and it is slow to come back
-	machines []*machine
-	groups   []*group
-	cuts     map[[2]*machine]time.Duration // until when the first cannot hear the second
-	late     []func()                      // messages on their way
-	attempts int
-	former   *former // only in the schedules of former_test.go
+	now       time.Duration
+	size      int
+	anyDisks  bool     // many disks may be bad at once, and then no coordinator of three or five is moved
+	unlucky   *machine // if set, the power often fails just as this one starts a group, and it is slow to come back
+	machines  []*machine
+	groups    []*group
+	cuts      map[[2]*machine]time.Duration // until when the first cannot hear the second
+	late      []func()                      // messages on their way
+	commands  []func()                      // what each of an operator's commands does next
+	attempts  int
+	haste     time.Duration // how much faster the stewards' clocks run
+	emptied   bool          // more folders than the cluster can start without
+	forced    bool          // there has been such a recovery, which may lose what was saved
+	former    *former       // only in the schedules of former_test.go
+	foundings [][]*machine  // the parties of each recovery
 
 	opened  uint64 // no epoch above this has been used
 	setting int    // the latest that was acknowledged
 
-	moves, badDisks int
-	broken          string
-	trace           func(string, ...any)
+	seen   map[string]int // how often each kind of thing has happened
+	broken string
+	trace  func(string, ...any)
 }
 
-func newWorld(seed uint64) *world { return newWorldOf(seed, 0) }
-
-// newWorldOf takes the number of coordinators from the seed if size is 0.
-func newWorldOf(seed uint64, size int) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), cuts: map[[2]*machine]time.Duration{}, trace: func(string, ...any) {}}
-	w.size, w.anyDisks = []int{1, 3, 3, 5, 5, 5}[w.IntN(6)], w.IntN(4) == 0
-	w.size = cmp.Or(size, w.size)
-	first := record.Checkpoint{Cluster: record.Cluster{ID: "test/1"}, Coordinators: record.Coordinators{Version: 1}}
+// newWorld returns machines that belong to no cluster yet. It takes the number of coordinators from the seed if size is 0.
+func newWorld(seed uint64, size int, seen map[string]int) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), cuts: map[[2]*machine]time.Duration{}, seen: seen, trace: func(string, ...any) {}}
+	w.size, w.anyDisks, w.haste = cmp.Or(size, []int{1, 3, 3, 3, 5, 5}[w.IntN(6)]), w.IntN(5) == 0, time.Duration(10+w.IntN(200))
+	spareKeepers := w.IntN(4)
 	for i := range w.size + 3 {
 		name := "n" + strconv.Itoa(i)
-		m := &machine{State: State{Node: record.Node{Name: name, Addr: name, Peer: name}}}
+		m := &machine{State: State{Node: record.Node{Name: name, Addr: name, Peer: name}, Scratch: i >= w.size+spareKeepers}}
 		w.machines = append(w.machines, m)
-		if i < w.size {
-			first.Coordinators.Nodes = append(first.Coordinators.Nodes, m.Node)
-		}
-	}
-	for _, m := range w.machines {
 		w.boot(m)
-		m.State, _ = m.Init(first)
 	}
 	if w.IntN(4) == 0 {
 		w.unlucky = w.machines[w.IntN(w.size)]
@@ -109,7 +117,31 @@ func newWorldOf(seed uint64, size int) *world {
 	return w
 }
 
+// found has an init succeed. Its parties are the coordinators, and perhaps all the rest.
+func (w *world) found() {
+	parties := w.answers(w.machines[0])[:pick(w, []int{w.size, len(w.machines)})]
+	p, _ := PlanInit(w.firstRecord(parties[:w.size]), parties)
+	for _, round := range p.Rounds() {
+		for _, addr := range round.To {
+			w.take(w.at(addr), round.Request)
+		}
+	}
+	for _, m := range w.machines {
+		w.learn(m, p.First)
+	}
+}
+
+func (w *world) firstRecord(coordinators []State) record.Checkpoint {
+	w.attempts++
+	first := record.Checkpoint{Cluster: record.Cluster{ID: "test/" + strconv.Itoa(w.attempts), Shards: 1}, Coordinators: record.Coordinators{Version: 1}}
+	for _, s := range coordinators {
+		first.Coordinators.Nodes = append(first.Coordinators.Nodes, s.Node)
+	}
+	return first
+}
+
 func (w *world) run() {
+	w.found()
 	calm := 10 + w.IntN(150) // steps between faults
 	for range 4000 {
 		w.step()
@@ -126,9 +158,15 @@ func (w *world) run() {
 			w.boot(m)
 		}
 	}
-	for deadline := w.now + 10*time.Minute; *heal && !w.anyDisks && w.broken == "" && !w.whole(); w.step() {
+	if *heal && !w.anyDisks && !w.emptied {
+		w.runUntil("it has not healed", w.whole)
+	}
+}
+
+func (w *world) runUntil(problem string, holds func() bool) {
+	for deadline := w.now + 2*time.Minute; w.broken == "" && !holds(); w.step() {
 		if w.now > deadline {
-			w.fail("it has not healed")
+			w.fail("%s", problem)
 		}
 	}
 }
@@ -145,16 +183,14 @@ func pick[T any](w *world, among []T) T { return among[w.IntN(len(among))] }
 func (w *world) step() {
 	w.now += time.Millisecond
 	m := pick(w, w.machines)
-	if m.full {
-		defer w.failToSave(m, m.Disk) // a step changes no other machine's
-	}
-	switch dice := w.IntN(20); {
-	case dice == 0 && len(w.late) > 0:
-		i := w.IntN(len(w.late))
-		deliver := w.late[i]
-		w.late = slices.Delete(w.late, i, i+1)
-		deliver()
+	switch dice := w.IntN(24); {
+	case (dice == 0 || dice == 20) && len(w.late) > 0:
+		w.doOneOf(&w.late)
+	case dice > 20 && len(w.commands) > 0:
+		w.doOneOf(&w.commands)
 	case !w.awake(m) || m.busyUntil > w.now:
+	case dice == 6 && m.Serves() && w.haste > 0:
+		w.chooseKeepers(m)
 	case dice == 1 && w.former.hasReturned():
 	case dice == 1:
 		w.write(m)
@@ -169,10 +205,36 @@ func (w *world) step() {
 		m.next = nil
 		next()
 	case !m.Settled():
-		w.survey(m, w.others(m), nil)
+		w.survey(m, w.others(m), make([]State, 0, len(w.machines)))
 	}
 	if able := w.able(); len(able) > 1 && !w.former.looksLikeAPowerLoss() {
 		w.fail("two groups can commit: %v", able)
+	}
+}
+
+func (w *world) doOneOf(things *[]func()) {
+	i := w.IntN(len(*things))
+	do := (*things)[i]
+	*things = slices.Delete(*things, i, i+1)
+	do()
+}
+
+// set changes a machine's state, and reports whether its disk has taken that. A node starts again once it has a new ID.
+func (w *world) set(m *machine, next State) bool {
+	if m.full && !reflect.DeepEqual(next.Disk, m.Disk) {
+		return false
+	}
+	id := m.Disk.Cluster.ID
+	if m.State = next; id != "" && id != m.Disk.Cluster.ID {
+		w.boot(m)
+	}
+	return true
+}
+
+// learn is Supervisor.Learn.
+func (w *world) learn(m *machine, c record.Checkpoint) {
+	if c.Cluster.ID != "" && !w.set(m, m.Learn(c)) {
+		m.State = m.Hear(c)
 	}
 }
 
@@ -212,7 +274,7 @@ func (w *world) reaches(m *machine, g *group) bool {
 // live returns the filled group whose quorum m reaches, or nil.
 func (w *world) live(m *machine) *group {
 	for _, g := range w.groups {
-		if g.holds.Cluster.ID != "" && w.reaches(m, g) && (w.former == nil || w.finds(m, g)) {
+		if id := g.holds.Cluster.ID; id != "" && id == m.Disk.Cluster.ID && w.reaches(m, g) && (w.former == nil || w.finds(m, g)) {
 			return g
 		}
 	}
@@ -229,28 +291,31 @@ func (w *world) group(name string) *group {
 }
 
 func (w *world) whole() bool {
-	g := w.live(w.machines[0])
+	var g *group
+	for _, m := range w.machines {
+		g = cmp.Or(g, w.live(m))
+	}
 	return g != nil && !g.holds.Coordinators.Moving() && !slices.ContainsFunc(g.holds.Coordinators.Nodes, func(n record.Node) bool {
 		return !w.at(n.Addr).Serves() || w.at(n.Addr).Group != g.name
 	})
 }
 
 func (w *world) boot(m *machine) {
-	m.up, m.New, m.Heard = true, false, nil
+	m.up, m.hasRead, m.Heard, m.boots = true, false, nil, m.boots+1
 	w.stop(m)
 }
 
 func (w *world) stop(m *machine) {
 	w.attempts++
 	m.State, m.started, m.next, m.since = m.Stop(strconv.Itoa(w.attempts)), false, nil, w.now
-	m.Listening = w.former != nil
+	m.Listening, m.steward = w.former != nil, Steward{}
 }
 
 // followEtcd brings a member's view up to date, or the node's disk.
 func (w *world) followEtcd(m *machine) {
-	if g := w.live(m); g != nil && m.Disk.Cluster.ID != "" && w.IntN(4) == 0 {
-		if m.State = m.Learn(g.holds); !m.Disk.CaughtUp {
-			m.State = m.CatchUp(g.holds) // a node reads from a quorum before it follows the map
+	if g := w.live(m); g != nil && w.IntN(4) == 0 {
+		if w.learn(m, g.holds); !m.hasRead || !m.Disk.Counts() || m.Disk.Cluster.Group != g.name {
+			w.refresh(m, g)
 		}
 	}
 	if !m.started {
@@ -269,20 +334,35 @@ func (w *world) followEtcd(m *machine) {
 	if m.Phase == Voting {
 		m.since = w.now
 	}
-	if !slices.Contains(g.voters, m.Party()) && !slices.Contains(g.learners, m.Party()) {
+	if !slices.Contains(g.voters, m.Voter()) && !slices.Contains(g.learners, m.Voter()) {
 		w.stop(m)
+	}
+}
+
+// refresh is Supervisor.Refresh, whose answer may be late.
+func (w *world) refresh(m *machine, g *group) {
+	before, c, boots := m.Known(), g.holds, m.boots
+	answer := func() {
+		if m.up && m.boots == boots && w.set(m, m.CatchUp(c, before)) {
+			m.hasRead, m.bad = true, false
+		}
+	}
+	if w.IntN(3) == 0 {
+		w.late = append(w.late, answer)
+	} else {
+		answer()
 	}
 }
 
 func (w *world) hearsay(m, other *machine) {
 	if w.hears(m, other) && other.Disk.Cluster.ID != "" && (m.Disk.Cluster.ID == "" || w.live(m) == nil) {
-		m.State = m.Learn(m.reads(other.State).Known().Checkpoint)
+		w.learn(m, other.Known().Checkpoint)
 	}
 }
 
 func (w *world) others(m *machine) (others []*machine) {
-	for _, n := range m.Known().Coordinators.All() {
-		if n != m.Node {
+	for _, n := range Consulted(m.Known().Checkpoint, m.surveyed) {
+		if n.Addr != m.Node.Addr {
 			others = append(others, w.at(n.Addr))
 		}
 	}
@@ -291,7 +371,8 @@ func (w *world) others(m *machine) (others []*machine) {
 }
 
 // answers returns the states of the machines that m hears.
-func (w *world) answers(m *machine) (states []State) {
+func (w *world) answers(m *machine) []State {
+	states := make([]State, 0, len(w.machines))
 	for _, other := range w.machines {
 		if w.hears(m, other) {
 			states = append(states, other.State)
@@ -304,7 +385,7 @@ func (w *world) answers(m *machine) (states []State) {
 func (w *world) survey(m *machine, left []*machine, answers []State) {
 	for len(left) > 0 {
 		if w.hears(m, left[0]) {
-			answers = append(answers, m.reads(left[0].State))
+			answers = append(answers, left[0].State)
 		}
 		left = left[1:]
 		if w.IntN(4) == 0 {
@@ -313,11 +394,10 @@ func (w *world) survey(m *machine, left []*machine, answers []State) {
 		}
 	}
 	for _, s := range answers {
-		m.State = m.Learn(s.Known().Checkpoint)
+		w.learn(m, s.Known().Checkpoint)
 	}
-	if !m.oldRelease { // which knows nothing of rule 12, and takes any plan that names it
-		m.State = m.Flush().NoteMove(answers)
-	}
+	w.set(m, m.Flush())
+	m.surveyed = append(answers, m.State)
 	w.act(m, Decide(m.State, answers, w.now-m.since))
 }
 
@@ -326,21 +406,21 @@ func (w *world) act(m *machine, d Decision) {
 		return
 	}
 	w.trace("%v %s (%s %s, list %d) does %v %s", w.now, m.Node.Name, m.Phase, m.Group, m.Disk.Coordinators.Version, d.Action, d.Why)
-	if m.full && w.actWithFullDisk(m, d) {
-		return
-	}
 	switch d.Action {
 	case Join:
 		w.join(m)
-	case Accept:
-		m.State, m.since = m.Accept(d.Plan), w.now
-	case Found:
-		m.State, m.since = m.Found(), w.now
+	case Propose:
+		w.carry(m, d.Plan, func(next func()) { m.next = next })
+	case StartMember:
+		if m.full || !w.set(m, m.Start()) || m.Phase != Starting {
+			return
+		}
+		m.since = w.now
 		m.next = func() {
 			if w.group(m.Group) == nil {
-				w.groups = append(w.groups, &group{name: m.Group, voters: slices.Clone(m.Plan.Parties)})
+				w.groups = append(w.groups, &group{name: m.Group, voters: slices.Clone(m.Plan.Voters)})
 			}
-			m.started, m.Voters = true, m.Plan.Parties
+			m.started, m.Voters = true, m.Plan.Voters
 		}
 		if m == w.unlucky && w.IntN(4) > 0 {
 			w.powerCut()
@@ -361,10 +441,10 @@ func (w *world) act(m *machine, d Decision) {
 // confirm is Supervisor.confirm.
 func (w *world) confirm(m *machine, known record.Coordinators) *group {
 	g := w.live(m)
-	if g == nil {
+	if g == nil || m.full {
 		return nil
 	}
-	m.State = m.CatchUp(g.holds)
+	m.State, m.bad = m.CatchUp(g.holds, m.Known()), false
 	if list := g.holds.Coordinators; list.Version != known.Version || list.Move != known.Move || !list.Has(m.Node.Addr) {
 		return nil
 	}
@@ -373,12 +453,12 @@ func (w *world) confirm(m *machine, known record.Coordinators) *group {
 
 // remove removes the members at an address, by a request that may also arrive after its sender has gone.
 func (w *world) remove(m *machine, g *group, peer string, then func()) {
-	doomed := slices.DeleteFunc(slices.Concat(g.voters, g.learners), func(p Party) bool { return p.Peer != peer })
+	doomed := slices.DeleteFunc(slices.Concat(g.voters, g.learners), func(p Voter) bool { return p.Peer != peer })
 	apply := func() bool {
 		if !w.quorum(g, w.awake) {
 			return false
 		}
-		isDoomed := func(p Party) bool { return slices.Contains(doomed, p) }
+		isDoomed := func(p Voter) bool { return slices.Contains(doomed, p) }
 		g.voters, g.learners = slices.DeleteFunc(g.voters, isDoomed), slices.DeleteFunc(g.learners, isDoomed)
 		return true
 	}
@@ -402,7 +482,7 @@ func (w *world) join(m *machine) {
 			w.stop(m)
 			return
 		}
-		g.learners = append(g.learners, m.Party())
+		g.learners = append(g.learners, m.Voter())
 		m.next = func() {
 			m.started, m.Voters = w.confirm(m, known) == g, slices.Clone(g.voters)
 			if !m.started {
@@ -417,28 +497,34 @@ func (w *world) vote(m *machine) {
 	if !w.reaches(m, g) {
 		return
 	}
-	if i := slices.Index(g.learners, m.Party()); i >= 0 {
-		g.learners, g.voters = slices.Delete(g.learners, i, i+1), append(g.voters, m.Party())
+	if i := slices.Index(g.learners, m.Voter()); i >= 0 {
+		g.learners, g.voters = slices.Delete(g.learners, i, i+1), append(g.voters, m.Voter())
 	}
-	if m.Phase == Founding && g.holds.Cluster.ID == "" {
-		w.fill(g, m.Plan.First())
+	if m.Phase == Starting && g.holds.Cluster.ID == "" {
+		w.fill(g, m.Plan.First)
 	}
-	if slices.Contains(g.voters, m.Party()) {
-		m.next = func() { m.State, m.lost = m.Vote(), nil }
+	if slices.Contains(g.voters, m.Voter()) {
+		m.next = func() { m.State = m.Vote() }
 	}
 }
 
 func (w *world) fill(g *group, first record.Checkpoint) {
 	w.trace("%v %s is filled: voters %v, generation %d, floor %d", w.now, g.name, g.voters, first.Cluster.Generation, first.Cluster.Floor)
-	g.holds = first
-	switch {
-	case w.anyDisks, w.former.hasReturned():
-	case first.Cluster.Floor < w.opened:
-		w.fail("fences fall: epochs up to %d were used, and %s starts above %d", w.opened, g.name, first.Cluster.Floor)
-	case first.Tables["1"].Budget < w.setting:
-		w.fail("a setting is lost: %d was acknowledged, and %s has %d", w.setting, g.name, first.Tables["1"].Budget)
-	}
+	g.first, g.holds = first, first
+	w.seen["groups"]++
+	w.checkStart(g, w.opened, w.setting)
 	w.opened = max(w.opened, record.EpochMargin)
+}
+
+// checkStart fails unless the group began above an epoch that was used, and with a setting that was acknowledged.
+func (w *world) checkStart(g *group, opened uint64, setting int) {
+	switch {
+	case w.anyDisks, w.forced, w.former.hasReturned():
+	case g.first.Cluster.Floor < opened:
+		w.fail("fences fall: epochs up to %d were used, and %s starts above %d", opened, g.name, g.first.Cluster.Floor)
+	case g.first.Tables["1"].Budget < setting:
+		w.fail("a setting is lost: %d was acknowledged, and %s has %d", setting, g.name, g.first.Tables["1"].Budget)
+	}
 }
 
 func (w *world) finishMove(m *machine) {
@@ -449,9 +535,9 @@ func (w *world) finishMove(m *machine) {
 	list := g.holds.Coordinators
 	w.remove(m, g, list.Move.From.Peer, func() {
 		if w.reaches(m, g) && len(g.voters) >= min(w.size, 2) && g.holds.Coordinators.Version == list.Version {
-			g.holds.Moved, g.holds.Coordinators = AfterMove(g.holds, w.answers(m)), list.Finish()
+			g.holds.Moved, g.holds.Coordinators = g.holds.Moved.Next(list.Move), list.Finish()
 			g.holds.Revision++
-			w.moves++
+			w.seen["moves"]++
 		}
 	})
 }
@@ -470,27 +556,36 @@ func (w *world) write(m *machine) {
 		written.Revision, written.Tables, written.Epoch = 0, nil, c.Epoch-min(c.Epoch, record.EpochMargin/2)
 	}
 	var answers []State
-	for _, n := range written.Coordinators.Nodes {
+	for _, n := range written.Keepers.All() {
 		w.late = append(w.late, func() {
 			if w.hears(m, w.at(n.Addr)) {
 				answers = append(answers, w.at(n.Addr).State)
 			}
 			if Saved(written, answers) {
-				w.opened, w.setting = max(w.opened, written.Epoch+record.EpochMargin), max(w.setting, written.Tables["1"].Budget)
+				w.acknowledge(g, written.Epoch+record.EpochMargin, written.Tables["1"].Budget)
 			}
 		})
 	}
 	// Most messages are quick.
-	for len(w.late) > 12 {
+	for len(w.late) > 16 {
 		deliver := w.late[0]
 		w.late = w.late[1:]
 		deliver()
 	}
 }
 
+func (w *world) acknowledge(g *group, opened uint64, setting int) {
+	w.opened, w.setting = max(w.opened, opened), max(w.setting, setting)
+	for _, later := range w.groups {
+		if later.first.Cluster.Generation > g.first.Cluster.Generation {
+			w.checkStart(later, opened, setting)
+		}
+	}
+}
+
 func (w *world) fault() {
 	m, until := pick(w, w.machines), w.now+time.Duration(w.IntN(1500))*time.Millisecond
-	switch dice := w.IntN(20); {
+	switch dice := w.IntN(24); {
 	case dice < 4:
 		w.crash(m)
 	case dice < 6:
@@ -514,6 +609,12 @@ func (w *world) fault() {
 	case dice < 17:
 		w.now += time.Duration(w.IntN(12)) * time.Second // for every time limit
 	case w.former != nil: // its operator makes the moves
+	case dice < 20:
+		if !w.anyDisks {
+			w.recoverAt(m, false)
+		}
+	case dice < 21:
+		w.giveUp(m)
 	default:
 		if g := w.live(m); g != nil && (!w.anyDisks || w.size == 1) {
 			if next, err := g.holds.Coordinators.Begin(pick(w, w.machines).Node.Addr, m.Node); err == nil {
@@ -527,7 +628,8 @@ func (w *world) begin(g *group, next record.Coordinators) {
 	w.trace("%v move %s to %s", w.now, next.Move.From.Name, next.Move.To.Name)
 	// The target has joined the cluster, and a node reads from a quorum before it joins.
 	to := w.at(next.Move.To.Addr)
-	to.State = to.CatchUp(g.holds)
+	to.Scratch = false
+	w.set(to, to.CatchUp(g.holds, to.Known()))
 	g.holds.Coordinators = next
 	g.holds.Revision++
 }
@@ -558,15 +660,8 @@ func (w *world) partition(until time.Duration) {
 func (w *world) crash(m *machine) {
 	w.stop(m)
 	m.up, m.copies = false, append(m.copies, m.Disk)
-	m.Heard = nil
-	anotherIsBad := slices.ContainsFunc(w.machines, func(o *machine) bool { return o != m && o.bad() })
-	if w.IntN(2) == 0 && w.former == nil && (w.anyDisks || w.size > 1 && !anotherIsBad) {
-		if !m.bad() {
-			m.lost = new(m.Disk)
-		}
-		m.lost.CaughtUp = m.lost.CaughtUp || m.Disk.CaughtUp
-		m.Disk = pick(w, append(m.copies, Disk{}))
-		w.badDisks++
+	if m.Heard = nil; w.IntN(2) == 0 && w.former == nil && w.haste > 0 {
+		w.spoil(m)
 	}
 	w.trace("%v %s crashes, and has generation %d, list %d", w.now, m.Node.Name, m.Disk.Cluster.Generation, m.Disk.Coordinators.Version)
 	if w.IntN(2) == 0 {
@@ -574,12 +669,49 @@ func (w *world) crash(m *machine) {
 	}
 }
 
-// bad reports whether the disk has yet to be made good: by voting again, or for a node that is no coordinator, by hearing of all that it had.
-// If it had caught up, it must do so again, since it may be the target of a move of which it no longer knows.
-func (m *machine) bad() bool {
-	return m.lost != nil && (m.Disk.Cluster.ID == "" || m.lost.CaughtUp && !m.Disk.CaughtUp || m.lost.After(m.Disk.Checkpoint) || record.Among(m.Disk.Coordinators.All(), m.Node.Addr))
+// spoil gives a machine an old folder or an empty one, as far as the assumptions allow.
+func (w *world) spoil(m *machine) {
+	fewest := len(w.machines) // of any list that it is on
+	for _, c := range w.latest() {
+		for _, list := range c.Keepers.Lists() {
+			if record.Among(list, m.Node.Addr) {
+				fewest = min(fewest, len(list))
+			}
+		}
+	}
+	anotherIsBad := slices.ContainsFunc(w.machines, func(o *machine) bool { return o != m && o.bad })
+	anotherIsEmpty := slices.ContainsFunc(w.machines, func(o *machine) bool { return o != m && !o.Disk.Filled && !o.Scratch })
+	switch empty := w.IntN(3) == 0; {
+	case w.anyDisks:
+		m.Disk = pick(w, append(m.copies, Disk{}))
+	case fewest < 3 || w.size == 1 && m == w.machines[0]:
+		return
+	case empty && fewest > 3 && (!anotherIsEmpty && !anotherIsBad || w.IntN(4) == 0):
+		m.Disk, m.copies, w.emptied = Disk{}, nil, w.emptied || anotherIsEmpty || anotherIsBad
+	case anotherIsBad:
+		return
+	case empty:
+		m.Disk, m.bad, w.emptied = Disk{}, true, w.emptied || anotherIsEmpty
+	default:
+		m.Disk, m.bad = pick(w, m.copies), true
+		w.emptied = w.emptied || anotherIsEmpty && !m.Disk.Filled
+	}
+	w.seen["bad disks"]++
+}
+
+// latest returns the records that the next group may start from: the last group's, and those in the folders.
+func (w *world) latest() (records []record.Checkpoint) {
+	if n := len(w.groups); n > 0 {
+		records = append(records, w.groups[n-1].holds)
+	}
+	for _, m := range w.machines {
+		if !m.bad && !m.away {
+			records = append(records, m.Disk.Checkpoint)
+		}
+	}
+	return records
 }
 
 func (a Action) String() string {
-	return strings.Fields("Rest Wait Join Accept Found Vote FinishMove Stop RemoveOld")[a]
+	return strings.Fields("Rest Wait Join Propose StartMember Vote FinishMove Stop RemoveOld")[a]
 }

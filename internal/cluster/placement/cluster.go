@@ -42,7 +42,7 @@ func NewFounding(c record.Checkpoint) *Founding {
 	}
 	// The cluster's own record comes last, so nobody joins before the tables are there.
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
-		put(coordinatorsKey, c.Coordinators), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
+		put(coordinatorsKey, c.Coordinators), put(keepersKey, c.Keepers), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
 	return &Founding{append(slices.Collect(slices.Chunk(batches, batchesInWrite)), last)}
 }
 
@@ -97,16 +97,22 @@ func ReadCheckpoint(ctx context.Context, s *store.Store, id string) (record.Chec
 
 // ChangeCoordinators replaces the list of coordinators, if it is still old. The outcome is learnt by reading.
 func ChangeCoordinators(ctx context.Context, s *store.Store, old, next record.Coordinators) error {
-	return changeCoordinators(ctx, s, old, put(coordinatorsKey, next))
+	return changeFrom(ctx, s, put(coordinatorsKey, old), put(coordinatorsKey, next))
 }
 
 // FinishMove is ChangeCoordinators for the end of a move.
 func FinishMove(ctx context.Context, s *store.Store, old record.Coordinators, moved record.Moved) error {
-	return changeCoordinators(ctx, s, old, put(coordinatorsKey, old.Finish()), put(movedKey, moved))
+	return changeFrom(ctx, s, put(coordinatorsKey, old), put(coordinatorsKey, old.Finish()), put(movedKey, moved))
 }
 
-func changeCoordinators(ctx context.Context, s *store.Store, old record.Coordinators, writes ...clientv3.Op) error {
-	same := clientv3.Compare(clientv3.Value(coordinatorsKey), "=", string(put(coordinatorsKey, old).ValueBytes()))
+// ChangeKeepers is ChangeCoordinators for the keepers.
+func ChangeKeepers(ctx context.Context, s *store.Store, old, next record.Keepers) error {
+	return changeFrom(ctx, s, put(keepersKey, old), put(keepersKey, next))
+}
+
+// changeFrom makes the writes if a record is still as old would write it.
+func changeFrom(ctx context.Context, s *store.Store, old clientv3.Op, writes ...clientv3.Op) error {
+	same := clientv3.Compare(clientv3.Value(string(old.KeyBytes())), "=", string(old.ValueBytes()))
 	_, err := s.Txn(ctx, []clientv3.Cmp{same}, append(writes, clientv3.OpPut(versionKey, "")))
 	return err
 }

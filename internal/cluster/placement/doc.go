@@ -8,10 +8,11 @@
 //	/rowlock/map/shards/N     record.Shard
 //	/rowlock/map/tables/T     record.Settings, and where they were made if that was in another raft group
 //	/rowlock/map/coordinators record.Coordinators
-//	/rowlock/map/grantors     likewise, with an external etcd: the nodes that grant leases
+//	/rowlock/map/keepers      record.Keepers
+//	/rowlock/map/grantors     record.Coordinators, with an external etcd: the nodes that grant leases
 //	/rowlock/map/placed       with an external etcd: the tally of the map's records
 //	/rowlock/map/version      written with every change to the map
-//	/rowlock/heartbeats/ADDR  written just before a failover, and by each of those nodes while there is a member of release 0.1.0
+//	/rowlock/heartbeats/ADDR  written just before a failover
 //
 // Every node follows the map, which changes rarely, and only the coordinators follow the members.
 // While nothing changes, nothing is written. In an external etcd, each grantor renews a lease of etcd's that has no keys.

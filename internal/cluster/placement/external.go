@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -44,6 +45,24 @@ func claim(ctx context.Context, s *store.Store, id string) error {
 	}
 	_, err = s.Txn(ctx, append(vacant, unchanged(founderKey, modified(resp, 0))),
 		[]clientv3.Op{clientv3.OpPut(founderKey, id), clientv3.OpDelete(tablePrefix, clientv3.WithPrefix())})
+	return err
+}
+
+// MigrateExternal gives the ID to a cluster that was founded in an external etcd before 0.1.0, when an ID had no name and there were no groups.
+// It changes nothing in any other etcd. The settings and the shards' records have kept their form, so epochs go on from where they were.
+func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
+	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey))
+	if err != nil || len(found(resp, 0)) == 0 {
+		return err
+	}
+	old := found(resp, 0)[0]
+	c, damage := decode(old, record.Cluster{}, nil)
+	if damage != nil || c.Group != "" || !strings.HasSuffix(id, "/"+c.ID) {
+		return nil // ReadCluster says what is wrong, if anything
+	}
+	c.ID, c.Group, c.Expect = id, id, 0
+	_, err = s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, old.ModRevision)}, []clientv3.Op{put(clusterKey, c), clientv3.OpPut(store.GroupKey, id),
+		put(placedKey, tally{}), clientv3.OpPut(versionKey, ""), clientv3.OpDelete(memberPrefix, clientv3.WithPrefix())})
 	return err
 }
 

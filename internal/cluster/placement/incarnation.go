@@ -123,7 +123,7 @@ func (in *Incarnation) Store() *store.Store { return in.cfg.Store }
 // Self returns the node's current record.
 func (in *Incarnation) Self() record.Member {
 	m := in.cfg.Self()
-	m.ID, m.ReadsKeepAlives = in.ID, true
+	m.ID = in.ID
 	return m
 }
 

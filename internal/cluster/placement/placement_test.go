@@ -355,8 +355,8 @@ func TestANewViewNoticesAnyRecordThatWasDeleted(t *testing.T) {
 	}
 }
 
-// setAsTheLastRelease writes a table's settings, and keeps no tally.
-func setAsTheLastRelease(t *testing.T, s *store.Store, table string) {
+// setWithoutTally writes a table's settings as a node does that ends before it has written the tally.
+func setWithoutTally(t *testing.T, s *store.Store, table string) {
 	_, err := s.Do(t.Context(), put(tablePrefix+table, record.Settings{Budget: 70}), clientv3.OpPut(versionKey, ""))
 	must(t, err)
 }
@@ -374,7 +374,7 @@ func TestRecordsThatAreInNoTallyNeitherRaiseAnAlarmNorHideADeletion(t *testing.T
 	for writer := range 8 {
 		writers.Go(func() {
 			for i := range 10 {
-				setAsTheLastRelease(t, a.store, strconv.Itoa(10*writer+i/2))
+				setWithoutTally(t, a.store, strconv.Itoa(10*writer+i/2))
 				if writer%2 == 0 {
 					_ = a.Tally(t.Context()) // the last one counts
 				}
@@ -392,8 +392,8 @@ func TestRecordsThatAreInNoTallyNeitherRaiseAnAlarmNorHideADeletion(t *testing.T
 	must(t, a.Tally(t.Context()))
 	_, err := a.store.Do(t.Context(), clientv3.OpDelete(tablePrefix+"1"))
 	must(t, err)
-	setAsTheLastRelease(t, a.store, "1")
-	setAsTheLastRelease(t, a.store, "1000")
+	setWithoutTally(t, a.store, "1")
+	setWithoutTally(t, a.store, "1000")
 	if believes(t, NewView(a.store.In(testCluster.Group), 2), time.Second) {
 		t.Error("later records hide the deletion")
 	}
@@ -402,16 +402,16 @@ func TestRecordsThatAreInNoTallyNeitherRaiseAnAlarmNorHideADeletion(t *testing.T
 // Its watch was away, and etcd has compacted the deletion.
 func TestAViewNoticesADeletionThatItDidNotWatch(t *testing.T) {
 	s := etcdtest.Store(t, newCluster(t))
-	setAsTheLastRelease(t, s, "7")
+	setWithoutTally(t, s, "7")
 	v := NewView(s.In(testCluster.Group), 2)
 	for _, table := range []string{"7", "8"} {
-		if setAsTheLastRelease(t, s, table); !believes(t, v, time.Minute) {
+		if setWithoutTally(t, s, table); !believes(t, v, time.Minute) {
 			t.Fatal("a false alarm")
 		}
 	}
 	_, err := s.Do(t.Context(), clientv3.OpDelete(tablePrefix+"7"))
 	must(t, err)
-	if setAsTheLastRelease(t, s, "9"); believes(t, v, time.Second) {
+	if setWithoutTally(t, s, "9"); believes(t, v, time.Second) {
 		t.Error("it still believes etcd")
 	}
 }

@@ -11,7 +11,7 @@ import (
 // A tally says how many records the map had at a revision, itself aside. It is how a new view of an external etcd notices a deletion.
 //
 // No key of the map is ever deleted, so that many records must always have been created by then. This stays true whatever is written later,
-// also by release 0.1.0, which keeps no tally. Nor can a record that is written again stand in for one that was deleted.
+// also by a node that ends before it has written the tally. Nor can a record that is written again stand in for one that was deleted.
 // Each write of the tally touches the cluster's record, without which nobody joins. So the loss of the tally shows too.
 type tally struct {
 	Revision int64 `json:"revision"`

@@ -11,7 +11,7 @@ import (
 // Coordinators are the nodes that run etcd. An operator names them, and only an operator changes them.
 // With an external etcd there are none.
 type Coordinators struct {
-	Version int    `json:"version"` // rises with every change
+	Version int    `json:"version"` // rises when a move begins, and when it ends
 	Nodes   []Node `json:"nodes,omitempty"`
 	Move    Move   `json:"move,omitzero"`
 
@@ -52,6 +52,16 @@ func Addrs(nodes []Node) (addrs []string) {
 // Among reports whether one of nodes is at addr.
 func Among(nodes []Node, addr string) bool {
 	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Addr == addr })
+}
+
+// Union lists each address of the lists once, where it first comes.
+func Union(lists ...[]Node) (nodes []Node) {
+	for _, n := range slices.Concat(lists...) {
+		if !Among(nodes, n.Addr) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
 }
 
 // Named returns the index of the one node that an operator means by a name or an address, or -1 if there is none.
@@ -128,7 +138,7 @@ func (c Coordinators) Finish() Coordinators {
 	return Coordinators{Version: c.Version + 1, Nodes: c.Nodes}
 }
 
-// SavedVersion is that of the latest list which c shows a majority to have saved: a move is finished only once its beginning is.
+// SavedVersion is that of the latest list which c shows to be saved: a move is finished only once its beginning is.
 // So no later checkpoint of the same history has a list from before that.
 func (c Coordinators) SavedVersion() int {
 	if c.Moving() {
@@ -137,17 +147,16 @@ func (c Coordinators) SavedVersion() int {
 	return c.Version - 1
 }
 
-// Moved is what finished moves have left behind. It is kept apart from the list, which release 0.1.0 must be able to write back unchanged.
+// Moved is what finished moves have left behind.
 type Moved struct {
-	From    []string `json:"from,omitempty"`    // the addresses of the last few coordinators that were replaced
-	Unaware []Node   `json:"unaware,omitempty"` // the coordinators from before the last move that were not known to have saved it
+	From []string `json:"from,omitempty"` // the addresses of the last few coordinators that were replaced
 }
 
 // maxMovedFrom is twice the most coordinators that a cluster has. Each address is called for ever, every few seconds.
 const maxMovedFrom = 10
 
 // Next returns what there is once another move has finished.
-func (m Moved) Next(move Move, unaware []Node) Moved {
+func (m Moved) Next(move Move) Moved {
 	from := append(slices.Clone(m.From), move.From.Addr)
-	return Moved{From: from[max(len(from)-maxMovedFrom, 0):], Unaware: unaware}
+	return Moved{From: from[max(len(from)-maxMovedFrom, 0):]}
 }

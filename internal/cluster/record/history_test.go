@@ -44,7 +44,7 @@ func TestOnlySettingsFromBeyondAForkAreLost(t *testing.T) {
 	for i := range maxAncestors - 1 {
 		farOn = startFrom(t, farOn, strconv.Itoa(i))
 	}
-	recovered, _ := copied.Recovered(nil, 0, 0)
+	recovered := copied.Successor(nil)
 	for name, c := range map[string]struct {
 		node, live Checkpoint
 		want       []string

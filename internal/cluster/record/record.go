@@ -1,7 +1,7 @@
 // Package record defines what a cluster keeps in etcd, and in its nodes' data folders. It does no I/O.
 //
 //	Backup       shards, the highest epoch, table settings      outlives the cluster: "rowlock backup"
-//	Checkpoint   those, the Cluster and its Coordinators        outlives etcd: every coordinator's data folder
+//	Checkpoint   those, the Cluster, Coordinators and Keepers   outlives etcd: every keeper's data folder
 //	etcd         those, each Member and each Shard's owner      lasts for as long as a quorum runs
 //
 // All of it is JSON that other releases read, so a field may be added, but never renamed or given another meaning.
@@ -22,13 +22,10 @@ import (
 // A Cluster is what never changes while one raft group of etcd lasts.
 type Cluster struct {
 	ID     string   `json:"id"`               // the operator's name for it, a slash, and a random part
-	Former []string `json:"former,omitempty"` // the IDs that "rowlock recover" has replaced with this one
+	Former []string `json:"former,omitempty"` // the IDs that a forced recovery has replaced with this one
 	Shards int      `json:"shards"`
 	Secret []byte   `json:"secret"` // seals deadlock probes
 	Origin Origin   `json:"origin,omitzero"`
-	// Retired are the old coordinators that its recovery found running, and did not name again. They may keep the old cluster
-	// while Generation is 0, since that command may have failed before it came to them.
-	Retired []Node `json:"retired,omitempty"`
 
 	// The coordinators start a new raft group whenever the last has lost its quorum for good.
 	Group      string `json:"group"`      // names it uniquely
@@ -73,6 +70,7 @@ type Member struct {
 	Node
 	ID       string  `json:"id"`
 	Capacity float64 `json:"capacity"`
+	Scratch  bool    `json:"scratch,omitempty"` // its folder does not last, so it is never a keeper
 	Draining bool    `json:"draining,omitempty"`
 	Leaving  bool    `json:"leaving,omitempty"` // it is draining because it is about to stop
 	Floor    uint64  `json:"floor,omitempty"`   // it has reason to think that epochs up to this were used and forgotten
@@ -84,8 +82,6 @@ type Member struct {
 
 	// What a later version adds between nodes may be used once every member speaks it.
 	Versions wire.Versions `json:"versions"`
-	// Without this it is of release 0.1.0, and takes a grantor for dead that writes no heartbeats.
-	ReadsKeepAlives bool `json:"reads_keep_alives,omitempty"`
 
 	Joined   int64 `json:"-"` // the revision at which it was first written
 	Revision int64 `json:"-"` // and last
@@ -185,5 +181,6 @@ func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
 func (b Backup) First(name string, coordinators []Node) Checkpoint {
 	cluster := Cluster{ID: name + "/" + rand.Text()[:12], Shards: b.Shards, Secret: make([]byte, 32)}
 	rand.Read(cluster.Secret)
-	return Checkpoint{Cluster: cluster, Coordinators: Coordinators{Version: 1, Nodes: coordinators}, Epoch: b.Epoch, Tables: b.Tables}
+	return Checkpoint{Cluster: cluster, Coordinators: Coordinators{Version: 1, Nodes: coordinators}, Keepers: FirstKeepers(coordinators),
+		Epoch: b.Epoch, Tables: b.Tables}
 }

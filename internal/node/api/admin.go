@@ -11,7 +11,7 @@ import (
 type Status struct {
 	Cluster string `json:"cluster"`
 	From    string `json:"from"` // the node that answered
-	// Ready means that every shard serves, none is moving, every node reaches etcd, and every coordinator votes.
+	// Ready means that every shard serves, none is moving, every node reaches etcd, every coordinator votes, and the keepers can save.
 	Ready   bool   `json:"ready"`
 	Quorum  bool   `json:"quorum"`
 	Problem string `json:"problem,omitempty"` // why it is not ready
@@ -25,6 +25,7 @@ type Status struct {
 	LowestFence int64 `json:"lowest_fence,string"`
 
 	Coordinators record.Coordinators `json:"coordinators"` // as they are named, whether or not they vote
+	Keepers      record.Keepers      `json:"keepers"`
 	Defaults     record.Settings     `json:"defaults"`
 	Nodes        []NodeStatus        `json:"nodes"`
 	Unanswered   []string            `json:"unanswered"` // names of nodes
@@ -36,7 +37,8 @@ type NodeStatus struct {
 	Addr        string  `json:"addr"`
 	HTTP        string  `json:"http"`
 	Capacity    float64 `json:"capacity"`
-	Shards      []int   `json:"shards"` // that it owns; a node with none is a standby
+	Shards      []int   `json:"shards"`  // that it owns; a node with none is a standby
+	Scratch     bool    `json:"scratch"` // it is never a keeper
 	Draining    bool    `json:"draining"`
 	Coordinator bool    `json:"coordinator"` // it votes in etcd
 	Leader      bool    `json:"leader"`      // it leads etcd
@@ -118,10 +120,11 @@ type Init struct {
 	Closed bool `json:"closed,omitempty"`
 }
 
-// Founded describes a cluster whose coordinators have been told of it. It serves a moment later.
+// Founded describes a cluster that has been founded or recovered. It serves a moment later.
 type Founded struct {
 	Cluster string `json:"cluster"`
-	Epoch   uint64 `json:"epoch"` // its epochs are above this
+	Epoch   uint64 `json:"epoch"`            // its epochs are above this
+	Forced  bool   `json:"forced,omitempty"` // a recovery has given it a new ID
 }
 
 // Init has the node at addr found a cluster.
@@ -129,15 +132,29 @@ func (c Client) Init(ctx context.Context, addr string, r Init) (Founded, error) 
 	return post[Founded](ctx, c, addr, "/v1/init", r)
 }
 
-// A Recover replaces a cluster whose coordinators cannot start.
+// A Recover gives other coordinators to a cluster whose own cannot start.
 type Recover struct {
-	Coordinators []string `json:"coordinators"` // the addresses of the new cluster's
-	Stopped      []string `json:"stopped"`      // the old ones, by name or address, that the operator knows to have stopped
+	Coordinators []string `json:"coordinators"` // the addresses of the new ones
+	Stopped      []string `json:"stopped"`      // the silent nodes, by name or address, that the operator knows to have stopped
 	SkipEpochs   uint64   `json:"skip_epochs"`
 	AboveFence   int64    `json:"above_fence"`
-	// Until, unless zero, is the time after which the node must not carry it out. It is by the node's own clock, as in Stats.Clock.
-	Until   int64  `json:"until,omitempty"`
-	ClockID string `json:"clock_id,omitempty"` // with Until, as in Stats
+	// As is when the operator knew that. Zero means now. The request is refused once etcd has started again,
+	// or WithinMs later, which is 20 s at the most and by default.
+	As       Moment `json:"as,omitzero"`
+	WithinMs int64  `json:"within_ms,omitempty"`
+}
+
+// A Moment is a time by one process's clock, with the cluster as the nodes in reach had it then.
+type Moment struct {
+	Process string `json:"process"`
+	Clock   int64  `json:"clock"` // in nanoseconds
+	Cluster string `json:"cluster"`
+	Group   string `json:"group"`
+}
+
+// Moment asks the node at addr for the Moment of a recovery, which changes nothing.
+func (c Client) Moment(ctx context.Context, addr string, r Recover) (Moment, error) {
+	return post[Moment](ctx, c, addr, "/v1/moment", r)
 }
 
 // Recover has the node at addr recover its cluster.
@@ -149,13 +166,23 @@ func (c Client) Recover(ctx context.Context, addr string, r Recover) (Founded, e
 type MoveCoordinator struct {
 	From string `json:"from"` // a name or an address
 	To   string `json:"to"`   // the address of a node that has joined
-	// Stopped are nodes that may not have heard of the last move, by name or address, and will never start from their folders again.
+	// Stopped are given up once the move is over, if they are keepers: see GiveUp.
 	Stopped []string `json:"stopped,omitempty"`
 }
 
 // MoveCoordinator returns the new list of coordinators, once the move is over.
 func (c Client) MoveCoordinator(ctx context.Context, addr string, r MoveCoordinator) (record.Coordinators, error) {
 	return post[record.Coordinators](ctx, c, addr, "/v1/coordinators/move", r)
+}
+
+// A GiveUp is an operator's word that some keepers will never start from their folders again, so that others may take their places.
+type GiveUp struct {
+	Keepers []string `json:"keepers"` // names or addresses
+}
+
+// GiveUp returns the keepers, once that word is saved.
+func (c Client) GiveUp(ctx context.Context, addr string, r GiveUp) (record.Keepers, error) {
+	return post[record.Keepers](ctx, c, addr, "/v1/keepers/give-up", r)
 }
 
 // Backup returns what a new cluster needs to take this one's place.

@@ -13,10 +13,7 @@ type Stats struct {
 	Leader      bool   `json:"leader"`      // it leads etcd
 	Controller  bool   `json:"controller"`  // it places shards
 
-	CutOff  bool   `json:"cut_off,omitempty"`  // it has joined, but etcd has not lately answered it
-	ClockID string `json:"clock_id,omitempty"` // another in each process, since the clock starts with that
-
-	Clock int64 `json:"clock,omitempty"` // its own, in nanoseconds, for Recover.Until
+	CutOff bool `json:"cut_off,omitempty"` // it has joined, but etcd has not lately answered it
 
 	Moves           uint64  `json:"moves"`             // shards that it handed over
 	LongestFreezeMs float64 `json:"longest_freeze_ms"` // the longest that one of them stood still here

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"time"
 
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/certs"
@@ -16,59 +18,95 @@ import (
 	"rowlock/internal/node/discovery"
 )
 
-// Init founds a cluster (rule 4).
+// Init founds a cluster (rule 3).
 func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
-	ask := c.candidates
-	if c.External {
-		ask = c.askNamed
-	}
-	survey := func() (named, others []api.Hello, err error) {
-		if named, err = ask(ctx, r.Coordinators); err == nil {
-			others, err = c.inReach(ctx, r.Coordinators)
+	if c.External() {
+		s, err := c.surveyForInit(ctx, r, c.askNamed)
+		if err != nil {
+			return api.Founded{}, err
 		}
-		return named, others, err
+		return c.initExternal(ctx, r, s.backup, len(s.named))
 	}
-	named, others, err := survey()
-	if err == nil && !r.Closed {
-		if waited := discovery.AwaitCallers(ctx, others); waited {
-			named, others, err = survey()
+	var tried []string // the IDs of its own plans
+	founded, err := c.carry(ctx, func(ctx context.Context) (*membership.Plan, error) {
+		s, err := c.surveyForInit(ctx, r, c.candidates)
+		if err != nil {
+			return nil, err
 		}
+		first, err := record.Found(c.Cluster, s.named, r.Shards, r.Defaults, s.backup)
+		if err != nil {
+			return nil, api.Invalid(err)
+		}
+		first.Cluster.Expect = cmp.Or(r.Expect, len(s.named))
+		c.Log.Info("founding a cluster", "cluster", first.Cluster.ID, "coordinators", r.Coordinators, "from_backup", s.backup != nil)
+		tried = append(tried, first.Cluster.ID)
+		p, err := membership.PlanInit(first, s.parties)
+		return p, api.Invalid(err)
+	})
+	if own := c.Supervisor.Disk(); err != nil && slices.Contains(tried, own.Cluster.ID) {
+		return api.Founded{Cluster: own.Cluster.ID, Epoch: own.Epoch}, nil // a slow disk made that plan seem to fail
 	}
-	if err != nil {
-		return api.Founded{}, err
-	}
-	from, err := toFoundFrom(append(others, named...))
-	if err != nil {
-		return api.Founded{}, api.Invalid(err)
-	}
-	if err := checkNames(append(others, named...)); err != nil {
-		return api.Founded{}, api.Invalid(err)
-	}
-	if c.External {
-		return c.initExternal(ctx, r, from, len(named))
-	}
-	first, err := record.Found(c.Cluster, nodesOf(named), r.Shards, r.Defaults, from)
-	if err != nil {
-		return api.Founded{}, api.Invalid(err)
-	}
-	first.Cluster.Expect = cmp.Or(r.Expect, len(named))
-	c.Log.Info("founding a cluster", "cluster", first.Cluster.ID, "coordinators", r.Coordinators, "from_backup", from != nil)
-	to := first.Coordinators.Nodes
-	if foremost := slices.MinFunc(append(others, named...), byName).Node; foremost != to[0] {
-		to = append([]record.Node{foremost}, to...) // rule 2, for a command that names other coordinators
-	}
-	return c.found(ctx, first, to, append(others, named...))
+	return founded, err
 }
 
-// inReach returns the answers of all the nodes for this cluster that can be found from addrs.
+// An initSurvey is what an init goes by.
+type initSurvey struct {
+	named   []record.Node
+	parties []membership.State
+	backup  *record.Backup
+}
+
+// surveyForInit refuses if no cluster may be founded beside the nodes in reach. ask is for those that are named.
+func (c Commands) surveyForInit(ctx context.Context, r api.Init, ask func(context.Context, []string) ([]api.Hello, error)) (s initSurvey, _ error) {
+	named, err := ask(ctx, r.Coordinators)
+	if err != nil {
+		return s, err
+	}
+	answers, err := c.inReach(ctx, r.Coordinators)
+	if err != nil {
+		return s, err
+	}
+	hellos := slices.Collect(maps.Values(answers))
+	if !r.Closed && discovery.AwaitCallers(ctx, hellos) {
+		r.Closed = true
+		return c.surveyForInit(ctx, r, ask)
+	}
+	states := map[string]membership.State{}
+	for addr, h := range answers {
+		states[addr] = h.State
+	}
+	if s.parties, err = membership.InitParties(discovery.States(named), states); err != nil {
+		return s, refuse(err)
+	}
+	s.named = nodesOf(named)
+	s.backup, err = toFoundFrom(append(hellos, named...))
+	return s, api.Invalid(cmp.Or(err, checkNames(append(hellos, named...)), c.checkFlags(hellos)))
+}
+
+// checkFlags refuses beside a node that was started for a cluster that exists, or whose etcd could found another at the same time.
+func (c Commands) checkFlags(hellos []api.Hello) error {
+	for _, h := range hellos {
+		sameEtcd := slices.ContainsFunc(h.Etcd, func(addr string) bool { return slices.Contains(c.ExternalEtcd, addr) })
+		if h.Pinned != "" {
+			return fmt.Errorf("%s was started for the cluster %s, and a cluster is founded only once: "+
+				"if that is gone for good, start it with --cluster %s", h.Node.Name, h.Pinned, h.Name)
+		} else if !sameEtcd && len(h.Etcd)+len(c.ExternalEtcd) > 0 {
+			return fmt.Errorf("%s and %s have no address of an external etcd in common: start both with the same --etcd", c.Self.Name, h.Node.Name)
+		}
+	}
+	return nil
+}
+
+// inReach returns the answers of all the nodes for this cluster that can be found from addrs, by the address that was asked.
 // One that is there and will not say what it has may belong to a live cluster.
-func (c Commands) inReach(ctx context.Context, addrs []string) (hellos []api.Hello, _ error) {
+func (c Commands) inReach(ctx context.Context, addrs []string) (map[string]api.Hello, error) {
+	hellos := map[string]api.Hello{}
 	var late []string
 	for _, a := range c.Reach(ctx, addrs) {
 		if _, refused := errors.AsType[*api.Error](a.Err); refused || certs.Refused(a.Err) {
 			return nil, fmt.Errorf("the node at %s does not say whether it belongs to a cluster, so mend or stop it first: %v", a.Addr, a.Err)
 		} else if a.Err == nil && a.Name == c.Cluster {
-			hellos = append(hellos, a.Hello)
+			hellos[a.Addr] = a.Hello
 		} else if errors.Is(a.Err, context.DeadlineExceeded) {
 			late = append(late, a.Addr)
 		}
@@ -102,16 +140,10 @@ func anyListening(ctx context.Context, addrs []string) string {
 	return ""
 }
 
-// toFoundFrom returns the backup that these nodes were given, or nil, unless no cluster may be founded beside them.
+// toFoundFrom returns the backup that these nodes were given, or nil.
 func toFoundFrom(hellos []api.Hello) (*record.Backup, error) {
 	var latest api.Hello
 	for _, h := range hellos {
-		if id := h.Disk.Cluster.ID; id != "" {
-			return nil, alreadyFounded(h.Node, id)
-		}
-		if h.Adopting != "" {
-			return nil, stillWriting(h.Node, h.Adopting)
-		}
 		switch {
 		case h.Backup == nil:
 		case latest.Backup == nil || h.Backup.Origin().Covers(*latest.Backup):
@@ -122,14 +154,6 @@ func toFoundFrom(hellos []api.Hello) (*record.Backup, error) {
 		}
 	}
 	return latest.Backup, nil
-}
-
-func alreadyFounded(n record.Node, id string) error {
-	return fmt.Errorf("%s (%s) already belongs to the cluster %s, and a cluster is founded only once", n.Name, n.Addr, id)
-}
-
-func stillWriting(n record.Node, id string) error {
-	return fmt.Errorf("%s (%s) is still writing the cluster %s, and would start that: wait for its disk, or stop it and empty its folder", n.Name, n.Addr, id)
 }
 
 func checkNames(hellos []api.Hello) error {

@@ -46,8 +46,9 @@ func (in *informants) take() map[string]record.Checkpoint {
 
 // brief leaves out the tables, which may be megabytes. Nothing may be learnt from what is left.
 func brief(h api.Hello) api.Hello {
-	h.Disk.Checkpoint = h.Latest()
-	h.Disk.Tables, h.Disk.Changes, h.Seen, h.Heard, h.Plan, h.Backup, h.Reserved = nil, nil, nil, nil, nil, nil, nil
+	if h.State, h.Backup = h.Brief(), nil; h.Seen != nil {
+		h.Seen = new(h.Seen.Brief())
+	}
 	return h
 }
 
@@ -62,10 +63,10 @@ func (g *Greeter) noteCaller(from api.Greeting) {
 func (g *Greeter) compare(ctx context.Context, addrs []string) (said map[string]api.Hello, stopped bool) {
 	said = map[string]api.Hello{}
 	own, _ := g.Hello(ctx, api.Greeting{})
-	for a := range g.ask(ctx, addrs, api.Greeting{Has: new(brief(own).Disk.Checkpoint)}) {
+	for a := range g.ask(ctx, addrs, api.Greeting{Has: new(own.Latest().Brief())}) {
 		if a.Err == nil {
 			said[a.Addr] = brief(a.Hello)
-			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr].Disk.Checkpoint)})
+			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr].Latest())})
 		}
 		stopped = stopped || errors.Is(a.Err, syscall.ECONNREFUSED)
 	}
@@ -73,17 +74,9 @@ func (g *Greeter) compare(ctx context.Context, addrs []string) (said map[string]
 }
 
 // Canvass learns from the seeds that know better, and from the nodes that have called to say that they do.
-// It returns the seeds that may hide a move all the same: the silent, the empty, and those whose word of one could not be fetched or saved.
-func (g *Greeter) Canvass(ctx context.Context) (unheard []string) {
-	said, _ := g.compare(ctx, g.Seeds)
+func (g *Greeter) Canvass(ctx context.Context) {
+	g.compare(ctx, g.Seeds)
 	g.askInformants(ctx, membership.Disk.Lacks)
-	disk := g.Supervisor.Disk()
-	return slices.DeleteFunc(slices.Clone(g.Seeds), func(addr string) bool {
-		h, answered := said[addr]
-		isOnTheList := record.Among(disk.Coordinators.All(), h.Node.Addr) // --join may have another name for it
-		wouldKnow := h.Disk.Cluster.ID == disk.Cluster.ID && !h.Empty
-		return answered && (isOnTheList || wouldKnow) && !disk.MissedMove(h.Disk.Checkpoint)
-	})
 }
 
 // askInformants learns from those whose word is still wanted, the latest first.
@@ -148,9 +141,9 @@ func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
 		rests.putOff()
 	}
 	disk := g.Supervisor.Disk()
-	goesOnWithoutIt := h.Serves() && h.Disk.Cluster.Group == disk.Cluster.Group && h.Disk.After(g.Supervisor.Known().Checkpoint)
-	if h.Disk.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(h.Disk.Checkpoint) && !goesOnWithoutIt {
-		g.itsSeeds.Store(&h.Seeds)
+	theirs := h.Latest()
+	goesOnWithoutIt := h.Serves() && theirs.Cluster.Group == disk.Cluster.Group && theirs.After(g.Supervisor.Known().Checkpoint)
+	if theirs.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(theirs) && !goesOnWithoutIt {
 		g.noNews.Store(int64(clock.Now()))
 	} else {
 		g.noNews.Store(0)

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,43 +23,6 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/suite"
 )
-
-// The coordinator's disk is full, so it can learn nothing from its one seed.
-func TestWhichSeedsMayHideAMove(t *testing.T) {
-	list := []record.Node{{Addr: "n0:1"}, {Addr: "n1:1"}, {Addr: "n2:1"}}
-	own := membership.Disk{CaughtUp: true, Checkpoint: record.Checkpoint{
-		Cluster: record.Cluster{ID: "test/1", Group: "first"}, Coordinators: record.Coordinators{Version: 1, Nodes: list}}}
-	for name, test := range map[string]struct {
-		differs func(*api.Hello)
-		hides   bool
-	}{
-		"one that agrees":                       {func(*api.Hello) {}, false},
-		"one of release 0.1.0":                  {func(h *api.Hello) { h.Disk.CaughtUp = false }, false},
-		"an empty coordinator, by another name": {func(h *api.Hello) { h.Node, h.Empty = list[1], true }, false},
-		"an empty folder":                       {func(h *api.Hello) { h.Empty = true }, true},
-		"one of another cluster":                {func(h *api.Hello) { h.Disk.Cluster.ID = "test/2" }, true},
-		"one that tells of a move":              {func(h *api.Hello) { h.Disk.Revision, h.Disk.Coordinators.Version = 9, 3 }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			hello := api.Hello{Name: "test"}
-			hello.Node.Addr, hello.Disk = "n3:1", own
-			test.differs(&hello)
-			seed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(hello) }))
-			defer seed.Close()
-			g := &Greeter{Self: list[0], Cluster: "test", Seeds: []string{seed.Listener.Addr().String()}, Draining: func() bool { return false },
-				Map:        func() (record.Cluster, *placement.Map) { return record.Cluster{}, nil },
-				Supervisor: coordinator.New(coordinator.Config{Self: list[0], Disk: own, Save: func(membership.Disk) error { return errors.New("no space") }})}
-			// On a busy machine a seed can be silent for one round, so this asks as a coordinator does: again and again.
-			hides := true
-			for try := 0; try < 20 && hides; try++ {
-				hides = len(g.Canvass(t.Context())) > 0
-			}
-			if hides != test.hides {
-				t.Errorf("it may hide a move: got %v, want %v", hides, test.hides)
-			}
-		})
-	}
-}
 
 func TestACoordinatorThatAnswersIsCalledOnceASecond(t *testing.T) {
 	var calls atomic.Int32

@@ -7,15 +7,14 @@
 // # Rules
 //
 //  1. A greeting only asks. A node learns from the answers to its own, and from a greeting no more than one address to try.
-//  2. A node with an empty folder takes the first cluster that it meets with the name that it was started for.
-//     From then on it believes only nodes of that ID, or of one that "rowlock recover" has put in its place.
+//  2. A node with an empty folder takes the first cluster that it meets with the name, or the whole ID, that it was started for.
+//     From then on it believes only nodes of that ID, or of one that a forced recovery has put in its place.
 //  3. A node without a quorum calls every coordinator, and says how far it has got. One that is behind asks it for the rest (canvass.go).
 //     If that lasts, a node that is no coordinator leaves etcd alone, most of the time, until one of them says that it serves.
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
-//  5. Every node keeps calling its seeds, which may have come back empty, unless they grant its lease, or one that does calls them.
-//     A few owners at a time call those too, in case the grantors cannot reach them.
-//     A node that has just started does not yet know who has it as a seed, so a command that founds or recovers a cluster waits until it does (reach.go).
+//  5. Every node calls each of its seeds once a second, unless that grants its lease: it may have come back empty. A node that has
+//     just started does not yet know who has it as a seed, so a command that founds or recovers a cluster waits until it does (reach.go).
 package discovery
 
 import (
@@ -32,7 +31,6 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
-	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
@@ -49,23 +47,21 @@ var ErrOtherCluster = errors.New("belongs to another cluster")
 
 // A Greeter greets for one node, and answers greetings. Its fields do not change once it is in use.
 type Greeter struct {
-	Self       record.Node
-	Cluster    string     // the name of the only cluster that the node may belong to
-	Seeds      []string   // from --join
-	Started    clock.Time // when its port was opened
-	External   bool       // the cluster has an external etcd, and so no coordinators
-	Supervisor *coordinator.Supervisor
-	Peers      api.Client
-	Etcd       *store.Store // which is left alone while no coordinator serves; it may be nil
-	Draining   func() bool
-	Underway   func() (adopting string, reserved []api.Recovery) // as in api.Hello; it may be nil
-	Claimed    func() *api.Claim                                 // likewise
-	Backup     *record.Backup                                    // what "rowlock restore" has left, or nil
-	Map        func() (record.Cluster, *placement.Map)           // the node's last view of etcd; the map is nil if it has had none
+	Self         record.Node
+	Cluster      string     // the name of the only cluster that the node may belong to
+	Pinned       string     // and its whole ID, if the operator has given that
+	Seeds        []string   // from --join
+	Started      clock.Time // when its port was opened
+	ExternalEtcd []string   // from --etcd: the cluster then has no coordinators and no keepers
+	Supervisor   *coordinator.Supervisor
+	Peers        api.Client
+	Etcd         *store.Store // which is left alone while no coordinator serves; it may be nil
+	Draining     func() bool
+	Backup       *record.Backup                          // what "rowlock restore" has left, or nil
+	Map          func() (record.Cluster, *placement.Map) // the node's last view of etcd; the map is nil if it has had none
 
 	lastCaller atomic.Pointer[string]
-	noNews     atomic.Int64             // a clock.Time: see HearsCoordinator
-	itsSeeds   atomic.Pointer[[]string] // of the coordinator that had no news
+	noNews     atomic.Int64 // a clock.Time: see HearsCoordinator
 	informants informants
 	callers    callers
 }
@@ -76,22 +72,18 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	if from.Addr != "" && from.Name == g.Cluster {
 		g.lastCaller.Store(&from.Addr)
 	}
-	if g.Underway != nil {
-		h.Adopting, h.Reserved = g.Underway() // before the report, or a write could end between the two, and show in neither
+	if from.Name == g.Cluster && g.Supervisor.Disk().Cluster.ID == "" {
+		g.callers.add(from.Addr)
 	}
-	h.Name, h.Leaving, h.Report = g.Cluster, g.Draining(), g.Supervisor.Report()
-	h.Empty = !h.Disk.CaughtUp
+	if from.Knock {
+		return h, nil
+	}
+	h.Name, h.Pinned, h.Leaving, h.Report = g.Cluster, g.Pinned, g.Draining(), g.Supervisor.Report()
 	h.ListensMs = max(0, g.Started.Add(listenFor).Sub(clock.Now()).Milliseconds())
 	if h.Disk.Cluster.ID == "" {
 		h.Backup = g.Backup
-		if from.Name == g.Cluster {
-			g.callers.add(from.Addr)
-		}
 		if from.Founding {
-			h.Known = append(g.Known(), g.callers.list()...)
-			if g.Claimed != nil {
-				h.Claim = g.Claimed()
-			}
+			h.Known, h.Etcd = append(g.Known(), g.callers.list()...), g.ExternalEtcd
 		}
 	} else if cluster, m := g.Map(); m != nil {
 		if seen := m.Checkpoint(cluster); h.Disk.Lacks(seen) {
@@ -104,6 +96,9 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	}
 	return h, nil
 }
+
+// External reports whether the cluster has an external etcd.
+func (g *Greeter) External() bool { return len(g.ExternalEtcd) > 0 }
 
 // Known lists the nodes most likely to know where etcd is.
 func (g *Greeter) Known() []string {
@@ -159,17 +154,6 @@ func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting
 // Greet learns from the nodes at addrs, and returns the reports of the others that are of its own cluster.
 // The refusal says why one of the rest would have nothing to do with this node. Silence is none.
 func (g *Greeter) Greet(ctx context.Context, addrs []string) (hellos []api.Hello, refusal error) {
-	hellos, _, refusal = g.greet(ctx, addrs)
-	return hellos, refusal
-}
-
-// GreetWithFormer is Greet for a recovery. It also returns the reports of nodes that are still in a cluster which this node's has replaced.
-func (g *Greeter) GreetWithFormer(ctx context.Context, addrs []string) []api.Hello {
-	hellos, former, _ := g.greet(ctx, addrs)
-	return append(hellos, former...)
-}
-
-func (g *Greeter) greet(ctx context.Context, addrs []string) (hellos, former []api.Hello, refusal error) {
 	for a := range g.Ask(ctx, addrs) {
 		err := a.Err
 		if err == nil {
@@ -177,9 +161,6 @@ func (g *Greeter) greet(ctx context.Context, addrs []string) (hellos, former []a
 				continue
 			}
 			err = g.learn(a)
-			if err != nil && g.Supervisor.Disk().Cluster.Replaces(a.Disk.Cluster.ID) {
-				former = append(former, a.Hello)
-			}
 		}
 		switch answered, ok := errors.AsType[*api.Error](err); {
 		case err == nil:
@@ -190,16 +171,22 @@ func (g *Greeter) greet(ctx context.Context, addrs []string) (hellos, former []a
 			refusal = err
 		}
 	}
-	return hellos, former, refusal
+	return hellos, refusal
+}
+
+// MayJoin reports whether the node was started for that cluster. One that is pinned does save a forced recovery of its own,
+// so that its folder cannot help to start the old cluster. It then ends, and says why.
+func (g *Greeter) MayJoin(c record.Cluster) bool {
+	return c.Name() == g.Cluster && (g.Pinned == "" || g.Pinned == c.ID || c.Replaces(g.Pinned) && g.Supervisor.Disk().Cluster.ID != "")
 }
 
 // learn is rule 2.
 func (g *Greeter) learn(a Answer) error {
 	theirs := a.Disk.Cluster
-	if theirs.Name() != g.Cluster {
-		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, g.Cluster)
+	if !g.MayJoin(theirs) {
+		return fmt.Errorf("%s %w (%s, and this node is for %q)", a.Addr, ErrOtherCluster, theirs.ID, cmp.Or(g.Pinned, g.Cluster))
 	}
-	if external := len(a.Disk.Coordinators.Nodes) == 0; external != g.External {
+	if external := len(a.Disk.Coordinators.Nodes) == 0; external != g.External() {
 		return fmt.Errorf("%s %w (%s, and only one of the two nodes has --etcd)", a.Addr, ErrOtherCluster, theirs.ID)
 	}
 	err := g.Supervisor.Learn(a.Latest())
@@ -213,35 +200,6 @@ func (g *Greeter) learn(a Answer) error {
 	return nil
 }
 
-// CoordinatorReports returns those of the other coordinators that answer.
-func (g *Greeter) CoordinatorReports(ctx context.Context) (reports []membership.Report) {
-	hellos, _ := g.Greet(ctx, g.coordinators())
-	for _, h := range hellos {
-		reports = append(reports, h.Report)
-	}
-	return reports
-}
-
-// AwaitSaved returns nil once nothing up to the checkpoint can be lost with one bad disk.
-func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
-	if g.External {
-		return nil // that etcd has disks of its own
-	}
-	// The first pause is a fast disk's sync, and the longest a slow one's.
-	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
-		var states []membership.State
-		for a := range g.Ask(ctx, record.Addrs(c.Coordinators.Nodes)) {
-			states = append(states, a.State)
-			if membership.Saved(c, states) {
-				return nil
-			}
-		}
-		if clock.Sleep(ctx, pause) != nil {
-			return errors.New("a majority of the coordinators have not saved the change to their disks: it may be in force, but may not outlive them")
-		}
-	}
-}
-
 // WhyNoQuorum says for whom the cluster waits, and what an operator can do.
 func (g *Greeter) WhyNoQuorum(ctx context.Context) string {
 	hellos, refusal := g.Greet(ctx, g.Known())
@@ -251,10 +209,10 @@ func (g *Greeter) WhyNoQuorum(ctx context.Context) string {
 	}
 	switch {
 	case why != "": // a coordinator knows best
-	case g.External && disk.Cluster.ID == "":
+	case g.External() && disk.Cluster.ID == "":
 		why = fmt.Sprintf("the external etcd does not answer, or does not hold the cluster %q: if that exists, check --etcd, "+
 			"and only if it is new or has been restored, run \"rowlock init\"", g.Cluster)
-	case g.External:
+	case g.External():
 		why = fmt.Sprintf("leases last %v without an external etcd that answers, and holds this cluster, or %v while three nodes that grant them all run",
 			lease.Mandate, lease.Outage)
 	case disk.Cluster.ID == "":

@@ -33,10 +33,10 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	}()
 	m, memberList, err := in.readCluster(ctx, statusQuorumWithin)
 	if m == nil {
-		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators}
+		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators, Keepers: disk.Keepers}
 	}
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
-		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
+		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
 	s.LowestFence = lowestFence(m)
 	in.addStats(ctx, &s)
 	problems := judge(&s, m, memberList)
@@ -95,7 +95,7 @@ func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList
 	slices.SortFunc(memberList.Members, func(a, b record.Member) int { return cmp.Compare(a.Joined, b.Joined) })
 	for _, member := range memberList.Members {
 		s := add(member.Node)
-		s.Capacity, s.Draining = member.Capacity, member.Draining
+		s.Capacity, s.Scratch, s.Draining = member.Capacity, member.Scratch, member.Draining
 	}
 	for _, coordinator := range m.Coordinators.All() {
 		add(coordinator)
@@ -182,6 +182,25 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
 	note(len(cutOff) > 0, "cannot reach etcd: %s", strings.Join(cutOff, ", "))
 	note(len(notVoting) > 0, "coordinators that do not vote: %s", strings.Join(notVoting, ", "))
+	lost := lostKeepers(m.Keepers, s.Nodes)
+	note(len(lost) > 0, "too few keepers run to save a setting or an epoch: start %s, or if they have stopped for good, "+
+		"stop the coordinators and run \"rowlock recover\"", strings.Join(lost, ", "))
 	note(m.Coordinators.Moving(), "%s is taking the place of the coordinator %s", m.Coordinators.Move.To.Name, m.Coordinators.Move.From.Name)
 	return problems
+}
+
+// lostKeepers names the keepers that do not answer, if those that do are no majority.
+func lostKeepers(k record.Keepers, nodes []api.NodeStatus) []string {
+	for _, list := range k.Lists() {
+		var lost []string
+		for _, keeper := range list {
+			if !slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Addr == keeper.Addr && n.Stats != nil }) {
+				lost = append(lost, keeper.Name)
+			}
+		}
+		if 2*len(lost) >= len(list) {
+			return lost
+		}
+	}
+	return nil
 }

@@ -28,7 +28,7 @@ type Config struct {
 	Moves  *MoveStats
 	Log    *slog.Logger
 
-	// AwaitSaved returns nil once a majority of the coordinators have the checkpoint on disk.
+	// AwaitSaved returns nil once a majority of the keepers have the checkpoint on disk.
 	AwaitSaved func(context.Context, record.Checkpoint) error
 	// A node that is draining takes a shard only from one that is stopping. That one takes none, and cannot keep any.
 	Draining, Stopping func() bool
@@ -307,14 +307,14 @@ func (a *Agent) awaitLease(shard int, s record.Shard, inherited bool) (covered b
 // An epochLimit is the highest epoch that an incarnation may open: one that no later raft group can use again.
 type epochLimit struct {
 	highest atomic.Uint64
-	raising chan struct{} // a token while the coordinators are asked
+	raising chan struct{} // a token while the keepers are asked
 }
 
 func (l *epochLimit) allows(epoch uint64) bool {
 	return epoch <= max(l.highest.Load(), record.EpochMargin)
 }
 
-// raiseLimit returns nil once the limit is at least epoch, which is in the agent's map or next. It asks the coordinators once in half a margin.
+// raiseLimit returns nil once the limit is at least epoch, which is in the agent's map or next. It asks the keepers once in half a margin.
 func (a *Agent) raiseLimit(ctx context.Context, epoch uint64) error {
 	if a.limit.allows(epoch) {
 		return nil
@@ -323,7 +323,7 @@ func (a *Agent) raiseLimit(ctx context.Context, epoch uint64) error {
 	case a.limit.raising <- struct{}{}:
 		defer func() { <-a.limit.raising }()
 	case <-ctx.Done():
-		return fmt.Errorf("the coordinators have not saved enough for epoch %d: %w", epoch, ctx.Err())
+		return fmt.Errorf("the keepers have not saved enough for epoch %d: %w", epoch, ctx.Err())
 	}
 	if a.limit.allows(epoch) {
 		return nil

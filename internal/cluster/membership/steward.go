@@ -1,0 +1,130 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/cluster/record"
+)
+
+const (
+	// replaceAfter outlasts a restart, and most reboots.
+	replaceAfter = time.Minute
+	// changeWithin allows for disks that are very slow. A change that takes longer is taken back, since both lists hold up a full start.
+	changeWithin = 10 * time.Second
+)
+
+// A Steward chooses the keepers (rule 4). Several may be at work, since each change is conditional on the list before.
+// The zero Steward is ready. It lasts no longer than a raft group.
+type Steward struct {
+	last    record.Checkpoint        // as of the round before
+	since   time.Duration            // when it first saw that version of the list
+	lastFit map[string]time.Duration // by address, for the keepers
+}
+
+// Candidates lists the nodes that a steward asks: the keepers, and enough members to fill their list.
+func Candidates(c record.Checkpoint, members []record.Member) []record.Node {
+	var others []record.Node
+	for _, m := range members {
+		if !m.Scratch && !m.Leaving && !c.Keepers.Has(m.Addr) {
+			others = append(others, m.Node)
+		}
+	}
+	slices.SortFunc(others, record.CompareKeepers)
+	const spare = 2 // to replace some, or in case some cannot write
+	wanted := max(record.MaxKeepers-len(c.Keepers.Nodes), 0) + spare
+	return record.Union(c.Coordinators.Nodes, c.Keepers.All(), others[:min(len(others), wanted)])
+}
+
+// Next returns the keepers as they should be, with c's version if nothing is to change. The states are the answers of the Candidates.
+func (st *Steward) Next(c record.Checkpoint, members []record.Member, states []State, now time.Duration) record.Keepers {
+	k, fit := c.Keepers, st.observe(c, states, now)
+	stillGone := slices.DeleteFunc(slices.Clone(k.GivenUp), func(addr string) bool { return record.Among(fit, addr) })
+	hasChange := func(s State) bool { return s.keeps(record.Checkpoint{Cluster: c.Cluster, Keepers: k}) }
+	switch {
+	case len(stillGone) < len(k.GivenUp):
+		return k.GiveUp(stillGone) // the word was about a folder, and there is a new one
+	case k.Changing() && mayFinish(k, states, hasChange):
+		return k.Finish()
+	case k.Changing() && now-st.since > changeWithin:
+		return k.Revert()
+	case k.Changing():
+		return k
+	}
+	next := k.Begin(st.choose(c, members, fit, now))
+	same := len(next.Nodes) == len(k.Nodes) && len(without(next.Nodes, k.Nodes)) == 0
+	if same || len(next.Nodes) < len(c.Coordinators.Nodes) || !mayFinish(next, states, func(s State) bool { return record.Among(fit, s.Node.Addr) }) {
+		return k
+	}
+	return next
+}
+
+// mayFinish is the second half of rule 4, if those that satisfy has have saved the change.
+func mayFinish(k record.Keepers, states []State, has func(State) bool) bool {
+	lacksOneOfThree := func(list []record.Node) bool {
+		return len(list) == 3 && slices.ContainsFunc(except(list, states, has), func(n record.Node) bool { return !slices.Contains(k.GivenUp, n.Addr) })
+	}
+	return byMajorities(k, states, has) && !slices.ContainsFunc(k.Lists(), lacksOneOfThree)
+}
+
+// observe returns the nodes whose folders keep up. A keeper's must have all that the cluster had a round ago.
+func (st *Steward) observe(c record.Checkpoint, states []State, now time.Duration) (fit []record.Node) {
+	if st.lastFit == nil || c.Keepers.Version != st.last.Keepers.Version {
+		st.since = now
+	}
+	for _, s := range states {
+		behind := c.Keepers.Has(s.Node.Addr) && s.Disk.Revision < st.last.Revision
+		if s.Disk.Counts() && s.Disk.Cluster.Group == c.Cluster.Group && s.Heard == nil && !behind {
+			fit = append(fit, s.Node)
+		}
+	}
+	lastFit := map[string]time.Duration{}
+	for _, n := range c.Keepers.All() {
+		if at, known := st.lastFit[n.Addr]; known && !record.Among(fit, n.Addr) {
+			lastFit[n.Addr] = at
+		} else {
+			lastFit[n.Addr] = now
+		}
+	}
+	st.last, st.lastFit = c.Brief(), lastFit
+	return fit
+}
+
+// choose returns the coordinators, then the keepers that stay, then other nodes.
+func (st *Steward) choose(c record.Checkpoint, members []record.Member, fit []record.Node, now time.Duration) []record.Node {
+	k := c.Keepers
+	is := func(n record.Node, has func(record.Member) bool) bool {
+		return slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == n.Addr && has(m) })
+	}
+	pressed := slices.ContainsFunc(members, func(m record.Member) bool { return m.Leaving && Needed(c, members, m.Addr) })
+	return neverTwo(slices.DeleteFunc(record.Union(c.Coordinators.Nodes, k.Nodes, Candidates(c, members)), func(n record.Node) bool {
+		switch {
+		case c.Coordinators.Has(n.Addr) && k.Has(n.Addr):
+			return false
+		case !k.Has(n.Addr) || pressed:
+			return !record.Among(fit, n.Addr) || !is(n, mayKeep)
+		}
+		return slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || is(n, func(m record.Member) bool { return m.Scratch })
+	}))
+}
+
+// neverTwo leaves the first of two keepers, since the failure of either would stop both saves and starts.
+func neverTwo(keepers []record.Node) []record.Node {
+	if len(keepers) == 2 {
+		return keepers[:1]
+	}
+	return keepers
+}
+
+func mayKeep(m record.Member) bool { return !m.Scratch && !m.Leaving }
+
+// Needed reports whether the node at addr, if it is to stop, must first be replaced as a keeper: the rest are too few for a full start.
+// That is how a cluster shrinks. A coordinator is expected back.
+func Needed(c record.Checkpoint, members []record.Member, addr string) bool {
+	return !c.Coordinators.Has(addr) && slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
+		staying := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool {
+			return n.Addr == addr || !slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == n.Addr && !m.Leaving })
+		})
+		return record.Among(list, addr) && len(staying) < Quorum(len(list))
+	})
+}

@@ -1,0 +1,106 @@
+package membership
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock/internal/cluster/record"
+)
+
+// stewardsView has a letter for each node. Of the keepers, which come before the slash, k runs, - is silent, x is silent and given up,
+// l is leaving, and f cannot write. Of the others, n runs, s is scratch, and f cannot write. The first three are the coordinators.
+func stewardsView(nodes string) (c record.Checkpoint, members []record.Member, states []State) {
+	keepers, others, _ := strings.Cut(nodes, "/")
+	states = coordinators("ggg " + strings.Repeat("g", len(keepers+others)-3))
+	c = states[0].Disk.Checkpoint
+	c.Keepers.Nodes = c.Keepers.Nodes[:len(keepers)]
+	var answers []State
+	for i, kind := range keepers + others {
+		s := states[i]
+		switch s.Disk.Checkpoint = c; kind {
+		case 'x':
+			c.Keepers.GivenUp = append(c.Keepers.GivenUp, s.Node.Addr)
+		case 'f':
+			s.Heard = &c
+		}
+		if kind != '-' && kind != 'x' {
+			answers, members = append(answers, s), append(members, record.Member{Node: s.Node, Scratch: kind == 's', Leaving: kind == 'l'})
+		}
+	}
+	return c, members, answers
+}
+
+func TestWhomAStewardChooses(t *testing.T) {
+	for nodes, want := range map[string]struct{ atOnce, later int }{
+		"kkk/":                {3, 3},
+		"kkk/nn":              {5, 5},
+		"kkk/sf":              {3, 3},
+		"kkk/nnnnnnnnnnnnnnn": {15, 15},
+		"kkkk-/":              {5, 4},
+		"kkkkf/":              {5, 4},
+		"kkkkx/":              {4, 4},
+		"kk-kk/":              {5, 5}, // a coordinator stays
+		"kk-/n":               {3, 3}, // one of three has not heard
+		"kkkkl/":              {5, 5},
+		"kkk-l/":              {3, 3}, // without it a full start would wait
+	} {
+		var st Steward
+		c, members, states := stewardsView(nodes)
+		atOnce, later := st.Next(c, members, states, 0), st.Next(c, members, states, 2*replaceAfter)
+		if len(atOnce.Nodes) != want.atOnce || len(later.Nodes) != want.later {
+			t.Errorf("%s: it chooses %v at once, and %v later", nodes, record.Addrs(atOnce.Nodes), record.Addrs(later.Nodes))
+		}
+	}
+}
+
+func TestAClusterOfTwoNodesIsFoundedWithOneKeeper(t *testing.T) {
+	a, b := State{Node: record.Node{Addr: "a"}}, State{Node: record.Node{Addr: "b"}}
+	p, err := PlanInit(record.Backup{Shards: 1}.First("test", []record.Node{b.Node}), []State{a, b})
+	if got := record.Addrs(p.First.Keepers.Nodes); err != nil || len(got) != 1 || got[0] != "b" {
+		t.Errorf("its keepers are %v (%v)", got, err)
+	}
+}
+
+func TestAChangeOfKeepersTakesMajoritiesOfBothListsAndAllOfThree(t *testing.T) {
+	for _, test := range []struct {
+		old, next, saved, givenUp string
+		finishes                  bool
+	}{
+		{"abcde", "cdefg", "cde", "", true},
+		{"abcde", "cdefg", "efg", "", false},
+		{"abcde", "cdefg", "abc", "", false},
+		{"abc", "abde", "abde", "", false},
+		{"abc", "abde", "abd", "c", true},
+		{"abcde", "abc", "abde", "", false},
+	} {
+		states := coordinators("ggg gggg")
+		c := states[0].Disk.Checkpoint
+		list := func(names string) []record.Node {
+			return except(c.Keepers.Nodes, states, func(s State) bool { return !strings.Contains(names, s.Node.Name) })
+		}
+		c.Keepers = record.Keepers{Nodes: list(test.old), GivenUp: strings.Fields(test.givenUp)}.Begin(list(test.next))
+		states = only(states, func(s State) bool { return strings.Contains(test.saved, s.Node.Name) })
+		for i := range states {
+			states[i].Disk.Checkpoint = c
+		}
+		var st Steward
+		if got := st.Next(c, nil, states, 0); got.Changing() == test.finishes {
+			t.Errorf("%+v: got %+v", test, got)
+		} else if later := st.Next(c, nil, states, time.Hour); !test.finishes && len(later.Nodes)+len(later.Old) != len(test.old) {
+			t.Errorf("%+v: it is not taken back: %+v", test, later)
+		}
+	}
+}
+
+// The one that asks has not heard that the keepers have changed. The former keepers still follow the map.
+func TestAFolderCountsOnlyUnderItsOwnListOfKeepers(t *testing.T) {
+	states := coordinators("ggg")
+	c := states[0].Disk.Checkpoint
+	for i := range states {
+		states[i].Disk.Keepers.Version += 2
+	}
+	if Saved(c, states) {
+		t.Error("former keepers have saved a change")
+	}
+}

@@ -1,0 +1,103 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
+)
+
+// Survey learns from the other coordinators, and returns the reports of those that answer. It goes on to the keepers only
+// if a decision may need them, since one that is silent holds it up: when no coordinator serves, or this node is taking one's place.
+func (g *Greeter) Survey(ctx context.Context) (reports []membership.Report) {
+	asked := g.coordinators()
+	hellos, _ := g.Greet(ctx, asked)
+	self := g.Supervisor.Report()
+	mayPlan := !slices.ContainsFunc(hellos, api.Hello.Serves) && self.Phase != membership.Accepted && self.Phase != membership.Starting
+	if mayPlan || self.Known().Coordinators.Move.To.Addr == g.Self.Addr {
+		hellos = g.Consult(ctx, hellos, append(asked, g.Self.Addr))
+	}
+	for _, h := range hellos {
+		reports = append(reports, h.Report)
+	}
+	return reports
+}
+
+// Gather is Greet for a recovery. It returns the answers of all the nodes that are for a cluster of this name, whatever is in their folders.
+func (g *Greeter) Gather(ctx context.Context, addrs []string) (hellos []api.Hello) {
+	for a := range g.Ask(ctx, addrs) {
+		if a.Err != nil || a.Name != g.Cluster || slices.ContainsFunc(hellos, func(h api.Hello) bool { return h.Node.Addr == a.Node.Addr }) {
+			continue
+		}
+		if hellos = append(hellos, a.Hello); a.Disk.Cluster.ID != "" {
+			_ = g.learn(a) // the caller judges one of another cluster
+		}
+	}
+	return hellos
+}
+
+// Consult adds to the answers that the node has, until it has asked all whose word a plan needs. It learns from those that know better.
+// The answers that it adds are brief, and from nodes for a cluster of this name.
+func (g *Greeter) Consult(ctx context.Context, hellos []api.Hello, asked []string) []api.Hello {
+	for {
+		states := append(States(hellos), g.Supervisor.Report().State)
+		next := record.Addrs(membership.Consulted(g.Supervisor.Known().Checkpoint, states))
+		if next = slices.DeleteFunc(next, func(addr string) bool { return slices.Contains(asked, addr) }); len(next) == 0 {
+			return hellos
+		}
+		asked = append(slices.Clip(asked), next...)
+		said, _ := g.compare(ctx, next)
+		g.askInformants(ctx, membership.Disk.Lacks)
+		for _, h := range said {
+			if h.Name == g.Cluster {
+				hellos = append(hellos, h)
+			}
+		}
+	}
+}
+
+// States returns those of the answers.
+func States(hellos []api.Hello) (states []membership.State) {
+	for _, h := range hellos {
+		states = append(states, h.State)
+	}
+	return states
+}
+
+// Poll returns the brief states of the nodes that answer. It does not wait for the rest once enough reports true, unless that is nil.
+func (g *Greeter) Poll(ctx context.Context, nodes []record.Node, enough func([]membership.State) bool) (states []membership.State) {
+	for a := range g.ask(ctx, record.Addrs(nodes), api.Greeting{Has: new(record.Checkpoint)}) {
+		if a.Err == nil {
+			states = append(states, a.State)
+		}
+		if enough != nil && enough(states) {
+			break
+		}
+	}
+	return states
+}
+
+// AwaitSaved returns nil once nothing up to the checkpoint's revision and epoch can be lost with one bad disk. The node must have joined its group.
+func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
+	if g.External() {
+		return nil // that etcd has disks of its own
+	}
+	saved := func(states []membership.State) bool { return membership.Saved(c, states) }
+	// The first pause is a fast disk's sync, and the longest a slow one's.
+	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+		if cluster, m := g.Map(); m != nil && cluster.Group == c.Cluster.Group {
+			if c.Keepers = m.Keepers; saved(g.Poll(ctx, c.Keepers.All(), saved)) {
+				return nil
+			}
+		}
+		if clock.Sleep(ctx, pause) != nil {
+			return errors.New(`a majority of the keepers have not saved the change to their disks: it may be in force, but may not outlive a full stop. ` +
+				`"rowlock status" lists them: start or mend those, and repeat it`)
+		}
+	}
+}

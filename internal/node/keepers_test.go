@@ -1,0 +1,130 @@
+package node_test
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"rowlock/internal/cluster/record"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
+)
+
+// scratch is a local.Config.Args by which these nodes are never keepers.
+func scratch(nodes ...int) func(int) []string {
+	return func(i int) []string { return []string{"--scratch=" + strconv.FormatBool(slices.Contains(nodes, i))} }
+}
+
+func (c cluster) awaitKeepers(via int, want string) {
+	c.Helper()
+	c.eventually("the keepers are "+want, func() bool {
+		s, _ := c.admin.Status(c.Context(), c.addr(via))
+		var names []string
+		for _, n := range s.Keepers.Nodes {
+			names = append(names, n.Name)
+		}
+		slices.SortFunc(names, record.CompareNames)
+		return !s.Keepers.Changing() && strings.Join(names, " ") == want
+	})
+}
+
+// As on Kubernetes, where the owners come back with empty folders.
+func TestAFullStartDoesNotWaitForScratchNodes(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 3, Args: scratch(3, 4, 5)})
+	c.awaitKeepers(0, "n0 n1 n2")
+	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(0)+" n0 "+c.addr(3), "without --scratch")
+	wantKept := c.makeHistory(3)
+	c.kill(everyNode(6)...)
+	c.empty(3, 4, 5)
+	c.start(0, 1, 2, 3)
+	wantKept()
+}
+
+// The keepers that are no coordinators are all that is left of the setting.
+func TestTheKeepersStartAClusterWhoseCoordinatorsHaveLostTheirFolders(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 8, Coordinators: 3, Shards: 3})
+	id, wantKept := c.status().Cluster, c.makeHistory(3)
+	c.kill(everyNode(8)...)
+	c.empty(0, 1, 2)
+	c.start(everyNode(8)...)
+	if wantKept(); c.status().Cluster != id {
+		t.Errorf("the cluster %s became %s", id, c.status().Cluster)
+	}
+}
+
+func TestNoSettingIsConfirmedWithoutAMajorityOfTheKeepers(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.kill(1, 2)
+	localtest.WantMistake(t, "table --addr "+c.addr(0)+" 7 --budget 70", "a majority of the keepers have not saved")
+	if s, err := c.admin.Status(t.Context(), c.addr(0)); err != nil || s.Ready || !strings.Contains(s.Problem, "too few keepers run") {
+		t.Errorf("the status is %+v (%v)", s, err)
+	}
+	c.start(1)
+	c.status()
+	c.setBudget("7", 70)
+}
+
+func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 7, Coordinators: 3, Shards: 3})
+	wantKept := c.makeHistory(3)
+	for i := 3; i < 7; i++ {
+		c.term(i)
+	}
+	c.kill(0, 1, 2)
+	c.start(0, 1, 2)
+	wantKept()
+}
+
+// n0 has missed its replacement. Its folder and one old one would be two of the three keepers.
+func TestOneOfThreeKeepersIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	c.kill(0)
+	p := c.newProcess().run("--cluster", c.ClusterName(), "--name", "n3", "--join", c.addr(1))
+	giveUp := "give-up --addr " + c.addr(1) + " "
+	localtest.WantMistake(t, giveUp+"n0", "move-coordinator")
+	c.eventually("n3 has joined", func() bool { return c.admin.Ready(t.Context(), p.addr) == nil })
+	out, err := exec.Command(localtest.Binary(t), "move-coordinator", "--addr", c.addr(1), "n0", p.addr).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), `run "rowlock give-up n0"`) {
+		t.Errorf("the move said %s (%v)", out, err)
+	}
+	c.awaitKeepers(1, "n0 n1 n2")
+	localtest.WantMistake(t, giveUp+"n9", "is not a keeper")
+	c.command(strings.Fields(giveUp + "n0")...)
+	c.awaitKeepers(1, "n1 n2 n3")
+
+	p.kill()
+	c.kill(1, 2)
+	c.start(1, 2)
+	p.run("--cluster", c.ClusterName(), "--name", "n3", "--join", c.addr(1)).awaitReady(3)
+}
+
+func TestANodeThatIsGivenAWholeIDBelongsToNoOther(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 1})
+	id, p := c.status().Cluster, c.newProcess()
+	p.run("--cluster", c.ClusterName()+"/AAAAAAAAAAAA", "--join", c.addr(0)).awaitComplaint("belongs to another cluster")
+	p.kill()
+	c.awaitAnswers(p.run("--cluster", id).addr)
+	localtest.WantMistake(t, "init "+p.addr, "was started for the cluster "+id)
+	p.kill()
+	p.run("--cluster", id, "--scratch", "--join", c.addr(0)+","+c.addr(1)).awaitReady(3)
+
+	c.lose(0)
+	next := c.recoverVia(1, onto(c.addr(1), "n0"))
+	c.eventually("the node has ended, and says why", func() bool {
+		log, _ := os.ReadFile(p.log)
+		return strings.Contains(string(log), "start it with the new one as --cluster")
+	})
+	p.kill()
+	p.run("--cluster", next.Cluster).awaitReady(2)
+}
