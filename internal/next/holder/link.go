@@ -28,7 +28,7 @@ type Link struct {
 	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
 	echo      clock.Time    // when the latest left that the node has read
 	advanced  clock.Time    // when that last changed
-	stirred   clock.Time    // when the first reply came that was too late to end the present silence, or 0
+	stirred   clock.Time    // when the first of the present run of late replies came, or 0
 	roundTrip time.Duration // the shortest since it was last measured: see echoed
 }
 
@@ -75,10 +75,15 @@ func (l *Link) echoed(echo, now clock.Time) {
 	if l.stirred != 0 && echo >= l.stirred || took < l.roundTrip {
 		l.roundTrip = took
 	}
-	if old := l.silent(now) && took > silentAfter+l.distance(); old {
+	lateBy := func(patience time.Duration) bool { return l.owes(patience, now) && took > patience+l.distance() }
+	alive := !lateBy(silentAfter) && (echo > l.echo || echo >= l.owedSince)
+	if lateBy(wire.LongAfter) { // so its shards have been taken to be away
 		l.stirred = cmp.Or(l.stirred, now)
-	} else if echo > l.echo || echo >= l.owedSince {
-		l.owedSince, l.stirred = 0, 0
+	} else if alive {
+		l.stirred = 0
+	}
+	if alive {
+		l.owedSince = 0
 	}
 	if echo > l.echo {
 		l.echo, l.advanced = echo, now

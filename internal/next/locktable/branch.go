@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/deadlock"
 	"rowlock/internal/next/held"
+	"rowlock/internal/next/wire"
 )
 
 // A Branch is one transaction's state in one shard. Branches and waits are used again once they have ended.
@@ -132,6 +133,7 @@ func (s *Shard) noteLoss(h *holding) {
 func (s *Shard) Doom(b *Branch, now clock.Time) {
 	b.doomed = true
 	s.Withdraw(b, nil, 0, math.MaxUint64, now, nil)
+	s.SetProgress(b, wire.Progress_RUNNING, 0, now) // its owner heeds no more of that, and a deep wait would keep gates shut
 	s.config.Observer.Lost(b)
 }
 
