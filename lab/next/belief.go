@@ -140,7 +140,7 @@ func (r *run) checkBeliefs() {
 
 // checkWeight is for when t begins a call. A range cannot say how many keys it stands for, and a call that is out may have been granted some.
 func (r *run) checkWeight(t *txn) {
-	var keys, ranges [maxTables]keySet
+	var keys, ranges, named [maxTables]keySet
 	for _, g := range t.granted {
 		if !g.isRange {
 			keys[g.table] |= g.all
@@ -148,8 +148,9 @@ func (r *run) checkWeight(t *txn) {
 	}
 	least, most, believed := 0, 0, 0
 	for _, q := range t.made {
-		if t.hadRange && (q.void != "" || q.unlocked != 0 || q.Err != nil || t.leftInBackground) {
-			ranges[q.table] |= q.keys // a key counts in its strongest mode, and a range that has absorbed a weaker one does not get it back
+		if t.hadRange { // a key counts once, and a range that has absorbed it does not get that back from a call that is undone
+			ranges[q.table] |= q.keys & named[q.table]
+			named[q.table] |= q.keys
 		}
 		if q.isRange() {
 			ranges[q.table] |= q.keys

@@ -155,6 +155,9 @@ func (r *run) judgePicks(q *request) (picked keySet) {
 func (r *run) judgeFailure(c *call, was callState) {
 	t := c.txn
 	t.leftInBackground = t.leftInBackground || was == abandoned || !c.locks()
+	if errors.Is(c.Err, holder.ErrYield) {
+		r.judgeYield(c)
+	}
 	if t.cause != nil {
 		return
 	}
@@ -167,7 +170,7 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && c.op != lockAvailable {
 		r.fail(WonRace, "%s: %v", c, c.Err)
 	}
-	if errors.Is(c.Err, holder.ErrLimit) && t.coarse != c.coarse && r.Memory == ampleMemory && c.wasAlone() && r.calm(t.client, t.began) {
+	if errors.Is(c.Err, holder.ErrLimit) && t.coarse != c.coarse && r.Memory == ampleMemory && c.op != lockAvailable && c.wasAlone() && r.calm(t.client, t.began) {
 		r.fail(Whole, "%s is over the limit, and leaves a range", c)
 	}
 	c.void = Whole
@@ -184,7 +187,6 @@ func (r *run) mayFail(c *call, was callState) bool {
 	case err == holder.ErrWithdrawn:
 		return was != out
 	case errors.Is(err, holder.ErrYield):
-		r.judgeYield(c)
 		return true
 	case errors.Is(err, holder.ErrUnavailable):
 		r.counts.Unavailable++

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/next/held"
 	"rowlock/internal/next/holder"
 	"rowlock/internal/next/wire"
 	"rowlock/lab/next/world"
@@ -91,6 +92,10 @@ func (r *run) heldUp(c *call, waiter *txn, table int) bool {
 func (r *run) checkObstacle(c *call, y *yield) {
 	t, o, v := c.txn, r.txn(y.Stuck.Holder.Seq), &r.views[y.Shard]
 	table, keys := y.keys()
+	// If the long holder has only just left, the error names a call that was waiting for it.
+	toLong := func(e *edge) bool {
+		return e.shard == y.Shard && e.table == table && e.stoodSince(c.began-longAfter) && r.mayBeLong(e.holder)
+	}
 	switch {
 	case y.Stuck.Waiter.Seq != t.Seq || !c.names(table):
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
@@ -101,8 +106,7 @@ func (r *run) checkObstacle(c *call, y *yield) {
 		}
 	case !c.canWait():
 		r.fail(RightYield, "%s waits for no transaction, and yields to one: %v", c, y)
-	case !r.mayBeLong(o) || keys.all&(c.claimIn(table).all|t.mayCover(table).all) == 0 ||
-		!slices.ContainsFunc(o.blocked, func(e *edge) bool { return e.shard == y.Shard && e.table == table }):
+	case keys.all&(c.claimIn(table).all|t.mayCover(table).all) == 0 || !slices.ContainsFunc(o.blocked, toLong) && !slices.ContainsFunc(o.waited, toLong):
 		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
 	}
 }
@@ -162,7 +166,9 @@ func (r *run) isThere(y *yield) bool {
 
 // dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.
 func (r *run) dueYield(t *txn) *call {
-	holdsUp := func(e *edge) bool { return e.end == stands && (e.part == nil || e.part.succeeded()) && r.queues(e) }
+	holdsUp := func(e *edge) bool {
+		return e.end == stands && (e.part == nil || e.part.succeeded()) && r.queues(e) && !r.isSealed(e)
+	}
 	if t.Priority > 0 || t.mayHaveYielded >= mostYields || t.condemned || !slices.ContainsFunc(t.blocked, holdsUp) {
 		return nil
 	}
@@ -172,6 +178,15 @@ func (r *run) dueYield(t *txn) *call {
 		}
 	}
 	return nil
+}
+
+// isSealed reports whether the wait of e lies in a third transaction's coarsened range, so that e holds it up no further.
+func (r *run) isSealed(e *edge) bool {
+	v := &r.views[e.shard]
+	need := v.waitOf(e.ask).need
+	return slices.ContainsFunc(v.records, func(l record) bool {
+		return l.form == held.Coarsened && l.table == e.table && l.txn != e.holder && l.txn != e.txn && l.conflicts(need)
+	})
 }
 
 // judgeIdler follows when the idle limit has ended t. Those who have yielded to it wait without an edge.
