@@ -156,7 +156,7 @@ const (
 	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
 	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
 
-	mostSpares = 16
+	mostSpares = 4 // a hand-over needs two, and they are not charged
 )
 
 // charge makes sure that w has paid for itself and so many bytes more. It gets nothing back until it ends,
@@ -212,7 +212,7 @@ func (s *Shard) recycle(w *Wait) {
 		w.need, w.clipped, w.entries, w.queued = w.need[:0], w.clipped[:0], w.entries[:0], queued{}
 	}
 	w.ask.Claims, w.claim[0].Keys, w.place, w.serial = nil, nil, arriving, 0
-	if len(s.spares) < mostSpares && cap(w.entries) <= fewKeys && cap(w.need) <= keyspace.NumModes {
+	if len(s.spares) < mostSpares && cap(w.entries) <= fewKeys/2 && cap(w.need) <= keyspace.NumModes {
 		s.spares = append(s.spares, w)
 	}
 }
