@@ -82,7 +82,7 @@ func (s *Store) Grant(h *Holding, a *Ask, p *Plan, now clock.Time) {
 	}
 	for i := range p.adds {
 		c := &p.adds[i]
-		add := Change{op: opAdd, form: c.Form, mode: c.Mode, first: a.Call}
+		add := Change{op: opAdd, form: c.Form, mode: c.Mode, first: p.call}
 		if c.Form == Explicit {
 			add.savepoint, add.keys = a.Savepoint, endsOf(c.Range)
 			s.make(h, add, now)
@@ -91,6 +91,9 @@ func (s *Store) Grant(h *Holding, a *Ask, p *Plan, now clock.Time) {
 			add.keys = s.recordful(keys)
 			s.make(h, add, now)
 		}
+	}
+	if p.Absorbs {
+		s.make(h, Change{op: opAbsorb, first: p.call, last: p.call}, now)
 	}
 	if h.Coarsened() && weight != h.tally.weight() {
 		s.make(h, Change{op: opWeigh, weight: max(h.tally.folded+weight-h.tally.weight(), 1)}, now)

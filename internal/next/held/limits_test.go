@@ -66,6 +66,22 @@ func TestRangeRelievesAHoldingAtItsLimit(t *testing.T) {
 	must(t, b.Holding(testTable).Entries() == 3 && b.Weight() == 103, "it has %+v", b.Holding(testTable).Summary())
 }
 
+func TestRangeRelievesACoarsenedHoldingAtItsLimitWithinItsBound(t *testing.T) {
+	r := newRig(plenty, Limits{Budget: 100})
+	b := r.Begin()
+	expect(t, r.lock(b, exclusive, keysFrom(5000, 101, 1)...), Fits)
+	expect(t, r.lock(b, shared, keysFrom(0, 100, 1)...), Fits)
+	expect(t, r.lock(b, shared, key(100)), OverLimit)
+	expect(t, r.lockRange(b, shared, 99, 300), OverLimit)
+	expect(t, r.lockRange(b, shared, 0, 1000), Fits)
+	h := b.Holding(testTable)
+	must(t, h.Entries() == 4 && b.Weight() == 203, "it has %+v", h.Summary())
+	r.Undo(h, r.calls, r.calls, nil)
+	must(t, h.Holds(key(0)), "the failure of its call has taken the keys of an earlier one")
+	r.Undo(h, 2, r.calls, nil)
+	must(t, h.Entries() == 2, "a rollback has left %+v", h.Summary())
+}
+
 func TestBranchUsesOnlySoManyTables(t *testing.T) {
 	r := newRig(plenty, usualLimits)
 	b := r.Begin()

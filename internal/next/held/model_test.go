@@ -244,6 +244,10 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 		must(m.t, fits == (p.Status == Fits), "the plan is %v for %v", p.Status, after.items)
 	} else if p.Status != Fits {
 		must(m.t, !fits || m.limits.KeepGaps || c.waited, "a folded call is refused, and would leave %v", after.items)
+	} else if p.Absorbs {
+		var ok bool
+		after, ok = n.inPlaceOfKeys(&c.ask, c.asked[0])
+		must(m.t, ok && after.fits(table, m.limits), "%v does not fit", after.items)
 	} else {
 		must(m.t, folded || p.Coarsens == (len(cover) > 0), "a plan coarsens into %v, and not like %v", p.cover, cover)
 		after = exact.withCover(p.cover)

@@ -46,9 +46,11 @@ type Plan struct {
 	// Of a coarsened range that only widens, it has the flanks. It is set with OverMemory too.
 	Need     []Claim
 	Coarsens bool
-	Entries  int // after the grant
-	Retained int // likewise: see Holding.Retained
+	Absorbs  bool // the grant takes the place of records at once: see fitsInPlaceOfKeys
+	Entries  int  // after the grant
+	Retained int  // likewise: see Holding.Retained
 
+	call   uint64  // that its records name
 	adds   []Claim // to be recorded
 	folded []Claim // of the ask, and not absorbed so far
 	cover  cover
@@ -60,7 +62,7 @@ type Plan struct {
 // Plan works out what a would need now. It changes nothing, and uses the space of p again. It checks a.
 func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
 	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained = Fits, 0, false, nil, h.Entries(), h.Retained()
-	p.Need, p.keys, p.tally = emptied(p.Need), emptied(p.keys), h.tally
+	p.Need, p.keys, p.tally, p.call, p.Absorbs = emptied(p.Need), emptied(p.keys), h.tally, a.Call, false
 	if !a.valid(h.Table.ID) {
 		p.Status = Invalid
 		return
@@ -122,7 +124,7 @@ func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
 	fits := p.fits(table, limits) || s.fitsOnceAbsorbed(h, a, p, limits)
 	if !fits && !table.IsSharded() {
 		s.coarsen(h, a, p, limits)
-		fits = p.fits(table, limits)
+		fits = p.fits(table, limits) || s.fitsInPlaceOfKeys(h, a, p, limits)
 	}
 	// Past a limit that has been lowered, what adds no entry is granted. But it must not keep a lent range from absorbing its keys.
 	switch {
@@ -154,6 +156,28 @@ func (s *Store) fitsOnceAbsorbed(h *Holding, a *Ask, p *Plan, limits Limits) boo
 	after := s.tallyAfter(h, &c, c.losses(h))
 	after.addRanges(add.Mode, Explicit, 1)
 	return after.fits(h.Table.ID, limits)
+}
+
+// fitsInPlaceOfKeys is the last resort of an explicit range, where a coarsened one has the two endpoints. It absorbs its keys at once.
+// Earlier calls rely on it from then on, so it is recorded as of one of those, and stays if its own call fails.
+func (s *Store) fitsInPlaceOfKeys(h *Holding, a *Ask, p *Plan, limits Limits) bool {
+	if len(a.Claims) != 1 || a.Claims[0].Form != Explicit || !h.Coarsened() {
+		return false
+	}
+	r, call := &a.Claims[0], uint64(0)
+	c := absorbingCut(r.Mode, r.Range, a.Savepoint)
+	losses := c.losses(h)
+	for _, l := range losses {
+		if l.record.call < a.floor() {
+			call = max(call, l.record.call)
+		}
+	}
+	after := s.tallyAfter(h, &c, losses)
+	if after.addRanges(r.Mode, Explicit, 1); call == 0 || !after.fits(h.Table.ID, limits) {
+		return false
+	}
+	p.adds, p.cover, p.tally, p.call, p.Absorbs = append(emptied(p.adds), *r), nil, after, call, true
+	return true
 }
 
 // hasOpenRange reports whether h has an explicit range that has yet to absorb anything.

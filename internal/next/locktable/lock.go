@@ -144,12 +144,17 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		s.noteArrival(w)
 	}
 	if s.store.Prepare(h.held, &w.ask) {
-		s.wakeAll(&h.parked)
-		s.wakeAll(&h.awaiting)
-		s.noteLoss(h)
+		s.noteAbsorbed(h)
 	}
 	res.Holding, res.Entries = h.held, h.held.Retained()
 	return w
+}
+
+// noteAbsorbed must follow when records of h have been replaced.
+func (s *Shard) noteAbsorbed(h *holding) {
+	s.wakeAll(&h.parked)
+	s.wakeAll(&h.awaiting)
+	s.noteLoss(h)
 }
 
 // laterFrame returns the wait that r continues, as an arrival again, or nil.
@@ -340,7 +345,9 @@ func (s *Shard) grant(w *Wait, res *Result) {
 	if h.table.waiting > 0 {
 		s.noteGain(h, p.Need)
 	}
-	s.reviewWaits(h, restlessWaits)
+	if s.reviewWaits(h, restlessWaits); p.Absorbs {
+		s.noteAbsorbed(h)
+	}
 }
 
 // noteGain tells those whom need, which h has just been granted, may have come to block.
