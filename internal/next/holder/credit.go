@@ -1,18 +1,21 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/next/wire"
 )
 
-// A window is the flow control of a session. Branches with keys to send stand in two lines, and each turn sends one frame.
+// A window is the flow control of a session. Branches with keys to send stand in three lines, and each turn sends one frame.
 // A transaction that has begun goes before newcomers, since it holds what others want. But whoever has had a turn and wants another
 // joins the second line, or one huge call would shut everybody else out.
+// Shadows go last, and the latest first. A jam of wide calls casts them by the hundred thousand, and a cycle must not wait for all those.
 type window struct {
 	credit, spent uint64
 	begun, rest   list[*branch]
+	shadows       list[*branch]
 	excused       clock.Time // when the client or the node last stood still: no wait before that is put down to overload
 }
 
@@ -22,13 +25,18 @@ const creditPatience = wire.CycleBound / 2
 
 // offer has the first unsent request of br leave when its turn comes.
 func (h *Holder) offer(br *branch) {
-	if br.route.state != open || br.unsent.len == 0 || br.inLine.in != nil {
+	if br.route.state != open || br.unsent.len == 0 {
 		return
 	}
 	l := br.route.link
-	if br.txn.weight > 0 {
+	switch {
+	case br.inLine.in != nil && br.inLine.in != &l.shadows:
+		return
+	case br.unsent.len == 1 && br.unsent.oldest().manner == wire.Manner_SHADOW:
+		h.queueUp(br, &l.shadows)
+	case br.txn.weight > 0:
 		h.queueUp(br, &l.begun)
-	} else {
+	default:
 		h.queueUp(br, &l.rest)
 	}
 	h.spendCredit(l)
@@ -41,10 +49,7 @@ func (h *Holder) queueUp(br *branch, line *list[*branch]) {
 
 func (h *Holder) spendCredit(l *Link) {
 	for l.spent < l.credit {
-		br := l.begun.oldest()
-		if br == nil {
-			br = l.rest.oldest()
-		}
+		br := cmp.Or(l.begun.oldest(), l.rest.oldest(), l.shadows.newest())
 		if br == nil {
 			return
 		}
@@ -78,5 +83,5 @@ func (h *Holder) shed(l *Link) {
 
 // mayBeRefused spares a large transaction, which may be the overload by itself. It would lose all its work at every attempt.
 func (q *request) mayBeRefused() bool {
-	return q.op == wire.Op_LOCK && q.frame == 0 && len(q.call.Picked) == 0 && !q.branch.txn.isLarge()
+	return q.op == wire.Op_LOCK && q.manner != wire.Manner_SHADOW && q.frame == 0 && len(q.call.Picked) == 0 && !q.branch.txn.isLarge()
 }

@@ -53,6 +53,14 @@ func (l *list[T]) oldest() (member T) {
 	return member
 }
 
+// newest returns the zero value if l is empty.
+func (l *list[T]) newest() (member T) {
+	if l.last != nil {
+		member = l.last.member
+	}
+	return member
+}
+
 // all lets the member in hand leave, but no other. A loop that may do more goes through a snapshot.
 func (l *list[T]) all(yield func(T) bool) {
 	for p := l.first; p != nil; {
