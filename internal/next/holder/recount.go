@@ -10,13 +10,14 @@ import (
 // A call whose guess has been refused gives back its parts, and PEEKs for its own keys together with those of all the calls that
 // have been admitted. The answers add up to what the transaction would retain if all were granted. If that fits, it tries once more.
 //
-// The calls of one table take turns, since one that will be refused must take no room from another.
+// The calls of one table take turns, since one that will be refused must take no room from another. A round trip for each would
+// hide a cycle for seconds, so those that wait for their turn share the count. If they do not all fit, half as many share the next.
 
 // A recount is the part of a tally that serves that.
 type recount struct {
-	limit   int   // as the latest refusal gave it
 	counter *Call // whose turn it is, or nil
-	own     int   // how many parts it has beside those of its PEEKs
+	sharers int
+	own     int // how many parts it has beside those of its PEEKs
 	total   int
 	added   int // how much of that is not held yet
 }
@@ -26,7 +27,7 @@ const mostMerged = 8 << 20
 
 // miscount reports whether a refusal may be only that of a guess, and if so notes it.
 func (c *Call) miscount(a *ask, reply *wire.Reply) bool {
-	if a.tally == nil || a.exact || reply.Status != wire.Status_OVER_LIMIT || reply.Text != "" {
+	if a.tally == nil || a.basis == exact || reply.Status != wire.Status_OVER_LIMIT || reply.Text != "" {
 		return false
 	}
 	a.tally.limit, c.miscounted = int(reply.Entries), a
@@ -51,11 +52,30 @@ func (h *Holder) recount(c *Call) (fits bool) {
 	case y.withdrawing > 0 && !slices.ContainsFunc(c.txn.branches, h.withdrawsInVain):
 		h.watch(c.txn) // those keys would count twice
 	case y.counter == nil:
-		y.recount = recount{limit: y.limit, counter: c, own: len(c.parts), total: y.entries + y.beside()}
+		y.recount = recount{counter: c, own: len(c.parts), total: y.entries + y.beside()}
+		c.shareRecount(y)
 		h.peek(c, a)
 		return !c.busy() && h.endRecount(c) // a LockTable may have nothing to ask
 	}
 	return false
+}
+
+// awaitsRecount reports whether c has nothing left to do but wait for a recount of y.
+func (c *Call) awaitsRecount(y *tally) bool {
+	return c.miscounted != nil && c.miscounted.tally == y && !c.busy()
+}
+
+// shareRecount chooses the calls that are counted with c.
+func (c *Call) shareRecount(y *tally) {
+	for o := range c.txn.locking.all {
+		if !o.awaitsRecount(y) {
+			continue
+		}
+		if o.miscounted.basis = guessed; o != c && y.sharers < y.mostSharers {
+			o.miscounted.basis = sharing
+			y.sharers++
+		}
+	}
 }
 
 // withdrawsInVain reports whether br is giving back keys of a sharded table to a shard that is away.
@@ -96,11 +116,11 @@ func (c *Call) framesOf(a *ask) (frames []frame) {
 	return frames
 }
 
-// admittedFrames returns the keys of the open calls that the limit lets through.
+// admittedFrames returns the keys of the open calls that the limit lets through, or that share the recount.
 func (t *Txn) admittedFrames(y *tally) (frames []frame) {
 	for c := range t.locking.all {
 		for i := range c.asks {
-			if a := &c.asks[i]; a.tally == y && a != c.miscounted && a.keys > 0 && a.total <= y.limit {
+			if a := &c.asks[i]; a.tally == y && a.keys > 0 && (a.basis == sharing || a != c.miscounted && a.total <= y.limit) {
 				frames = append(frames, c.framesOf(a)...)
 			}
 		}
@@ -142,15 +162,34 @@ func (h *Holder) endRecount(c *Call) (fits bool) {
 	a, y := c.miscounted, c.miscounted.tally
 	c.count[idle] = int32(y.own)
 	c.parts = slices.Delete(c.parts, y.own, len(c.parts))
-	if a.exact, a.total = true, y.total; y.added <= 0 && a.shape != wire.Shape_RANGE {
-		a.total = 0 // to ask again for what is held changes nothing, even if the limit has been lowered
-	}
-	if a.total > y.limit {
+	switch {
+	case y.total > y.limit && y.sharers > 0:
+		y.counter, y.mostSharers = nil, y.sharers/2
+		return h.recount(c)
+	case y.totalFor(a) > y.limit:
 		h.fail(c, overLimit(a.table, y.limit))
 		return false
 	}
+	a.basis, a.total, y.mostSharers = exact, y.totalFor(a), min(2*y.mostSharers+1, wire.MaxWaiting)
+	var sharers []*Call
+	for o := range c.txn.locking.all {
+		if b := o.miscounted; o.awaitsRecount(y) && b.basis == sharing {
+			b.basis, b.total, o.miscounted, sharers = exact, y.totalFor(b), nil, append(sharers, o)
+		}
+	}
 	h.leaveRecount(c)
+	for _, o := range sharers {
+		h.step(o)
+	}
 	return true
+}
+
+// totalFor returns what a recount that has ended lets a say.
+func (y *tally) totalFor(a *ask) int {
+	if y.added <= 0 && a.shape != wire.Shape_RANGE {
+		return 0 // to ask again for what is held changes nothing, even if the limit has been lowered
+	}
+	return y.total
 }
 
 // leaveRecount passes the turn on, if c has it.
@@ -161,7 +200,7 @@ func (h *Holder) leaveRecount(c *Call) {
 	}
 	a.tally.counter = nil
 	for next := range c.txn.locking.all {
-		if next.miscounted != nil && next.miscounted.tally == a.tally && !next.busy() {
+		if next.awaitsRecount(a.tally) {
 			h.step(next)
 			return
 		}

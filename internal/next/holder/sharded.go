@@ -21,6 +21,8 @@ type tally struct {
 	reserved    int // the keys of parts that may yet be granted
 	withdrawing int // and of those that may be before their UNDO arrives
 	locks       []tableLock
+	limit       int // as the latest refusal gave it
+	mostSharers int // in the next recount
 	recount
 }
 
@@ -60,10 +62,19 @@ func (br *branch) retain(y *tally, entries int) {
 // A sum is what an ask knows of its tally.
 type sum struct {
 	tally *tally
-	keys  int  // the ask's own
-	total int  // what its owners check against the limit; 0 if it adds nothing
-	exact bool // that is no guess
+	keys  int // the ask's own
+	total int // what its owners check against the limit; 0 if it adds nothing
+	basis basis
 }
+
+// A basis is what a total rests on.
+type basis uint8
+
+const (
+	guessed basis = iota
+	sharing       // its guess has been refused, and it is in another call's recount
+	exact
+)
 
 // reserve adds the keys of p to its tally, or with a sign of -1 takes them off. Once it is held, its owner has counted them.
 func (p *part) reserve(sign int) {
@@ -109,7 +120,7 @@ func (t *Txn) tallyOf(table keyspace.Table) *tally {
 		t.tallies = map[keyspace.Table]*tally{}
 	}
 	if t.tallies[table] == nil {
-		t.tallies[table] = new(tally)
+		t.tallies[table] = &tally{mostSharers: wire.MaxWaiting}
 	}
 	return t.tallies[table]
 }
