@@ -20,9 +20,10 @@ type branch struct {
 	// As it was last told.
 	told progress
 
-	out, unsent list[*request] // each oldest first
-	inLine      place[*branch] // for credit
-	inLineSince clock.Time
+	out, unsent  list[*request] // each oldest first
+	inLine       place[*branch] // for credit
+	inLineSince  clock.Time
+	failedRanges int // the UNDOs among those that take a range back, which answers can show until then
 }
 
 // The states of a branch. A fresh one is simply forgotten, and any other at the answer to its RELEASE.

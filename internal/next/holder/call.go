@@ -29,7 +29,7 @@ type Call struct {
 	state    callState
 	since    clock.Time     // when it began, or failed
 	place    place[*Call]   // in Txn.locking or Txn.others, and then perhaps in Holder.failed
-	requests list[*request] // all but LOCKs
+	requests list[*request] // all but the LOCKs of its parts
 	absent   *request       // see absentAt
 	locking
 	picking
@@ -182,6 +182,7 @@ func (h *Holder) fail(c *Call, err error) {
 		return
 	}
 	h.stopAwaiting(c)
+	h.dropReports(c)
 	h.giveBackRounds(c)
 	for i := range c.parts {
 		h.giveBack(c, &c.parts[i])

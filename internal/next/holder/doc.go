@@ -15,7 +15,7 @@
 //	leases and doubt      trust.go
 //	flow control          credit.go
 //	long waits            progress.go, yield.go
-//	the other calls       cancel.go, savepoint.go, validate.go, available.go, sharded.go
+//	the other calls       cancel.go, savepoint.go, validate.go, available.go, sharded.go, report.go
 //
 // # Rules
 //

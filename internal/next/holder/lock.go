@@ -15,6 +15,7 @@ type locking struct {
 	refused       *part // the first in order that the latest try did not get
 	coarsened     bool  // a grant has left a range, which it cannot give back
 	awaited       *part // while it is awaiting
+	reports       int   // how many of its requests are for one
 	miscounted    *ask  // whose guess at a sharded table's sum has been refused
 	queuing
 
@@ -50,7 +51,9 @@ func (h *Holder) startLock(c *Call) {
 // begin is where c first asks for its keys.
 func (h *Holder) begin(c *Call) {
 	t := c.txn
-	c.state = asking
+	if c.state = asking; t.lockCalls > 0 {
+		h.askForReports(c)
+	}
 	if len(c.parts) > 0 {
 		t.lockCalls++
 	}
@@ -71,7 +74,7 @@ func (h *Holder) placeParts(c *Call) {
 
 // busy reports whether c waits for an answer.
 func (c *Call) busy() bool {
-	return c.count[trying]+c.count[waiting]+c.count[peeking] > 0 || c.requests.len > 0
+	return c.count[trying]+c.count[waiting]+c.count[peeking] > 0 || c.requests.len > c.reports
 }
 
 // firstIn returns the first part in order for which is holds, or nil.
@@ -246,7 +249,7 @@ func (c *Call) granters(yield func(*branch) bool) {
 // succeed hands c back as soon as nothing is in doubt. Until then it is open, so it can still fail and leave nothing.
 func (h *Holder) succeed(c *Call) {
 	t := c.txn
-	if !h.vouched(t) {
+	if c.reports > 0 || !h.vouched(t) {
 		return
 	}
 	safe := clock.Time(math.MaxInt64)
@@ -271,7 +274,7 @@ func (h *Holder) succeed(c *Call) {
 			a.Cluster = h.cluster
 		}
 		if a.tally != nil {
-			a.Entries = a.tally.entries
+			c.reportSharded(a)
 		}
 	}
 	h.finish(c, nil)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
 )
 
@@ -106,7 +105,7 @@ func (h *Holder) giveBack(c *Call, p *part) {
 	if p.state == idle {
 		return
 	}
-	u := undo{first: c.number, last: c.number, scope: oneTable, table: p.ask.table}
+	u := undo{first: c.number, last: c.number, scope: oneTable, table: p.ask.table, ofRange: p.ask.shape == wire.Shape_RANGE}
 	if p.ask.tally != nil && (p.state == trying || p.state == waiting) {
 		u.reserved = p.keys
 	}
@@ -151,7 +150,7 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 		c.peeked(p, reply)
 	case reply.Status == wire.Status_OK:
 		c.set(p, held)
-		c.granted(p, reply)
+		h.granted(c, p, reply)
 	case reply.Status == wire.Status_WOULD_COARSEN:
 		p.coarsens = true
 	case reply.Status == wire.Status_CONFLICT && c.op == lockOp:
@@ -163,17 +162,12 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 	}
 }
 
-func (c *Call) granted(p *part, reply *wire.Reply) {
+func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
 	a := p.ask
 	c.coarsened = c.coarsened || reply.Coarsened
 	p.branch.retain(a.tally, int(reply.Entries))
-	a.Entries, a.Ranges, a.RangeModes = int(reply.Entries), nil, nil
-	if len(reply.RangeModes) > 0 {
-		ends, _ := keyspace.Unpack(nil, reply.Ranges) // they are only shown, so what is malformed is left out
-		for i := range min(len(ends)/2, len(reply.RangeModes)) {
-			a.Ranges = append(a.Ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]})
-			a.RangeModes = append(a.RangeModes, keyspace.Mode(reply.RangeModes[i]))
-		}
+	if a.tally == nil {
+		h.takeReport(c, a, p.branch, reply)
 	}
 	if p.picked = append(p.picked[:0], reply.Picked...); a.shape == wire.Shape_PICK && len(p.picked) == 0 {
 		return

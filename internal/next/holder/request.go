@@ -13,10 +13,11 @@ type request struct {
 	id       uint64 // 0 unless it has left in the present session. A repeat gets another, so no late answer can be taken for its own.
 
 	call   *Call           // that waits for the answer, or nil
-	inCall place[*request] // unless it is a LOCK, which its part knows
+	inCall place[*request] // unless it is the LOCK of a part, which knows it
 
 	// LOCK.
 	part   *part
+	report *ask // in place of a part
 	manner wire.Manner
 	frame  int // the next to leave
 
@@ -29,7 +30,8 @@ type undo struct {
 	scope       scope
 	table       keyspace.Table
 	keys        []byte
-	reserved    int // under the table's exact limit, for keys that may be granted before it arrives
+	ofRange     bool // see branch.failedRanges
+	reserved    int  // under the table's exact limit, for keys that may be granted before it arrives
 }
 
 type scope uint8
@@ -66,8 +68,15 @@ func (h *Holder) sendUndo(c *Call, br *branch, u undo) {
 	}
 	q := h.request(br, wire.Op_UNDO)
 	q.undo = u
-	br.txn.addWithdrawing(u.table, u.reserved)
+	br.countUndo(&u, +1)
 	h.sendFor(c, q)
+}
+
+// countUndo follows when u is made, and with a sign of -1 when it ends.
+func (br *branch) countUndo(u *undo, sign int) {
+	if br.txn.addWithdrawing(u.table, sign*u.reserved); u.ofRange {
+		br.failedRanges += sign
+	}
 }
 
 func (q *request) hasKeys() bool { return q.op == wire.Op_LOCK || q.undo.keys != nil }
@@ -93,7 +102,11 @@ func (h *Holder) transmit(q *request) {
 	m.Id = q.id
 	switch u := &q.undo; q.op {
 	case wire.Op_LOCK:
-		h.describeLock(m, q)
+		if q.report != nil {
+			describeReport(m, q)
+		} else {
+			h.describeLock(m, q)
+		}
 		q.frame++
 		br.state = max(br.state, asked)
 	case wire.Op_UNDO:
@@ -130,7 +143,7 @@ func (h *Holder) forget(q *request) {
 	if q.part != nil {
 		q.part.request = nil
 	}
-	br.txn.addWithdrawing(q.undo.table, -q.undo.reserved)
+	br.countUndo(&q.undo, -1)
 	q.inCall.leave()
 	if q.inBranch.leave(); br.unsent.len == 0 {
 		br.inLine.leave()
@@ -175,7 +188,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		return
 	}
 	br, c, t := q.branch, q.call, q.branch.txn
-	op, p, u := q.op, q.part, q.undo
+	op, p, report, u := q.op, q.part, q.report, q.undo
 	h.forget(q)
 	switch op {
 	case wire.Op_RELEASE:
@@ -183,8 +196,11 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		h.stepCalls(t)
 		return
 	case wire.Op_LOCK:
-		br.weigh(reply.Weight)
-		h.partAnswered(c, p, reply)
+		if br.weigh(reply.Weight); report != nil {
+			h.reportAnswered(c, report, br, reply)
+		} else {
+			h.partAnswered(c, p, reply)
+		}
 	case wire.Op_UNDO:
 		for _, r := range reply.Retained {
 			br.retain(t.tallies[keyspace.Table(r.Table)], int(r.Entries))

@@ -1,0 +1,91 @@
+package holder
+
+import (
+	"math"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/wire"
+)
+
+// A Grant reports what its transaction holds in the table, and callers rely on that. Usually the answer to a part says it.
+// Where there is no such answer, or it may show a range that is being taken back, the call PEEKs at the table with no keys.
+// That is no part, so the call goes on with those meanwhile.
+
+// askForReports is for the whole tables in which c has no part, unless its transaction can have nothing there.
+func (h *Holder) askForReports(c *Call) {
+	parts := c.parts
+	for i := range c.asks {
+		a, before := &c.asks[i], len(parts)
+		for len(parts) > 0 && parts[0].ask == a {
+			parts = parts[1:]
+		}
+		if len(parts) < before || a.table.IsSharded() {
+			continue
+		}
+		if br := c.txn.branchIn(&h.routes[a.table.Shard(len(h.routes))]); br != nil && br.state != fresh {
+			h.askForReport(c, a, br)
+		}
+	}
+}
+
+func (h *Holder) askForReport(c *Call, a *ask, br *branch) {
+	q := h.request(br, wire.Op_LOCK)
+	q.manner, q.report = wire.Manner_PEEK, a
+	c.reports++
+	h.sendFor(c, q)
+}
+
+// describeReport names no call that there is, since a LOCK replaces what its call has.
+func describeReport(m *wire.Request, q *request) {
+	m.Table, m.Manner, m.Mode = uint64(q.report.table), q.manner, uint32(q.report.mode)
+	m.Call, m.Floor = math.MaxUint64, q.branch.txn.locking.oldest().first
+}
+
+func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) {
+	if c.reports--; reply.Status == wire.Status_OK {
+		h.takeReport(c, a, br, reply)
+	} else {
+		h.fail(c, refusal(a.table, reply))
+	}
+}
+
+// takeReport reads a whole table's off an answer. Answers come in order, so any other call for a range that it shows has returned or failed.
+func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
+	if a.Entries, a.Ranges, a.RangeModes = int(reply.Entries), nil, nil; len(reply.RangeModes) == 0 {
+		return
+	}
+	if br.failedRanges > 0 {
+		h.askForReport(c, a, br)
+		return
+	}
+	ends, _ := keyspace.Unpack(nil, reply.Ranges) // they are only shown, so what is malformed is left out
+	for i := range min(len(ends)/2, len(reply.RangeModes)) {
+		a.Ranges = append(a.Ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]})
+		a.RangeModes = append(a.RangeModes, keyspace.Mode(reply.RangeModes[i]))
+	}
+}
+
+func (h *Holder) dropReports(c *Call) {
+	for q := range c.requests.all {
+		if q.report != nil {
+			h.forget(q)
+		}
+	}
+	c.reports = 0
+}
+
+// reportSharded reads a sharded table's off the tally. No owner knows whether the other parts of a LockTable have been granted.
+func (c *Call) reportSharded(a *ask) {
+	a.Entries = a.tally.entries
+	var strongest keyspace.Mode
+	for _, l := range a.tally.locks {
+		isOpen := func(o *Call) bool { return o != c && o.first == l.call }
+		if l.mode.Writes() && l.mode.Covers(strongest) && !slices.ContainsFunc(c.txn.locking.snapshot(), isOpen) {
+			strongest = l.mode
+		}
+	}
+	if strongest != 0 {
+		a.Ranges, a.RangeModes = []keyspace.Range{keyspace.AllKeys}, []keyspace.Mode{strongest}
+	}
+}
