@@ -88,7 +88,7 @@ type standing struct {
 func (r *run) Requested(c *world.Client, m *wire.Request) {
 	r.ambush(c, m)
 	r.ambushAnswer(c, m)
-	if m.Op != wire.Op_LOCK || m.Frame > 0 {
+	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
 	}
 	t := r.txn(m.Txn)
@@ -244,6 +244,16 @@ func (r *run) checkView(v *view) {
 	r.checkRights(v)
 }
 
+// rangesOver returns the later ranges over keys of c. One that has room only in place of those is recorded as of c.
+func (c *call) rangesOver(table int) (all claim) {
+	for _, q := range c.txn.made[c.earlier:] {
+		if q.table == table && q.isRange() && q.keys&c.claimIn(table).all != 0 {
+			all.add(q.claim())
+		}
+	}
+	return all
+}
+
 // checkRights requires that each record and each wait is what some call has asked for, and still has a right to.
 func (r *run) checkRights(v *view) {
 	for i := range v.records {
@@ -257,6 +267,9 @@ func (r *run) checkRights(v *view) {
 			r.fail(c.void, "%s has left %v", c, l.claim)
 		default:
 			allowed, c.wasGranted = c.claimIn(l.table), true
+			if l.form == held.Explicit && t.coarsened && t.entries[l.table] > tb.limits.ExactLimit {
+				allowed.add(c.rangesOver(l.table))
+			}
 		}
 		if extra := l.beyond(allowed); extra != 0 {
 			r.fail(OnlyAsked, "%s holds %v in table %d by call %d", t, extra, l.table, l.number)

@@ -38,8 +38,10 @@ func (h *Holder) askForReport(c *Call, a *ask, br *branch) {
 
 // describeReport names no call that there is, since a LOCK replaces what its call has.
 func describeReport(m *wire.Request, q *request) {
+	t := q.branch.txn
 	m.Table, m.Manner, m.Mode = uint64(q.report.table), q.manner, uint32(q.report.mode)
-	m.Call, m.Floor = math.MaxUint64, q.branch.txn.locking.oldest().first
+	m.Call, m.Floor = math.MaxUint64, t.locking.oldest().first
+	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
 }
 
 func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) {
