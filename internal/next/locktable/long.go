@@ -134,7 +134,7 @@ func (t *timers) Pop() any {
 // nextLook returns when w, which has just been parked on o, is to be looked at though nothing has woken it, or 0.
 // A replacement that keeps gaps leaves open those that others hold, so any release in the table can change it.
 func (s *Shard) nextLook(w *Wait, o *obstacle) clock.Time {
-	if o.turning == 0 && hasForm(w.need, held.Coarsened) && s.config.Held.Limits(w.holding.table.id).KeepGaps {
+	if o.turning == 0 && w.keepsGaps() {
 		return s.now.Add(wire.LongAfter)
 	}
 	return o.turning

@@ -117,7 +117,7 @@ func (w *Wait) Retreats() int { return w.retreats }
 func (w *Wait) Need() []held.Claim {
 	s := w.Branch.shard
 	// A replacement that keeps gaps goes round what others hold. Planned afresh, it might go round the very holder that w is parked on.
-	if w.looked != 0 && hasForm(w.need, held.Coarsened) {
+	if w.looked != 0 && w.keepsGaps() {
 		return w.need
 	}
 	if w.Manner != wire.Manner_AWAIT {
@@ -126,6 +126,18 @@ func (w *Wait) Need() []held.Claim {
 		}
 	}
 	return w.ask.Claims
+}
+
+func (w *Wait) keepsGaps() bool {
+	return hasForm(w.need, held.Coarsened) && w.Branch.shard.config.Held.Limits(w.holding.table.id).KeepGaps
+}
+
+// Replan must come before anyone is made a victim for standing in the way of w. A replacement that keeps gaps is not looked at when
+// another takes a key in one, and would now go round that.
+func (w *Wait) Replan() {
+	if w.keepsGaps() {
+		w.Branch.shard.wake(w)
+	}
 }
 
 // Ahead returns the wait whose reservation w is parked on, or nil. A later wait that has since fallen behind another
