@@ -23,6 +23,7 @@ type HeldRange struct {
 	Range     keyspace.Range
 	Mode      keyspace.Mode
 	Coarsened bool
+	Call      uint64 // that asked for it, unless that is known to have succeeded
 }
 
 // Entries returns what h retains: one for a key, and two for a range.
@@ -47,7 +48,11 @@ func (h *Holding) appendRanges(buf []HeldRange, wanted func(keyspace.Mode) bool)
 		}
 		end := len(buf) + wire.ShownRanges
 		root.meet(nil, &keyspace.AllKeys, nil, func(r *record) bool {
-			buf = append(buf, HeldRange{r.span, r.mode, r.form == Coarsened})
+			shown := HeldRange{Range: r.span, Mode: r.mode, Coarsened: r.form == Coarsened}
+			if !shown.Coarsened && r.call >= h.floor {
+				shown.Call = r.call
+			}
+			buf = append(buf, shown)
 			return len(buf) < end
 		})
 	}

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"math"
-	"slices"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
@@ -52,7 +51,8 @@ func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) 
 	}
 }
 
-// takeReport reads a whole table's off an answer. Answers come in order, so any other call for a range that it shows has returned or failed.
+// takeReport reads a whole table's off an answer. It leaves out the range of another call that is open, which can yet fail,
+// or be sent again and have to wait for what it had.
 func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 	if a.Entries, a.Ranges, a.RangeModes = int(reply.Entries), nil, nil; len(reply.RangeModes) == 0 {
 		return
@@ -63,9 +63,22 @@ func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 	}
 	ends, _ := keyspace.Unpack(nil, reply.Ranges) // they are only shown, so what is malformed is left out
 	for i := range min(len(ends)/2, len(reply.RangeModes)) {
+		if i < len(reply.RangeCalls) && reply.RangeCalls[i] != c.number && c.txn.isOpen(reply.RangeCalls[i]) {
+			continue
+		}
 		a.Ranges = append(a.Ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]})
 		a.RangeModes = append(a.RangeModes, keyspace.Mode(reply.RangeModes[i]))
 	}
+}
+
+// isOpen reports whether a call for locks that began with that number has yet to be handed back.
+func (t *Txn) isOpen(call uint64) bool {
+	for o := range t.locking.all {
+		if o.first >= call {
+			return o.first == call
+		}
+	}
+	return false
 }
 
 func (h *Holder) dropReports(c *Call) {
@@ -82,8 +95,7 @@ func (c *Call) reportSharded(a *ask) {
 	a.Entries = a.tally.entries
 	var strongest keyspace.Mode
 	for _, l := range a.tally.locks {
-		isOpen := func(o *Call) bool { return o != c && o.first == l.call }
-		if l.mode.Writes() && l.mode.Covers(strongest) && !slices.ContainsFunc(c.txn.locking.snapshot(), isOpen) {
+		if l.mode.Writes() && l.mode.Covers(strongest) && (l.call == c.first || !c.txn.isOpen(l.call)) {
 			strongest = l.mode
 		}
 	}

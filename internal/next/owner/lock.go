@@ -233,10 +233,12 @@ func (s *shard) describeRanges(h *held.Holding, reply *wire.Reply) {
 	if s.ranges = h.Ranges(s.ranges[:0]); len(s.ranges) == 0 {
 		return
 	}
-	s.ends, s.packed = s.ends[:0], s.packed[:0]
+	s.ends, s.packed, s.calls = s.ends[:0], s.packed[:0], s.calls[:0]
 	for _, r := range s.ranges {
 		s.ends, s.packed = append(s.ends, r.Range.Lo, r.Range.Hi), append(s.packed, byte(r.Mode))
+		s.calls = append(s.calls, r.Call)
 	}
+	reply.RangeCalls = s.calls
 	s.packed = keyspace.Pack(s.packed, s.ends)
 	reply.Ranges, reply.RangeModes, reply.Coarsened = s.packed[len(s.ranges):], s.packed[:len(s.ranges)], h.Coarsened()
 }

@@ -58,6 +58,7 @@ type shard struct {
 	ends    []keyspace.Key
 	ranges  []held.HeldRange
 	packed  []byte
+	calls   []uint64
 	blocks  []locktable.Block
 	label   string // of the latest branch
 }

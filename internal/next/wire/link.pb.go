@@ -886,6 +886,8 @@ type Reply struct {
 	// The ends of the lowest ShownRanges that it holds in the table in the writing modes, packed; and the mode of each, a byte apiece.
 	Ranges     []byte `protobuf:"bytes,11,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	RangeModes []byte `protobuf:"bytes,12,opt,name=range_modes,json=rangeModes,proto3" json:"range_modes,omitempty"`
+	// For each of those, the call that asked for it if that may still be open, and else 0. Only the client knows whether it has succeeded.
+	RangeCalls []uint64 `protobuf:"varint,35,rep,packed,name=range_calls,json=rangeCalls,proto3" json:"range_calls,omitempty"`
 	// With a notice.
 	Txn   uint64 `protobuf:"varint,13,opt,name=txn,proto3" json:"txn,omitempty"`
 	Shard uint32 `protobuf:"varint,14,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1037,6 +1039,13 @@ func (x *Reply) GetRanges() []byte {
 func (x *Reply) GetRangeModes() []byte {
 	if x != nil {
 		return x.RangeModes
+	}
+	return nil
+}
+
+func (x *Reply) GetRangeCalls() []uint64 {
+	if x != nil {
+		return x.RangeCalls
 	}
 	return nil
 }
@@ -1432,7 +1441,7 @@ const file_rowlock_next_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xd6\a\n" +
+	"wantRoutes\"\xf7\a\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.next.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1447,7 +1456,9 @@ const file_rowlock_next_link_proto_rawDesc = "" +
 	" \x01(\x03R\bwaitedNs\x12\x16\n" +
 	"\x06ranges\x18\v \x01(\fR\x06ranges\x12\x1f\n" +
 	"\vrange_modes\x18\f \x01(\fR\n" +
-	"rangeModes\x12\x10\n" +
+	"rangeModes\x12\x1f\n" +
+	"\vrange_calls\x18# \x03(\x04R\n" +
+	"rangeCalls\x12\x10\n" +
 	"\x03txn\x18\r \x01(\x04R\x03txn\x12\x14\n" +
 	"\x05shard\x18\x0e \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\x12\x12\n" +
