@@ -73,7 +73,7 @@ func (s *Shard) noteHotKeys(h *holding) {
 	}
 }
 
-// leaveGate must follow when h has left its table. The jam is over once the hotspot has saved up all its permits again.
+// leaveGate must follow when h has left its table, and come before its locks go. The jam is over once the hotspot has saved up all its permits again.
 // Its keys are then forgotten, or the next jam would take their users with it.
 func (s *Shard) leaveGate(h *holding) {
 	tb, spot := h.table, h.table.hotspot
@@ -83,6 +83,9 @@ func (s *Shard) leaveGate(h *holding) {
 	cameByIt := h.gate == &spot.gate
 	if cameByIt {
 		spot.users--
+	}
+	if cameByIt && spot.gate.closed() {
+		s.noteHotKeys(h) // the next may begin with another of them, and would jam the first gate before that was known
 	}
 	over := tb.holdings == 0 || spot.gate.permits >= spot.gate.mostPermits && !tb.gate.jammed()
 	switch {

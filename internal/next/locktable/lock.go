@@ -339,9 +339,6 @@ func (s *Shard) grant(w *Wait, res *Result) {
 	}
 	s.config.Observer.Gained(h.held, p.Need)
 	s.noteLocks(h)
-	if p.Coarsens {
-		s.wakeAll(&h.parked) // the range may have taken in the locks that they are parked on
-	}
 	if h.table.waiting > 0 {
 		s.noteGain(h, p.Need)
 	}
