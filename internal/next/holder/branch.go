@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"rowlock/internal/clock"
 	"rowlock/internal/next/wire"
 )
 
@@ -20,10 +19,9 @@ type branch struct {
 	// As it was last told.
 	told progress
 
-	out, unsent  list[*request] // each oldest first
-	inLine       place[*branch] // for credit
-	inLineSince  clock.Time
+	out, unsent list[*request] // each oldest first
 	failedRanges int // the UNDOs among those that take a range back, which answers can show until then
+	inLine      place[*branch] // for credit, or in its route's backlog
 }
 
 // The states of a branch. A fresh one is simply forgotten, and any other at the answer to its RELEASE.
@@ -105,6 +103,9 @@ func (h *Holder) branch(t *Txn, shard int) *branch {
 		for _, br := range t.branches {
 			t.byShard[br.route.shard] = br
 		}
+	}
+	if len(t.branches) == 2 && t.weight == 0 {
+		h.hurry(t.branches[0])
 	}
 	h.want(r)
 	return br

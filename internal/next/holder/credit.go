@@ -3,85 +3,158 @@ package holder
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
 )
 
-// A window is the flow control of a session. Branches with keys to send stand in three lines, and each turn sends one frame.
-// A transaction that has begun goes before newcomers, since it holds what others want. But whoever has had a turn and wants another
-// joins the second line, or one huge call would shut everybody else out.
-// Shadows go last, and the latest first. A jam of wide calls casts them by the hundred thousand, and a cycle must not wait for all those.
+// A window is the flow control of a session. Branches with keys to send stand in three lines, which take turns.
 type window struct {
 	credit, spent uint64
-	begun, rest   list[*branch]
-	shadows       list[*branch]
-	excused       clock.Time // when the client or the node last stood still: no wait before that is put down to overload
+	overloaded    bool // as the node last said
+
+	begun     list[*branch] // their transactions may hold what others want, so they have most of the turns
+	newcomers list[*branch]
+	repeats   list[*branch] // newcomers that stood in a queue before. They can be tens of thousands, and keep their places there.
+	turn      int
+
+	excused clock.Time // when the client last stood still: no wait before that is put down to the node
+	crowded clock.Time // since when there have been newcomers in line, or 0
+	burst   int        // the most that there were in the first burstLasts of that, or 0 once they have outgrown it
 }
 
-// creditPatience is how long a call waits for its turn at a node that answers. No owner sees it meanwhile, and a cycle that it closes
-// must still be found and ended in time.
-const creditPatience = wire.CycleBound / 2
+const (
+	// A turn sends one large frame or a few short calls. If a transaction's calls left apart, an overload would grant one and refuse the next.
+	turnCost = 4 * wire.CallCost
+	// No owner sees a call that waits for its turn. So one that may close a cycle waits only so long at a node that is overloaded,
+	// which leaves time for a broken connection too.
+	overloadPatience = wire.CycleBound / 8
+	// At any other node credit is short because the way is long, and after this the call leaves without.
+	creditPatience = wire.CycleBound / 2
+	// Newcomers are refused only if their line goes on growing after this. A burst is served, however long it takes to drain.
+	burstLasts = wire.CycleBound / 4
+)
 
-// offer has the first unsent request of br leave when its turn comes.
+// isNewcomer reports whether nobody can be waiting for the transaction of br, until br has had its turn.
+func (br *branch) isNewcomer() bool { return br.txn.weight == 0 && len(br.txn.branches) == 1 }
+
+// offer has the unsent requests of br leave when its turn comes.
 func (h *Holder) offer(br *branch) {
-	if br.route.state != open || br.unsent.len == 0 {
+	r := br.route
+	if r.state != open || br.unsent.len == 0 || br.inLine.in != nil {
 		return
 	}
-	l := br.route.link
-	switch {
-	case br.inLine.in != nil && br.inLine.in != &l.shadows:
-		return
-	case br.unsent.len == 1 && br.unsent.oldest().manner == wire.Manner_SHADOW:
-		h.queueUp(br, &l.shadows)
-	case br.txn.weight > 0:
-		h.queueUp(br, &l.begun)
-	default:
-		h.queueUp(br, &l.rest)
+	if r.backlog.len > 0 && br.txn.began > r.replay.reached || r.link.silent(h.now) {
+		if h.holdBack(br) {
+			return
+		}
 	}
-	h.spendCredit(l)
+	h.queueUp(br)
+	h.spendCredit(r.link)
 }
 
-func (h *Holder) queueUp(br *branch, line *list[*branch]) {
-	line.push(&br.inLine, br)
-	br.inLineSince = h.now
+func (h *Holder) queueUp(br *branch) {
+	switch l := br.route.link; {
+	case !br.isNewcomer():
+		l.begun.push(&br.inLine, br)
+	case br.unsent.oldest().repeated:
+		l.repeats.push(&br.inLine, br)
+	default:
+		l.newcomers.push(&br.inLine, br)
+	}
+}
+
+// hurry is for a newcomer that has ceased to be one.
+func (h *Holder) hurry(br *branch) {
+	br.inLine.leave()
+	h.offer(br)
 }
 
 func (h *Holder) spendCredit(l *Link) {
-	for l.spent < l.credit {
-		br := cmp.Or(l.begun.oldest(), l.rest.oldest(), l.shadows.newest())
-		if br == nil {
-			return
+	for l.spent < l.credit && l.begun.len+l.newcomers.len+l.repeats.len > 0 {
+		line := &l.begun
+		switch l.turn++; l.turn % 8 {
+		case 0:
+			line = &l.newcomers
+		case 4:
+			line = &l.repeats
 		}
-		br.inLine.leave()
-		if h.transmit(br.unsent.oldest()); br.unsent.len > 0 {
-			h.queueUp(br, &l.rest)
+		if line.len > 0 {
+			h.takeTurn(line.oldest())
 		}
+	}
+	if l.newcomers.len == 0 {
+		l.crowded, l.burst = 0, 0
 	}
 }
 
-// shed refuses the calls that have waited too long for credit. A node that reads nothing is not overloaded but away,
+func (h *Holder) takeTurn(br *branch) {
+	l := br.route.link
+	br.inLine.leave()
+	for end := l.spent + turnCost; br.unsent.len > 0 && l.spent < end; {
+		h.transmit(br.unsent.oldest())
+	}
+	if br.unsent.len > 0 {
+		l.begun.push(&br.inLine, br)
+	}
+}
+
+// shed ends the waits for credit that have lasted too long. A node that reads nothing is not overloaded but away,
 // and calls wait for it or for its successor.
 func (h *Holder) shed(l *Link) {
-	if l.owes(wire.LongAfter, h.now) {
-		l.excused = h.now
-	}
-	for _, line := range []*list[*branch]{&l.begun, &l.rest} {
-		for n := h.slice(); n > 0 && line.len > 0; n-- {
-			br := line.oldest()
-			if h.now.Sub(max(br.inLineSince, l.excused)) < creditPatience {
-				break
-			}
-			if q := br.unsent.oldest(); q.mayBeRefused() {
-				h.refuse(q.call, br.route, fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, l.addr))
-			} else {
-				h.queueUp(br, &l.begun)
-			}
+	grows := l.lineGrows(h.now)
+	switch {
+	case l.silent(h.now):
+	case l.overloaded:
+		if h.refuseOverdue(l, &l.begun); grows {
+			h.refuseOverdue(l, &l.newcomers)
+		}
+	default:
+		for _, br := range h.overdue(l, &l.begun, creditPatience) {
+			h.takeTurn(br)
 		}
 	}
 }
 
-// mayBeRefused spares a large transaction, which may be the overload by itself. It would lose all its work at every attempt.
+// lineGrows reports whether the newcomers have outgrown the burst with which their line began. That holds until it is empty.
+func (l *Link) lineGrows(now clock.Time) bool {
+	crowd := l.newcomers.len + int((max(l.spent, l.credit)-l.credit)/wire.CallCost) // with those that left before the credit fell
+	switch {
+	case l.newcomers.len == 0 || l.silent(now):
+		l.crowded, l.burst = 0, 0
+	case l.crowded == 0 || now.Sub(max(l.crowded, l.excused)) < burstLasts:
+		l.crowded, l.burst = cmp.Or(l.crowded, now), max(l.burst, crowd)
+	case l.overloaded && crowd > l.burst+l.burst/4: // a line that is draining can still gain a little
+		l.burst = 0
+		return true
+	}
+	return false
+}
+
+// overdue returns at most a slice of those at the front of a line that have waited so long.
+func (h *Holder) overdue(l *Link, line *list[*branch], patience time.Duration) (branches []*branch) {
+	for br := range line.all {
+		if len(branches) == h.slice() || h.now.Sub(max(br.unsent.oldest().since, l.excused)) < patience {
+			break
+		}
+		branches = append(branches, br)
+	}
+	return branches
+}
+
+func (h *Holder) refuseOverdue(l *Link, line *list[*branch]) {
+	for _, br := range h.overdue(l, line, overloadPatience) {
+		for br.inLine.in == line && br.unsent.oldest().mayBeRefused() { // an earlier refusal may have ended its call
+			h.refuse(br.unsent.oldest().call, br.route, fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, l.addr))
+		}
+	}
+}
+
+// mayBeRefused spares a call that a node had taken in before its connection broke. It also spares a large transaction or call,
+// which may be the overload by itself, and would lose all its work at every attempt.
 func (q *request) mayBeRefused() bool {
-	return q.op == wire.Op_LOCK && q.manner != wire.Manner_SHADOW && q.frame == 0 && len(q.call.Picked) == 0 && !q.branch.txn.isLarge()
+	return q.op == wire.Op_LOCK && !q.repeated && q.frame == 0 &&
+		len(q.call.Picked) == 0 && len(q.call.parts) < keyspace.ManyKeys && !q.branch.txn.isLarge()
 }

@@ -13,7 +13,7 @@
 //
 //	links and routes      link.go, dial.go, route.go, directory.go, presence.go
 //	leases and doubt      trust.go
-//	flow control          credit.go
+//	flow control          credit.go, backlog.go
 //	long waits            progress.go, yield.go
 //	the other calls       cancel.go, savepoint.go, validate.go, available.go, sharded.go, report.go
 //

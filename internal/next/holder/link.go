@@ -137,7 +137,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 	}
 	l.echoed(clock.Time(r.Echo), now)
-	l.credit = r.Credit
+	l.credit, l.overloaded = r.Credit, r.Overloaded
 	// What limits trust comes before the trust that this reply gives.
 	switch r.Kind {
 	case wire.Kind_LEFT:

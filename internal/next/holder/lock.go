@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"math"
 
 	"rowlock/internal/clock"
@@ -42,6 +43,7 @@ const (
 func (h *Holder) startLock(c *Call) {
 	t := c.txn
 	c.first, c.number, c.savepoint, c.weight = t.lastCall+1, t.lastCall+1, t.savepoint, t.Locked()
+	t.began = cmp.Or(t.began, h.now)
 	t.lastCall += 1 + uint64(len(c.candidates))
 	if t.locking.push(&c.place, c); t.awaits == nil || !h.await(c) {
 		h.begin(c)
@@ -281,13 +283,17 @@ func (h *Holder) succeed(c *Call) {
 	h.report(t)
 }
 
+// untrustedPatience is how long a call waits to trust its own grant. That outlasts a passing delay, and the node's change to
+// a longer lease. The client's lease would not do: it can be an hour, and others wait for the key meanwhile.
+const untrustedPatience = 2 * wire.CycleBound
+
 // doubtPart is for a grant that is not trusted. If its shard is away, the call waits for that like any other.
 func (h *Holder) doubtPart(c *Call, br *branch) {
 	switch r := br.route; {
 	case r.isAway(h.now):
 		h.giveBackIn(c, br)
 		h.step(c)
-	case h.holdUp(br):
+	case h.holdUp(br, untrustedPatience):
 		c.txn.heldUp = nil
 		h.refuse(c, r, r.link.tooFar())
 	}

@@ -103,7 +103,7 @@ func TestAnUndoIsRepeatedAheadOfTheFloorThatPassesIt(t *testing.T) {
 	}
 }
 
-func TestTransactionsThatHaveBegunGetCreditFirstAndTheRestAreRefusedInTheEnd(t *testing.T) {
+func TestTransactionsThatHaveBegunGetCreditFirstAndTheRestAreRefusedOnceTheirLineGrows(t *testing.T) {
 	r := newRig(t)
 	begun := r.holding(0)
 	r.credit = r.link.spent
@@ -113,7 +113,11 @@ func TestTransactionsThatHaveBegunGetCreditFirstAndTheRestAreRefusedInTheEnd(t *
 	r.credit++
 	r.reply(&wire.Reply{Kind: wire.Kind_PONG})
 	r.grant(r.want("wait 2")...)
+	r.overloaded = true
 	r.pass(creditPatience, true)
+	r.wantOpen(newcomer)
+	r.lock(r.begin(), 1)
+	r.pass(TickEvery, true)
 	r.wantOutcome(newcomer, ErrUnavailable)
 	r.want()
 }

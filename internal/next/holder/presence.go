@@ -88,6 +88,7 @@ func (h *Holder) tendRoute(r *route) (found bool) {
 	h.setAway(r, r.downSince != 0 && h.now.Sub(r.downSince) >= patience)
 	if r.link != nil && (r.inUse() || r.downSince != 0) {
 		h.reach(r.link)
+		h.replayBacklog(r)
 		h.shed(r.link)
 	}
 	return r.state == open && !r.link.silent(h.now)

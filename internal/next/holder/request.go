@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/wire"
 )
@@ -10,7 +11,9 @@ type request struct {
 	op       wire.Op
 	branch   *branch
 	inBranch place[*request]
-	id       uint64 // 0 unless it has left in the present session. A repeat gets another, so no late answer can be taken for its own.
+	id       uint64     // 0 unless it has left in the present session. A repeat gets another, so no late answer can be taken for its own.
+	since    clock.Time // when it was made
+	repeated bool       // an owner has read it in an earlier session or epoch
 
 	call   *Call           // that waits for the answer, or nil
 	inCall place[*request] // unless it is the LOCK of a part, which knows it
@@ -49,7 +52,7 @@ func (h *Holder) newID() uint64 {
 
 func (h *Holder) request(br *branch, op wire.Op) *request {
 	q := h.requests.get()
-	q.op, q.branch = op, br
+	q.op, q.branch, q.since = op, br, h.now
 	return q
 }
 
@@ -79,11 +82,14 @@ func (br *branch) countUndo(u *undo, sign int) {
 	}
 }
 
-func (q *request) hasKeys() bool { return q.op == wire.Op_LOCK || q.undo.keys != nil }
+// takesTurn is true of a request with keys, and of the PING by which a retry waits for its shard.
+func (q *request) takesTurn() bool {
+	return q.op == wire.Op_LOCK || q.undo.keys != nil || q.op == wire.Op_PING && q.call != nil && q.call.state == awaiting
+}
 
 func (h *Holder) send(q *request) {
 	br := q.branch
-	if br.route.state == open && !q.hasKeys() {
+	if br.route.state == open && !q.takesTurn() {
 		h.transmit(q)
 		return
 	}
@@ -162,6 +168,7 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 	for q := range br.out.all {
 		if q.op == wire.Op_LOCK && q.id != 0 {
 			calls = append(calls, q.call)
+			q.repeated = q.repeated || q.since <= br.route.link.echo
 		}
 		delete(h.out, q.id)
 		q.id, q.frame = 0, 0
@@ -173,11 +180,13 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 // repeat follows when the route of br has opened. What has no keys goes first, so every UNDO is ahead of the floors that rely on it.
 func (h *Holder) repeat(br *branch) {
 	for q := range br.unsent.all {
-		if !q.hasKeys() {
+		if !q.takesTurn() {
 			h.transmit(q)
 		}
 	}
-	h.offer(br)
+	if br.unsent.len > 0 && !(br.route.away && h.holdBack(br)) {
+		h.queueUp(br)
+	}
 	h.tell(br)
 }
 
@@ -190,6 +199,9 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	br, c, t := q.branch, q.call, q.branch.txn
 	op, p, report, u := q.op, q.part, q.report, q.undo
 	h.forget(q)
+	if br.route.backlog.len > 0 {
+		defer h.replayBacklog(br.route)
+	}
 	switch op {
 	case wire.Op_RELEASE:
 		h.removeBranch(br)

@@ -24,14 +24,15 @@ const (
 type rig struct {
 	testing.TB
 	*Holder
-	clock    clock.Time
-	addr     string
-	link     *Link
-	conn     *script
-	epoch    uint64
-	credit   uint64
-	lastSeq  uint64
-	finished map[*Call]bool
+	clock      clock.Time
+	addr       string
+	link       *Link
+	conn       *script
+	epoch      uint64
+	credit     uint64
+	overloaded bool
+	lastSeq    uint64
+	finished   map[*Call]bool
 }
 
 // A script is a connection that keeps what it is sent.
@@ -80,6 +81,7 @@ func (r *rig) failOver() {
 
 func (r *rig) reply(m *wire.Reply) {
 	m.Echo, m.Trust, m.Credit = r.conn.echo, r.conn.echo+int64(trust), r.credit
+	m.Overloaded = r.overloaded
 	r.Receive(r.link, r.conn, m, r.clock)
 }
 

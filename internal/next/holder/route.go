@@ -21,6 +21,8 @@ type route struct {
 
 	branches list[*branch]
 	holders  int // how many of them are holding
+	backlog  list[*branch]
+	replay   replay
 	presence
 }
 
@@ -134,7 +136,7 @@ func (h *Holder) shut(state routeState, routes ...*route) {
 				calls = h.takeBack(br, calls)
 			}
 		}
-		r.state, r.resumes = min(r.state, state), nil
+		r.state, r.resumes, r.replay = min(r.state, state), nil, replay{}
 		h.noteDown(r)
 	}
 	for _, c := range calls {
@@ -199,6 +201,9 @@ func (h *Holder) openIfResumed(r *route) {
 	for br := range r.branches.all {
 		h.repeat(br)
 	}
+	h.replayBacklog(r)
+	h.shed(r.link) // before any call that has waited too long takes the credit
+	h.spendCredit(r.link)
 	if r.inUse() {
 		h.setAway(r, false)
 		h.endDoubts()

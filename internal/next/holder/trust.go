@@ -17,7 +17,7 @@ import (
 // renewal is the lease of a session.
 type renewal struct {
 	trusted, leased clock.Time
-	renewed         clock.Time    // when the latest request left that the node has read, or must answer
+	renewed         clock.Time    // when the node last read a request, or one left that it must answer
 	promise         time.Duration // how long after its echo the latest reply was good for
 	short           bool          // it came with less than half of that left, which the node has yet to be told
 }
@@ -40,9 +40,10 @@ func (r *route) leasedUntil() clock.Time {
 func (h *Holder) extendTrust(l *Link, r *wire.Reply) (regained bool) {
 	echo, trust := clock.Time(r.Echo), clock.Time(r.Trust)
 	regained = l.trusted <= h.now && h.now < trust
-	l.renewed, l.trusted = max(l.renewed, min(echo, h.now)), max(l.trusted, trust)
+	read := min(echo+clock.Time(r.LateNs), h.now)
+	l.renewed, l.trusted = max(l.renewed, read), max(l.trusted, trust)
 	if trust > echo {
-		l.leased, l.promise = max(l.leased, trust, echo.Add(clock.Discount(h.config.Lease))), trust.Sub(echo)
+		l.leased, l.promise = max(l.leased, trust, read.Add(clock.Discount(h.config.Lease))), trust.Sub(echo)
 		asked := r.Kind == wire.Kind_PONG || r.Kind == wire.Kind_ANSWER && r.WaitedNs == 0
 		l.short = l.short || asked && h.now.Sub(echo) > l.promise/2
 	}
@@ -51,9 +52,7 @@ func (h *Holder) extendTrust(l *Link, r *wire.Reply) (regained bool) {
 
 // renew sends nothing on a link whose replies keep the lease fresh by themselves.
 func (h *Holder) renew(l *Link) {
-	// A request for a shard that has just left is dropped in silence, which must not pass for that of the node.
-	unexplained := l.renewed < l.owedSince && l.owes(TickEvery, h.now)
-	if unexplained || h.now.Sub(l.renewed) >= l.renewAfter() {
+	if h.now.Sub(l.renewed) >= l.renewAfter() {
 		l.renewed = h.now
 		h.write(l, h.message(wire.Op_PING))
 	}
@@ -153,7 +152,7 @@ func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
 // holdUp notes that a call or a release waits for the end of a doubt about br, and reports whether it has waited too long.
 // Over a slow route every reply renews the lease and is too old to be trusted, so a shard gets only a lease. Its doubts add up, since owners
 // that are each trusted for a moment may never all be at once. Those of different shards do not, or short breaks in turn would cost the locks.
-func (h *Holder) holdUp(br *branch) (tooLong bool) {
+func (h *Holder) holdUp(br *branch, patience time.Duration) (tooLong bool) {
 	t := br.txn
 	if t.heldUp == nil {
 		t.heldUp = map[*route]doubts{}
@@ -164,12 +163,12 @@ func (h *Holder) holdUp(br *branch) (tooLong bool) {
 		t.heldUp[br.route] = d
 	}
 	h.watch(t)
-	return d.lasted > h.config.Lease
+	return d.lasted > patience
 }
 
 // holdUpLocks is holdUp for a branch that is holding.
 func (h *Holder) holdUpLocks(br *branch) {
-	if h.holdUp(br) {
+	if h.holdUp(br, h.config.Lease) {
 		h.lose(br, fmt.Errorf("shard %d did not say in time whether it kept its locks", br.route.shard))
 	}
 }

@@ -44,12 +44,12 @@ type Txn struct {
 	weight        int64 // the sum of theirs
 	tallies       map[keyspace.Table]*tally
 
-	locking    list[*Call] // its open calls for locks, by number
-	others     list[*Call] // the rest that have yet to be handed back
-	lastCall   uint64
-	lockCalls  int    // how many have asked for any key
-	savepoint  uint64 // the latest
-	lastActive clock.Time
+	locking           list[*Call] // its open calls for locks, by number
+	others            list[*Call] // the rest that have yet to be handed back
+	lastCall          uint64
+	lockCalls         int        // how many have asked for any key
+	savepoint         uint64     // the latest
+	began, lastActive clock.Time // began is when its first attempt made its first call
 
 	progress progress
 	yields   int       // with those of earlier attempts

@@ -103,7 +103,7 @@ func (h *Holder) enforceIdleLimit(t *Txn, limit, blocking time.Duration) {
 
 // Retry makes t, which has made no call, another attempt at the work of earlier.
 func (t *Txn) Retry(earlier *Txn) {
-	t.Born, t.Carried, t.yields = earlier.Born, earlier.Locked(), earlier.yields
+	t.Born, t.began, t.Carried, t.yields = earlier.Born, earlier.began, earlier.Locked(), earlier.yields
 	t.awaits = cmp.Or(earlier.obstacle, earlier.awaits)
 }
 

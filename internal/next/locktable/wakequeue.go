@@ -12,10 +12,15 @@ import (
 // keep their ages and their reservations. All at once, they and whatever their transactions do next would stand in front of
 // everybody else, on every link and at every owner that they go on to.
 type wakeQueue struct {
-	line line[Wait]
-	gap  time.Duration // between two calls
-	next clock.Time
+	line  line[Wait]
+	gap   time.Duration // between two calls
+	next  clock.Time
+	delay time.Duration // see NoteDelay
 }
+
+// NoteDelay says how long requests now wait at the node before they are read. The calls that a release lets go spend no credit,
+// so only this keeps them from burying a node that is behind.
+func (s *Shard) NoteDelay(delay time.Duration) { s.wakeQueue.delay = delay }
 
 const (
 	// They go this many times as fast as they came, but all within longestSpread. A cycle of queue order
@@ -28,6 +33,9 @@ const (
 	leastSpread    = time.Millisecond       // no timer is finer
 	mostOverdue    = 4 * time.Millisecond   // making up for a longer stall would only cause the next
 
+	// At a node that is behind, so many go in the time that its requests wait, and at least a thousand a second.
+	wakesPerDelay, slowestWakeGap = 256, time.Millisecond
+
 	mostHurried = 64 // looks at others that one request may bring forward
 )
 
@@ -35,8 +43,8 @@ func spreadFor(waited time.Duration) time.Duration {
 	return min(waited/wakeQueueSpeedup, longestSpread)
 }
 
-// gather moves the calls that wait for h into the wake queue, if h is large. Release must follow.
-// Whoever has only a few keys may be passing on a hot one, and that must not wait.
+// gather moves the calls that wait for h into the wake queue, if h is large, or long at a node that is behind.
+// Release must follow. Whoever has only a few keys may be passing on a hot one, and that must not wait.
 func (s *Shard) gather(h *holding) {
 	if s.waiting < 2 || h.behindRange.first() == nil && h.parked.first() == nil && h.awaiting.first() == nil {
 		return
@@ -45,7 +53,7 @@ func (s *Shard) gather(h *holding) {
 	if s.wakeQueue.line.first() != nil && spreadFor(lasted) < longestSpread/wakeQueueSpeedup {
 		return // its few waiters could only keep their time by hurrying all those ahead of them
 	}
-	if spreadFor(lasted) >= leastSpread && h.large() {
+	if spreadFor(lasted) >= leastSpread && h.large() || lasted >= wire.LongAfter && s.wakeQueue.delay > wire.Tick {
 		s.pace(lasted)
 		s.upsets++
 		h.eachLine(s.wakeQueue.line.take)
@@ -75,7 +83,7 @@ func (s *Shard) letGo() {
 	q := &s.wakeQueue
 	q.next = max(q.next, s.now.Add(-mostOverdue))
 	for w := q.line.first(); w != nil && q.next <= s.now; w = q.line.first() {
-		q.next = q.next.Add(q.gap)
+		q.next = q.next.Add(max(q.gap, min(q.delay/wakesPerDelay, slowestWakeGap)))
 		if s.runQueue.push(&w.link, w); w.Manner == wire.Manner_AWAIT {
 			w.place = leaving
 		}

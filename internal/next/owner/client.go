@@ -53,7 +53,7 @@ func (o *Owner) hello(ss *Session, r *wire.Request, now clock.Time) {
 		o.closeSession(ss, why)
 		return
 	}
-	ss.credit.open(cmp.Or(ss.MostCredit, mostWindow), o.overloaded(now))
+	ss.credit.open(cmp.Or(ss.MostCredit, mostWindow), clock.Time(o.overloadedUntil.Load()), now)
 	ss.client.latest, ss.client.generation = ss, r.Hello.Generation
 	ss.place, o.sessions = len(o.sessions), append(o.sessions, ss)
 	ss.state.Store(int32(open))

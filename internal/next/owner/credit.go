@@ -19,7 +19,10 @@ import (
 //   - Links are read fairly (see transport.Share). So the link that floods is the one that waits and loses its credit.
 //     One that ignores its credit only lengthens its own queue.
 const (
-	mostWindow  = 1 << 20       // a thousand short calls, or 130,000 integers
+	usualWindow = 1 << 20 // a thousand short calls, or 130,000 integers
+	// A busy client far away needs more. A link gets no more than the node has just read from it in so long, since a stall fills the window.
+	mostWindow, provenPeriod = 4 * usualWindow, 250 * time.Millisecond
+
 	leastWindow = wire.CallCost // any window lets one request go, however large
 	targetWait  = wire.Tick     // far below a lease, and below what makes a wait long
 
@@ -36,24 +39,30 @@ type credit struct {
 	toldAt       clock.Time // when the client had last been heard then
 
 	narrowed, lateSince clock.Time // the last and the first of the present run of narrowings
+	overloadedUntil     clock.Time
+	period              clock.Time // when the present provenPeriod began
+	spentThen, proven   uint64     // what had been spent by then; and what was in the period before
 }
 
 // NoteWait says how long the requests that follow have waited at this node before they were read.
 func (ss *Session) NoteWait(waited time.Duration) { ss.waited = waited }
 
 // open starts a link at the least if the node is overloaded: after a break, hundreds come back at once with all that has piled up.
-func (c *credit) open(most int, overloaded bool) {
-	c.window, c.most = uint64(most), uint64(most)
-	if overloaded {
-		c.window = min(c.most, leastWindow)
+func (c *credit) open(most int, overloadedUntil, now clock.Time) {
+	c.window, c.most = min(uint64(most), usualWindow), uint64(most)
+	if now < overloadedUntil {
+		c.window, c.overloadedUntil = min(c.most, leastWindow), overloadedUntil
 	}
 }
 
 // spend takes note of a request, and reports whether the link is overloaded.
 func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overloaded bool) {
 	c.spent += cost
+	if since := now.Sub(c.period); since >= provenPeriod {
+		c.period, c.spentThen, c.proven = now, c.spent, (c.spent-c.spentThen)/uint64(since/provenPeriod)
+	}
 	if waited <= targetWait || cost == 0 {
-		c.window = min(c.window+cost, c.most)
+		c.window = min(c.window+cost, max(c.proven, usualWindow), c.most)
 		return false
 	}
 	// A narrower window takes about one wait to show. But the wait of a socket that is never empty just goes on growing, so half must do.
@@ -81,6 +90,3 @@ func (ss *Session) stillOwesReply() bool {
 	defer ss.mu.Unlock()
 	return ss.credit.owesReply(ss.heard)
 }
-
-// overloaded reports whether some link has been so lately.
-func (o *Owner) overloaded(now clock.Time) bool { return now < clock.Time(o.overloadedUntil.Load()) }

@@ -34,7 +34,7 @@ func TestWindowsKeepTheQueueShortAndTheNodeBusy(t *testing.T) {
 	}{{1, false}, {3, false}, {200, true}, {1000, true}, {10_000, true}} {
 		links, now := make([]credit, c.links), clock.Time(time.Hour)
 		for i := range links {
-			links[i].open(mostWindow, false)
+			links[i].open(usualWindow, 0, 0)
 		}
 		var round time.Duration
 		var overloaded bool
@@ -51,7 +51,7 @@ func TestWindowsKeepTheQueueShortAndTheNodeBusy(t *testing.T) {
 				}
 			}
 		}
-		least := min(targetWait/2, time.Duration(c.links)*mostWindow/wire.CallCost*perCall)
+		least := min(targetWait/2, time.Duration(c.links)*usualWindow/wire.CallCost*perCall)
 		if most := max(3*targetWait, time.Duration(c.links)*perCall); round < least || round > most || overloaded != c.overloaded {
 			t.Errorf("with %d links a request waits for %v; overloaded: %v", c.links, round, overloaded)
 		}
@@ -70,14 +70,14 @@ func TestOneStallIsNoOverloadAndCostsNoCreditForLong(t *testing.T) {
 		for range 1000 {
 			call()
 		}
-		if window() > mostWindow/10 || r.Stats(r.now).Overloaded {
+		if window() > usualWindow/10 || r.Stats(r.now).Overloaded {
 			t.Fatalf("after a stall the window is %d; %+v", window(), r.Stats(r.now))
 		}
 		p.session.NoteWait(0)
 		for range 1024 {
 			call()
 		}
-		if window() != mostWindow {
+		if window() != usualWindow {
 			t.Fatalf("the window has grown to only %d", window())
 		}
 	}
@@ -87,7 +87,7 @@ func TestOneStallIsNoOverloadAndCostsNoCreditForLong(t *testing.T) {
 func TestWindowsThatWereHardlyUsedStillStopAQueueFromGrowing(t *testing.T) {
 	const offered, read = 40 * ms, 80 * ms
 	var link credit
-	link.open(mostWindow, false)
+	link.open(usualWindow, 0, 0)
 	start := clock.Time(time.Hour)
 	var queue []clock.Time
 	sent, told, backlog, longest := uint64(0), link.tell(start), 0, time.Duration(0)

@@ -15,6 +15,7 @@ import (
 // lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet.
 func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	if b == nil && r.Frame > 0 || b != nil && b.verdict != nil || s.spent() {
+		s.o.pong(ss, 0) // or its client would take the node for silent
 		return
 	}
 	req, problem := s.parse(r)

@@ -78,6 +78,7 @@ func (o *Owner) renew(ss *Session, r *wire.Request, now clock.Time) (renewed, ow
 	ss.heard = max(ss.heard, now)
 	ss.echo, ss.theirs = r.Sent, sent.Add(ss.itsClock.Note(sent, ss.heard))
 	if overloaded := ss.credit.spend(r.Cost(), ss.waited, now); overloaded {
+		ss.credit.overloadedUntil = now.Add(overloadRemembered)
 		raise(&o.overloadedUntil, now.Add(overloadRemembered))
 		raise(&o.slowUntil, now.Add(slowRemembered))
 	} else if r.ShortTrust {
@@ -99,6 +100,10 @@ func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
 		return
 	}
 	r.Echo, r.Credit, r.Trust = ss.echo, ss.credit.tell(ss.heard), 0
+	r.Overloaded = ss.heard < ss.credit.overloadedUntil
+	if r.LateNs = int64(ss.theirs) - ss.echo; r.LateNs < int64(wire.Tick/4) {
+		r.LateNs = 0
+	}
 	if left := min(wire.MaxTrust, ss.lease, clock.Time(o.leaseEnd.Load()).Sub(ss.heard)); left > 0 {
 		r.Trust = ss.onItsClock(left)
 	}

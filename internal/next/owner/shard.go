@@ -136,7 +136,10 @@ func (s *shard) receive(ss *Session, r *wire.Request, now clock.Time) {
 	s.lock(now)
 	// The session is checked under this mutex. Checked before, it could be fenced meanwhile, and the request land after the next one's RESUME.
 	if s.state == serving && s.epoch == r.Epoch && ss.is(open) {
+		s.locks.NoteDelay(ss.waited)
 		s.serve(ss, r)
+	} else {
+		s.o.pong(ss, 0) // or its client would take the node for silent
 	}
 	s.unlock()
 }

@@ -60,7 +60,7 @@ type ShardStats struct {
 
 // Stats takes time in proportion to the shards, not the locks.
 func (o *Owner) Stats(now clock.Time) Stats {
-	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: o.overloaded(now)}
+	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: now < clock.Time(o.overloadedUntil.Load())}
 	for _, s := range o.shards {
 		s.look(now, func() { s.addTo(&stats) })
 	}

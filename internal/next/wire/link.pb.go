@@ -875,6 +875,10 @@ type Reply struct {
 	Trust int64 `protobuf:"fixed64,3,opt,name=trust,proto3" json:"trust,omitempty"`
 	// The client may send a request that has keys while the Cost of all such on this session is below this. It can fall.
 	Credit uint64 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The session's requests have kept waiting at the node to be read. That, and not the length of the way, is why credit is short.
+	Overloaded bool `protobuf:"varint,40,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// The node read that request at least so long after echo, and the session's lease counts from then. It is left out if short.
+	LateNs int64  `protobuf:"varint,41,opt,name=late_ns,json=lateNs,proto3" json:"late_ns,omitempty"`
 	Id     uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	Status Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.next.Status" json:"status,omitempty"`
 	Fence  int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -983,6 +987,20 @@ func (x *Reply) GetTrust() int64 {
 func (x *Reply) GetCredit() uint64 {
 	if x != nil {
 		return x.Credit
+	}
+	return 0
+}
+
+func (x *Reply) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *Reply) GetLateNs() int64 {
+	if x != nil {
+		return x.LateNs
 	}
 	return 0
 }
@@ -1441,12 +1459,16 @@ const file_rowlock_next_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xf7\a\n" +
+	"wantRoutes\"\xb0\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.next.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
 	"\x05trust\x18\x03 \x01(\x10R\x05trust\x12\x16\n" +
-	"\x06credit\x18\x04 \x01(\x04R\x06credit\x12\x0e\n" +
+	"\x06credit\x18\x04 \x01(\x04R\x06credit\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18( \x01(\bR\n" +
+	"overloaded\x12\x17\n" +
+	"\alate_ns\x18) \x01(\x03R\x06lateNs\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12,\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x14.rowlock.next.StatusR\x06status\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x10R\x05fence\x12\x18\n" +
