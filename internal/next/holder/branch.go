@@ -19,9 +19,9 @@ type branch struct {
 	// As it was last told.
 	told progress
 
-	out, unsent list[*request] // each oldest first
-	failedRanges int // the UNDOs among those that take a range back, which answers can show until then
-	inLine      place[*branch] // for credit, or in its route's backlog
+	out, unsent  list[*request] // each oldest first
+	failedRanges int            // the UNDOs among those that take a range back, which answers can show until then
+	inLine       place[*branch] // for credit, or in its route's backlog
 }
 
 // The states of a branch. A fresh one is simply forgotten, and any other at the answer to its RELEASE.

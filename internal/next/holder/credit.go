@@ -10,7 +10,7 @@ import (
 	"rowlock/internal/next/wire"
 )
 
-// A window is the flow control of a session. Branches with keys to send stand in three lines, which take turns.
+// A window is the flow control of a session. Branches with keys to send stand in lines, of which the first three take turns.
 type window struct {
 	credit, spent uint64
 	overloaded    bool // as the node last said
@@ -19,8 +19,10 @@ type window struct {
 	newcomers list[*branch]
 	repeats   list[*branch] // newcomers that stood in a queue before. They can be tens of thousands, and keep their places there.
 	turn      int
+	// These go last, and the latest first. A jam of wide calls casts them by the hundred thousand, and a cycle must not wait for all those.
+	shadows list[*branch]
 
-	excused clock.Time // when the client last stood still: no wait before that is put down to the node
+	excused clock.Time // when the client stood still or a shard was away: no wait before that is put down to overload
 	crowded clock.Time // since when there have been newcomers in line, or 0
 	burst   int        // the most that there were in the first burstLasts of that, or 0 once they have outgrown it
 }
@@ -28,13 +30,12 @@ type window struct {
 const (
 	// A turn sends one large frame or a few short calls. If a transaction's calls left apart, an overload would grant one and refuse the next.
 	turnCost = 4 * wire.CallCost
-	// No owner sees a call that waits for its turn. So one that may close a cycle waits only so long at a node that is overloaded,
-	// which leaves time for a broken connection too.
-	overloadPatience = wire.CycleBound / 8
-	// At any other node credit is short because the way is long, and after this the call leaves without.
-	creditPatience = wire.CycleBound / 2
-	// Newcomers are refused only if their line goes on growing after this. A burst is served, however long it takes to drain.
+	// A node that is overloaded still serves a burst: a holder may wait so long, and newcomers are refused only if their line then goes on growing.
 	burstLasts = wire.CycleBound / 4
+	// Once calls have been refused, others are refused soon. No owner sees them in line, and a cycle that one closes may yet meet a break.
+	sheddingPatience, shedFor = wire.LongAfter, 2 * wire.LongestBreak
+	// At any other node credit is short because the way is long, and after this a holder's call leaves without.
+	creditPatience = wire.CycleBound / 2
 )
 
 // isNewcomer reports whether nobody can be waiting for the transaction of br, until br has had its turn.
@@ -43,7 +44,7 @@ func (br *branch) isNewcomer() bool { return br.txn.weight == 0 && len(br.txn.br
 // offer has the unsent requests of br leave when its turn comes.
 func (h *Holder) offer(br *branch) {
 	r := br.route
-	if r.state != open || br.unsent.len == 0 || br.inLine.in != nil {
+	if r.state != open || br.unsent.len == 0 || br.inLine.in != nil && br.inLine.in != &r.link.shadows {
 		return
 	}
 	if r.backlog.len > 0 && br.txn.began > r.replay.reached || r.link.silent(h.now) {
@@ -57,6 +58,8 @@ func (h *Holder) offer(br *branch) {
 
 func (h *Holder) queueUp(br *branch) {
 	switch l := br.route.link; {
+	case br.unsent.len == 1 && br.unsent.oldest().manner == wire.Manner_SHADOW:
+		l.shadows.push(&br.inLine, br)
 	case !br.isNewcomer():
 		l.begun.push(&br.inLine, br)
 	case br.unsent.oldest().repeated:
@@ -85,6 +88,9 @@ func (h *Holder) spendCredit(l *Link) {
 			h.takeTurn(line.oldest())
 		}
 	}
+	for l.spent < l.credit && l.shadows.len > 0 {
+		h.takeTurn(l.shadows.newest())
+	}
 	if l.newcomers.len == 0 {
 		l.crowded, l.burst = 0, 0
 	}
@@ -107,6 +113,7 @@ func (h *Holder) shed(l *Link) {
 	grows := l.lineGrows(h.now)
 	switch {
 	case l.silent(h.now):
+		l.excused = h.now
 	case l.overloaded:
 		if h.refuseOverdue(l, &l.begun); grows {
 			h.refuseOverdue(l, &l.newcomers)
@@ -145,8 +152,13 @@ func (h *Holder) overdue(l *Link, line *list[*branch], patience time.Duration) (
 }
 
 func (h *Holder) refuseOverdue(l *Link, line *list[*branch]) {
-	for _, br := range h.overdue(l, line, overloadPatience) {
+	patience := burstLasts
+	if h.now < l.shedUntil {
+		patience = sheddingPatience
+	}
+	for _, br := range h.overdue(l, line, patience) {
 		for br.inLine.in == line && br.unsent.oldest().mayBeRefused() { // an earlier refusal may have ended its call
+			l.shedUntil = h.now.Add(shedFor)
 			h.refuse(br.unsent.oldest().call, br.route, fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, l.addr))
 		}
 	}
@@ -155,6 +167,6 @@ func (h *Holder) refuseOverdue(l *Link, line *list[*branch]) {
 // mayBeRefused spares a call that a node had taken in before its connection broke. It also spares a large transaction or call,
 // which may be the overload by itself, and would lose all its work at every attempt.
 func (q *request) mayBeRefused() bool {
-	return q.op == wire.Op_LOCK && !q.repeated && q.frame == 0 &&
+	return q.op == wire.Op_LOCK && q.manner != wire.Manner_SHADOW && !q.repeated && q.frame == 0 &&
 		len(q.call.Picked) == 0 && len(q.call.parts) < keyspace.ManyKeys && !q.branch.txn.isLarge()
 }

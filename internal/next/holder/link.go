@@ -30,6 +30,7 @@ type Link struct {
 	advanced  clock.Time    // when that last changed
 	stirred   clock.Time    // when the first of the present run of late replies came, or 0
 	roundTrip time.Duration // the shortest since it was last measured: see echoed
+	shedUntil clock.Time    // see sheddingPatience
 }
 
 // A session is what a link has of its present connection.

@@ -197,12 +197,11 @@ func (h *Holder) openIfResumed(r *route) {
 	if len(r.resumes) > 0 {
 		return
 	}
-	r.state, r.downSince = open, 0
+	r.state, r.downSince, r.link.excused = open, 0, h.now
 	for br := range r.branches.all {
 		h.repeat(br)
 	}
 	h.replayBacklog(r)
-	h.shed(r.link) // before any call that has waited too long takes the credit
 	h.spendCredit(r.link)
 	if r.inUse() {
 		h.setAway(r, false)

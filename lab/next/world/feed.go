@@ -50,7 +50,7 @@ func (c *coordinator) dial(n *Node) {
 	w := c.world
 	f := &feed{node: n, coordinator: c, pinged: w.Now}
 	f.reports = pipe{from: &n.Process, to: &c.Process, receive: f.takeReport, ended: f.closeAtSearcher, pumpOnce: f.reports.pump}
-	f.orders = pipe{from: &c.Process, to: &n.Process, receive: f.takeOrder, ended: f.closeAtOwner, pumpOnce: f.orders.pump}
+	f.orders = pipe{from: &c.Process, to: &n.Process, receive: f.takeOrder, ended: f.closeAtOwner, ownReader: true, pumpOnce: f.orders.pump}
 	f.far = c.searcher.Open(func(o *wire.Order) {
 		if w.OnOrder != nil {
 			w.OnOrder(n, o)

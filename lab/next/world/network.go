@@ -17,16 +17,17 @@ var (
 
 // A pipe is one direction of a connection. Like TCP it keeps order, and loses nothing unless it breaks.
 type pipe struct {
-	from, to *Process
-	packets  []packet
-	held     time.Duration // nothing arrives before then
-	arrived  time.Duration // when the latest packet that has been read first could be
-	receive  func([]byte)
-	ended    func()
-	stalled  func() bool // its reader leaves it unread
-	closed   bool
-	inTurn   bool // its reader has set time aside for the first packet
-	pumpOnce func()
+	from, to  *Process
+	packets   []packet
+	held      time.Duration // nothing arrives before then
+	arrived   time.Duration // when the latest packet that has been read first could be
+	receive   func([]byte)
+	ended     func()
+	stalled   func() bool // its reader leaves it unread
+	closed    bool
+	inTurn    bool // its reader has set time aside for the first packet
+	ownReader bool // it takes no turns with the clients' links, as a feed does not in a real node
+	pumpOnce  func()
 }
 
 // A packet with no bytes is the end of the stream.
@@ -61,8 +62,9 @@ func (p *pipe) pump() {
 		p.to.After(time.Millisecond, p.pumpOnce)
 		return
 	}
-	p.inTurn = !p.inTurn && p.to.Cost > 0
-	if p.inTurn {
+	if p.ownReader {
+		p.to.work()
+	} else if p.inTurn = !p.inTurn && p.to.Cost > 0; p.inTurn {
 		p.to.After(p.to.work(), p.pumpOnce)
 		return
 	}

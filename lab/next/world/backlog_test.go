@@ -1,0 +1,153 @@
+//go:build unix
+
+package world
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// One client begins 1,000 transactions a second at a shard whose owner is lost.
+func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*bed, *Node){
+		"killed": func(d *bed, n *Node) { d.Crash(&n.Process, false) },
+		"paused": func(d *bed, n *Node) { d.Pause(&n.Process, time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const count = 6000
+			d := newBed(1, time.Millisecond)
+			d.slowFailovers()
+			node := d.Nodes[0]
+			table, lost := node.Owner.Stats(node.Clock()).Shards[0].Shard, d.Now
+			lose(d, node)
+			granted := make([]time.Duration, count)
+			for i := range granted {
+				txn := d.begin(d.Clients[0])
+				txn.lock(table, keyspace.Exclusive, i, func(err error) {
+					granted[i] = d.Now
+					if err != nil {
+						t.Errorf("call %d: %v", i, err)
+					}
+					txn.release()
+				})
+				d.run(time.Millisecond)
+			}
+			end := d.Now
+			d.run(10 * time.Millisecond)
+
+			if !slices.IsSorted(granted) || granted[0] < lost+2*time.Second || granted[count-1] < end-time.Millisecond {
+				t.Fatalf("the grants are missing or out of order: the first %v after the fault, the last %v", granted[0]-lost, granted[count-1]-lost)
+			}
+			for i := 100; i < count; i++ {
+				if took := granted[i] - granted[i-100]; took < 20*time.Millisecond {
+					t.Fatalf("what came in 100 ms went in %v, up to call %d", took, i)
+				}
+			}
+		})
+	}
+}
+
+// Calls that stand in a queue get no answer, so their credit must come back without one. Its owner is idle all the while.
+func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
+	t.Parallel()
+	for name, gap := range map[string]time.Duration{"a burst": time.Microsecond, "a stream": 200 * time.Microsecond} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			client := d.Clients[0]
+			d.begin(d.Clients[1]).lock(0, keyspace.Exclusive, 0, func(error) {})
+			d.run(10 * time.Millisecond)
+			ended := 0
+			for i := range 15_000 {
+				// The first 3,000 are enough to use up the credit.
+				client.After(time.Duration(i)*time.Nanosecond+time.Duration(max(i-3000, 0))*gap, func() {
+					d.begin(client).lock(0, keyspace.Shared, 0, func(error) { ended++ })
+				})
+			}
+			d.run(12_000 * gap)
+
+			began, took := d.Now, time.Duration(0)
+			d.begin(client).lock(0, keyspace.Exclusive, 1, func(err error) {
+				took = d.Now - began
+				if err != nil {
+					t.Error(err)
+				}
+			})
+			d.run(10 * time.Second)
+			if ended > 0 || took == 0 || took > 250*time.Millisecond {
+				t.Fatalf("%d waiters were refused, and a call for a free key took %v", ended, took)
+			}
+		})
+	}
+}
+
+// stream has a client begin a transaction in a table every millisecond, for so long. It notes when each is granted its key.
+func (d *bed) stream(c *Client, table int, length time.Duration, granted *[]time.Duration) {
+	for at := time.Duration(0); at < length; at += time.Millisecond {
+		c.After(at, func() {
+			txn := d.begin(c)
+			txn.lock(table, keyspace.Exclusive, int(txn.Seq), func(err error) {
+				*granted = append(*granted, must(d.Now, err))
+				txn.release()
+			})
+		})
+	}
+	d.run(length)
+}
+
+func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	client, first := d.Clients[0], d.begin(d.Clients[0])
+	first.lock(0, keyspace.Exclusive, 0, ignore)
+	d.run(10 * time.Millisecond)
+	d.Crash(&d.Nodes[0].Process, true)
+	var others []time.Duration
+	d.stream(client, 0, 600*time.Millisecond, &others)
+
+	first.release()
+	retry, passed := d.begin(client), -1
+	retry.Retry(&first.Txn)
+	retry.lock(0, keyspace.Exclusive, 0, func(err error) { passed = must(len(others), err) })
+	d.run(time.Second)
+	if passed != 0 || len(others) < 500 {
+		t.Errorf("the retry came after %d of %d that began later", passed, len(others))
+	}
+}
+
+// Others may be waiting for a holder, so it has no place in a backlog.
+func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	client, holder := d.Clients[0], d.begin(d.Clients[0])
+	holder.MayYield = true
+	d.Partition(client.Host, d.Nodes[0].Host, 4*time.Second)
+	var others []time.Duration
+	d.stream(client, 0, 3900*time.Millisecond, &others)
+
+	granted := Forever
+	holder.lock(1, keyspace.Exclusive, 0, func(error) {
+		holder.lock(0, keyspace.Exclusive, 0, func(err error) { granted = must(d.Now, err) })
+	})
+	d.run(5 * time.Second)
+	if back, replayed := others[0], others[len(others)-1]; granted > back+600*time.Millisecond || replayed < back+900*time.Millisecond {
+		t.Errorf("the holder was granted %v after the shard was back, and the last of the others %v", granted-back, replayed-back)
+	}
+}
+
+// An owner that was only silent announces nothing when it is back. Its backlog must be paced from then all the same.
+func TestABacklogIsPacedAfterAPauseToo(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	d.Pause(&d.Nodes[0].Process, 550*time.Millisecond)
+	var granted []time.Duration
+	d.stream(d.Clients[0], 0, time.Second, &granted)
+	// The first 300 ms went to the owner before it counted as silent.
+	if took := granted[540] - granted[400]; took < 20*time.Millisecond {
+		t.Errorf("what came in 140 ms went in %v", took)
+	}
+}
