@@ -10,7 +10,7 @@ import (
 	"rowlock/internal/next/wire"
 )
 
-// A window is the flow control of a session. Branches with keys to send stand in lines, of which the first three take turns.
+// A window is the flow control of a session. Branches with keys to send stand in four lines, which take turns.
 type window struct {
 	credit, spent uint64
 	overloaded    bool // as the node last said
@@ -18,9 +18,9 @@ type window struct {
 	begun     list[*branch] // their transactions may hold what others want, so they have most of the turns
 	newcomers list[*branch]
 	repeats   list[*branch] // newcomers that stood in a queue before. They can be tens of thousands, and keep their places there.
-	turn      int
-	// These go last, and the latest first. A jam of wide calls casts them by the hundred thousand, and a cycle must not wait for all those.
+	// The latest goes first. A jam of wide calls casts them by the hundred thousand, and a cycle must not wait for all those.
 	shadows list[*branch]
+	turn    int
 
 	excused clock.Time // when the client stood still or a shard was away: no wait before that is put down to overload
 	crowded clock.Time // since when there have been newcomers in line, or 0
@@ -76,20 +76,19 @@ func (h *Holder) hurry(br *branch) {
 }
 
 func (h *Holder) spendCredit(l *Link) {
-	for l.spent < l.credit && l.begun.len+l.newcomers.len+l.repeats.len > 0 {
-		line := &l.begun
+	for l.spent < l.credit && l.begun.len+l.newcomers.len+l.repeats.len+l.shadows.len > 0 {
+		br := l.begun.oldest()
 		switch l.turn++; l.turn % 8 {
 		case 0:
-			line = &l.newcomers
-		case 4:
-			line = &l.repeats
+			br = l.newcomers.oldest()
+		case 3:
+			br = l.repeats.oldest()
+		case 6:
+			br = l.shadows.newest()
 		}
-		if line.len > 0 {
-			h.takeTurn(line.oldest())
+		if br != nil {
+			h.takeTurn(br)
 		}
-	}
-	for l.spent < l.credit && l.shadows.len > 0 {
-		h.takeTurn(l.shadows.newest())
 	}
 	if l.newcomers.len == 0 {
 		l.crowded, l.burst = 0, 0
