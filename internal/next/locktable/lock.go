@@ -340,19 +340,21 @@ func (s *Shard) grant(w *Wait, res *Result) {
 	s.config.Observer.Gained(h.held, p.Need)
 	s.noteLocks(h)
 	if h.table.waiting > 0 {
-		s.noteGain(h, p.Need)
+		s.noteGain(h, p.Need, w.Call)
 	}
 	if s.reviewWaits(h, restlessWaits); p.Absorbs {
 		s.noteAbsorbed(h)
 	}
 }
 
-// noteGain tells those whom need, which h has just been granted, may have come to block.
-func (s *Shard) noteGain(h *holding, need []held.Claim) {
+// noteGain tells those whom need, which a call of h has just been granted, may have come to block.
+func (s *Shard) noteGain(h *holding, need []held.Claim, call uint64) {
 	for i := range need {
 		if need[i].Form != held.Keys {
 			s.confine(h, &need[i], nil)
 		}
 	}
-	s.remindWanted(h.branch)
+	if call != h.branch.stuckCall { // or WANTED would come ahead of its answer, and fail a call that is stuck no more
+		s.remindWanted(h.branch)
+	}
 }
