@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"rowlock/internal/next/wire"
@@ -157,6 +158,8 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 		if c.refused == nil || p.before(c.refused) {
 			c.refused = p
 		}
+	case was == peeking && c.miscounted != nil && c.miscounted.tally.sharers > 0:
+		c.miscounted.tally.total = math.MaxInt32 // they do not even fit in one shard, which may be the others' doing
 	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
 		h.fail(c, refusal(p.ask.table, reply))
 	}
