@@ -1,0 +1,136 @@
+//go:build unix && !race
+
+package world
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/next/holder"
+)
+
+// A's LockAvailable wants two of three keys of a sharded table. It takes the first, finds the second held, and asks for the third.
+// That answer is 300 ms late, and the call's context ends meanwhile. It returns nil and the first key.
+// B then wants the third key, and A wants one of B's. By all that either has been told, there is no cycle.
+func TestLockAvailableHoldsNoKeyThatItDidNotReturn(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	shards := d.apart(3)
+	keys := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
+	a, b := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	b.lockSpread(keyspace.Exclusive, ignore, keys[1])
+	d.run(10 * time.Millisecond)
+
+	d.Deafen(d.etcd.shards[shards[2]].owner.node.Host, a.client.Host, 300*time.Millisecond)
+	available, returned := new(holder.Call), false
+	a.start(available, available.SetAvailable(64, spread, keyspace.Exclusive, 2, keys), func(error) { returned = true })
+	a.timeOut(available, 20*time.Millisecond)
+	d.run(3 * time.Second)
+	if !returned {
+		t.Fatal("it has not returned")
+	}
+	if available.Err == nil && slices.Contains(available.Picked, keys[2]) {
+		return // the caller has been told of the key
+	}
+
+	granted := false
+	b.lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, keys[2])
+	d.run(time.Second)
+	if !granted {
+		t.Errorf("LockAvailable returned %v and %v, and 4 s later its transaction still holds %v", available.Picked, available.Err, keys[2])
+	}
+	a.lockSpread(keyspace.Exclusive, ignore, keys[1])
+	d.run(time.Second)
+	if a.lost() || b.lost() {
+		t.Errorf("a cycle through that key has cost a victim: A %t, B %t", a.lost(), b.lost())
+	}
+}
+
+// LockAvailable returns the first keys that are free, up to its limit, or fails. Here nobody holds or awaits any but the first,
+// the call has no deadline, and its transaction has made no other. So it must wait for the shard, as any first call does.
+func TestLockAvailableSkipsNoFreeKeyInSilence(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers() // so that the pause is no failover; a failover that takes over 1.25 s has the same effect
+	shards := d.apart(3)
+	jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, func(err error) { must(0, err) }, jobs[0])
+	d.run(50 * time.Millisecond)
+
+	d.Pause(&d.etcd.shards[shards[2]].owner.node.Process, 2*time.Second)
+	worker, call, outcome := d.begin(d.Clients[0]), new(holder.Call), errors.New("it has not returned")
+	worker.start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 2, jobs), func(err error) { outcome = err })
+	d.run(10 * time.Second)
+	if outcome == nil && len(call.Picked) != 2 {
+		t.Errorf("of %v, only the first is held. With a limit of 2, the call returned %v and no error", jobs, call.Picked)
+	}
+	if outcome != nil && !errors.Is(outcome, holder.ErrUnavailable) {
+		t.Errorf("the call: %v", outcome)
+	}
+}
+
+// A LockAvailable takes one key in its first round, and its next round waits for a paused shard. By rules 2 and 4 it holds up nobody meanwhile.
+func TestALockAvailableThatWaitsForAShardHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	shards := d.apart(3)
+	jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0)}
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, ignore, jobs[0])
+	d.run(50 * time.Millisecond)
+
+	d.Pause(&d.etcd.shards[shards[2]].owner.node.Process, 2*time.Second)
+	call, granted := new(holder.Call), false
+	d.begin(d.Clients[0]).start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 2, jobs), ignore)
+	d.run(20 * time.Millisecond)
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, jobs[1])
+	d.run(time.Second)
+	if !granted {
+		t.Error("after a second, a rival still waits for a key of a call that waits for another shard")
+	}
+}
+
+// It has given back its first key meanwhile. It takes that again if it is still free, and otherwise the next that is.
+func TestALockAvailableStartsOverWhenItsShardIsBack(t *testing.T) {
+	t.Parallel()
+	for _, rivalStays := range []bool{false, true} {
+		for _, awayFor := range []time.Duration{0, 500 * time.Millisecond} { // before the call begins
+			d := newBed(1, time.Millisecond)
+			d.slowFailovers()
+			shards := d.apart(4)
+			jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0), keyIn(shards[3], 0)}
+			d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, ignore, jobs[0])
+			d.run(50 * time.Millisecond)
+			d.Pause(&d.etcd.shards[shards[2]].owner.node.Process, 1200*time.Millisecond)
+			if awayFor > 0 {
+				d.begin(d.Clients[0]).lock(shards[2], keyspace.Shared, 0, ignore)
+				d.run(awayFor)
+			}
+
+			call, rival, granted, outcome := new(holder.Call), d.begin(d.Clients[1]), false, errors.New("it has not returned")
+			d.begin(d.Clients[0]).start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 2, jobs), func(err error) { outcome = err })
+			d.run(20 * time.Millisecond)
+			rival.lockSpread(keyspace.Exclusive, func(err error) { granted = err == nil }, jobs[1])
+			if d.run(500 * time.Millisecond); !granted {
+				t.Fatal("the rival still waits")
+			}
+			want := jobs[2:]
+			if !rivalStays {
+				want = jobs[1:3]
+				rival.release()
+			}
+			if d.run(2 * time.Second); outcome != nil || !slices.Equal(call.Picked, want) {
+				t.Fatalf("the call returned %v and %v, and not %v", call.Picked, outcome, want)
+			}
+			rival.release()
+			for _, key := range jobs[1:] {
+				if free := d.canTake(spread, key); free == slices.Contains(want, key) {
+					t.Errorf("the call returned %v, and %v is free: %t", want, key, free)
+				}
+			}
+		}
+	}
+}
