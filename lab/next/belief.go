@@ -59,6 +59,15 @@ func (b *belief) mayCover(table int) (c claim) {
 	return c
 }
 
+// mayHave returns the most that b can ever have held in a table.
+func (b *belief) mayHave(table int) claim {
+	c := b.mayCover(table)
+	for i, keys := range b.asked[table] {
+		c.add(claimOf(keys, keyspace.Modes[i]))
+	}
+	return c
+}
+
 func (b *belief) believe(g grant) {
 	b.granted = append(b.granted, g)
 	b.believed[g.table].add(g.claim)

@@ -17,6 +17,7 @@ func (r *run) planFaults() {
 	sometime(r.faults, func() { r.fault(oneOf(r.Rand, r.Clients...)) })
 	sometime(r.moves, r.move)
 	sometime(r.kills, r.kill)
+	sometime(r.hangups, r.hangUpUnused)
 	sometime(r.searchFaults, r.harmSearch)
 	if r.faults > 0 && r.OneIn(4) {
 		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
@@ -180,6 +181,14 @@ func (r *run) harmMove(from, to *world.Node) {
 		victim := oneOf(r.Rand, from, to)
 		r.After(0, func() { r.harm(victim) })
 	}
+}
+
+// hangUpUnused is what a gateway does when it has too many connections.
+func (r *run) hangUpUnused() {
+	c := oneOf(r.Rand, r.Clients...)
+	c.After(0, func() {
+		r.Logf("%s hangs up %d connections", c.Name, c.Holder.HangUpUnused(make([]bool, r.Shards), c.Clock()))
+	})
 }
 
 func (r *run) kill() {

@@ -158,6 +158,9 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if errors.Is(c.Err, holder.ErrYield) {
 		r.judgeYield(c)
 	}
+	if errors.Is(c.Err, holder.ErrUnavailable) && t.Persistent {
+		t.yieldedTo = append(t.yieldedTo, &yield{YieldError: &holder.YieldError{Shard: anyShard}})
+	}
 	if t.cause != nil {
 		return
 	}
@@ -167,7 +170,7 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if !c.locks() || !r.calm(t.client, c.began) {
 		return
 	}
-	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && c.op != lockAvailable {
+	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && c.op != lockAvailable && r.greeted[t.client] < c.began {
 		r.fail(WonRace, "%s: %v", c, c.Err)
 	}
 	if errors.Is(c.Err, holder.ErrLimit) && t.coarse != c.coarse && r.Memory == ampleMemory && c.op != lockAvailable && c.wasAlone() && r.calm(t.client, t.began) {

@@ -39,7 +39,7 @@ type work struct {
 
 // The counts of trouble are of what is left to come.
 type trouble struct {
-	faults, searchFaults, moves, kills               int
+	faults, searchFaults, moves, kills, hangups      int
 	ambushes, commitAmbushes, orderAmbushes, detours int
 	suddenMoves, moveOdds                            int // each comes straight after a step of the shard's owner, of one in so many
 	surveys, copies                                  bool
@@ -126,7 +126,8 @@ func (p *profile) addTrouble(random *rand.Rand) {
 	p.trouble = trouble{
 		faults: oneOf(random, 0, 1, 1, 2, 4, 8), searchFaults: rarely(random, 4, 1, 1, 4), ambushes: rarely(random, 3, 1, 2, 3, 4),
 		moves: rarely(random, 2, 1, 2, 3, 4), suddenMoves: rarely(random, 4, 4, 16, 48), moveOdds: oneOf(random, 10, 50, 200),
-		kills: rarely(random, 5, 3), orderAmbushes: rarely(random, 4, 1, 1, 2, 4), surveys: random.IntN(4) == 0, copies: random.IntN(2) == 0,
+		kills: rarely(random, 5, 3), hangups: rarely(random, 8, 4, 20),
+		orderAmbushes: rarely(random, 4, 1, 1, 2, 4), surveys: random.IntN(4) == 0, copies: random.IntN(2) == 0,
 	}
 	if p.anyLease && p.faults > 0 {
 		p.commitAmbushes = random.IntN(3)

@@ -93,7 +93,8 @@ type run struct {
 	txns    []*txn // by sequence number, from 1
 	open    []*txn // those that have not ended, or still have something at an owner
 	closing map[*world.Client]bool
-	workers []int // by client: how many are still at work
+	greeted map[*world.Client]time.Duration // when each last began a session
+	workers []int                           // by client: how many are still at work
 
 	slowRoute  *world.Fault
 	lastReturn time.Duration // of a call that is no scan's
@@ -120,7 +121,8 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{
 		seed: seed, profile: newProfile(random),
-		closing: map[*world.Client]bool{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
+		closing: map[*world.Client]bool{}, greeted: map[*world.Client]time.Duration{},
+		victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)

@@ -9,7 +9,7 @@ import (
 
 var (
 	first = flag.Uint64("first", 1, "the first seed to try")
-	seeds = flag.Int("seeds", 70, "how many seeds to try")
+	seeds = flag.Int("seeds", 1000, "how many seeds to try")
 )
 
 func TestEveryPromiseHolds(t *testing.T) {
@@ -18,6 +18,12 @@ func TestEveryPromiseHolds(t *testing.T) {
 		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock-lab sim --seed %d", v, v.Seed)
 	}
 	t.Log(counts)
+	// A workload that no longer reached these would pass for nothing.
+	for i, n := range counts.all() {
+		if *n < *seeds/100 {
+			t.Errorf("too little happened: count %d is %d", i, *n)
+		}
+	}
 }
 
 func TestASeedRepeatsItself(t *testing.T) {

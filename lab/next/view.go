@@ -88,6 +88,9 @@ type standing struct {
 func (r *run) Requested(c *world.Client, m *wire.Request) {
 	r.ambush(c, m)
 	r.ambushAnswer(c, m)
+	if m.Op == wire.Op_HELLO {
+		r.greeted[c] = r.Now
+	}
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
 	}

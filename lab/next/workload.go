@@ -69,7 +69,7 @@ func (r *run) begin(c *world.Client, last *txn) {
 	}
 	t := r.newTxn(c)
 	t.stepsLeft, t.Priority = 1+r.Rand.IntN(8), oneOf[int64](r.Rand, -1, 0, 0, 0, 0, 1)
-	t.MayYield = r.yields && !r.OneIn(4)
+	t.MayYield, t.Persistent = r.yields && !r.OneIn(4), r.OneIn(2)
 	if last != nil && (errors.Is(last.cause, holder.ErrAborted) || last.yieldedTo != nil) {
 		t.inherit(last)
 	}

@@ -35,6 +35,9 @@ type yield struct {
 	at time.Duration
 }
 
+// anyShard is the obstacle of a call that has given up on a shard. Its error does not say which.
+const anyShard = -1
+
 // keys returns what the call waited for, and in which table.
 func (y *yield) keys() (table int, _ claim) {
 	return placeOf(y.Stuck.Table), claimOf(spanOf(y.Stuck.Keys), y.Stuck.Mode)
@@ -84,8 +87,12 @@ func (r *run) judgeYield(c *call) {
 
 // heldUp reports whether waiter has waited for the transaction of c while that was busy.
 func (r *run) heldUp(c *call, waiter *txn, table int) bool {
-	// No view shows a wait that is refused memory for its edges in the step in which it begins.
-	return r.Memory < ampleMemory && slices.ContainsFunc(waiter.made, func(q *request) bool { return q.table == table }) ||
+	// No view shows what lasts only for a part of a step: a wait that is refused memory for its edges, or a replacement that is planned again.
+	fleeting := func(q *request) bool {
+		mayBe := r.Memory < ampleMemory || waiter.entries[table] > r.tables[table].limits.Budget
+		return mayBe && q.table == table && q.canWait() && (q.state != returned || q.ended >= c.busySince) && r.mayNeed(q).conflicts(c.txn.mayHave(table))
+	}
+	return slices.ContainsFunc(waiter.made, fleeting) ||
 		slices.ContainsFunc(c.txn.blocked, func(e *edge) bool { return e.txn == waiter && e.table == table && e.stoodSince(c.busySince) })
 }
 
@@ -155,6 +162,9 @@ func (r *run) auditYields() {
 
 // isThere reports whether anybody holds or awaits what was yielded to, or its shard has no owner who could say otherwise.
 func (r *run) isThere(y *yield) bool {
+	if y.Shard == anyShard {
+		return slices.ContainsFunc(r.views, func(v view) bool { return !v.served() })
+	}
 	v := &r.views[y.Shard]
 	if !v.served() || y.Stuck.Holder.Seq == 0 {
 		return !v.served()
@@ -198,11 +208,15 @@ func (r *run) judgeIdler(t *txn) {
 	}
 }
 
+// auditIdlers looks for an idle transaction that is all that a call waits for, and that outlasts the limit.
 func (r *run) auditIdlers() {
 	for e := range r.edges {
 		t := e.holder
-		if r.IdleLimit > 0 && r.isIdle(t, 0) && t.cause == nil && r.queues(e) && r.calm(t.client, r.Now) && r.lasts(IdleLimit, e, r.IdleLimit+time.Second) &&
-			r.isIdle(t, r.IdleLimit+time.Second) {
+		another := func(o *edge) bool { return o.ask == e.ask && o != e }
+		if r.IdleLimit == 0 || !r.isIdle(t, auditEvery) || t.cause != nil || !r.queues(e) || slices.ContainsFunc(r.views[e.shard].edges, another) {
+			continue
+		}
+		if r.calm(t.client, r.Now) && r.lasts(IdleLimit, e, r.IdleLimit+time.Second) {
 			r.fail(IdleLimit, "%s lives on, and %v", t, e)
 		}
 	}

@@ -28,7 +28,7 @@ type coordinator struct {
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
 func (e *etcd) startCoordinator(name string) *coordinator {
 	w := e.world
-	c := &coordinator{long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice})}
+	c := &coordinator{long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
 	c.Process = w.newProcess(name, Etcd, func() { c.workAt(&c.alarm, c.searcher.Due(), c.searcher.Work) })
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
