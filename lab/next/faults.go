@@ -69,13 +69,18 @@ func (r *run) ambushAnswer(c *world.Client, m *wire.Request) {
 
 // ambushOrder strikes a member's client, its owner or the searcher while a cycle is being ended.
 func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
-	if len(o.Hops) == 0 || r.orderAmbushes == 0 || r.Now > r.length || !r.OneIn(4) {
+	if r.orderAmbushes == 0 || r.Now > r.length || o.Step != wire.Order_RECALL && !r.OneIn(4) {
 		return
 	}
 	r.orderAmbushes--
-	c, shard := r.txn(max(oneOf(r.Rand, o.Hops...).Seq, 1)).client, int(o.Shard)
-	r.After(r.Between(0, 4*r.Latency), oneOf(r.Rand,
+	if len(o.Hops) == 0 || o.Step == wire.Order_PASS {
+		r.StallFeed(n, r.Between(0, time.Second)) // this order comes late
+		return
+	}
+	c, shard := r.txn(oneOf(r.Rand, o.Hops...).Seq).client, int(o.Shard)
+	r.After(r.Between(0, 2*r.Latency), oneOf(r.Rand,
 		func() { r.Pause(&c.Process, r.faultLength()) },
+		func() { r.Pause(&c.Process, r.Between(2*time.Second, 4*time.Second)) },
 		func() { r.replace(c) },
 		func() { r.fault(c) },
 		func() { r.harm(n) },
@@ -87,9 +92,12 @@ func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
 }
 
 func (r *run) harmSearch() {
-	if r.OneIn(2) {
+	switch r.Rand.IntN(3) {
+	case 0:
 		r.CutFeed()
-	} else {
+	case 1:
+		r.StallFeed(oneOf(r.Rand, r.Nodes...), r.faultLength())
+	default:
 		r.PauseCoordinator(r.faultLength())
 	}
 }

@@ -16,6 +16,9 @@ func (r *run) drawLease() time.Duration {
 	if !r.anyLease {
 		return holder.DefaultLease
 	}
+	if r.orderAmbushes > 0 && r.OneIn(2) {
+		return 6 * time.Second // so that it does not end a cycle in time
+	}
 	return oneOf(r.Rand, holder.DefaultLease, holder.DefaultLease, wire.MinLease, wire.MaxLease,
 		r.Between(wire.MinLease, holder.DefaultLease), r.Between(holder.DefaultLease, 3*time.Second),
 		r.Between(holder.DefaultLease, 3*time.Second), r.Between(2*time.Second, 6*time.Second))

@@ -232,6 +232,7 @@ func (r *run) mayBeOver(q *request) bool {
 
 // shardedEntries counts a key once, however many calls name it, and not at all those of other calls that were refused.
 // One of several requests does count: its call had room until it was refused for another. Each table lock but the first counts as two.
+// LockAvailable takes no more than its limit.
 func (q *request) shardedEntries() int {
 	var named keySet
 	ranges := 0
@@ -240,11 +241,12 @@ func (q *request) shardedEntries() int {
 		case o.table != q.table || o.call != q.call && len(o.requests) == 1 && errors.Is(o.Err, holder.ErrLimit):
 		case o.isRange():
 			ranges++
+		case o == q && q.op == lockAvailable:
 		default:
 			named |= o.keys
 		}
 	}
-	return named.len() + 2*max(ranges-1, 0)
+	return named.len() + min((q.keys&^named).len(), q.limit) + 2*max(ranges-1, 0)
 }
 
 // auditFailedCalls looks for the parts of a failed call that have outlasted the faults.

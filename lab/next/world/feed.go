@@ -191,6 +191,15 @@ func (w *World) CutFeed() {
 	}
 }
 
+// StallFeed holds up the orders of the first searcher of n for d. The owner does not notice, so they come however late.
+func (w *World) StallFeed(n *Node, d time.Duration) {
+	if f := n.first; f != nil {
+		w.note(Cut, n.Host, Etcd, 0)
+		w.Logf("  of the orders of %s, for %v", f.coordinator.Name, d)
+		f.orders.held = max(f.orders.held, w.Now+d)
+	}
+}
+
 // PauseCoordinator stops one of them, with its searcher, for d.
 func (w *World) PauseCoordinator(d time.Duration) {
 	if c := w.etcd.coordinatorAt(w.etcd.coordinators[w.Rand.IntN(len(w.etcd.coordinators))]); c != nil {
