@@ -107,6 +107,9 @@ const (
 // Holder reports whether the transaction of w is no newcomer.
 func (w *Wait) Holder() bool { return w.standing != newcomer }
 
+// Upgrades reports whether w is stopped at a key that its transaction holds in another mode.
+func (w *Wait) Upgrades() bool { return w.Manner == wire.Manner_WAIT && w.Holding.Holds(w.key) }
+
 // Passes reports whether w ignores the reservations of other calls.
 func (w *Wait) Passes() bool { return w.passes }
 

@@ -11,7 +11,6 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/holder"
-	"rowlock/lab/suite"
 )
 
 // A storm is the transfers of `rowlock bench bank`, which back off as Run does.
@@ -90,7 +89,6 @@ func BenchmarkStorm(b *testing.B) {
 
 // With a backoff that only doubles there are over 20,000 victims.
 func TestUpgradersThinOutAfterAPause(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	if s := newStorm(1, 300*time.Microsecond); s.open > 0 || s.victims > 8000 {
 		t.Fatalf("%d transfers are unfinished, after %d victims", s.open, s.victims)

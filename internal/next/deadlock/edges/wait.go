@@ -95,7 +95,10 @@ func (r *Reporter) WaitEnded(lw *locktable.Wait) {
 }
 
 func (w *wait) reportAt() clock.Time {
-	if w.Holder() {
+	switch {
+	case w.Holder() && w.Upgrades():
+		return w.Began // two that upgrade one key are deadlocked, and on a hot key more readers join them with every millisecond
+	case w.Holder():
 		return w.Began.Add(ReportAfter)
 	}
 	return w.Began.Add(SpreadAfter)
