@@ -122,6 +122,22 @@ func TestTransactionsThatHaveBegunGetCreditFirstAndTheRestAreRefusedOnceTheirLin
 	r.want()
 }
 
+func TestANewcomerThatIsGrantedOneCallGetsCreditFirstForItsOthers(t *testing.T) {
+	r := newRig(t)
+	txn := r.begin()
+	r.lock(txn, 1)
+	first := r.want("wait 1")
+	r.credit = r.link.spent
+	r.reply(&wire.Reply{Kind: wire.Kind_PONG})
+	r.lock(r.begin(), 2)
+	r.lock(txn, 5)
+	r.want("running 1")
+	r.grant(first...)
+	r.credit++
+	r.reply(&wire.Reply{Kind: wire.Kind_PONG})
+	r.want("wait 1")
+}
+
 func TestAStuckHolderYieldsAndItsRetryAwaitsTheKey(t *testing.T) {
 	r := newRig(t)
 	txn := r.holding(0)

@@ -198,6 +198,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	}
 	br, c, t := q.branch, q.call, q.branch.txn
 	op, p, report, u := q.op, q.part, q.report, q.undo
+	wasNewcomer := br.isNewcomer()
 	h.forget(q)
 	if br.route.backlog.len > 0 {
 		defer h.replayBacklog(br.route)
@@ -223,6 +224,9 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		if c != nil {
 			h.undone(c, u, reply)
 		}
+	}
+	if wasNewcomer && br.unsent.len > 0 && !br.isNewcomer() {
+		h.hurry(br)
 	}
 	if c != nil {
 		h.step(c)

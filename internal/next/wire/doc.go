@@ -35,4 +35,5 @@
 //  9. A request with keys spends credit by its [Request.Cost], and waits in the client while there is none. A branch's requests
 //     with keys leave in order. Any other request leaves at once, and those that it makes void never do.
 //     So a renewal or a release waits behind no more than one window.
+//  10. A client refuses a call that waits for credit only while the node says that it is overloaded.
 package wire

@@ -291,7 +291,7 @@ const (
 	Kind_WELCOME          Kind = 1
 	// The node is about to close the link; text says why.
 	Kind_REFUSED Kind = 2
-	// It also comes unasked, with no id, to give credit.
+	// It also comes unasked, with no id, to give credit or in place of an answer.
 	Kind_PONG Kind = 3
 	// It also comes unasked, when the node begins to serve a shard or learns of a new owner.
 	Kind_ROUTES Kind = 4
