@@ -1,6 +1,7 @@
 package granting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,17 +26,12 @@ const (
 )
 
 // A chooser keeps the list of grantors in a cluster that has an external etcd, and so no coordinators that an operator has named.
-// It judges them by heartbeats in etcd. If it went by whom it can reach, a node that is cut off would take the list from the rest.
+// It judges them by their keep-alives in etcd. If it went by whom it can reach, a node that is cut off would take the list from the rest.
 type chooser struct {
 	cfg     Config
-	seen    map[string]heartbeat // by address
-	version int                  // of the list
-	since   clock.Time           // when it first saw that version
-}
-
-type heartbeat struct {
-	revision int64
-	since    clock.Time
+	seen    map[string]clock.Time // by address: when each last reached etcd, or was first looked for
+	version int                   // of the list
+	since   clock.Time            // when it first saw that version
 }
 
 // Choose runs on every node of such a cluster, until the incarnation ends. service returns the node's own, or nil.
@@ -114,24 +110,21 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 }
 
 func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record.Node, err error) {
-	revisions, err := c.cfg.In.Heartbeats(ctx)
-	if err != nil {
+	// Only time during which etcd answers may count against a grantor, and this shows that it does.
+	if _, err := c.cfg.In.View.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	now, beats, errs := clock.Now(), make([]heartbeat, len(list)), make([]error, len(list))
+	now, beats, errs := clock.Now(), make([]clock.Time, len(list)), make([]error, len(list))
 	var asking sync.WaitGroup // all at once, or a slow etcd would never answer for the last in time
 	for i, node := range list {
-		last, known := c.seen[node.Addr]
-		if !known || last.revision != revisions[node.Addr] {
-			last = heartbeat{revisions[node.Addr], now}
-		}
+		last := cmp.Or(c.seen[node.Addr], now)
 		beats[i] = last
 		// Asking costs a call for each, and while the grantors are out of touch every node asks.
-		if now.Sub(last.since) >= heartbeatLimit-time.Second {
+		if now.Sub(last) >= heartbeatLimit-time.Second {
 			asking.Go(func() {
 				age, kept, err := c.cfg.In.SinceKeepAlive(ctx, node.Addr)
 				if errs[i] = err; kept {
-					beats[i].since = max(last.since, now.Add(-age))
+					beats[i] = max(last, now.Add(-age))
 				}
 			})
 		}
@@ -140,10 +133,10 @@ func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	seen := map[string]heartbeat{}
+	seen := map[string]clock.Time{}
 	for i, node := range list {
 		seen[node.Addr] = beats[i]
-		if now.Sub(beats[i].since) < heartbeatLimit {
+		if now.Sub(beats[i]) < heartbeatLimit {
 			alive = append(alive, node)
 		}
 	}

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -33,24 +32,11 @@ func Choose(m *Map, next record.Coordinators) Change {
 		then: []clientv3.Op{put(chosenKey, next)}}
 }
 
-// Heartbeat shows that the grantor at addr reaches etcd, and that etcd takes writes.
+// Heartbeat shows the grantor at addr that etcd takes writes.
 // It costs a revision, which an external etcd may keep for ever. So it must not be called all the time: KeepAlive is for that.
 func (in *Incarnation) Heartbeat(ctx context.Context, addr string) error {
 	_, err := in.cfg.Store.Do(ctx, clientv3.OpPut(heartbeatPrefix+addr, ""))
 	return err
-}
-
-// Heartbeats returns the revision of the last from each address.
-func (in *Incarnation) Heartbeats(ctx context.Context) (map[string]int64, error) {
-	resp, err := in.cfg.Store.Do(ctx, clientv3.OpGet(heartbeatPrefix, clientv3.WithPrefix()))
-	if err != nil {
-		return nil, err
-	}
-	last := map[string]int64{}
-	for _, kv := range found(resp, 0) {
-		last[strings.TrimPrefix(string(kv.Key), heartbeatPrefix)] = kv.ModRevision
-	}
-	return last, nil
 }
 
 // keepAliveLasts is the time to live of a grantor's lease in etcd. Only its age is read, so it need only be above any etcd's minimum.

@@ -22,7 +22,7 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, re
 	}
 	to := hellos[0].Node
 	if id := c.Supervisor.Disk().Cluster.ID; hellos[0].Disk.Cluster.ID != id {
-		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s has not joined the cluster %s", to.Name, id))
+		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s has not joined the cluster %s: give it a --join that leads there, and wait until it is ready", to.Name, id))
 	} else if hellos[0].Scratch {
 		return record.Coordinators{}, api.Invalid(fmt.Errorf("a coordinator needs a data folder that lasts: start %s without --scratch", to.Name))
 	}

@@ -88,7 +88,7 @@ func (c Commands) survey(ctx context.Context, addrs []string) (s survey, _ error
 	}
 	s.latest = latest.Checkpoint
 	if unheard := slices.IndexFunc(s.named, func(n record.Node) bool { return !record.Among(nodesOf(s.hellos), n.Addr) }); unheard >= 0 {
-		return s, fmt.Errorf("%s %s, which is to be a coordinator", api.NoAnswer, s.named[unheard].Addr)
+		return s, fmt.Errorf("%s %s, which is to be a coordinator: start that node, or name another", api.NoAnswer, s.named[unheard].Addr)
 	}
 	return s, nil
 }
