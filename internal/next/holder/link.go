@@ -80,7 +80,7 @@ func (l *Link) echoed(echo, now clock.Time) {
 	alive := !lateBy(silentAfter) && (echo > l.echo || echo >= l.owedSince)
 	if lateBy(wire.LongAfter) { // so its shards have been taken to be away
 		l.stirred = cmp.Or(l.stirred, now)
-	} else if alive {
+	} else if took <= wire.LongAfter+l.distance() {
 		l.stirred = 0
 	}
 	if alive {

@@ -52,20 +52,20 @@ func (h *Holder) extendTrust(l *Link, r *wire.Reply) (regained bool) {
 
 // renew sends nothing on a link whose replies keep the lease fresh by themselves.
 func (h *Holder) renew(l *Link) {
-	if h.now.Sub(l.renewed) >= l.renewAfter() {
+	if h.now.Sub(l.renewed) >= l.renewAfter(h.now) {
 		l.renewed = h.now
 		h.write(l, h.message(wire.Op_PING))
 	}
 }
 
-// renewAfter leaves time for a renewal to be late before anyone is in doubt, also when the node's own lease is short.
-// While an answer is owed, more renewals would only queue behind it.
-func (l *Link) renewAfter() time.Duration {
+// renewAfter leaves time for a renewal to be late before anyone is in doubt, also when the node's own lease is short or the way is long.
+// While an answer is overdue, more renewals would only queue behind it.
+func (l *Link) renewAfter(now clock.Time) time.Duration {
 	const longest = wire.RenewEvery - TickEvery
-	if l.promise == 0 || l.owedSince != 0 {
+	if l.promise == 0 || l.owes(0, now) {
 		return longest
 	}
-	return min(max(l.promise/4, 2*TickEvery), longest)
+	return min(max((l.promise-l.roundTrip)/4, 2*TickEvery), longest)
 }
 
 // checkLease aborts the transactions with locks in r once the client's lease there has ended.
