@@ -74,14 +74,12 @@ func (r *run) judgeGrant(q *request, told *holder.Grant) {
 	}
 }
 
-// believeRanges takes in those that a grant tells of. A coarsened one stays, but one that another call has asked for may not.
+// believeRanges takes in those that a grant tells of. A coarsened one stays, but a rollback may take one that was asked for.
 func (r *run) believeRanges(q *request, told *holder.Grant) {
 	t, number := q.txn, uint64(0)
-	for _, o := range t.made {
-		if o.table == q.table && o.isRange() {
-			if number = anyCall; !o.succeeded() || q.rollbacks != t.rollbacks {
-				return
-			}
+	if slices.ContainsFunc(t.made, func(o *request) bool { return o.table == q.table && o.isRange() }) {
+		if number = anyCall; q.rollbacks != t.rollbacks {
+			return
 		}
 	}
 	for i, keys := range told.Ranges {
@@ -231,14 +229,14 @@ func (r *run) mayBeOver(q *request) bool {
 }
 
 // shardedEntries counts a key once, however many calls name it, and not at all those of other calls that were refused.
-// One of several requests does count: its call had room until it was refused for another. Each table lock but the first counts as two.
-// LockAvailable takes no more than its limit.
+// One of several requests does count: its call had room until it was refused for another. Each table lock but the first counts as two
+// until it has returned. LockAvailable takes no more than its limit.
 func (q *request) shardedEntries() int {
 	var named keySet
 	ranges := 0
 	for _, o := range q.txn.made {
 		switch {
-		case o.table != q.table || o.call != q.call && len(o.requests) == 1 && errors.Is(o.Err, holder.ErrLimit):
+		case o.table != q.table || o.call != q.call && len(o.requests) == 1 && errors.Is(o.Err, holder.ErrLimit) && !(o.isRange() && o.ended >= q.began):
 		case o.isRange():
 			ranges++
 		case o == q && q.op == lockAvailable:

@@ -178,6 +178,7 @@ func (r *run) read(b *locktable.Branch) {
 	t, s := r.txn(b.ID.Seq), &r.scratch
 	for _, h := range b.Held.Holdings() {
 		for l := range h.Locks {
+			t.hadRange, t.coarsened = t.hadRange || l.Form != held.Keys, t.coarsened || l.Form == held.Coarsened
 			s.add(record{claimOf(spanOf(l.Keys), l.Mode), t, placeOf(h.Table.ID), l.Call, l.Form})
 		}
 	}
@@ -357,8 +358,5 @@ func (s *standing) add(l *record, there keySet) {
 		s.exact[l.table] |= l.all
 	case held.Coarsened:
 		s.coarse[l.table].add(l.claim)
-		s.hadRange, s.coarsened = true, true
-	default:
-		s.hadRange = true
 	}
 }

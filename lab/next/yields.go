@@ -190,12 +190,12 @@ func (r *run) dueYield(t *txn) *call {
 	return nil
 }
 
-// isSealed reports whether the wait of e lies in a third transaction's coarsened range, so that e holds it up no further.
+// isSealed reports whether the wait of e lies in a third transaction's range in a writing mode, so that e holds it up no further.
 func (r *run) isSealed(e *edge) bool {
 	v := &r.views[e.shard]
 	need := v.waitOf(e.ask).need
 	return slices.ContainsFunc(v.records, func(l record) bool {
-		return l.form == held.Coarsened && l.table == e.table && l.txn != e.holder && l.txn != e.txn && l.conflicts(need)
+		return l.form != held.Keys && l.written != 0 && l.table == e.table && l.txn != e.holder && l.txn != e.txn && l.conflicts(need)
 	})
 }
 
