@@ -158,7 +158,7 @@ func (r *run) checkGrace(t *txn) {
 // auditVictims requires that the owner of a verdict frees the victim's locks whatever its client does, and that a client which hears frees the rest.
 func (r *run) auditVictims() {
 	r.verdicts = slices.DeleteFunc(r.verdicts, func(v verdict) bool {
-		return !slices.ContainsFunc(r.views[v.shard].holds, func(h hold) bool { return h.txn == v.txn })
+		return !slices.Contains(r.views[v.shard].doomed, v.txn)
 	})
 	for _, v := range r.verdicts {
 		if unserved, _ := r.outageSince(v.at, 1<<v.shard); r.Now-v.at > slow(victimGrace)+auditEvery+unserved {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"rowlock/internal/next/held"
 	"rowlock/internal/next/holder"
 	"rowlock/internal/next/wire"
 	"rowlock/lab/next/world"
@@ -177,7 +176,7 @@ func (r *run) isThere(y *yield) bool {
 // dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.
 func (r *run) dueYield(t *txn) *call {
 	holdsUp := func(e *edge) bool {
-		return e.end == stands && (e.part == nil || e.part.succeeded()) && r.queues(e) && !r.isSealed(e)
+		return e.end == stands && (e.part == nil || e.part.succeeded()) && r.aloneStops(e)
 	}
 	if t.Priority > 0 || t.mayHaveYielded >= mostYields || t.condemned || !slices.ContainsFunc(t.blocked, holdsUp) {
 		return nil
@@ -190,13 +189,11 @@ func (r *run) dueYield(t *txn) *call {
 	return nil
 }
 
-// isSealed reports whether the wait of e lies in a third transaction's range in a writing mode, so that e holds it up no further.
-func (r *run) isSealed(e *edge) bool {
+// aloneStops reports whether a call that is still wanted would be granted but for the holder of e. An owner need not know of any other.
+func (r *run) aloneStops(e *edge) bool {
 	v := &r.views[e.shard]
-	need := v.waitOf(e.ask).need
-	return slices.ContainsFunc(v.records, func(l record) bool {
-		return l.form != held.Keys && l.written != 0 && l.table == e.table && l.txn != e.holder && l.txn != e.txn && l.conflicts(need)
-	})
+	another := func(o *edge) bool { return o.ask == e.ask && o != e }
+	return r.queues(e) && v.waitOf(e.ask).ahead == nil && !slices.ContainsFunc(v.edges, another)
 }
 
 // judgeIdler follows when the idle limit has ended t. Those who have yielded to it wait without an edge.
@@ -212,8 +209,7 @@ func (r *run) judgeIdler(t *txn) {
 func (r *run) auditIdlers() {
 	for e := range r.edges {
 		t := e.holder
-		another := func(o *edge) bool { return o.ask == e.ask && o != e }
-		if r.IdleLimit == 0 || !r.isIdle(t, auditEvery) || t.cause != nil || !r.queues(e) || slices.ContainsFunc(r.views[e.shard].edges, another) {
+		if r.IdleLimit == 0 || !r.isIdle(t, auditEvery) || t.cause != nil || !r.aloneStops(e) {
 			continue
 		}
 		if r.calm(t.client, r.Now) && r.lasts(IdleLimit, e, r.IdleLimit+time.Second) {
