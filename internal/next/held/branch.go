@@ -27,6 +27,7 @@ type Holding struct {
 	Table  *Table
 
 	store   *Store
+	place   int                       // in Table.holdings
 	eras    [keyspace.NumModes]uint64 // it holds only records of these, so one assignment ends all in a mode
 	records []*record                 // by call, without the coarsened ranges
 	coarse  []*record
@@ -44,7 +45,7 @@ type Table struct {
 	Data any
 	ID   keyspace.Table
 
-	holdings int
+	holdings []*Holding
 	salt     uint64
 	trees    [hashed]trees // the ranges and the runs
 	logs     []log
@@ -85,7 +86,7 @@ func (s *Store) Open(b *Branch, table keyspace.Table) (h *Holding, newHolding, n
 		s.endEras(h, allModes)
 	}
 	h.Branch, h.Table, h.floor = b, t, 0
-	t.holdings++
+	h.place, t.holdings = len(t.holdings), append(t.holdings, h)
 	b.add(h)
 	return h, true, newTable, Fits
 }
@@ -98,6 +99,17 @@ func (s *Store) addTable(id keyspace.Table) *Table {
 	}
 	t.ID, s.tables[id] = id, t
 	return t
+}
+
+// Holdings returns those of t. The slice is only lent. A new one joins at the end, and the last takes the place of one that leaves.
+// So whoever goes through them backwards, over many steps, misses none that has been there all along.
+func (t *Table) Holdings() []*Holding { return t.holdings }
+
+func (t *Table) remove(h *Holding) {
+	if last := pop(&t.holdings); last != h {
+		t.holdings[h.place], last.place = last, h.place
+	}
+	t.holdings = trimmed(t.holdings)
 }
 
 func (b *Branch) add(h *Holding) {
@@ -115,11 +127,20 @@ func (b *Branch) add(h *Holding) {
 
 // Release ends b. Nothing of it conflicts any more, and Work frees what is large.
 func (s *Store) Release(b *Branch) {
+	s.ReleaseTables(b, 0)
+	*b = Branch{Data: b.Data, holdings: emptied(b.holdings)}
+	s.spareBranches.put(b)
+	s.Refund(branchBytes + s.config.Extra.Branch)
+}
+
+// ReleaseTables ends the holdings of b from the given position on. Only Release puts its weight right, and must follow soon.
+func (s *Store) ReleaseTables(b *Branch, from int) {
 	s.allowance = s.config.Slice
-	freed := branchBytes + s.config.Extra.Branch
-	for _, h := range b.holdings {
+	var freed int64
+	for _, h := range b.holdings[from:] {
 		freed += holdingBytes + s.config.Extra.Holding + s.dropAll(h)
-		if h.Table.holdings--; h.Table.holdings == 0 {
+		delete(b.byTable, h.Table.ID)
+		if h.Table.remove(h); len(h.Table.holdings) == 0 {
 			delete(s.tables, h.Table.ID)
 			s.spareTables.put(h.Table)
 			freed += tableBytes + s.config.Extra.Table
@@ -128,8 +149,8 @@ func (s *Store) Release(b *Branch) {
 			s.spareHoldings.put(h)
 		}
 	}
-	*b = Branch{Data: b.Data, holdings: emptied(b.holdings)}
-	s.spareBranches.put(b)
+	clear(b.holdings[from:])
+	b.holdings = b.holdings[:from]
 	s.Refund(freed)
 }
 

@@ -10,6 +10,7 @@ import (
 type hashTable struct {
 	segments []*segment
 	depth    uint8 // there are 1<<depth
+	moved    int   // cells, so far, by resizing
 }
 
 // A segment probes linearly from the low bits, and has no tombstones.
@@ -136,6 +137,9 @@ func (t *hashTable) shrink(g *segment, hash uint64) {
 
 // install makes g the segment of all that share its top bits with hash.
 func (t *hashTable) install(g *segment, hash uint64) {
+	if g.depth > 0 && g.least > 0 { // segments empty at the same rate, and must not all shrink in the same few steps
+		g.least += int(hash>>16) & (len(g.cells)/16 - 1)
+	}
 	n := 1 << (t.depth - g.depth)
 	for i := range n {
 		t.segments[t.position(hash)&^(n-1)+i] = g
@@ -151,6 +155,7 @@ func (t *hashTable) refill(from *segment) {
 			g.used++
 		}
 	}
+	t.moved += from.used
 	clear(from.cells)
 	spareSegments[bits.Len(uint(len(from.cells)))].Put(from)
 }

@@ -128,9 +128,10 @@ func (s *Store) unindex(r *record) {
 		t.trees[r.place][m] = t.trees[r.place][m].remove(r)
 		return
 	}
+	moved := s.points.cells.moved
 	s.points.remove(r)
 	t.hashed[m]--
-	s.allowance -= r.keys.len()
+	s.allowance -= r.keys.len() + s.points.cells.moved - moved
 }
 
 // free returns the bytes of a record that is no longer held, and takes it out of every index.

@@ -46,7 +46,7 @@ func (t *trees) inTheWay(c *Claim, except *Holding, yield func(*Claim, Lock) boo
 // yield may read the store, and plan.
 func (s *Store) Conflicts(h *Holding, need []Claim, yield func(in *Claim, l Lock) bool) {
 	t := h.Table
-	if t.holdings == 1 {
+	if len(t.holdings) == 1 {
 		return
 	}
 	for place := range t.trees {

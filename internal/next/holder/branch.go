@@ -21,7 +21,7 @@ type branch struct {
 
 	out, unsent  list[*request] // each oldest first
 	failedRanges int            // the UNDOs among those that take a range back, which answers can show until then
-	inLine       place[*branch] // for credit, or in its route's backlog
+	inLine       place[*branch] // for credit, or in one of its route's lines
 }
 
 // The states of a branch. A fresh one is simply forgotten, and any other at the answer to its RELEASE.
@@ -39,6 +39,8 @@ const (
 	releasing                    // its RELEASE is out
 	abandoned                    // likewise, but nobody waits for the answer
 )
+
+func (br *branch) isStalled() bool { return br.inLine.in == &br.route.stalled }
 
 func (br *branch) become(state branchState) {
 	br.countHolding(-1)
@@ -138,6 +140,7 @@ func (h *Holder) removeBranch(br *branch) {
 		delete(h.txns, t.Seq)
 	}
 	br.inRoute.leave()
+	br.inLine.leave()
 	clear(br.retained)
 	*br = branch{retained: br.retained[:0]}
 	h.branches.put(br)

@@ -214,7 +214,7 @@ func (h *Holder) finish(c *Call, err error) {
 	c.txn, c.Err, t.lastActive = nil, err, h.now
 	if err == nil {
 		t.heldUp = nil
-	} else if t.locking.len+t.others.len >= h.slice() {
+	} else if t.others.len >= h.slice() || t.state == active && t.locking.len >= h.slice() { // an ending has its own slices
 		h.failed.push(&c.place, c)
 		return
 	}

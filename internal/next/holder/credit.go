@@ -44,7 +44,11 @@ func (br *branch) isNewcomer() bool { return br.txn.weight == 0 && len(br.txn.br
 // offer has the unsent requests of br leave when its turn comes.
 func (h *Holder) offer(br *branch) {
 	r := br.route
-	if r.state != open || br.unsent.len == 0 || br.inLine.in != nil && br.inLine.in != &r.link.shadows {
+	if br.unsent.len == 0 || br.inLine.in != nil && (br.isStalled() || br.inLine.in != &r.link.shadows) {
+		return
+	}
+	if r.state != open {
+		r.stalled.push(&br.inLine, br)
 		return
 	}
 	if r.backlog.len > 0 && br.txn.began > r.replay.reached || r.link.silent(h.now) {
@@ -71,8 +75,10 @@ func (h *Holder) queueUp(br *branch) {
 
 // hurry is for a newcomer that has ceased to be one.
 func (h *Holder) hurry(br *branch) {
-	br.inLine.leave()
-	h.offer(br)
+	if !br.isStalled() {
+		br.inLine.leave()
+		h.offer(br)
+	}
 }
 
 func (h *Holder) spendCredit(l *Link) {

@@ -35,7 +35,7 @@ type Config struct {
 	Seeds   []string
 	Cluster string // the name or the id that its cluster must have; if empty, that of the first seed to answer
 	Lease   time.Duration
-	Slice   int // unless 0, how many calls of a transaction that ends are handed back in one step; the simulator narrows it
+	Slice   int // unless 0, how many calls or branches one slice of long work deals with; the simulator narrows it
 }
 
 // A Holder is all the state of one client.
@@ -63,6 +63,8 @@ type Holder struct {
 	out     map[uint64]*request // those that have left on a present session, by id
 	lastID  uint64
 	failed  list[*Call] // those that Work has yet to hand back
+	endings []ending
+	opening []*route // open, with branches that have yet to repeat their requests
 
 	branches pool[branch]
 	requests pool[request]
@@ -141,12 +143,17 @@ const defaultSlice = 256
 func (h *Holder) slice() int { return cmp.Or(h.config.Slice, defaultSlice) }
 
 // Busy reports whether Work has something to do.
-func (h *Holder) Busy() bool { return h.failed.len > 0 }
+func (h *Holder) Busy() bool { return h.failed.len+len(h.endings)+len(h.opening) > 0 }
 
-// Work hands back one slice of the calls that have failed together.
+// Work does one slice of each kind of work that was too much for its step.
 func (h *Holder) Work(now clock.Time) {
-	h.now = now
-	for n := h.slice(); n > 0 && h.Busy(); n-- {
+	if h.now = now; len(h.endings) > 0 {
+		h.continueEnding()
+	}
+	if len(h.opening) > 0 && !h.repeatSome(h.opening[0]) {
+		h.opening = slices.Delete(h.opening, 0, 1)
+	}
+	for n := h.slice(); n > 0 && h.failed.len > 0; n-- {
 		c := h.failed.oldest()
 		c.place.leave()
 		h.env.Finished(c)

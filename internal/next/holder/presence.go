@@ -99,19 +99,15 @@ func (h *Holder) setAway(r *route, away bool) {
 		return
 	}
 	r.away = away
-	var calls []*Call
 	for br := range r.branches.all {
 		for _, requests := range []*list[*request]{&br.out, &br.unsent} {
 			for q := range requests.all {
-				if c := q.call; c != nil {
-					calls = append(calls, c)
+				if q.call != nil {
+					h.watch(br.txn) // to step a call for each of its shards would take the square of their number
 					h.mindAbsence(q)
 				}
 			}
 		}
-	}
-	for _, c := range calls {
-		h.step(c)
 	}
 }
 

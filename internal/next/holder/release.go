@@ -29,6 +29,9 @@ func (h *Holder) releaseAll(t *Txn, state txnState) {
 // releaseBranches leaves out the locks that are in doubt, unless some have been lost anyway. If the answer to their RELEASE were lost,
 // nobody could say any more whether they had lasted.
 func (h *Holder) releaseBranches(t *Txn) {
+	if t.locking.len > 0 { // see continueEnding
+		return
+	}
 	for _, br := range slices.Backward(t.branches) {
 		switch doubted := br.state == holding && h.now >= br.route.trustedUntil(); {
 		case br.state >= releasing:

@@ -89,6 +89,9 @@ func (q *request) takesTurn() bool {
 
 func (h *Holder) send(q *request) {
 	br := q.branch
+	if br.route.state == open && br.isStalled() {
+		h.repeat(br)
+	}
 	if br.route.state == open && !q.takesTurn() {
 		h.transmit(q)
 		return
@@ -151,7 +154,7 @@ func (h *Holder) forget(q *request) {
 	}
 	br.countUndo(&q.undo, -1)
 	q.inCall.leave()
-	if q.inBranch.leave(); br.unsent.len == 0 {
+	if q.inBranch.leave(); br.unsent.len == 0 && !br.isStalled() {
 		br.inLine.leave()
 	}
 	*q = request{}
@@ -160,7 +163,7 @@ func (h *Holder) forget(q *request) {
 
 // takeBack makes all the requests of br unsent, in their order, and appends the calls whose LOCKs had left.
 func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
-	br.inLine.leave()
+	br.route.stalled.push(&br.inLine, br)
 	br.told = progress{}
 	for q := range br.unsent.all {
 		br.out.push(&q.inBranch, q)
@@ -179,6 +182,7 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 
 // repeat follows when the route of br has opened. What has no keys goes first, so every UNDO is ahead of the floors that rely on it.
 func (h *Holder) repeat(br *branch) {
+	br.inLine.leave()
 	for q := range br.unsent.all {
 		if !q.takesTurn() {
 			h.transmit(q)

@@ -20,7 +20,8 @@ type route struct {
 	trusted, leased clock.Time // as they were when it was last open
 
 	branches list[*branch]
-	holders  int // how many of them are holding
+	holders  int           // how many of them are holding
+	stalled  list[*branch] // those that have something to send, or to say again, once it is open
 	backlog  list[*branch]
 	replay   replay
 	presence
@@ -198,13 +199,25 @@ func (h *Holder) openIfResumed(r *route) {
 		return
 	}
 	r.state, r.downSince, r.link.excused = open, 0, h.now
-	for br := range r.branches.all {
-		h.repeat(br)
+	if h.repeatSome(r) {
+		h.opening = append(h.opening, r)
 	}
-	h.replayBacklog(r)
-	h.spendCredit(r.link)
 	if r.inUse() {
 		h.setAway(r, false)
 		h.endDoubts()
 	}
+}
+
+// repeatSome reports whether r, which has opened, has more branches to go. It may have been shut again since.
+// After an absence all go at once, since the backlog is sorted as a whole.
+func (h *Holder) repeatSome(r *route) (more bool) {
+	if r.state != open {
+		return false
+	}
+	for n := 0; r.stalled.len > 0 && (n < h.slice() || r.away); n++ {
+		h.repeat(r.stalled.oldest())
+	}
+	h.replayBacklog(r)
+	h.spendCredit(r.link)
+	return r.stalled.len > 0
 }

@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"rowlock/internal/clock"
@@ -106,6 +107,9 @@ func (h *Holder) stepCalls(t *Txn) {
 	if t.state == released && t.holds > 0 {
 		h.releaseBranches(t)
 	}
+	if t.state != active && t.locking.len > 0 { // it is ending
+		return
+	}
 	if t.locking.len+t.others.len == 1 { // the usual case, which needs no snapshot
 		h.step(t.oldestCall())
 		return
@@ -124,13 +128,43 @@ func (t *Txn) oldestCall() *Call {
 
 func (t *Txn) calls() []*Call { return append(t.locking.snapshot(), t.others.snapshot()...) }
 
+// An ending is a transaction that has left the active state with more calls for locks than one step can fail.
+type ending struct {
+	txn     *Txn
+	ofCalls error
+}
+
 // end makes t leave the active state, and fails its calls.
 func (h *Holder) end(t *Txn, state txnState, err, ofCalls error) {
 	t.state, t.err = state, err
 	t.safeUntil.Store(0)
 	h.env.Ended(t)
-	for _, c := range t.calls() {
+	others := t.others.snapshot()
+	if e := (ending{t, ofCalls}); h.failSome(e) {
+		h.endings = append(h.endings, e)
+	}
+	for _, c := range others {
 		h.fail(c, ofCalls)
+	}
+}
+
+// failSome reports whether any calls are left.
+func (h *Holder) failSome(e ending) (more bool) {
+	calls := &e.txn.locking
+	for n := h.slice(); n > 0 && calls.len > 0; n-- {
+		h.fail(calls.oldest(), e.ofCalls)
+	}
+	return calls.len > 0
+}
+
+// continueEnding fails a slice of the calls of the first ending. A release has been waiting for the last.
+func (h *Holder) continueEnding() {
+	e := h.endings[0]
+	if h.failSome(e) {
+		return
+	}
+	if h.endings = slices.Delete(h.endings, 0, 1); e.txn.state >= released {
+		h.releaseAll(e.txn, e.txn.state)
 	}
 }
 
@@ -190,6 +224,9 @@ func (h *Holder) endGrace(t *Txn) {
 func (h *Holder) lose(br *branch, cause error) {
 	t := br.txn
 	h.abort(t, cause)
+	for t.locking.len > 0 { // their parts lead to br
+		h.failSome(h.endings[slices.IndexFunc(h.endings, func(e ending) bool { return e.txn == t })])
+	}
 	h.release(br, abandoned)
 	if t.state == released {
 		if t.err == errReleased {

@@ -130,11 +130,27 @@ func (s *Shard) noteLoss(h *holding) {
 }
 
 // Doom withdraws the waits of a branch that is about to end against its will. It keeps its locks until Release.
+// If they are very many, Work withdraws the rest, and none of those is granted meanwhile.
 func (s *Shard) Doom(b *Branch, now clock.Time) {
-	b.doomed = true
-	s.Withdraw(b, nil, 0, math.MaxUint64, now, nil)
+	s.now, b.doomed = now, true
+	for _, h := range b.Held.Holdings() {
+		if h := holdingOf(h); len(h.waits) > 0 {
+			s.withdrawSome(h)
+		}
+	}
 	s.SetProgress(b, wire.Progress_RUNNING, 0, now) // its owner heeds no more of that, and a deep wait would keep gates shut
 	s.config.Observer.Lost(b)
+}
+
+// withdrawSome takes the place of a review in a branch that is doomed.
+func (s *Shard) withdrawSome(h *holding) {
+	s.changed.push(&h.review.link, h)
+	for range min(len(h.waits), sliceSteps) {
+		s.cancel(h.waits[len(h.waits)-1])
+	}
+	if len(h.waits) == 0 {
+		h.review.link.leave()
+	}
 }
 
 // Release ends b and its waits. From then on nothing of it blocks anyone.
@@ -148,6 +164,30 @@ func (s *Shard) Release(b *Branch, now clock.Time) {
 	}
 	b.serial = 0
 	s.store.Release(b.Held)
+}
+
+// ReleaseSome does one slice of the Release of a branch that has too many waits or tables for one step, and reports whether it has.
+func (s *Shard) ReleaseSome(b *Branch, now clock.Time) bool {
+	holdings := b.Held.Holdings()
+	if b.waits <= sliceSteps && len(holdings) <= sliceSteps {
+		return false
+	}
+	s.now = now
+	keep := len(holdings)
+	for left := sliceSteps; left > 0 && keep > 0; left-- {
+		if h := holdingOf(holdings[keep-1]); len(h.waits) > 0 {
+			s.cancel(h.waits[len(h.waits)-1])
+		} else {
+			keep--
+		}
+	}
+	for _, h := range holdings[keep:] {
+		s.gather(holdingOf(h))
+		s.close(holdingOf(h))
+	}
+	s.store.ReleaseTables(b.Held, keep)
+	s.config.Observer.Lost(b)
+	return true
 }
 
 // Replay makes a change that the shard's owner has made, in a shard that has no waits.

@@ -7,6 +7,10 @@ import (
 
 // look grants a waiting call, fails it, or parks it again.
 func (s *Shard) look(w *Wait) {
+	if w.Branch.doomed {
+		s.cancel(w)
+		return
+	}
 	h := w.holding
 	res := Result{Holding: h.held, Entries: h.held.Retained()}
 	ends := true

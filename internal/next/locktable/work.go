@@ -30,7 +30,9 @@ func (s *Shard) work(now clock.Time, tidy bool) {
 	if s.wakeQueue.line.first() != nil {
 		s.letGo()
 	}
-	if h := s.changed.first(); h != nil {
+	if h := s.changed.first(); h != nil && h.branch.doomed {
+		s.withdrawSome(h)
+	} else if h != nil {
 		s.reviewSome(h)
 	}
 	// While many calls wait to be granted, tidying up can wait, unless memory is short.

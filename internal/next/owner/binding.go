@@ -85,7 +85,7 @@ func (ss *Session) end() clock.Time { return ss.heard.Add(ss.lease + reapGrace) 
 // expire frees a slice of the branches of ss, if its lease has ended. A client that comes back in the middle keeps those that are left,
 // each of which has lasted without a break.
 func (o *Owner) expire(ss *Session, now clock.Time) {
-	for range o.slice {
+	for range (o.slice + 1) / 2 { // each is a step of its shard too
 		b := o.nextExpired(ss, now)
 		if b == nil {
 			return

@@ -120,6 +120,13 @@ func (s *shard) reap(b *branch, of *Session, now clock.Time) {
 }
 
 func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
+	for b != nil && b.locks != nil && s.locks.ReleaseSome(b.locks, s.now) {
+		id := b.id
+		if s.letOthersIn(); s.state != serving || s.epoch != r.Epoch || !ss.is(open) {
+			return // the client asks again
+		}
+		b = s.branches[id]
+	}
 	status := wire.Status_LOST
 	if b != nil {
 		if b.locks != nil {

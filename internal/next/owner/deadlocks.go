@@ -56,11 +56,11 @@ func (o *Owner) changeFeeds(now clock.Time, change func()) {
 	o.feeds.mu.Lock()
 	change()
 	o.feeds.mu.Unlock()
-	for _, s := range o.shards {
-		s.lock(now)
-		if s.state == serving {
+	for i, s := range o.shards {
+		if s.lock(now); s.state == serving {
 			s.joinFeeds()
 		}
+		s.endSlice(i + 1)
 		s.unlock()
 	}
 }

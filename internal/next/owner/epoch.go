@@ -156,7 +156,13 @@ func (s *shard) inSlices(f func(*branch)) {
 
 // endSlice lets other steps in, if so many items make a whole number of slices.
 func (s *shard) endSlice(done int) {
-	if done%s.o.slice == 0 && s.o.config.Between != nil {
+	if done%s.o.slice == 0 {
+		s.letOthersIn()
+	}
+}
+
+func (s *shard) letOthersIn() {
+	if s.o.config.Between != nil {
 		s.mu.Unlock()
 		s.lock(s.o.config.Between())
 	}

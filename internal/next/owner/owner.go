@@ -33,7 +33,7 @@ type Config struct {
 
 	// Wake, unless nil, is told that Due may have come nearer. It must neither block nor call the Owner.
 	Wake func()
-	// Between, unless nil, is called between two slices of Open, Freeze, Drop or a batch of changes, with no mutex held. It returns the time.
+	// Between, unless nil, is called between two slices of work that its caller waits for, with no mutex held. It returns the time.
 	Between func() clock.Time
 }
 

@@ -48,8 +48,12 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
 		s.counts.Deadlocks++
 		s.o.history.addDeadlock(Deadlock{s.now, deadlock.ErrorOf(cycle)})
 	}
+	left := defaultSlice // it can have 65,536
 	for w := range b.locks.Waits {
 		s.noteWaited(w)
+		if left--; left == 0 {
+			break
+		}
 	}
 	s.locks.Doom(b.locks, s.now)
 }

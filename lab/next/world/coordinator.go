@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/next/deadlock/search"
+	"rowlock/lab/sim/meter"
 )
 
 // A coordinator runs the production lease.Grantor, lease.Watch and search.Searcher, as a node does. The three share etcd's host,
@@ -29,7 +30,7 @@ type coordinator struct {
 func (e *etcd) startCoordinator(name string) *coordinator {
 	w := e.world
 	c := &coordinator{long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
-	c.Process = w.newProcess(name, Etcd, func() { c.workAt(&c.alarm, c.searcher.Due(), c.searcher.Work) })
+	c.Process = w.newProcess(name, Etcd, func() { c.workAt(&c.alarm, c.searcher.Due(), c.search) })
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
 		if c.recovery != nil { // its wait for the old leases begins only now, however long etcd has stood still
@@ -207,3 +208,6 @@ func (w *World) SetLease(d time.Duration) {
 	w.etcd.setting = d
 	w.etcd.publish()
 }
+
+// search is not metered, and nor is anything else that a searcher does: it has a goroutine of its own, and no request waits for it.
+func (c *coordinator) search(now clock.Time) { meter.Exempt(func() { c.searcher.Work(now) }) }

@@ -7,6 +7,7 @@ import (
 	"rowlock/internal/next/deadlock/search"
 	"rowlock/internal/next/owner"
 	"rowlock/internal/next/wire"
+	"rowlock/lab/sim/meter"
 )
 
 // As in package feeds: how often an owner pings a searcher, how late an answer may be before the next searcher is its first,
@@ -145,7 +146,7 @@ func (f *feed) takeReport(b []byte) {
 	if w := c.world; w.Trace != nil {
 		w.Logf("%s <- %s  %s", c.Name, f.node.Name, w.showReport(r))
 	}
-	must(0, f.far.Receive(r, c.Clock()))
+	meter.Exempt(func() { must(0, f.far.Receive(r, c.Clock())) })
 }
 
 func (f *feed) takeOrder(b []byte) {
@@ -162,7 +163,7 @@ func (f *feed) takeOrder(b []byte) {
 
 func (f *feed) closeAtSearcher() {
 	if f.orders.write(nil); f.far != nil {
-		f.far.Close()
+		meter.Exempt(f.far.Close)
 		f.far = nil
 	}
 }

@@ -63,6 +63,8 @@ type claim struct {
 	table     keyspace.Table
 	needs     list.List[need]
 	holds     list.List[hold]
+	unseen    int // see findHolders: the first so many holdings of its table
+	inCrowded list.Link[claim]
 	node
 }
 
@@ -94,7 +96,7 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 		c = &claim{piece: p, number: r.number(), table: table}
 		r.claims[table] = r.claims[table].insert(c)
 	}
-	fits := !isNew || r.findHolders(c, w.Holding)
+	fits := !isNew || r.findHolders(c, w.Holding, max(r.cfg.Slice/cap(w.needs), r.cfg.Slice/8))
 	w.needs = append(w.needs, need{wait: w, claim: c})
 	n := &w.needs[len(w.needs)-1]
 	c.needs.Push(n, &n.inClaim)
@@ -102,33 +104,79 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 }
 
 // findHolders gives a new claim its edges. One leads to the waiter itself if that is in the way, since others may come to share c.
-func (r *Reporter) findHolders(c *claim, own *held.Holding) bool {
+// A range can have 100,000 holders. If there are more than most, Work asks every holding of the table, which can be done in slices.
+func (r *Reporter) findHolders(c *claim, own *held.Holding, most int) bool {
 	need, fits := c.asNeed(), true
 	add := func(_ *held.Claim, l held.Lock) bool {
 		fits = fits && r.addHold(c, l.Holding)
-		return fits
+		return fits && c.holds.Len() <= most
 	}
 	r.store.Conflicts(own, need, add)
 	own.InTheWay(need, add)
+	if c.holds.Len() > most {
+		c.unseen = len(own.Table.Holdings())
+		r.crowded.Push(c, &c.inCrowded)
+	}
 	return fits
+}
+
+// tendCrowded finds more holders of the claims that have very many, or drops those of one that has ended. They take turns.
+func (r *Reporter) tendCrowded(most int) (work int) {
+	for c := r.crowded.First(); c != nil && work < most; c = r.crowded.First() {
+		for ; work < most && c.hasWork(); work++ {
+			if c.needs.Len() == 0 {
+				r.dropHold(c.holds.First())
+			} else {
+				r.askNextHolding(c)
+			}
+		}
+		if r.crowded.Remove(&c.inCrowded); c.hasWork() {
+			r.crowded.Push(c, &c.inCrowded)
+		}
+	}
+	return work
+}
+
+func (c *claim) hasWork() bool {
+	if c.needs.Len() == 0 {
+		return c.holds.Len() > 0
+	}
+	return c.unseen > 0
+}
+
+func (r *Reporter) askNextHolding(c *claim) {
+	holdings := c.needs.First().wait.Holding.Table.Holdings()
+	c.unseen = min(c.unseen, len(holdings))
+	if h := holdings[c.unseen-1]; c.isBlockedBy(h) {
+		r.block(c, h)
+	}
+	c.unseen-- // only now, since that can drop c
+}
+
+func (c *claim) isBlockedBy(h *held.Holding) (is bool) {
+	h.InTheWay(c.asNeed(), func(*held.Claim, held.Lock) bool { is = true; return false })
+	return is
 }
 
 // widen sees to it that an audience is told of n and of its claim's holders, if there have been any.
 func (r *Reporter) widen(n *need, to audience) {
 	c := n.claim
-	if c.audience < to {
-		c.audience = to
-		for h := range c.holds.All {
-			r.publish(&h.edge, to)
-		}
-	}
-	if !c.contended || n.edge != nil && n.edge.audience == to {
+	if r.widenHolds(c, to); !c.contended || n.edge != nil && n.edge.audience == to {
 		return
 	}
 	if n.edge == nil {
 		n.edge = &edge{of: n}
 	}
 	r.publish(n.edge, to)
+}
+
+func (r *Reporter) widenHolds(c *claim, to audience) {
+	if c.audience < to {
+		c.audience = to
+		for h := range c.holds.All {
+			r.publish(&h.edge, to)
+		}
+	}
 }
 
 func (r *Reporter) dropNeeds(needs []need) {
@@ -145,8 +193,11 @@ func (r *Reporter) dropNeeds(needs []need) {
 }
 
 func (r *Reporter) dropClaim(c *claim) {
-	for h := range c.holds.All {
-		r.dropHold(h)
+	for n := min(c.holds.Len(), maxTested); n > 0; n-- {
+		r.dropHold(c.holds.First())
+	}
+	if c.holds.Len() > 0 && c.unseen == 0 { // otherwise it is there already
+		r.crowded.Push(c, &c.inCrowded)
 	}
 	r.refund(c.bytes())
 	if rest := r.claims[c.table].remove(c); rest != nil {

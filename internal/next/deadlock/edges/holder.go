@@ -112,11 +112,11 @@ func (r *Reporter) compareGains(most int) (work int) {
 }
 
 // blocking returns the holding of h that is in the way of c, or nil.
-func (h *holder) blocking(c *claim) (found *held.Holding) {
-	if holding := h.branch.Held.Holding(c.table); holding != nil {
-		holding.InTheWay(c.asNeed(), func(*held.Claim, held.Lock) bool { found = holding; return false })
+func (h *holder) blocking(c *claim) *held.Holding {
+	if holding := h.branch.Held.Holding(c.table); holding != nil && c.isBlockedBy(holding) {
+		return holding
 	}
-	return found
+	return nil
 }
 
 // block notes that h has come into the way of c, unless c has been abandoned since it was found.
@@ -139,7 +139,9 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding) bool {
 	h.of, r.holds[h.holdKey] = h, h
 	c.holds.Push(h, &h.inClaim)
 	h.holder.holds.Push(h, &h.inHolder)
-	r.publish(&h.edge, c.audience)
+	if r.publish(&h.edge, c.audience); c.holds.Len() > r.cfg.Slice {
+		r.widenHolds(c, all) // while that is still a short step
+	}
 	if !c.contended {
 		c.contended = true
 		for n := range c.needs.All {

@@ -52,6 +52,7 @@ type Reporter struct {
 	holders  map[*locktable.Branch]*holder
 	holds    map[holdKey]*hold
 	leaving  list.List[holder] // released or doomed, with edges that have yet to be dropped
+	crowded  list.List[claim]  // with holders that have yet to be found, or dropped
 	gains    []gain            // ranges that have yet to be compared with some claims
 	checks   list.List[check]  // the oldest first
 
@@ -79,7 +80,7 @@ func (r *Reporter) Follow(s *locktable.Shard) { r.store = s.Store() }
 
 // Due returns when Work next has something to do, which may be in the past, or 0 if it has nothing. It is cheap.
 func (r *Reporter) Due() (due clock.Time) {
-	if r.leaving.Len() > 0 || len(r.gains) > 0 {
+	if r.leaving.Len()+r.crowded.Len() > 0 || len(r.gains) > 0 {
 		return r.rested
 	}
 	sooner := func(t clock.Time) {
@@ -106,7 +107,7 @@ func (r *Reporter) Work(now clock.Time) {
 	for c := r.checks.First(); c != nil && now.Sub(c.at) >= wire.PinLife; c = r.checks.First() {
 		r.unpin(c)
 	}
-	work := r.dropLeaving(r.cfg.Slice) + r.compareGains(r.cfg.Slice) + r.reportDue(r.cfg.Slice, now)
+	work := r.dropLeaving(r.cfg.Slice) + r.tendCrowded(r.cfg.Slice) + r.compareGains(r.cfg.Slice) + r.reportDue(r.cfg.Slice, now)
 	if r.rested = now; work < r.cfg.Slice {
 		r.rested = now.Add(pace)
 	}
