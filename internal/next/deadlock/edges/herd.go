@@ -6,16 +6,12 @@ import (
 	"rowlock/internal/next/wire"
 )
 
-// A newcomer holds nothing, so it is on no cycle. Its wait is reported all the same, in case word that it has become a holder is lost.
-// But the edges of a herd would cost several times what its waits do. So those of a herd are left out for as long as their client is heard:
-// a session keeps its order, and that word would have come first.
+// A newcomer holds nothing, so it is on no cycle, and its edges would cost several times what its wait does. So they are left out
+// for as long as its client is heard: a session keeps its order, and word that it has become a holder would have come first.
+// Once the client is silent that word may be lost, and they are reported.
 
-const (
-	// herdSlices times a slice is how many waits a shard reports before further newcomers count as a herd.
-	herdSlices = 4
-	// silentAfter is when a client has missed a renewal.
-	silentAfter = wire.RenewEvery * 3 / 2
-)
+// silentAfter is when a client has missed a renewal.
+const silentAfter = wire.RenewEvery * 3 / 2
 
 // A herd is the waits of one client that are left out. Only the first is in the agenda, to see whether the client has fallen silent.
 // They are all of one session, since a new one withdraws the earlier waits before it makes any.
@@ -23,7 +19,7 @@ type herd = list.List[wait]
 
 // leaveOut reports whether a wait that has come of age need not be reported yet.
 func (r *Reporter) leaveOut(w *wait, now clock.Time) bool {
-	if w.reported != nil || w.followed || w.Holder() || w.herd == nil && len(r.waits) < herdSlices*r.cfg.Slice {
+	if w.reported != nil || w.followed || w.Holder() || w.Manner == wire.Manner_SHADOW {
 		return false
 	}
 	silent := r.cfg.Heard(w.Branch).Add(silentAfter)
