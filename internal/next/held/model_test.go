@@ -39,6 +39,7 @@ type modelCall struct {
 	holding *Holding
 	ask     Ask
 	asked   []item
+	named   []item // those, with the ones that staging has forgotten
 	staged  bool
 	waited  bool
 }
@@ -166,6 +167,7 @@ func (m *model) lock(*rapid.T) {
 	}
 	claims := m.claims(table)
 	c.asked = itemsOf(claims, call, c.ask.Savepoint)
+	c.named = slices.Clone(c.asked)
 	m.t.Logf("%p %v %+v %v", x, table, c.ask, c.asked)
 	n := x.naive[table].clone()
 	got, want := m.store.Prepare(h, &c.ask), n.prepare(&c.ask)
@@ -226,6 +228,9 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 			after.folded = h.tally.folded
 		}
 		x.naive[h.Table.ID] = after
+		for _, i := range c.named {
+			must(m.t, after.has(func(o item) bool { return o.does(i) }), "%v is granted and not held", i)
+		}
 	}
 	m.store.Discard(&c.ask)
 	return p.Status == Fits
