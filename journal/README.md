@@ -69,6 +69,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [unlock](unlock.md) | keys leave a claim in place |
 | [lock-memory](lock-memory.md) | whom to refuse |
 | [sharded-limit](sharded-limit.md) | guess high, and count only when refused |
+| [porting-scenes-of-calls](porting-scenes-of-calls.md) | what the scenes of calls and grants found in the third core, and which of them changed |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
 | [finding-cycles](finding-cycles.md) | probes, not detectors |

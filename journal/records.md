@@ -39,7 +39,7 @@ Charges are 0.99 to 1.18 times the heap in fourteen shapes of load.
 - The model leaves the first range of any kind out of the budget. Here only a coarsened one is free, as rule 6 of the contract says.
   But an explicit range absorbs its keys only at the next request, so a transaction at its limit could not have taken the range that `ErrLimit` advises.
   It may therefore borrow the two endpoints, if it will fit once it has absorbed.
-  A holding that has a coarsened range has none to lend. At its very limit it is refused such a range, which it used to get.
+  A holding that has a coarsened range has none to lend. At its very limit it coarsens if that helps. Otherwise the range absorbs at once, and so [stays if its call fails](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md).
 - Concurrent calls each record the keys that they share. Once they are below the floor, the later ones lose them. Otherwise such calls would have used up the limit on records for good.
 - A call that is folded while it is staged cannot remember its keys, so its weight can count twice those that its transaction gains meanwhile.
 
