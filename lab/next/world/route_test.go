@@ -457,16 +457,18 @@ func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
 	const table = 3
-	d := newBed(1, time.Millisecond)
-	x := d.begin(d.Clients[0])
-	d.take(x, table, 1)
-	d.slowRoute(x.client, table, 200*time.Millisecond, Forever)
-	if d.run(5 * time.Second); x.Cause() != nil {
-		t.Fatalf("the scene has gone wrong: %v", x.Cause())
-	}
-	d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 900*time.Millisecond)
-	if d.run(5 * time.Second); x.Cause() != nil {
-		t.Error(x.Cause())
+	for seed := uint64(1); seed <= 8; seed++ {
+		d := newBed(seed, time.Millisecond)
+		x := d.begin(d.Clients[0])
+		d.take(x, table, 1)
+		d.slowRoute(x.client, table, 200*time.Millisecond, Forever)
+		if d.run(5 * time.Second); x.Cause() != nil {
+			t.Fatalf("the scene has gone wrong: %v", x.Cause())
+		}
+		d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 900*time.Millisecond)
+		if d.run(5 * time.Second); x.Cause() != nil {
+			t.Errorf("seed %d: %v", seed, x.Cause())
+		}
 	}
 }
 
