@@ -247,3 +247,15 @@ func TestBystandersDoNotTidyUpAfterAHugeTransaction(t *testing.T) {
 		t.Errorf("%d of %d bytes are never freed", r.config.Memory.Used(), before)
 	}
 }
+
+func TestATransactionThatHoldsLocksIsNoNewcomerWhateverItsClientBelieves(t *testing.T) {
+	r := newRig(t, Config{})
+	r.connect(1).ok(lockOf(1, 1, 5))
+	p := r.connect(2)
+	p.ok(lockOf(1, 1, 6))
+	wait := lockOf(1, 2, 5)
+	wait.Holder = false
+	if p.send(wait); len(p.all(wire.Kind_QUEUED)) != 1 {
+		t.Error("its wait is not treated as a holder's")
+	}
+}
