@@ -113,11 +113,19 @@ func (r *run) runsThroughPart(cycle []*edge) bool {
 		unheeded := func(c recall) bool {
 			return c.shard == in.shard && r.Now-c.at >= fast(recallPatience) && !r.calm(out.txn.client, c.at)
 		}
-		if in.part == out.call && !out.firm && !slices.ContainsFunc(out.recalls, unheeded) {
+		if in.part == out.call && !r.mayReplan(in) && !out.firm && !slices.ContainsFunc(out.recalls, unheeded) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayReplan reports whether the wait of e may need a replacement that keeps gaps. That is planned again in the step of a verdict,
+// and can then go round the part and meet another lock of the same holder.
+func (r *run) mayReplan(e *edge) bool {
+	limits, holder := r.tables[e.table].limits, e.holder
+	another := func(q *request) bool { return q.call != e.part && q.table == e.table }
+	return limits.KeepGaps && e.txn.entries[e.table] > limits.Budget && slices.ContainsFunc(holder.made, another)
 }
 
 // hasWeaker reports whether some member is weaker than the first.

@@ -251,7 +251,7 @@ func (r *run) checkView(v *view) {
 // rangesOver returns the later ranges over keys of c. One that has room only in place of those is recorded as of c.
 func (c *call) rangesOver(table int) (all claim) {
 	for _, q := range c.txn.made[c.earlier:] {
-		if q.table == table && q.isRange() && q.keys&c.claimIn(table).all != 0 {
+		if q.table == table && q.isRange() && slices.ContainsFunc(c.requests, func(o *request) bool { return o.table == table && o.keys&q.keys != 0 }) {
 			all.add(q.claim())
 		}
 	}

@@ -89,7 +89,7 @@ func (r *run) heldUp(c *call, waiter *txn, table int) bool {
 	// No view shows what lasts only for a part of a step: a wait that is refused memory for its edges, or a replacement that is planned again.
 	fleeting := func(q *request) bool {
 		mayBe := r.Memory < ampleMemory || waiter.entries[table] > r.tables[table].limits.Budget
-		return mayBe && q.table == table && q.canWait() && (q.state != returned || q.ended >= c.busySince) && r.mayNeed(q).conflicts(c.txn.mayHave(table))
+		return mayBe && q.table == table && q.canWait() && (q.state != returned || q.Err != nil || q.ended >= c.busySince) && r.mayNeed(q).conflicts(c.txn.mayHave(table))
 	}
 	return slices.ContainsFunc(waiter.made, fleeting) ||
 		slices.ContainsFunc(c.txn.blocked, func(e *edge) bool { return e.txn == waiter && e.table == table && e.stoodSince(c.busySince) })

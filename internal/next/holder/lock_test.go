@@ -2,6 +2,8 @@ package holder
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,6 +64,61 @@ func TestARecalledCallGivesBackItsPartsAndCastsShadows(t *testing.T) {
 	}
 	r.grant(again)
 	r.wantOutcome(c, nil)
+}
+
+func TestARecallThatComesBetweenTwoWaitsIsHeededAtTheNext(t *testing.T) {
+	r := newRig(t)
+	txn := r.begin()
+	r.lock(txn, 0, 1)
+	tries := r.want("try 0", "try 1")
+	r.grant(tries[0])
+	r.reply(&wire.Reply{Kind: wire.Kind_RECALL, Txn: txn.Seq, Call: tries[0].Call})
+	r.want()
+	r.answer(tries[1], &wire.Reply{Status: conflict})
+	r.want("wait 1", "undo 0")
+}
+
+func TestACallFailsIfItsShadowIsRefused(t *testing.T) {
+	r := newRig(t)
+	c := r.lock(r.holding(3), 0, 1)
+	for _, try := range r.want("try 0", "try 1") {
+		r.answer(try, &wire.Reply{Status: conflict})
+	}
+	r.want("wait 0")
+	r.pass(wire.LongAfter, true)
+	r.answer(r.want("shadow 1")[0], &wire.Reply{Status: wire.Status_OVER_MEMORY})
+	r.confirm(r.want("undo 0")...)
+	r.wantOutcome(c, ErrLimit)
+}
+
+func TestALockTableIsNotRefusedForTheKeysOfACallThatWillBe(t *testing.T) {
+	r := newRig(t)
+	txn, table := r.begin(), keyspace.Sharded(1)
+	lockTable := func(mode keyspace.Mode) *Call {
+		return r.start(txn, func(c *Call) { _ = c.SetTable(shards, table, mode) })
+	}
+	tries := func() []*wire.Request { return r.want("try 0", "try 1", "try 2", "try 3") }
+	lockTable(keyspace.Shared)
+	r.grant(tries()...)
+
+	const limit = 2
+	key := keyspace.Int(1)
+	wait := fmt.Sprint("wait ", table.ShardOf(key, shards))
+	tooMany := r.start(txn, func(c *Call) { _ = c.SetLock(shards, table, keyspace.Exclusive, false, []keyspace.Key{key}) })
+	refused := r.want(wait)[0]
+	upgrade := lockTable(keyspace.Exclusive)
+	r.conn.unread = slices.DeleteFunc(r.conn.unread, func(q *wire.Request) bool { return q.Op == wire.Op_PROGRESS })
+	guesses := tries()
+	r.answer(refused, &wire.Reply{Status: wire.Status_OVER_MEMORY})
+	r.wantOutcome(tooMany, ErrLimit)
+	for _, q := range guesses {
+		r.answer(q, &wire.Reply{Status: wire.Status_OVER_LIMIT, Entries: limit, Weight: 1})
+	}
+	again := tries()
+	if r.grant(again...); guesses[0].Total <= limit || again[0].Total != limit {
+		t.Errorf("it has asked with totals of %d and %d", guesses[0].Total, again[0].Total)
+	}
+	r.wantOutcome(upgrade, nil)
 }
 
 func TestACancelledCallEndsAsItsOwnerDecides(t *testing.T) {

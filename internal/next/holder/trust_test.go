@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/next/deadlock"
 	"rowlock/internal/next/wire"
 )
@@ -134,4 +135,21 @@ func TestAGrantFromAFencedConnectionIsNotBelieved(t *testing.T) {
 	r.grant(lock)
 	r.pass(TickEvery, true)
 	r.wantOpen(c)
+}
+
+func TestARouteThatTurnsSlowIsSoonNeitherAwayNorInDoubt(t *testing.T) {
+	for _, roundTrip := range []time.Duration{260 * time.Millisecond, 400 * time.Millisecond} {
+		r := newRig(t)
+		txn := r.holding(0)
+		for settled, end := r.clock.Add(2*time.Second), r.clock.Add(4*time.Second); r.clock < end; {
+			r.pass(TickEvery, false)
+			for ; len(r.conn.unread) > 0 && r.clock.Sub(clock.Time(r.conn.unread[0].Sent)) >= roundTrip; r.conn.unread = r.conn.unread[1:] {
+				r.conn.echo = r.conn.unread[0].Sent
+				r.reply(&wire.Reply{Kind: wire.Kind_PONG})
+			}
+			if away, err := r.routes[0].away, r.Err(txn, r.clock); r.clock > settled && (away || err != nil) {
+				t.Fatalf("with round trips of %v, the shard is away: %t, and Err is %v", roundTrip, away, err)
+			}
+		}
+	}
 }

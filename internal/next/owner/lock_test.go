@@ -259,3 +259,21 @@ func TestATransactionThatHoldsLocksIsNoNewcomerWhateverItsClientBelieves(t *test
 		t.Error("its wait is not treated as a holder's")
 	}
 }
+
+func TestAnUnlockLeavesAnAwaitInItsTable(t *testing.T) {
+	r := newRig(t, Config{})
+	obstacle, retry := r.connect(1), r.connect(2)
+	obstacle.ok(lockOf(1, 1, 5))
+	r.pass(2*wire.LongAfter, obstacle, retry)
+	call := retry.waits(inManner(wire.Manner_AWAIT, lockOf(1, 1, 5)))
+	retry.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 1, LastCall: 1, InTable: true, Keys: packed(6)})
+	obstacle.ok(releaseOf(1))
+	r.pass(wire.LongAfter, retry)
+	retry.wantGranted(call, true)
+}
+
+func TestAShadowThatIsRefusedIsAnswered(t *testing.T) {
+	p := newRig(t, Config{MaxTxns: 1}).connect(1)
+	p.ok(lockOf(1, 1, 5))
+	p.gets(wire.Status_OVER_MEMORY, inManner(wire.Manner_SHADOW, lockOf(2, 1, 6)))
+}

@@ -187,6 +187,24 @@ func TestAMoveCarriesAVictimsVerdictAndDeadline(t *testing.T) {
 	other.wantGranted(call, true)
 }
 
+func TestASlowBatchDoesNotLengthenAVictimsTime(t *testing.T) {
+	from, to := newRig(t, Config{}), newReceiver(t, Config{})
+	victim := from.connect(1)
+	victim.ok(lockOf(1, 1, 5))
+	from.Kill(victim.id(1), "why", from.now)
+	from.must(from.BeginStream(0, from.now))
+	batch, _ := from.nextBatch()
+	from.pass(500*ms, victim)
+	_, err := to.TakeChanges(batch, to.now)
+	from.must(err)
+	from.finishMove(to)
+
+	other := to.connect(2)
+	call := other.waits(lockOf(1, 1, 5))
+	to.pass(wire.VictimGrace-490*ms, other)
+	other.wantGranted(call, true)
+}
+
 func TestABatchThatIsOutOfTurnLeavesTheCopyAsItWas(t *testing.T) {
 	from, to := newRig(t, Config{}), newReceiver(t, Config{})
 	p := from.connect(1)
