@@ -83,6 +83,13 @@ func (g *gate) jammed() bool {
 	return evidence >= g.leastJam && jamShare*deep > g.holders[running]+g.holders[blocked]+deep
 }
 
+// nearsJam reports whether a hotspot's gate is a quarter of the way to one. Deep waits show a round trip or two late, so a gate
+// that went on doubling until it was jammed would overshoot into a knot. A table's own gate must recover fast, for the bystanders.
+func (g *gate) nearsJam() bool {
+	deep := 4 * g.holders[blockedDeep]
+	return g.first != nil && deep >= g.leastJam && jamShare*deep > g.holders[running]+g.holders[blocked]+g.holders[blockedDeep]
+}
+
 // earn neither saves up more than it may, nor takes away what the clock has given beyond that.
 func (g *gate) earn(n int) { g.permits = max(g.permits, min(g.permits+n, g.mostPermits)) }
 
@@ -98,7 +105,7 @@ type permit uint8
 
 const (
 	noPermit  permit = iota // nothing: it has taken none, or has returned it
-	taken                   // two
+	taken                   // two, or one if its gate nears a jam
 	inConvoy                // only the one that it took
 	forfeited               // a debt, if calls wait outside then: see sharded.go
 	exempt                  // nothing: it is let in without one
@@ -153,10 +160,10 @@ func (s *Shard) uncount(h *holding) {
 	switch {
 	case h.permit == forfeited && g.keptOut > 0:
 		g.penalize()
+	case h.permit == inConvoy, h.permit.expected() && g.nearsJam():
+		g.earn(1)
 	case h.permit.expected():
 		g.earn(2)
-	case h.permit == inConvoy:
-		g.earn(1)
 	}
 	if g.permits >= g.few {
 		g.rest = 0
