@@ -61,6 +61,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
 | [hot-keys](hot-keys.md) | replaced: first come, first served |
 | [jams](jams.md) | holders go first, and newcomers need a permit |
+| [queues-by-age](queues-by-age.md) | queues go by the age of calls; any lock of 100 ms is long, and gates are told which still move |
 | [hotspots](hotspots.md) | a jam among a few keys gets a gate of its own |
 | [yielding](yielding.md) | a transaction that is stuck steps aside for those whom it holds up |
 | [herds](herds.md) | a settlement's waiters go over a while, not all at once |
