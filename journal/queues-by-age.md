@@ -102,7 +102,8 @@ The last only confines a call sooner, after another call of its transaction has 
 | the tests of stamps, walks, listings, passive calls and questions | gone with their mechanisms |
 | the tests of plans, coarsening and held keys' memory | are those of package `held` |
 | a gate that has stopped counting some holders | a holder now ceases to count when it gets through a wait after 2 s, whatever the gate has seen |
+| a big call that was granted is granted again however full memory is | changed rule: a repeat replaces what its call has, so a refusal leaves nothing |
 | a writer under thousands of ranges, which was timed | is a benchmark |
 
-Of the 19 bugs that other lock services have had, these concern a lock table: 1 (`asking_again_at_the_budget`), 2 (`no_shared_replacement`), 3 (`shared_keys_set_no_bounds`), 4 (`replacement_waits`), 5 (`replacement_shrinks`),
-6 (`replacement_withdrawn`), 7 (`lost_answer`), 8 and 9 (`edges_follow_holders`), 10 (`whole_or_nothing`, `diamond`), 15 (`range_changes_blocker`), 16 (`holding`), 18 (`doom`, and each script ends with no memory in use) and 19 (`hung_holder`).
+Bugs that other lock services of this design have had are in these scripts: `asking_again_at_the_budget`, `no_shared_replacement`, `shared_keys_set_no_bounds`, `replacement_waits`, `replacement_shrinks`,
+`replacement_withdrawn`, `lost_answer`, `edges_follow_holders`, `whole_or_nothing`, `diamond`, `range_changes_blocker`, `holding`, `doom` and `hung_holder`. Each script ends with no memory in use.
