@@ -96,6 +96,9 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
 		m.Total = uint32(p.ask.total)
 	}
+	if q.manner == wire.Manner_AWAIT {
+		m.Blocker = &wire.Blocker{Wait: &wire.Wait{Holder: c.Blocker.Holder.Wire()}}
+	}
 	if p.ask.shape == wire.Shape_PICK {
 		m.Limit = uint32(c.mostToTake(p))
 	}

@@ -5,27 +5,28 @@ import (
 	"rowlock/internal/next/held"
 )
 
-// A transaction that has yielded waits with AWAIT before it tries again. That is parked like any wait, but only on what is long.
+// A transaction that has yielded waits with AWAIT before it tries again. That is parked like any wait, but only on the holder that it
+// yielded to. If any long holder would do, those that follow one another could keep it waiting for ever, and a move would let it go.
 // It is in no index, so it holds up nobody and makes nobody yield.
 
 // await is the first look at an AWAIT.
 func (s *Shard) await(w *Wait, res *Result) {
 	var o obstacle
-	if !w.findLong(&o) {
+	if !w.findAwaited(&o) {
 		res.Outcome = Granted
 	} else if s.keep(w, res) {
-		w.findLong(&o) // its claims have moved
+		w.findAwaited(&o) // its claims have moved
 		s.stand(w, &o, true)
 		s.begin(w, res)
 	}
 }
 
-// lookForLong is any later one, and reports whether that ends it. It leaves through the wake queue, or all that have yielded
+// lookAtAwait is any later one, and reports whether that ends it. It leaves through the wake queue, or all that have yielded
 // to one holder would come back at once.
-func (s *Shard) lookForLong(w *Wait) (ends bool) {
+func (s *Shard) lookAtAwait(w *Wait) (ends bool) {
 	var o obstacle
 	switch {
-	case w.findLong(&o):
+	case w.findAwaited(&o):
 		s.stand(w, &o, true)
 	case w.place != leaving:
 		s.standAside(w)
@@ -38,24 +39,26 @@ func (s *Shard) lookForLong(w *Wait) (ends bool) {
 	return false
 }
 
-// findLong finds a long lock in the way of what w asks for, or else the reservation of a call that is stuck.
-func (w *Wait) findLong(o *obstacle) bool {
-	s, claims, seen := w.Branch.shard, w.ask.Claims, 0
+// findAwaited finds a lock of the awaited holder in the way of what w asks for, or else the reservation of a call that is stuck behind that.
+func (w *Wait) findAwaited(o *obstacle) bool {
 	*o = obstacle{}
-	s.store.Conflicts(w.Holding, claims, func(in *held.Claim, l held.Lock) bool {
-		if why, _ := s.judge(w, in, &l); why.long() {
-			o.setLock(in, &l, why)
-		}
-		seen++
-		return !o.found() && seen < mostSeen
-	})
+	b, claims, seen := w.awaits.branch, w.ask.Claims, 0
+	if b == nil || b == w.Branch || b.serial != w.awaits.serial {
+		return false
+	}
+	if h := b.Held.Holding(w.holding.table.id); h != nil {
+		h.InTheWay(claims, func(in *held.Claim, l held.Lock) bool {
+			o.setLock(in, &l, w.awaits)
+			return false
+		})
+	}
 	for i := 0; i < len(claims) && !o.found(); i++ {
 		q := search{roles: reservedKeys | reservedRange, except: w.Branch, before: w}
 		w.holding.table.index.meet(&claims[i], &q, func(e *entry, at keyspace.Range) step {
-			if e.wait.cause.long() {
+			if why := e.wait.cause; why.branch == b && why.serial == b.serial {
 				o.setEntry(&claims[i], e, at)
 			}
-			if seen++; o.found() || seen >= 2*mostSeen {
+			if seen++; o.found() || seen >= mostSeen {
 				return stop
 			}
 			return nextKey

@@ -154,12 +154,19 @@ func (s *Shard) withdrawSome(h *holding) {
 }
 
 // Release ends b and its waits. From then on nothing of it blocks anyone.
-func (s *Shard) Release(b *Branch, now clock.Time) {
+func (s *Shard) Release(b *Branch, now clock.Time) { s.release(b, now, true) }
+
+// Reap is Release for a branch whose lease has ended. Its waiters all go at once: that lease has used up most of what a cycle may last.
+func (s *Shard) Reap(b *Branch, now clock.Time) { s.release(b, now, false) }
+
+func (s *Shard) release(b *Branch, now clock.Time, paced bool) {
 	s.Withdraw(b, nil, 0, math.MaxUint64, now, nil)
 	s.config.Observer.Released(b)
 	b.timer.leave()
 	for _, h := range b.Held.Holdings() {
-		s.gather(holdingOf(h))
+		if paced {
+			s.gather(holdingOf(h))
+		}
 		s.close(holdingOf(h))
 	}
 	b.serial = 0

@@ -23,7 +23,8 @@ type Request struct {
 	ExactOnly, Passes      bool
 	Retreats               int
 	Total, Limit           int
-	Weight                 int64 // only kept, for the Observer
+	Weight                 int64   // only kept, for the Observer
+	Awaits                 *Branch // with AWAIT: the holder that was yielded to, if it is still there
 }
 
 // An Outcome says how a request went.

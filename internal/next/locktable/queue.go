@@ -15,7 +15,7 @@ func (s *Shard) look(w *Wait) {
 	res := Result{Holding: h.held, Entries: h.held.Retained()}
 	ends := true
 	if w.Manner == wire.Manner_AWAIT {
-		ends = s.lookForLong(w)
+		ends = s.lookAtAwait(w)
 	} else if s.planFor(w, &res) {
 		ends = s.decide(w, &res)
 	}

@@ -291,6 +291,9 @@ func (w *world) newRequest(t *txn) Request {
 		r.Savepoint = t.savepoint
 	}
 	r.ID, r.Floor, r.Manner, r.ExactOnly, r.Passes = r.Call, t.open[0], someManners[w.number(len(someManners))], w.oneIn(20), w.oneIn(40)
+	if r.Manner == wire.Manner_AWAIT {
+		r.Awaits = cmp.Or(w.txns[w.number(len(w.txns))], t).Branch
+	}
 	t.holds = t.holds || w.oneIn(6)
 	r.Holder = t.holds || t.Held.Weight() > 0 || len(t.open) > 1
 	if !r.Holder && w.oneIn(8) {

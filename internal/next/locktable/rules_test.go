@@ -250,6 +250,11 @@ func (w *world) checkGates() {
 	}
 }
 
+func (w *world) holdsUpAwait(b *Branch, v *Wait) bool {
+	h := b.Held.Holding(v.Holding.Table.ID)
+	return b.serial == v.awaits.serial && h != nil && holdingOf(h).blocks(v.ask.Claims)
+}
+
 // checkQuiet holds once Work has nothing to do.
 func (w *world) checkQuiet() {
 	for _, id := range w.tables {
@@ -258,8 +263,8 @@ func (w *world) checkQuiet() {
 			switch {
 			case !w.quiet():
 			case v.Manner == wire.Manner_AWAIT:
-				if !v.cause.long() || v.Ahead() == nil && !slices.ContainsFunc(inTheWay(w.heldByOthers(v.Holding), locksIn(v.ask.Claims)), w.isLong) || v.Ahead() != nil && !v.Ahead().cause.long() {
-					w.Fatalf("%s awaits nothing long", name(v))
+				if b := v.awaits.branch; v.Ahead() == nil && !w.holdsUpAwait(b, v) || v.Ahead() != nil && v.Ahead().cause.branch != b {
+					w.Fatalf("%s awaits a holder that is not in its way", name(v))
 				}
 			case v.place == shadow:
 				w.checkObserver(v)

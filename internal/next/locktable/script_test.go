@@ -21,7 +21,7 @@ import (
 // Transactions have names such as A, and their calls are A1, A2 and so on. Modes are k, s, n and x, the weakest first.
 //
 //	A lock x 1 5 7      A lock s 1 x 5 (a frame for each mode)     A range s 1 9     A skip x 2 9 1 5 (up to 2)
-//	A try x 1 (NO_WAIT) A part x 1 (TRY, and the call stays open)  A shadow x 1      A await x 1     A peek x 1
+//	A try x 1 (NO_WAIT) A part x 1 (TRY, and the call stays open)  A shadow x 1      A await x 1 for:B  A peek x 1
 //	... call=2 (another request of that call)    ... age=MS    ... retreats=N    ... exact    ... passes    ... open
 //	A withdraw 2        A undo 2            A keep 2 (it has returned)               A pass 2
 //	A savepoint         A rollback 0        A unlock 0 5 7 (back to savepoint 0)     A release       A doom
@@ -203,6 +203,11 @@ func (s *script) call(a *actor, verb string, c command) {
 	r.Table, r.Manner, r.Began = s.table, manner, r.Began.Add(-time.Duration(c.options["age"])*time.Millisecond)
 	r.Retreats, r.ExactOnly, r.Passes = c.options["retreats"], c.says("exact"), c.says("passes")
 	a.open[r.Call] = &openCall{staysOpen: verb == "part" || c.says("open")}
+	for _, o := range s.actors {
+		if c.says("for:" + o.Label) {
+			r.Awaits = o.Branch
+		}
+	}
 	a.describe(&r)
 	frames := framesOf(r, c.words[2:])
 	switch f := &frames[0]; verb {

@@ -34,6 +34,7 @@ type Wait struct {
 	retreats  int
 	passed    uint8 // see countPasses
 	place     place
+	awaits    cause // with AWAIT
 
 	// These are made anew when its need changes, and their room is used again.
 	need    []held.Claim // as of the last look
@@ -92,7 +93,7 @@ const (
 	onHolder  // parked on a holding
 	leader    // likewise, and it can have companions
 	companion // with a leader
-	leaving   // an AWAIT that nothing long stops any more, in the wake queue
+	leaving   // an AWAIT that nothing stops any more, in the wake queue
 )
 
 // A standing says how a wait is treated by gates and queues.
@@ -197,6 +198,9 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
 	w.ask.Call, w.ask.Floor, w.ask.Savepoint, w.ask.Total = r.Call, r.Floor, r.Savepoint, r.Total
+	if w.awaits = (cause{}); r.Awaits != nil {
+		w.awaits = cause{branch: r.Awaits, serial: r.Awaits.serial}
+	}
 	return w
 }
 

@@ -103,7 +103,9 @@ func TestTheWakeQueueSpreadsAHerd(t *testing.T) {
 		holder := r.open(Granted, blocker...)
 		r.sleep(wire.LongAfter)
 		for i := range herd {
-			r.lockAs(Waiting, inManner(manner, r.request(exclusive, blocker[i%len(blocker)])))
+			req := inManner(manner, r.request(exclusive, blocker[i%len(blocker)]))
+			req.Awaits = holder
+			r.lockAs(Waiting, req)
 		}
 		r.sleep(time.Second)
 		r.finish(holder)

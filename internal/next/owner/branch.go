@@ -113,8 +113,10 @@ func (s *shard) forget(b *branch) {
 func (s *shard) reap(b *branch, of *Session, now clock.Time) {
 	s.lock(now)
 	if b.session == of {
-		s.counts.Reaped++
-		s.release(b)
+		if s.counts.Reaped++; b.locks != nil {
+			s.locks.Reap(b.locks, s.now)
+		}
+		s.forget(b)
 	}
 	s.unlock()
 }

@@ -106,6 +106,11 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
 		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight,
 	}
+	if r.Manner == wire.Manner_AWAIT {
+		if holder := s.branches[deadlock.IDOf(r.Blocker.GetWait().GetHolder())]; holder != nil {
+			s.request.Awaits = holder.locks
+		}
+	}
 	return &s.request, ""
 }
 

@@ -205,7 +205,7 @@ func TestUnderAnIdleLimitAHolderIsToldHowLongItHasBlockedOthers(t *testing.T) {
 			for txn := range uint64(2) { // the count begins anew for a waiter that comes later
 				r.pass(5*time.Second, a, b)
 				a.replies = nil
-				b.waits(inManner(manner, lockOf(txn, 1, 5)))
+				b.waits(a.awaited(5, inManner(manner, lockOf(txn, 1, 5))))
 				r.pass(2*time.Second, a, b)
 				b.ok(releaseOf(txn))
 				notices := a.all(wire.Kind_WANTED)

@@ -252,3 +252,9 @@ func (r *rig) wantNothingLeft(peers ...*peer) {
 		r.Fatalf("%d bytes are still charged, and the rations are %v", used, r.rations.taken)
 	}
 }
+
+// awaited makes r name a transaction of p as what it has yielded to.
+func (p *peer) awaited(txn uint64, r *wire.Request) *wire.Request {
+	r.Blocker = &wire.Blocker{Wait: &wire.Wait{Holder: p.id(txn).Wire()}}
+	return r
+}

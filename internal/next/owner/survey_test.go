@@ -49,7 +49,7 @@ func TestASurveyShowsWaitsAndCountsThoseWhoHaveYielded(t *testing.T) {
 		b.waits(with(lockOf(1, 2+call, 5), func(q *wire.Request) { q.Floor = 2 }))
 	}
 	for txn := range uint64(3) {
-		b.waits(inManner(wire.Manner_AWAIT, lockOf(2+txn, 1, 6)))
+		b.waits(a.awaited(1, inManner(wire.Manner_AWAIT, lockOf(2+txn, 1, 6))))
 	}
 	b.waits(inManner(wire.Manner_SHADOW, lockOf(9, 1, 6)))
 	for name, c := range map[string]struct {

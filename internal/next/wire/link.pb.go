@@ -165,7 +165,7 @@ const (
 	Manner_TRY Manner = 2
 	// It has edges, but reserves nothing. It shows what else a slow call needs. It is answered only if it is refused, which fails the call.
 	Manner_SHADOW Manner = 3
-	// It takes and reserves nothing, and is answered once nothing long is in its way. A transaction that has yielded waits so.
+	// It takes and reserves nothing, and is answered once the holder that blocker names is out of its way. A transaction that has yielded waits so.
 	Manner_AWAIT Manner = 4
 	// It takes nothing, and is answered at once with the entries that a grant would leave, or for PICK with what is free.
 	Manner_PEEK Manner = 5
