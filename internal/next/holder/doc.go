@@ -28,7 +28,7 @@
 //  4. A call tries all its parts at once. After a refusal it gives back those that come later in one fixed order, awaits the answers,
 //     waits for the refused part, and tries the rest again. A part that would coarsen goes last.
 //  5. A waiting call gives back its other parts when its owner tells it to step aside, when they are recalled, or when a shard is away.
-//     After [wire.LongAfter] it leaves a shadow at each part that it neither holds nor awaits.
+//     After [wire.LongAfter], or under a longer lease at once, it leaves a shadow at each part that it neither holds nor awaits.
 //  6. A call is open until it is handed back, and one that fails sends its UNDOs before any floor passes it.
 //  7. An aborted transaction keeps its locks until its grace ends, and at least until the latest HeldUntil.
 //  8. No step takes time in proportion to a call's keys. Packing them is left to the caller's goroutine.

@@ -197,13 +197,14 @@ func (c *Call) waitEnded(reply *wire.Reply) {
 func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 
 // castShadows shows the owners what else a slow call needs, since it can be deadlocked there too.
-// A transaction's only call cannot be, unless it has left a range.
+// A transaction's only call cannot be, unless it has left a range or its client fails. The default lease ends such a cycle in time.
+// Under a longer one every call that waits casts them at once, while its client still can.
 func (h *Holder) castShadows(c *Call) {
-	t := c.txn
-	if c.count[idle] == 0 || c.op != lockOp || c.miscounted != nil || t.lockCalls == 1 && !c.coarsened {
+	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
+	if c.count[idle] == 0 || c.op != lockOp || c.miscounted != nil || t.lockCalls == 1 && !c.coarsened && !atOnce {
 		return
 	}
-	if h.now.Sub(c.since) < wire.LongAfter {
+	if !atOnce && h.now.Sub(c.since) < wire.LongAfter {
 		h.watch(t)
 		return
 	}

@@ -265,7 +265,7 @@ func TestAnUnlockLeavesAnAwaitInItsTable(t *testing.T) {
 	obstacle, retry := r.connect(1), r.connect(2)
 	obstacle.ok(lockOf(1, 1, 5))
 	r.pass(2*wire.LongAfter, obstacle, retry)
-	call := retry.waits(inManner(wire.Manner_AWAIT, lockOf(1, 1, 5)))
+	call := retry.waits(obstacle.awaited(1, inManner(wire.Manner_AWAIT, lockOf(1, 1, 5))))
 	retry.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 1, LastCall: 1, InTable: true, Keys: packed(6)})
 	obstacle.ok(releaseOf(1))
 	r.pass(wire.LongAfter, retry)

@@ -782,7 +782,6 @@ func TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall(t *testing.T
 
 // Both keys were taken, so the LockAll waits only for the first. That is granted unheard, and the holder of the second asks for it.
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
