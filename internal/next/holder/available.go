@@ -132,6 +132,9 @@ func (c *Call) endRound() (peek bool) {
 			c.taken = append(c.taken, p.branch)
 		}
 	}
+	if p := &c.parts[0]; !p.ask.table.IsSharded() && len(p.picked) == c.missing() {
+		c.round = min(c.round, int(slices.Max(p.picked))+1) // its owner has looked no further, and the call may have to start over
+	}
 	found := c.found()
 	c.Picked, c.candidates = append(c.Picked, found...), c.candidates[c.round:]
 	c.seenFree = max(c.seenFree-c.round, 0)

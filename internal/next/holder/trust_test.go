@@ -2,10 +2,12 @@ package holder
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/next/deadlock"
 	"rowlock/internal/next/wire"
 )
@@ -151,5 +153,21 @@ func TestARouteThatTurnsSlowIsSoonNeitherAwayNorInDoubt(t *testing.T) {
 				t.Fatalf("with round trips of %v, the shard is away: %t, and Err is %v", roundTrip, away, err)
 			}
 		}
+	}
+}
+
+func TestALockAvailableThatStartsOverHasAllItsCandidatesAgain(t *testing.T) {
+	r := newRig(t)
+	keys := []keyspace.Key{keyspace.Int(1), keyspace.Int(2), keyspace.Int(3)}
+	c := r.start(r.begin(), func(c *Call) { _ = c.SetAvailable(shards, 0, keyspace.Exclusive, 1, keys) })
+	pick := r.want("no_wait 0")[0]
+	r.pass(2*trust, false)
+	r.answer(pick, &wire.Reply{Fence: 1, Weight: 1, Picked: []uint32{0}}) // too late to be trusted
+	r.pass(trust, true)
+	again := r.want("undo 0", "no_wait 0")
+	r.confirm(again[0])
+	r.answer(again[1], &wire.Reply{Fence: 2, Weight: 1, Picked: []uint32{2}})
+	if r.wantOutcome(c, nil); !slices.Equal(c.Picked, keys[2:]) {
+		t.Errorf("it has picked %v", c.Picked)
 	}
 }
