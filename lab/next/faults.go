@@ -195,7 +195,7 @@ func (r *run) harmMove(from, to *world.Node) {
 func (r *run) hangUpUnused() {
 	c := oneOf(r.Rand, r.Clients...)
 	c.After(0, func() {
-		r.Logf("%s hangs up %d connections", c.Name, c.Holder.HangUpUnused(make([]bool, r.Shards), c.Clock()))
+		r.Logf("%s hangs up %d connections", c.Name, c.HangUpUnused())
 	})
 }
 

@@ -86,9 +86,10 @@ func (r *run) judgeYield(c *call) {
 
 // heldUp reports whether waiter has waited for the transaction of c while that was busy.
 func (r *run) heldUp(c *call, waiter *txn, table int) bool {
-	// No view shows what lasts only for a part of a step: a wait that is refused memory for its edges, or a replacement that is planned again.
+	// No view shows what lasts only for a part of a step: a wait that is refused memory for its edges, a replacement that is
+	// planned again, or a lock that comes into the way of a wait just before that is reaped.
 	fleeting := func(q *request) bool {
-		mayBe := r.Memory < ampleMemory || waiter.entries[table] > r.tables[table].limits.Budget
+		mayBe := r.Memory < ampleMemory || waiter.entries[table] > r.tables[table].limits.Budget || r.cutOff(waiter.client, waiter.began)
 		return mayBe && q.table == table && q.canWait() && (q.state != returned || q.Err != nil || q.ended >= c.busySince) && r.mayNeed(q).conflicts(c.txn.mayHave(table))
 	}
 	return slices.ContainsFunc(waiter.made, fleeting) ||
@@ -137,7 +138,10 @@ func (r *run) mayHaveGone(y *yield) bool {
 		return true
 	}
 	since, there := o.believesSince(y.keys())
-	absorbs := func(q *request) bool { return q.isRange() && (q.state != returned || q.ended > y.at-slow(longAfter)) }
+	table, keys := y.keys()
+	absorbs := func(q *request) bool {
+		return q.table == table && q.keys&keys.all != 0 && (q.state != returned || q.ended > y.at-slow(longAfter))
+	}
 	return !there || since > y.at-slow(longAfter) || slices.ContainsFunc(o.made, absorbs)
 }
 

@@ -43,6 +43,12 @@ func (w *World) AddClient(lease time.Duration) *Client {
 	return c
 }
 
+// HangUpUnused closes the connections that c has no use for just now, and returns how many. It must be a step of c.
+func (c *Client) HangUpUnused() int {
+	clear(c.reached)
+	return c.Holder.HangUpUnused(make([]bool, c.world.Shards), c.Clock())
+}
+
 func (c *Client) tick() {
 	c.Holder.Tick(c.Clock())
 	c.asleep = true
