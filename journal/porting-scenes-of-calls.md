@@ -65,7 +65,7 @@ The rest are as they were.
 | `TestALockAllThatWaitsForOneHolderOfAGapAfterAnotherHoldsNothing` | `TestALockAllThatWaitsForTheHolderOfAGapHoldsNothingAndIsServedNext` | no provisional parts: the call keeps its turn, so no second holder gets into the gap |
 | `TestAJamOfOneClientHidesNoCycle` | a row of `TestAJamOfWideCallsHidesNoCycle` | only the name |
 | `TestNorDoesOneOfManyClients` | a row of `TestAJamOfWideCallsHidesNoCycle` | only the name |
-| `TestAnOverloadedOwnerHidesNoCycleAhead` | the same, and `TestAnOwnerOverloadedByHundredsOfNewClientsHidesNoCycleAhead` | its row of 200 clients fails, and is a known issue |
+| `TestAnOverloadedOwnerHidesNoCycleAhead` | the same, and `TestAnOwnerOverloadedByHundredsOfNewClientsHidesNoCycleAhead` | its row of 200 clients is a test of its own |
 | `TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders` | the same | no word says that parts are kept, so the connections simply break after the call |
 | `TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong` | `TestAStarvedLockAllKeepsItsPartWhileItWaitsForALongRange` | rules 4 and 10: one count of retreats serves both limits |
 | `TestAStarvedLockAllGivesItsPartBackToEndACycle` | `TestACycleThroughThePartOfAStarvedLockAllHasOneVictim` | rules 2 and 12: after 16 retreats a part counts as held |
@@ -101,4 +101,3 @@ The rest are as they were.
 | [cycles-among-large-lockalls-stood-for-seconds](bugs/cycles-among-large-lockalls-stood-for-seconds.md) | `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` | the scene passes; the knots on real processes were not run again |
 | [a-replacement-whose-way-is-clear-waits-for-its-client](bugs/a-replacement-whose-way-is-clear-waits-for-its-client.md) | `TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient` | fixed, by the changed rule 7, which needs no question |
 | [a-range-that-fits-only-by-absorbing-cannot-be-taken-back](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) | `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` | still open, but only beside a coarsened range, and where coarsening does not help. Its test is now a scene |
-| [an-overload-of-new-clients-delays-a-cycle](bugs/an-overload-of-new-clients-delays-a-cycle.md) | `TestAnOverloadedOwnerHidesNoCycleAhead` | new, and open |

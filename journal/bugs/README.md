@@ -27,7 +27,6 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
-|  | [An overload that begins with a storm of connections delays a cycle, or ends it by a refusal](an-overload-of-new-clients-delays-a-cycle.md) |
 |  | [A cycle of nothing but stranded parts has no victim, though its members can be told](a-cycle-of-stranded-parts-has-no-victim.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A dead client's last requests arrive late, and lengthen a cycle through it](a-dead-clients-late-requests-lengthen-a-cycle.md) |

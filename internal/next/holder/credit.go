@@ -29,7 +29,8 @@ type window struct {
 
 const (
 	// A turn sends one large frame or a few short calls. If a transaction's calls left apart, an overload would grant one and refuse the next.
-	turnCost = 4 * wire.CallCost
+	turnCost      = 4 * wire.CallCost
+	mostOverdrawn = 2 * turnCost // see offerAgain
 	// A node that is overloaded still serves a burst: a holder may wait so long, and newcomers are refused only if their line then goes on growing.
 	burstLasts = wire.CycleBound / 4
 	// Once calls have been refused, others are refused soon. No owner sees them in line, and a cycle that one closes may yet meet a break.
@@ -58,6 +59,18 @@ func (h *Holder) offer(br *branch) {
 	}
 	h.queueUp(br)
 	h.spendCredit(r.link)
+}
+
+// offerAgain is offer for a route that has just opened. RESUME has withdrawn the waits, and with them the edges of any cycle
+// that has outlasted the break. So a few holders' waits go back at once, with credit or without.
+func (h *Holder) offerAgain(br *branch) {
+	switch q, l := br.unsent.oldest(), br.route.link; {
+	case q == nil:
+	case q.repeated && q.manner == wire.Manner_WAIT && !br.isNewcomer() && l.spent < l.credit+mostOverdrawn:
+		h.takeTurn(br)
+	case !br.route.away || !h.holdBack(br):
+		h.queueUp(br)
+	}
 }
 
 func (h *Holder) queueUp(br *branch) {

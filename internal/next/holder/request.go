@@ -188,9 +188,7 @@ func (h *Holder) repeat(br *branch) {
 			h.transmit(q)
 		}
 	}
-	if br.unsent.len > 0 && !(br.route.away && h.holdBack(br)) {
-		h.queueUp(br)
-	}
+	h.offerAgain(br)
 	h.tell(br)
 }
 

@@ -70,7 +70,8 @@ func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overl
 		if since > waited+overloadedAfter {
 			c.lateSince = now
 		}
-		c.window, c.narrowed = min(max(c.window*uint64(targetWait)/uint64(waited), leastWindow), c.most), now
+		used := min(c.window, 2*max(c.proven, c.spent-c.spentThen)+wire.CallCost) // to narrow what was never used would change nothing
+		c.window, c.narrowed = min(max(used*uint64(targetWait)/uint64(waited), leastWindow), c.most), now
 	}
 	return c.narrowed.Sub(c.lateSince) >= overloadedAfter
 }

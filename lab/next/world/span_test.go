@@ -324,7 +324,6 @@ func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 }
 
 func TestAnOwnerOverloadedByHundredsOfNewClientsHidesNoCycleAhead(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	cycleAheadInAnOverload(t, 200)
 }
