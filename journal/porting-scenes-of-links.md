@@ -3,8 +3,8 @@
 - **Problem.** The third core had replaced backlogs, a window and three rules of shedding by two lines and one patience of a second. No test had loaded it. Of the 86 scenes about links that the second core passed, over twenty failed.
 - **Options.** Call those mechanisms gone, and drop their scenes; port them whole; or bring back, one at a time, the least that each failing scene needs.
 - **Choice.** The last. It took two fields of a reply, four lines for a link's credit, and a paced backlog for each shard.
-- **Deciding number.** In a flood with breaks of 0.9 s, the slowest of 600 cycles stood for 6.5 s, and now for 1.8 s. Of 200 idle holders 35 lost their locks, and now none does.
-- **Status.** It stands. Five known issues stay open, and one of them is worse. All figures are from simulated time, and model-run.
+- **Deciding number.** In a flood with breaks of 0.9 s, the slowest of 600 cycles stood for 6.5 s, and now for 1.9 s. Of 200 idle holders 35 lost their locks, and now none does.
+- **Status.** It stands. Four known issues stay open. All figures are from simulated time, and model-run.
 
 ## The bugs
 
@@ -22,7 +22,11 @@ Each is in code that was never released. The figures are those of the scene, bef
 | `TestSmallHoldersThatEndTogetherDoNotBuryASlowOwner` | 100 clients took the node for silent, and dialled again; 0 | Only a large holder's waiters were paced. At a node that is behind, a long holder's are too, by its delay. |
 | the three scenes of a paced replay, and `TestARetryDoesNotWaitItsTurnAgain` | 100 ms of calls left in an instant | There was no backlog. [Its lesson](replaying-a-backlog.md) is about hot keys, which credit does not protect. It is back, as a list that is sorted once, and only for newcomers. |
 | `TestACallFailsIfNoTrustCoversTheWayBack` | under a lease of a minute, a call kept a key that it could not trust for 65 s; under 30 s | It waited for the client's whole lease. It now waits 4 s. With 1.5 s, one seed of `TestACallDoesNotYieldForItsOwnGrant` was refused in a passing delay. |
+| `TestAnOwnerOverloadedByHundredsOfNewClientsHidesNoCycleAhead` | both calls of a cycle were refused after 1.6 s; a victim in 0.5 s | A window that was hardly used took many late reads to narrow. It now narrows from twice what the link has lately carried. |
+| `TestABreakInAFloodLeavesEveryCycleItsBound` | with all the other fixes, one cycle of 2,400 stood for 2.5 s; 1.88 s | RESUME had withdrawn its wait, whose repeat then stood in line for a second. A few holders' waits now go back at once, without credit. |
 | `TestUpgradersThinOutAfterAPause` | 12,767 victims; 4,896, where the second core had 3,564 | Two upgraders of a hot key stood for the 2 ms before a wait is reported, and more readers joined them. An upgrade is now reported at once. |
+
+A seed of the simulator showed a call whose lost grant had left a coarsened range. It was repeated as a newcomer's, and its cycle stood. An owner now goes by what the branch holds (`TestATransactionThatHoldsLocksIsNoNewcomerWhateverItsClientBelieves`).
 
 A newcomer that is granted one call while another stands in line must change lines, or a cycle could hide there. Reading found that; `TestANewcomerThatIsGrantedOneCallGetsCreditFirstForItsOthers` has it.
 
@@ -75,6 +79,6 @@ Every other scene of these files is as it was: backlog, credit, creditqueue, dou
 | [a-transactions-burst-holds-up-its-own-deadlock](bugs/a-transactions-burst-holds-up-its-own-deadlock.md), the call that is asked again | `TestAVictimDoesNotOutgrowItsVerdictInABurst` | Changed rule 14. |
 | the same, the call behind the burst | `TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst` | Still open. |
 | [a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short](bugs/a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) | `TestABreakOfAllClientsOfASlowOwnerLosesNothing` | Still open. |
-| [a-cycle-in-a-flood-under-long-leases-is-late](bugs/a-cycle-in-a-flood-under-long-leases-is-late.md) | `TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases` | Still open, and worse: 2 of 2,400 cycles stood for 2.3 and 2.5 s, where one stood for 2.04 s. The one that was traced closed as the flood began, and waited 0.7 s behind a full window. A break then withdrew its wait, which was repeated late. The lease had no part in that. |
-| [a-break-on-a-long-route-outlasts-the-lease](bugs/a-break-on-a-long-route-outlasts-the-lease.md) | `TestABreakOnALongRouteLosesNothing` | Still open. |
+| [a-cycle-in-a-flood-under-long-leases-is-late](bugs/a-cycle-in-a-flood-under-long-leases-is-late.md) | `TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases` | Fixed: all its 2,400 cycles end within 2 s, since holders' waits are repeated at once. It is now a long test. |
+| [a-break-on-a-long-route-outlasts-the-lease](bugs/a-break-on-a-long-route-outlasts-the-lease.md) | `TestABreakOnALongRouteLosesNothing` | Still open. Its one seed has come to pass by chance, so it now tries eight, and six fail. |
 | [a-planned-move-aborts-a-far-client](bugs/a-planned-move-aborts-a-far-client.md), [a-move-aborts-a-client-on-the-longest-routes](bugs/a-move-aborts-a-client-on-the-longest-routes.md) | the two of `TestAPlannedMoveAbortsNoFarClient` | Still open. |
