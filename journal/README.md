@@ -71,6 +71,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [lock-memory](lock-memory.md) | whom to refuse |
 | [sharded-limit](sharded-limit.md) | guess high, and count only when refused |
 | [porting-scenes-of-calls](porting-scenes-of-calls.md) | what the scenes of calls and grants found in the third core, and which of them changed |
+| [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
 | [finding-cycles](finding-cycles.md) | probes, not detectors |

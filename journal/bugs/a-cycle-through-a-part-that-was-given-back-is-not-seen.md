@@ -8,7 +8,7 @@ Ids: none (found later). State: open.
 
 **Cause.** A later part that has to wait too is given back (`holder/span.go`), and stays as a passive part only if its transaction holds something else. So only the silent client knows that its call needs y. No owner has that edge, and no sweep sees a cycle. The same is so if the client fails before that part has left, as when it has no link to its owner yet.
 
-**Fix.** Under a longer lease than the default, every part that a waiting call is not asking for stays passive at its owner (`showsAllParts`), as it does for a transaction that holds something. Rule 2 still holds: all edges to such a transaction lead to its parts, and those are soft until its client is silent.
+**Fix.** Under a longer lease than the default, every part that a waiting call is not asking for stays passive at its owner (`castShadows`), as it does for a transaction that holds something. Rule 2 still holds: all edges to such a transaction lead to its parts, and those are soft until its client is silent.
 
 It is still open if the other part never left. For that, the first part would have to name the keys of the others. No owner can do without something of the kind. A client that is paused during a `LockAll` for x and y, of which only x has left, has sent just what one for x and a free key z would have. There the holder of y is on no cycle when it asks for x, and rule 13 allows no victim.
 

@@ -173,22 +173,31 @@ func (s *Shard) release(b *Branch, now clock.Time, paced bool) {
 	s.store.Release(b.Held)
 }
 
-// ReleaseSome does one slice of the Release of a branch that has too many waits or tables for one step, and reports whether it has.
-func (s *Shard) ReleaseSome(b *Branch, now clock.Time) bool {
-	holdings := b.Held.Holdings()
-	if b.waits <= sliceSteps && len(holdings) <= sliceSteps {
+// WithdrawSome withdraws a slice of the waits of a branch that has too many for one step, and reports whether it has.
+func (s *Shard) WithdrawSome(b *Branch, now clock.Time) bool {
+	if s.now = now; b.waits <= sliceSteps {
 		return false
 	}
-	s.now = now
-	keep := len(holdings)
-	for left := sliceSteps; left > 0 && keep > 0; left-- {
-		if h := holdingOf(holdings[keep-1]); len(h.waits) > 0 {
+	left := sliceSteps
+	for _, locks := range b.Held.Holdings() {
+		for h := holdingOf(locks); left > 0 && len(h.waits) > 0; left-- {
 			s.cancel(h.waits[len(h.waits)-1])
-		} else {
-			keep--
 		}
 	}
-	for _, h := range holdings[keep:] {
+	return true
+}
+
+// ReleaseSome does one slice of the Release of a branch that has too many waits or tables for one step, and reports whether it has.
+func (s *Shard) ReleaseSome(b *Branch, now clock.Time) bool {
+	if s.WithdrawSome(b, now) {
+		return true
+	}
+	keep := len(b.Held.Holdings()) - sliceSteps
+	if keep <= 0 {
+		return false
+	}
+	s.Withdraw(b, nil, 0, math.MaxUint64, now, nil)
+	for _, h := range b.Held.Holdings()[keep:] {
 		s.gather(holdingOf(h))
 		s.close(holdingOf(h))
 	}

@@ -90,7 +90,9 @@ func (o *Owner) expire(ss *Session, now clock.Time) {
 		if b == nil {
 			return
 		}
-		b.shard.reap(b, ss, now)
+		if more := b.shard.reap(b, ss, now); more {
+			break
+		}
 	}
 	o.agenda.set(&ss.expiry, now)
 }

@@ -109,16 +109,18 @@ func (s *shard) forget(b *branch) {
 	delete(s.branches, b.id)
 }
 
-// reap ends b, unless it has left the session whose lease has run out.
-func (s *shard) reap(b *branch, of *Session, now clock.Time) {
+// reap ends b, unless it has left the session whose lease has run out. If it has very many waits, it only withdraws some, and says so.
+func (s *shard) reap(b *branch, of *Session, now clock.Time) (more bool) {
 	s.lock(now)
-	if b.session == of {
+	ours := b.session == of
+	if more = ours && b.locks != nil && s.locks.WithdrawSome(b.locks, s.now); ours && !more {
 		if s.counts.Reaped++; b.locks != nil {
 			s.locks.Reap(b.locks, s.now)
 		}
 		s.forget(b)
 	}
 	s.unlock()
+	return more
 }
 
 func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {

@@ -365,6 +365,16 @@ func TestLargeReleaseOfManyCalls(t *testing.T) {
 	})
 }
 
+func TestLargeClientDiesWithManyCalls(t *testing.T) {
+	runLarge(t, 2, 2, 100_000, func(l *large) {
+		w, _ := l.waiter()
+		l.await(nil, l.lock(w, 0, keyspace.Exclusive, keyspace.Int(-1)))
+		l.manyCalls(w)
+		w.client.Dead = true
+		l.await(nil, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, keyspace.Int(-1)))
+	})
+}
+
 func TestLargeVictimHasManyCalls(t *testing.T) {
 	runLarge(t, 2, 2, 100_000, func(l *large) {
 		w, held := l.waiter()
