@@ -66,7 +66,7 @@ type visitor func(e *entry, at keyspace.Range) step
 // meet runs q over c, and reports false if it was told to stop.
 func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
 	q.begin(c)
-	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(x.points.root, c, visit)
+	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit)
 }
 
 func (q *search) begin(c *held.Claim) {
@@ -76,11 +76,19 @@ func (q *search) begin(c *held.Claim) {
 	}
 }
 
-func (q *search) points(e *entry, c *held.Claim, visit visitor) bool {
-	if c.Form == held.Keys {
-		return q.keys(e, c.Keys, visit)
+func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
+	switch {
+	case c.Form != held.Keys:
+		return q.between(t.root, c.Range, visit)
+	case len(c.Keys) > fewKeys || !q.enters(t.root): // many keys share the way down, and may be far more than the entries
+		return q.keys(t.root, c.Keys, visit)
 	}
-	return q.between(e, c.Range, visit)
+	for i := len(c.Keys) - 1; i >= 0; i-- {
+		if !q.keys(t.tops[firstWord(c.Keys[i])], c.Keys[i:i+1], visit) {
+			return false
+		}
+	}
+	return true
 }
 
 func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }

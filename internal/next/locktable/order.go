@@ -125,8 +125,8 @@ func (s *Shard) countPasses(w *Wait, need []held.Claim) {
 	spans := points
 	for i := range need {
 		points.begin(&need[i])
-		points.points(x.points.root, &need[i], func(e *entry, _ keyspace.Range) step {
-			s.countPass(points.oldestAt(x.points.root, e.key).wait, grant)
+		points.points(&x.points, &need[i], func(e *entry, _ keyspace.Range) step {
+			s.countPass(points.oldestAt(x.points.tops[e.word()], e.key).wait, grant)
 			return nextKey
 		})
 		spans.begin(&need[i])

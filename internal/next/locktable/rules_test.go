@@ -3,6 +3,7 @@
 package locktable
 
 import (
+	"maps"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -202,6 +203,11 @@ func (w *world) checkAlways() {
 			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil) != entries {
 				w.Fatalf("the index does not have the %d entries of the waits", entries)
 			}
+			if points, tops := &holdingOf(h).table.index.points, map[uint64]*entry{}; i == 0 {
+				if w.findTops(points.root, tops); !maps.Equal(tops, points.tops) {
+					w.Fatalf("the index has %d tops, which are not the %d of its tree", len(points.tops), len(tops))
+				}
+			}
 		}
 	}
 	w.checkGates()
@@ -217,6 +223,20 @@ func (w *world) checkTree(e, parent *entry) int {
 		w.Fatalf("the tree is broken at %v", e.key)
 	}
 	return n
+}
+
+func (w *world) findTops(e *entry, tops map[uint64]*entry) {
+	if e == nil {
+		return
+	}
+	if e.isTop != (tops[e.word()] == nil) {
+		w.Fatalf("the entry at %v is wrongly marked", e.key)
+	}
+	if e.isTop {
+		tops[e.word()] = e
+	}
+	w.findTops(e.left, tops)
+	w.findTops(e.right, tops)
 }
 
 func (w *world) checkGates() {

@@ -24,6 +24,7 @@ type entry struct {
 	claim    *held.Claim // a span's Range is its bounds, in any form
 	priority uint32
 	kind     entryKind
+	isTop    bool // see tree.tops
 }
 
 type entryKind uint8
@@ -34,7 +35,19 @@ const (
 	reservedSpan           // as much of the entry before it as is reserved
 )
 
-type tree struct{ root *entry }
+type tree struct {
+	root *entry
+	// The points whose keys begin with the same word are neighbours, so one of them is above all the others. A search for a key
+	// begins at that one, and most end at once, since nobody wants their key. From the root each would miss the cache a dozen times.
+	tops map[uint64]*entry
+}
+
+func (e *entry) word() uint64 { return firstWord(e.key) }
+
+func firstWord(k keyspace.Key) uint64 {
+	word, _ := k.Word()
+	return word
+}
 
 func (t *tree) has(c class) bool { return t.root != nil && t.root.classes&c != 0 }
 
@@ -62,6 +75,11 @@ func (e *entry) before(o *entry) bool {
 func (t *tree) insert(e *entry) {
 	at := &t.root
 	e.parent, e.left, e.right = nil, nil, nil
+	if top := t.tops[e.word()]; top != nil {
+		at = &top
+	} else if e.kind == point {
+		t.addTop(e)
+	}
 	for *at != nil {
 		e.parent = *at
 		if at = &e.parent.right; e.before(e.parent) {
@@ -74,6 +92,33 @@ func (t *tree) insert(e *entry) {
 	}
 	e.sum()
 	e.parent.sumUpwards()
+}
+
+func (t *tree) addTop(e *entry) {
+	if t.tops == nil {
+		t.tops = map[uint64]*entry{}
+	}
+	t.tops[e.word()], e.isTop = e, true
+}
+
+// removeTop is for an entry that leaves with at most one child.
+func (t *tree) removeTop(e, child *entry) {
+	word := e.word()
+	for child != nil && child.word() != word {
+		if child.word() < word {
+			child = child.right
+		} else {
+			child = child.left
+		}
+	}
+	switch e.isTop = false; {
+	case child != nil:
+		t.addTop(child)
+	case t.root == nil:
+		t.tops = nil // a map never shrinks
+	default:
+		delete(t.tops, word)
+	}
 }
 
 func (t *tree) remove(e *entry) {
@@ -89,7 +134,9 @@ func (t *tree) remove(e *entry) {
 	if child == nil {
 		child = e.right
 	}
-	t.replace(e, child)
+	if t.replace(e, child); e.isTop {
+		t.removeTop(e, child)
+	}
 	above := e.parent
 	for ; lifted > 0; lifted-- {
 		above.sum()
@@ -125,6 +172,10 @@ func (t *tree) lift(e *entry) {
 		(*slot).parent = p
 	}
 	*inner, p.parent = p, e
+	if p.isTop && p.word() == e.word() {
+		p.isTop = false
+		t.addTop(e)
+	}
 	p.sum()
 }
 

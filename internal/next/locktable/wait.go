@@ -168,7 +168,7 @@ func (w *Wait) hasEdges() bool { return w.Manner != wire.Manner_AWAIT && w.place
 
 const (
 	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 // with its places in two lists, and its Edges
-	entryBytes = int64(unsafe.Sizeof(entry{}))
+	entryBytes = int64(unsafe.Sizeof(entry{})) + 40      // with its place in tree.tops
 	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
 	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
 
