@@ -83,7 +83,11 @@ func (n *need) describe(m *wire.Edge) {
 // addNeed appends to the needs of w, which have room, and reports whether all that follows from it fits in memory.
 func (r *Reporter) addNeed(w *wait, p piece) bool {
 	table := w.Holding.Table.ID
-	c, bytes := r.claims[table].find(&p), int64(needBytes)
+	x := r.claims[table]
+	if x == nil {
+		x = &index{points: map[uint64]int{}}
+	}
+	c, bytes := x.root.find(&p), int64(needBytes)
 	isNew := c == nil
 	if isNew {
 		bytes += p.bytes()
@@ -94,7 +98,8 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 	if isNew {
 		p.run = slices.Clone(p.run)
 		c = &claim{piece: p, number: r.number(), table: table}
-		r.claims[table] = r.claims[table].insert(c)
+		r.claims[table] = x
+		x.insert(c)
 	}
 	fits := !isNew || r.findHolders(c, w.Holding, max(r.cfg.Slice/cap(w.needs), r.cfg.Slice/8))
 	w.needs = append(w.needs, need{wait: w, claim: c})
@@ -200,9 +205,8 @@ func (r *Reporter) dropClaim(c *claim) {
 		r.crowded.Push(c, &c.inCrowded)
 	}
 	r.refund(c.bytes())
-	if rest := r.claims[c.table].remove(c); rest != nil {
-		r.claims[c.table] = rest
-	} else {
+	x := r.claims[c.table]
+	if x.remove(c); x.root == nil {
 		delete(r.claims, c.table)
 	}
 }

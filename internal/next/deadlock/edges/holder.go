@@ -65,7 +65,8 @@ func (r *Reporter) tidy(h *holder) {
 
 // Gained is part of locktable.Observer.
 func (r *Reporter) Gained(h *held.Holding, need []held.Claim) {
-	if len(r.claims) == 0 || r.claims[h.Table.ID] == nil {
+	x := r.claims[h.Table.ID]
+	if x == nil {
 		return
 	}
 	if gainer := r.holders[locktable.BranchOf(h)]; gainer != nil && r.checks.Len() > 0 {
@@ -77,8 +78,11 @@ func (r *Reporter) Gained(h *held.Holding, need []held.Claim) {
 			continue
 		}
 		for _, k := range got.Keys {
+			if !x.mayHave(k) {
+				continue
+			}
 			at := keyspace.Range{Lo: k, Hi: k}
-			r.found = r.claims[h.Table.ID].overlapping(r.found[:0], &at, nil, math.MaxInt)
+			r.found = x.root.overlapping(r.found[:0], &at, nil, math.MaxInt)
 			for _, c := range r.found {
 				if c.mode.Conflicts(got.Mode) && c.meets(at) {
 					r.block(c, h)
@@ -94,8 +98,8 @@ func (r *Reporter) compareGains(most int) (work int) {
 	for work < most && len(r.gains) > 0 {
 		g := &r.gains[0]
 		r.found = r.found[:0]
-		if g.holder.branch != nil {
-			r.found = r.claims[g.table].overlapping(r.found, &g.span, g.after, most)
+		if x := r.claims[g.table]; x != nil && g.holder.branch != nil {
+			r.found = x.root.overlapping(r.found, &g.span, g.after, most)
 		}
 		for _, c := range r.found {
 			if h := g.holder.blocking(c); h != nil {

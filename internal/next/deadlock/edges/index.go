@@ -6,6 +6,36 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
+// An index has the claims of one table. Every key that is granted there is looked up, and few are claimed. The counts spare the rest the tree.
+type index struct {
+	root   *claim
+	points map[uint64]int // how many claims are of a single key, by its first word
+	wider  int            // and how many are not
+}
+
+func (x *index) insert(c *claim) {
+	x.root = x.root.insert(c)
+	x.count(c, +1)
+}
+
+func (x *index) remove(c *claim) {
+	x.root = x.root.remove(c)
+	x.count(c, -1)
+}
+
+func (x *index) count(c *claim, n int) {
+	if word, _ := c.span.Lo.Word(); c.span.Lo != c.span.Hi {
+		x.wider += n
+	} else if x.points[word] += n; x.points[word] == 0 {
+		delete(x.points, word)
+	}
+}
+
+func (x *index) mayHave(k keyspace.Key) bool {
+	word, _ := k.Word()
+	return x.wider > 0 || x.points[word] > 0
+}
+
 // A node is a claim's place in its table's interval tree, which is a treap. The nil claim is the empty tree.
 type node struct {
 	left, right *claim

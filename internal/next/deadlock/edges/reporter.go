@@ -46,9 +46,9 @@ type Reporter struct {
 
 	numbered uint64 // waits, claims and edges
 	agenda   agenda
-	waits    map[uint64]*wait // those that have been reported
-	herds    map[uint64]*herd // by client
-	claims   map[keyspace.Table]*claim
+	waits    map[uint64]*wait          // those that have been reported
+	herds    map[uint64]*herd          // by client
+	claims   map[keyspace.Table]*index // none is empty
 	holders  map[*locktable.Branch]*holder
 	holds    map[holdKey]*hold
 	leaving  list.List[holder] // released or doomed, with edges that have yet to be dropped
@@ -70,7 +70,7 @@ func New(cfg Config) *Reporter {
 		cfg.Slice = defaultSlice
 	}
 	return &Reporter{
-		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, herds: map[uint64]*herd{}, claims: map[keyspace.Table]*claim{},
+		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, herds: map[uint64]*herd{}, claims: map[keyspace.Table]*index{},
 		holders: map[*locktable.Branch]*holder{}, holds: map[holdKey]*hold{},
 	}
 }
@@ -123,6 +123,9 @@ func (r *Reporter) Work(now clock.Time) {
 func (r *Reporter) shrink() {
 	r.waits, r.claims = maps.Collect(maps.All(r.waits)), maps.Collect(maps.All(r.claims))
 	r.holders, r.holds = maps.Collect(maps.All(r.holders)), maps.Collect(maps.All(r.holds))
+	for _, x := range r.claims {
+		x.points = maps.Collect(maps.All(x.points))
+	}
 	r.agenda, r.found, r.peak = fifo.Trim(r.agenda), nil, r.bytes
 }
 
@@ -139,7 +142,7 @@ const (
 	waitBytes  = 256
 	needBytes  = 64
 	holdBytes  = 384
-	claimBytes = 192 + holdBytes
+	claimBytes = 224 + holdBytes
 	keyBytes   = 24
 )
 
