@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/selected/driver"
-	"rowlock/internal/selected/holder"
 )
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/selected/holder"
 )
 
 // An Option configures a Client.

@@ -10,7 +10,7 @@ import (
 	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/node/callers/callerstest"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // serveAs starts the only node of a cluster with one shard, in this process.

@@ -45,9 +45,9 @@ import (
 	"fmt"
 	"time"
 
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/holder"
 )
 
 // A Key is an ordered byte string of at most 1 KiB. Keys can be compared with ==, and ordered with Compare.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/selected/holder"
+	"rowlock/internal/core/holder"
 )
 
 // How long Run waits for a release, whatever its context says. A shard that is away for longer gets it in the background.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/selected/driver"
 )
 
 // A Tracer is told of the calls for locks that had to wait. Package rowlock/otelrowlock has one for OpenTelemetry.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
-	"rowlock/internal/selected/driver"
-	"rowlock/internal/selected/holder"
+	"rowlock/internal/core/holder"
 )
 
 // A Txn is a transaction. Its methods may be called concurrently, and several calls may wait at once.

@@ -40,7 +40,7 @@ So the call PEEKs for the union, and the calls of one table take turns. That is 
 **The requests of a `LockAll` in one table are one part.** They have one grant, so the first of them reports the whole of its `Waited`, whichever key was in the way.
 
 **Pools for branches and requests.** Without them a short transaction takes 3.8 to 4.0 µs and makes six allocations of 1.2 KB in all. With them it takes 2.6 to 2.8 µs
-(`go test ./internal/next/holder -bench .`, on a busy machine). In a generator of `uniform` on one core the holder then takes a fifth of the CPU, and the generator's own check of exclusion as much.
+(`go test ./internal/core/holder -bench .`, on a busy machine). In a generator of `uniform` on one core the holder then takes a fifth of the CPU, and the generator's own check of exclusion as much.
 
 *The scenes of overload have since replaced this, and brought the backlog back: see [porting-scenes-of-links](porting-scenes-of-links.md).* **Whoever has had a turn at the credit joins the newcomers' line.** With a strict preference for transactions that have begun, one call of millions of keys would take all of a link's credit until it had left. This was reasoned, and not measured.
 

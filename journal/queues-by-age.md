@@ -69,7 +69,7 @@ A lower threshold for a jam, or fewer permits after one, gained nothing.
 
 ## Costs
 
-`go test -bench . ./internal/next/locktable`, in µs, with package `held`:
+`go test -bench . ./internal/core/locktable`, in µs, with package `held`:
 
 | | now | before |
 | --- | --- | --- |

@@ -8,7 +8,7 @@
 
 *The code of what lost.* The tree and the map were measured in a prototype that has no commit. The variants below are one-line changes, and their first forms are in the commit "Keep who holds what in a shard".
 
-All figures are from `go test -bench . ./internal/next/held`, on two cores of a virtual machine whose load average was near 40. Longest steps include whatever the collector and the scheduler took from them.
+All figures are from `go test -bench . ./internal/core/held`, on two cores of a virtual machine whose load average was near 40. Longest steps include whatever the collector and the scheduler took from them.
 
 ## What each choice gains by itself
 

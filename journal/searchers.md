@@ -21,7 +21,7 @@ A serial belongs to an edge through one key. A scan keeps a waiter blocked by ev
 | a wait that shrinks and grows, with no cycle | no victim | no victim | a false victim in 20 of 20 |
 | random seeds | no violation | none in 9,000 | none in 1,000 |
 
-Random seeds do not catch a missing round, or a pin that is not watched, so each has a scene in `internal/next/deadlock`. Ten faults were planted in the reporter and the searcher. Two passed at first, and got such scenes.
+Random seeds do not catch a missing round, or a pin that is not watched, so each has a scene in `internal/core/deadlock`. Ten faults were planted in the reporter and the searcher. Two passed at first, and got such scenes.
 
 A pin lives for 400 ms, since two rounds must fit in it and the contract allows a verdict to be 500 ms old. CHECK also says whether a hop rests only on a part. So reports need no call numbers of holders, and a recall hides no edge.
 
@@ -59,7 +59,7 @@ A wait that had changed was at first looked at again in the order of its age. A 
 
 ## Costs
 
-`go test ./internal/next/deadlock -bench .` runs the lock tables, the reporters and five searchers on one thread. The lock tables' own work is included.
+`go test ./internal/core/deadlock -bench .` runs the lock tables, the reporters and five searchers on one thread. The lock tables' own work is included.
 
 | | |
 | --- | --- |

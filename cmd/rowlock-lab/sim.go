@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"rowlock/lab/sim"
 )
 
 func init() {
@@ -33,7 +35,7 @@ func init() {
 			debug.SetGCPercent(2000) // a seed's heap is tiny, and collecting it often keeps the cores from working
 			debug.SetMemoryLimit(2 << 30)
 			began := time.Now()
-			counts, violations := sweepSeeds(cmd.Context(), first, seeds, parallel)
+			counts, violations := sim.Sweep(cmd.Context(), first, seeds, parallel)
 			for _, v := range violations {
 				fmt.Fprintln(cmd.OutOrStdout(), v)
 			}
@@ -55,7 +57,7 @@ func init() {
 
 func replay(out io.Writer, seed uint64) error {
 	trace := bufio.NewWriter(out)
-	counts, violation := runSeed(seed, trace)
+	counts, violation := sim.Run(seed, trace)
 	if violation != nil {
 		fmt.Fprintln(trace, violation)
 		return errors.Join(errBroken, trace.Flush())

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/core/owner"
 	"rowlock/internal/logqueue"
 	"rowlock/internal/node"
 	"rowlock/internal/node/gctune"
-	"rowlock/internal/selected/owner"
 )
 
 func init() {

@@ -17,8 +17,8 @@ import (
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/discovery"
+	"rowlock/internal/node/server"
 	"rowlock/internal/node/shards"
-	"rowlock/internal/selected/server"
 )
 
 // searchEvery is how often a node without a quorum looks for one. It is about as long as an election takes.

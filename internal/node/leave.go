@@ -87,7 +87,7 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 		if owned == 0 && !slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Next.ID == in.ID }) {
 			return nil
 		}
-		if fewest < 0 || owned < fewest || n.agent.Load().MovingHeavy() {
+		if fewest < 0 || owned < fewest || n.agent.Load().Copying() {
 			fewest, progress = owned, time.Now()
 		} else if time.Since(progress) > progressWithin {
 			return fmt.Errorf("%d shards have not moved in %v; the node keeps trying, and its log says why", owned, progressWithin)

@@ -153,21 +153,16 @@ func TestAMoveToASilentNodeAbortsNobody(t *testing.T) {
 	check()
 }
 
-func TestAShardTooHeavyToMoveInTimeIsNotFrozen(t *testing.T) {
+func TestADrainMovesAShardWithMillionsOfExactKeys(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 4, Budget: 10_000_000})
 	txn := c.holdMany(1, 2_500_000)
 	go c.admin.Drain(t.Context(), c.addr(1), api.Drain{})
-	c.eventually("the light shard has moved", func() bool { return c.owner(0, 3).Node == "n0" })
-	c.status()
-	if o := c.owner(0, 1); o.Node != "n1" || o.Epoch != 1 {
-		t.Errorf("the heavy shard is at %+v", o)
-	}
+	c.eventually("the heavy shard has moved", func() bool { return c.owner(0, 1).Node == "n0" })
+	c.must(txn.Validate(t.Context()))
 	c.must(txn.Release(t.Context()))
-	c.eventually("it has moved, now that it is light", func() bool { return c.owner(0, 1).Node == "n0" })
 }
 
-// Release 0.1.0 charged these less than 8 MiB.
 func TestAShardOfThousandsOfSmallTransactionsIsDrained(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()

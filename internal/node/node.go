@@ -41,9 +41,9 @@ import (
 	"rowlock/internal/node/discovery"
 	"rowlock/internal/node/gateway"
 	"rowlock/internal/node/renewal"
+	"rowlock/internal/node/server"
 	"rowlock/internal/node/shards"
 	"rowlock/internal/notify"
-	"rowlock/internal/selected/server"
 )
 
 var errRecovered = errors.New("its cluster has been recovered under a new ID")
@@ -211,7 +211,7 @@ func (n *node) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, Former: cluster.Former, LockMemory: n.cfg.LockMemory, Secret: cluster.Secret,
+	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, Former: cluster.Former, LockMemory: n.cfg.LockMemory,
 		MaxTxns: n.cfg.MaxTxns, IdleLimit: n.cfg.IdleLimit, EpochFences: n.cfg.EpochFences, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)

@@ -38,13 +38,13 @@ func (n *node) receiveShard(r *http.Request) (none struct{}, err error) {
 	if badShard != nil || badEpoch != nil || shard < 0 || shard >= a.In.Cluster().Shards {
 		return none, api.Invalid(errors.New("no such shard or epoch"))
 	}
-	var snapshot []byte
+	var batch []byte
 	if r.PathValue("step") == "stage" {
-		if snapshot, err = io.ReadAll(http.MaxBytesReader(nil, r.Body, n.cfg.LockMemory)); err != nil {
+		if batch, err = io.ReadAll(http.MaxBytesReader(nil, r.Body, n.cfg.LockMemory)); err != nil {
 			return none, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), placement.CallLimit)
 	defer cancel()
-	return none, a.Receive(ctx, shard, epoch, snapshot)
+	return none, a.Receive(ctx, shard, epoch, batch)
 }

@@ -1,5 +1,3 @@
-//go:build next
-
 package node
 
 import (
@@ -9,8 +7,8 @@ import (
 	"slices"
 
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/next/feeds"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/feeds"
 )
 
 // feedProtocol is what a searcher's connection to an owner is upgraded to.

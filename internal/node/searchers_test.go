@@ -1,5 +1,3 @@
-//go:build next
-
 package node_test
 
 import (
@@ -12,7 +10,7 @@ import (
 	"testing"
 
 	"rowlock"
-	"rowlock/internal/next/wire"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 )
@@ -44,7 +42,7 @@ func TestASingleNodeSearchesForCycles(t *testing.T) {
 }
 
 func TestThoseThatGrantLeasesSearchForCycles(t *testing.T) {
-	withEachKindOfEtcd(t, 4, func(_ *testing.T, c cluster, _ func()) {
+	withEachKindOfEtcd(t, 4, nil, func(_ *testing.T, c cluster, _ func()) {
 		c.awaitEven()
 		c.wantCycleEnded(c.dial(), [2]rowlock.Table{0, 1})
 	})

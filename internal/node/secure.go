@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/net/certs"
-	"rowlock/internal/selected/driver"
 )
 
 // loadCerts returns nil if the node has none, and otherwise checks that others will accept them.

@@ -18,7 +18,7 @@ import (
 	"rowlock/internal/node/gctune"
 	"rowlock/internal/node/metrics"
 	"rowlock/internal/node/renewal"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // What a node says of itself.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/holder"
 	"rowlock/lab/history"
 	"rowlock/lab/local"
 	"rowlock/lab/traffic"

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/holder"
 	"rowlock/lab/history"
 	"rowlock/lab/traffic"
 	"rowlock/lab/workload"

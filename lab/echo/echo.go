@@ -9,13 +9,10 @@ package echo
 import (
 	"math"
 	"net"
-	"time"
 
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
-
-const lease = 1500 * time.Millisecond // what rowlock grants by default, so clients renew as often
 
 // A Server is one node of a cluster of echoes.
 type Server struct {
@@ -51,7 +48,7 @@ func (s Server) answer(link *transport.Conn) {
 			if err = request.UnmarshalVTUnsafe(frame); err != nil {
 				break
 			}
-			reply = wire.Reply{Echo: request.Sent, LeaseNs: int64(lease), Credit: math.MaxInt32}
+			reply = wire.Reply{Kind: wire.Kind_ANSWER, Id: request.Id, Echo: request.Sent, Trust: request.Sent + int64(wire.MaxTrust), Credit: math.MaxInt32}
 			if s.fill(&reply, &request) {
 				link.Queue(&reply)
 			}
@@ -69,36 +66,27 @@ func (s Server) fill(reply *wire.Reply, request *wire.Request) bool {
 	case wire.Op_HELLO:
 		reply.Kind, reply.Cluster = wire.Kind_WELCOME, &wire.Cluster{Id: "echo", Shards: uint32(s.Shards)}
 		for _, route := range s.routes() {
-			if route.Addr == s.Self {
-				reply.Serving = append(reply.Serving, &wire.Served{Shard: route.Shard, Epoch: 1, Origin: 1})
-			}
-			if request.Hello.GetWantRoutes() {
+			if route.ServedHere || request.Hello.GetWantRoutes() {
 				reply.Routes = append(reply.Routes, route)
 			}
 		}
 	case wire.Op_LOOKUP:
 		reply.Kind, reply.Routes = wire.Kind_ROUTES, s.routes()
-	case wire.Op_RENEW:
-		reply.Kind = wire.Kind_RENEWED
-	case wire.Op_FORK, wire.Op_PROBE:
+	case wire.Op_PING:
+		reply.Kind = wire.Kind_PONG
+	case wire.Op_PROGRESS:
 		return false
-	default:
-		reply.Kind, reply.Id, reply.Txn, reply.RecordId = wire.Kind_ANSWER, request.Id, request.Txn, 1
-		for also := range wire.Piggybacks(request.Also) {
-			reply.Done = wire.PackPiggybacks(reply.Done, []wire.Piggyback{{request.Txn, also[2], 1}})
-		}
-		if request.More {
-			reply.Status = wire.Status_STAGED
-		} else if len(request.Keys) > 0 {
-			reply.Fence, reply.Entries, reply.Locked = 1, 1, 1 // as long on the wire as a real grant
-		}
+	case wire.Op_LOCK:
+		reply.Fence, reply.Entries, reply.Weight = 1, 1, 1 // as long on the wire as a real grant
+		return !request.More && request.Manner != wire.Manner_SHADOW
 	}
 	return true
 }
 
 func (s Server) routes() (all []*wire.Route) {
 	for shard := range s.Shards {
-		all = append(all, &wire.Route{Shard: uint32(shard), Epoch: 1, Addr: s.Owners[shard%len(s.Owners)]})
+		addr := s.Owners[shard%len(s.Owners)]
+		all = append(all, &wire.Route{Shard: uint32(shard), Epoch: 1, Addr: addr, ServedHere: addr == s.Self})
 	}
 	return all
 }

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
@@ -17,29 +15,25 @@ func (r *run) planFaults() {
 		}
 	}
 	sometime(r.faults, func() { r.fault(oneOf(r.Rand, r.Clients...)) })
-	if r.moves {
-		sometime(1+r.Rand.IntN(4), r.move)
-	}
+	sometime(r.moves, r.move)
+	sometime(r.kills, r.kill)
+	sometime(r.hangups, r.hangUpUnused)
+	sometime(r.searchFaults, r.harmSearch)
 	if r.faults > 0 && r.OneIn(4) {
 		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
-	}
-	if r.kills {
-		sometime(3, r.kill)
 	}
 	r.planLasting()
 }
 
 // faultLength favours the lengths around a lease, where the mistakes are.
 func (r *run) faultLength() time.Duration {
-	const ms = time.Millisecond
 	return oneOf(r.Rand, r.Between(0, 400*ms), r.Between(800*ms, 1000*ms), r.Between(1400*ms, 1650*ms),
 		r.Between(1000*ms, 2200*ms), r.Between(2200*ms, 5000*ms))
 }
 
 // ambush strikes while a rare request is under way, which faults at random times seldom manage.
 func (r *run) ambush(c *world.Client, m *wire.Request) {
-	rare := m.Op == wire.Op_ROLLBACK || m.Op == wire.Op_UNLOCK || m.Op == wire.Op_WITHDRAW || m.Op == wire.Op_CHECK || m.Op == wire.Op_LOCK_AVAILABLE ||
-		m.Part > 0 || m.Probe.GetConfirmation() != nil
+	rare := m.Op == wire.Op_UNDO || m.Op == wire.Op_RESUME || m.Shape == wire.Shape_PICK || m.Manner > wire.Manner_TRY || m.Frame > 0
 	if !rare || r.ambushes == 0 || r.Now > r.length || !r.OneIn(6) {
 		return
 	}
@@ -57,6 +51,55 @@ func (r *run) ambush(c *world.Client, m *wire.Request) {
 			r.fault(c)
 		}
 	})
+}
+
+// ambushAnswer sends a client on a detour as it asks for a lock. The owner may stand still for just so long that its lease
+// lapses, so that what is held up on the old connection has an announcement of the shard before the answer.
+func (r *run) ambushAnswer(c *world.Client, m *wire.Request) {
+	if r.detours == 0 || m.Op != wire.Op_LOCK || r.Now > r.length || r.disturbed(r.Now, world.Everyone) || !r.OneIn(8) {
+		return
+	}
+	r.detours--
+	n := r.views[m.Shard].node
+	if !r.OneIn(4) {
+		r.Lapse(n)
+	}
+	r.Detour(c, n, oneOf(r.Rand, r.faultLength(), r.Between(3*time.Second, 4*time.Second)))
+}
+
+// ambushOrder strikes a member's client, its owner or the searcher while a cycle is being ended.
+func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
+	if r.orderAmbushes == 0 || r.Now > r.length || o.Step != wire.Order_RECALL && !r.OneIn(4) {
+		return
+	}
+	r.orderAmbushes--
+	if len(o.Hops) == 0 || o.Step == wire.Order_PASS {
+		r.StallFeed(n, r.Between(0, time.Second)) // this order comes late
+		return
+	}
+	c, shard := r.txn(oneOf(r.Rand, o.Hops...).Seq).client, int(o.Shard)
+	r.After(r.Between(0, 2*r.Latency), oneOf(r.Rand,
+		func() { r.Pause(&c.Process, r.faultLength()) },
+		func() { r.Pause(&c.Process, r.Between(2*time.Second, 4*time.Second)) },
+		func() { r.replace(c) },
+		func() { r.fault(c) },
+		func() { r.harm(n) },
+		func() { r.Stall(r.faultLength()) },
+		func() { r.Slow(n.Host, world.Etcd, r.faultLength()/4, r.faultLength()) },
+		func() { r.MoveAtOnce(0, shard, oneOf(r.Rand, r.Nodes...), r.harmMove) },
+		r.harmSearch,
+	))
+}
+
+func (r *run) harmSearch() {
+	switch r.Rand.IntN(3) {
+	case 0:
+		r.CutFeed()
+	case 1:
+		r.StallFeed(oneOf(r.Rand, r.Nodes...), r.faultLength())
+	default:
+		r.PauseCoordinator(r.faultLength())
+	}
 }
 
 func (r *run) fault(c *world.Client) {
@@ -125,9 +168,20 @@ func (r *run) move() {
 	var underWay time.Duration
 	if r.OneIn(8) {
 		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
-		r.LastLeasesLate = oneOf(r.Rand, 0, r.Between(0, 3*time.Second))
 	}
 	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), r.harmMove)
+}
+
+// moveSuddenly follows each step of a node.
+func (r *run) moveSuddenly(n *world.Node) {
+	if r.suddenMoves == 0 || r.Now > r.length || !r.OneIn(r.moveOdds) {
+		return
+	}
+	shard, to := r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...)
+	if v := &r.views[shard]; v.node == n && to != n && v.open && len(v.holds) > 0 {
+		r.suddenMoves--
+		r.MoveAtOnce(oneOf(r.Rand, 0, 0, 0, r.Between(0, 100*ms)), shard, to, r.harmMove)
+	}
 }
 
 func (r *run) harmMove(from, to *world.Node) {
@@ -135,6 +189,14 @@ func (r *run) harmMove(from, to *world.Node) {
 		victim := oneOf(r.Rand, from, to)
 		r.After(0, func() { r.harm(victim) })
 	}
+}
+
+// hangUpUnused is what a gateway does when it has too many connections.
+func (r *run) hangUpUnused() {
+	c := oneOf(r.Rand, r.Clients...)
+	c.After(0, func() {
+		r.Logf("%s hangs up %d connections", c.Name, c.HangUpUnused())
+	})
 }
 
 func (r *run) kill() {
@@ -145,82 +207,10 @@ func (r *run) kill() {
 	r.Logf("an operator kills %s", t)
 	t.killed = true
 	for _, n := range r.Nodes {
-		n.After(0, func() { n.Owner.Kill(deadlock.TxnID{Client: t.client.Holder.ID(), Seq: t.Seq}, "killed", n.Clock()) })
+		n.After(0, func() {
+			n.Touch()
+			r.killing = t
+			n.Owner.Kill(deadlock.TxnID{Client: t.client.Holder.ID(), Seq: t.Seq}, "killed", n.Clock())
+		})
 	}
-}
-
-// aftermath is how long a fault may still be felt once it is over, while connections are made again.
-const aftermath = 300 * time.Millisecond
-
-// delay returns how many faults have come between the given hosts since then, and how long they kept them apart.
-func (r *run) delay(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
-	for _, f := range r.Faults {
-		if felt(f, since, among) {
-			faults, total = faults+1, total+min(f.To, r.Now)-f.From+4*f.Extra
-		}
-	}
-	return faults, total
-}
-
-// disturbance is delay for what has to be kept. A crash loses state however short it is.
-func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
-	faults, total = r.delay(since, among)
-	loses := func(f *world.Fault) bool {
-		return (f.Kind == world.Crash || f.Kind == world.Failover) && felt(f, since, among)
-	}
-	if slices.ContainsFunc(r.Faults, loses) {
-		total += world.Forever
-	}
-	return faults, total
-}
-
-// only reports whether all that has come between the given hosts since then was of one kind.
-func (r *run) only(kind world.Kind, since time.Duration, among world.Hosts) bool {
-	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind != kind && felt(f, since, among) })
-}
-
-// onlyClientsPaused reports whether every fault since then was the pause of a client, which silences no shard.
-func (r *run) onlyClientsPaused(since time.Duration) bool {
-	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {
-		paused := f.Kind == world.Pause && slices.ContainsFunc(r.Clients, func(c *world.Client) bool { return c.Host == f.A })
-		return !paused && felt(f, since, world.Everyone)
-	})
-}
-
-func felt(f *world.Fault, since time.Duration, among world.Hosts) bool {
-	return f.Among(among) && f.To+4*f.Extra+aftermath >= since
-}
-
-func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
-	faults, _ := r.disturbance(since, among)
-	return faults > 0
-}
-
-// excused reports whether faults among the given hosts could rightly have cost t what it began at since.
-// At the default lease or a longer one, a fault that is over within a second cannot, nor can a planned move.
-func (r *run) excused(t *txn, since time.Duration, among world.Hosts) bool {
-	return r.outlasted(since, among, min(t.client.Lease, holder.DefaultLease))
-}
-
-// troubleSince is when c began, unless a failover was still held up then. If no node was left to take a shard, the one that was
-// replaced can get a lease for it until it hears of that, seconds later. Faults then count from when the transaction began.
-func (r *run) troubleSince(c *call) time.Duration {
-	if slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Promised > f.To && f.Promised+aftermath >= c.began }) {
-		return c.txn.began
-	}
-	return c.began
-}
-
-// mayBeAborted reports whether faults could rightly have cost t its locks. Its lease rides out those that touch
-// only its client, however long that lease is. The others can cost an owner its shard.
-func (r *run) mayBeAborted(t *txn) bool {
-	return r.outlasted(t.began, t.hosts, t.client.Lease) || r.excused(t, t.began, t.hosts&^t.client.Host)
-}
-
-// outlasted reports whether faults among the given hosts left less than half a second of a lease.
-// Several add up, each with its aftermath.
-func (r *run) outlasted(since time.Duration, among world.Hosts, lease time.Duration) bool {
-	since -= max(lease, holder.DefaultLease)
-	faults, total := r.disturbance(since, among)
-	return faults > 0 && !r.servedSlowly(since, among, lease) && total+time.Duration(faults-1)*aftermath > lease-500*time.Millisecond
 }

@@ -38,6 +38,9 @@ func (s keySet) hull() keySet {
 }
 
 func (s keySet) String() string {
+	if s == span(0, 63) {
+		return "[all]"
+	}
 	var numbers []int
 	for ; s != 0; s &= s - 1 {
 		numbers = append(numbers, bits.TrailingZeros64(uint64(s)))

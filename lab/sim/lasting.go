@@ -10,8 +10,7 @@ import (
 	"rowlock/lab/sim/world"
 )
 
-// What is lasting does not pass by itself, so the work must get done in spite of it. The seeds from firstLastingSeed on add it
-// to a profile. It is zero for the others, which draw nothing for it.
+// What is lasting does not pass by itself, so the work must get done in spite of it.
 type lasting struct {
 	roundTrip time.Duration // of a route that turns slow, and stays so until the work is done
 	deaths    int           // of connections, without a word
@@ -20,7 +19,6 @@ type lasting struct {
 }
 
 func (p *profile) addLasting(random *rand.Rand) {
-	const ms = time.Millisecond
 	p.lasting = lasting{
 		roundTrip: oneOf(random, 0, 0, time.Duration(100+random.IntN(600))*ms),
 		deaths:    oneOf(random, 0, 0, 1, 1, 3), scans: random.IntN(3) == 0,
@@ -30,7 +28,7 @@ func (p *profile) addLasting(random *rand.Rand) {
 	}
 	if random.IntN(2) == 0 {
 		// Any other fault would excuse most of what these can do.
-		p.faults, p.ambushes, p.commitAmbushes = 0, 0, 0
+		p.faults, p.ambushes, p.commitAmbushes, p.orderAmbushes, p.detours = 0, 0, 0, 0, 0
 	}
 	if random.IntN(3) == 0 {
 		p.cluster.Nodes, p.cluster.Shards = 2+random.IntN(7), oneOf(random, 12, 33, 64)
@@ -49,7 +47,6 @@ func (p *profile) addLasting(random *rand.Rand) {
 }
 
 func (p *profile) addCrowd(random *rand.Rand) {
-	p.cluster.StepsAsideAtOnce = true
 	p.cluster.Shards, p.perClient = max(p.cluster.Shards, 3), max(p.perClient, 3)
 	p.operations = append(p.operations, lockAll, lockAll, lockTable)
 	if random.IntN(2) == 0 {
@@ -74,23 +71,14 @@ func (r *run) twoStatements(c *world.Client) {
 	t := r.newTxn(c)
 	t.scans = true
 	statement := func(then func()) {
-		one := &call{op: lock, txn: t}
-		q := &request{call: one, table: r.Rand.IntN(len(r.tables)), mode: keyspace.Exclusive}
-		tb := r.tables[q.table]
-		keys := []keyspace.Key{oneOf(r.Rand, tb.keys...)}
-		q.keys, one.requests = setOf(keys), []*request{q}
-		if err := one.SetLock(r.Shards, tb.id, q.mode, false, keys); err != nil {
-			panic(err)
-		}
-		r.dependOn(t, tb.id.ShardOf(keys[0], r.Shards))
+		one, table := &call{op: lock, txn: t}, r.Rand.IntN(len(r.tables))
+		keys := []keyspace.Key{oneOf(r.Rand, r.tables[table].keys...)}
+		r.addRequest(one, table, keyspace.Exclusive, keys)
+		must(one.SetLock(r.Shards, r.tables[table].id, keyspace.Exclusive, false, keys))
 		one.then = func() { c.After(r.Between(scanFor/6, scanFor/3), then) }
 		r.start(one)
 	}
-	end := func() {
-		end := &call{op: release, txn: t, then: func() { c.After(0, func() { r.twoStatements(c) }) }}
-		end.SetRelease()
-		r.start(end)
-	}
+	end := func() { r.release(t, func() { c.After(0, func() { r.twoStatements(c) }) }) }
 	statement(func() { statement(end) })
 }
 
@@ -176,6 +164,12 @@ func (r *run) connectsSlowly(c *call) bool {
 	return false
 }
 
+// lacksCredit reports whether the transaction of c has waited a second at a window of one request over the slow route, which is overload by any measure.
+func (r *run) lacksCredit(c *call) bool {
+	f := r.slowRoute
+	return r.MostCredit != 0 && f != nil && felt(f, c.began, c.txn.client.Host|r.nodeHosts()) && r.Now-c.busySince > fast(time.Second)
+}
+
 // scanFor is the most that a scan waits for the next to be granted. It is too short to make it long.
 const scanFor = 30 * time.Millisecond
 
@@ -193,18 +187,12 @@ func (r *run) scan(c *world.Client, place int, returned func()) {
 	tb, t := r.tables[0], r.newTxn(c)
 	t.scans = true
 	half := slices.Collect(slices.Chunk(tb.keys, len(tb.keys)/2))[place]
-	ends := keyspace.Range{Lo: half[0], Hi: half[len(half)-1]}
 	lock := &call{op: lockRange, txn: t}
-	lock.requests = []*request{{call: lock, mode: keyspace.Shared, keys: spanOf(ends)}}
-	if err := lock.SetRange(r.Shards, tb.id, keyspace.Shared, ends.Lo, ends.Hi); err != nil {
-		panic(err)
-	}
-	r.dependOn(t, tb.id.ShardOf(ends.Lo, r.Shards))
+	r.addRequest(lock, 0, keyspace.Shared, half)
+	must(lock.SetRange(r.Shards, tb.id, keyspace.Shared, half[0], half[len(half)-1]))
 	leave := func() {
 		if !t.releasing {
-			end := &call{op: release, txn: t}
-			end.SetRelease()
-			r.start(end)
+			r.release(t, nil)
 		}
 	}
 	lock.then = func() {

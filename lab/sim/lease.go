@@ -16,6 +16,9 @@ func (r *run) drawLease() time.Duration {
 	if !r.anyLease {
 		return holder.DefaultLease
 	}
+	if r.orderAmbushes > 0 && r.OneIn(2) {
+		return 6 * time.Second // so that it does not end a cycle in time
+	}
 	return oneOf(r.Rand, holder.DefaultLease, holder.DefaultLease, wire.MinLease, wire.MaxLease,
 		r.Between(wire.MinLease, holder.DefaultLease), r.Between(holder.DefaultLease, 3*time.Second),
 		r.Between(holder.DefaultLease, 3*time.Second), r.Between(2*time.Second, 6*time.Second))
@@ -42,14 +45,6 @@ func (r *run) ambushCommit(t *txn) time.Duration {
 		r.Partition(c.Host, ^c.Host, d)
 	}
 	return r.Between(d/2, d)
-}
-
-// judgeRelease follows a Release that returned nil. Its caller takes that to mean that the locks lasted.
-func (r *run) judgeRelease(t *txn) {
-	t.released = true
-	if t.lost != "" {
-		r.fail(LossTold, "%s is told nil, but %s", t, t.lost)
-	}
 }
 
 // auditDoubt looks for a transaction that lives on, though its client has had no word for a whole lease from a shard where it has locks.

@@ -4,15 +4,20 @@ package sim
 
 import (
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
+	"runtime"
 	"strconv"
-	"strings"
 	"testing"
 
 	"rowlock/lab/planted"
+)
+
+var (
+	promise = flag.String("promise", "", "what TestSeekABrokenPromise looks for")
+	renew   = flag.Bool("record", false, "write the seed that catches each planted bug into its file")
 )
 
 // TestPlantedBugsAreCaught builds the simulator once with each bug in testdata/planted, which never touches
@@ -21,8 +26,7 @@ import (
 // A file there is as package planted says. It has the promise that must be seen broken:
 //
 //	breaks PROMISE
-//	seeds N, if the bug seldom shows
-//	only NAME, if only the seeds of one test draw what it needs
+//	seed N, which has caught it. Any change to the core can give that another course, and then the others are tried; -record renews it
 //	scenario NAME, if it makes a step too long: the test in package world that must catch it
 func TestPlantedBugsAreCaught(t *testing.T) {
 	files, _ := filepath.Glob("testdata/planted/*")
@@ -32,57 +36,48 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, file := range files {
 		t.Run(filepath.Base(file), func(t *testing.T) {
 			t.Parallel()
-			promise, seeds, sources := plant(t, file)
-			if promise == string(ShortSteps) {
-				wantLongStep(t, sources, seeds)
-				return
+			bug := planted.Read(t, file)
+			if scenario := bug.Lines["scenario"]; scenario != nil {
+				wantLongStep(t, bug.Sources, scenario[0])
+			} else if seed := wantBroken(t, bug); *renew {
+				text := regexp.MustCompile(`(?m)^seed \d+$`).ReplaceAllString(read(t, file), "seed "+seed)
+				if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+					t.Fatal(err)
+				}
 			}
-			test := append(planted.Read(t, file).Lines["only"], "TestEveryPromiseHolds")[0]
-			wantBroken(t, sources, test, promise, seeds)
 		})
 	}
 }
 
-// The comparison with PostgreSQL must catch a conflict that is missing, and one too many.
-func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
-	builds, err := exec.Command("go", "env", "GOCACHE").Output()
-	if err != nil {
-		t.Fatal(err)
+// wantBroken returns the seed that has caught the bug.
+func wantBroken(t *testing.T, bug planted.Bug) (seed string) {
+	out, _ := exec.CommandContext(t.Context(), "go", "test", "-tags", "planted", "-overlay", planted.Overlay(t, bug.Sources), "-vet=off", "-count=1",
+		"-run", "SeekABrokenPromise", "-promise", bug.Lines["breaks"][0], "-first", bug.Lines["seed"][0], "-seeds", strconv.Itoa(*mostSeeds)).CombinedOutput()
+	caught := regexp.MustCompile(`caught by seed (\d+),.*`).FindSubmatch(out)
+	if caught == nil {
+		t.Fatalf("no seed broke %q:\n%.2000s", bug.Lines["breaks"][0], out)
 	}
-	for _, name := range []string{"missing-conflict", "needless-conflict"} {
-		_, _, sources := plant(t, filepath.Join("testdata/planted", name))
-		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../..")
-		// The flag reaches the build of the nodes too, which must not replace the binary that other tests keep in the user's cache.
-		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+planted.Overlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
-		out, _ := test.CombinedOutput()
-		caught := regexp.MustCompile(`the contract names no such difference.*\n.*`).Find(out)
-		if caught == nil {
-			t.Fatalf("%s was not caught:\n%.2000s", name, out)
-		}
-		t.Logf("%s: %s", name, caught)
-	}
+	t.Logf("%.300s", caught[0])
+	return string(caught[1])
 }
 
-// wantBroken begins with a small part of the seeds, which is enough for most bugs.
-func wantBroken(t *testing.T, sources map[string]string, test, promise, seeds string) {
-	all, err := strconv.Atoi(seeds)
-	if err != nil {
-		t.Fatal(err)
+var mostSeeds = flag.Int("most", 20_000, "how many seeds may be tried for one planted bug")
+
+// TestSeekABrokenPromise is what runs in a build with a bug. It fails at the first seed that breaks the promise.
+func TestSeekABrokenPromise(t *testing.T) {
+	if *promise == "" {
+		t.Skip("it needs -promise")
 	}
-	tests := filepath.Join(t.TempDir(), "sim.test")
-	out, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", tests, "-overlay", planted.Overlay(t, sources), "-vet=off").CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	broke := regexp.MustCompile(`seed \d+, at \S+ s, broke "` + regexp.QuoteMeta(promise) + `".*`)
-	for _, part := range []int{all / 20, all / 4, all} {
-		out, _ = exec.CommandContext(t.Context(), tests, "-test.run", test, "-test.timeout", "10m", "-seeds", strconv.Itoa(part)).CombinedOutput()
-		if caught := broke.FindAll(out, -1); len(caught) > 0 {
-			t.Logf("caught %d times with -seeds %d, first by %s", len(caught), part, caught[0])
-			return
+	others := map[Promise]int{}
+	for from, n := *first, 1; from < *first+uint64(*seeds); from, n = from+uint64(n), min(2*n, 256) {
+		_, violations := Sweep(t.Context(), from, n, runtime.GOMAXPROCS(0))
+		for _, v := range violations {
+			if others[v.Promise]++; v.Promise == Promise(*promise) {
+				t.Fatalf("caught by %v", v)
+			}
 		}
 	}
-	t.Fatalf("no seed broke %q:\n%.2000s", promise, out)
+	t.Fatalf("only others were broken: %v", others)
 }
 
 func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
@@ -92,29 +87,4 @@ func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
 		t.Fatalf("no step passed the bound:\n%.2000s", out)
 	}
 	t.Log(caught)
-}
-
-var (
-	bug    = flag.String("bug", "", "the file in testdata/planted for TestBuildWithABug")
-	binary = flag.String("binary", "", "the absolute path that it builds")
-)
-
-// TestBuildWithABug builds the real binary with one planted bug, for the checker to catch on real processes:
-//
-//	go test -tags planted -run BuildWithABug ./lab/sim -bug conflicts-ignored -binary $PWD/rowlock-planted
-func TestBuildWithABug(t *testing.T) {
-	if *bug == "" || *binary == "" {
-		t.Skip("it needs -bug and -binary")
-	}
-	_, _, sources := plant(t, filepath.Join("testdata/planted", *bug))
-	overlay := planted.Overlay(t, sources)
-	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", *binary, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-}
-
-// plant returns the promise that a bug breaks, the seeds to try, and the changed sources by their paths.
-func plant(t *testing.T, file string) (promise, seeds string, sources map[string]string) {
-	bug := planted.Read(t, file)
-	return bug.Lines["breaks"][0], slices.Concat(bug.Lines["seeds"], bug.Lines["scenario"], []string{"500"})[0], bug.Sources
 }

@@ -5,97 +5,141 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/lab/sim/world"
 )
 
-// A profile is what a seed has chosen to try. Each leaves out some of what it could do, since one thing
-// often hides another: timeouts open cycles, and crashes clear away what has leaked.
+// A profile is what a seed has chosen to try. Any seed can choose anything. But each leaves out much of what it could do,
+// since one thing often hides another: timeouts open cycles, and crashes clear away what has leaked.
 type profile struct {
-	cluster        world.Config
-	tables         []table
-	clients        int
-	perClient      int // transactions at once
-	length         time.Duration
-	think          time.Duration
-	operations     []operation     // with repeats, to draw from
-	modes          []keyspace.Mode // likewise
-	faults         int
-	ambushes       int
-	commitAmbushes int
-
-	overlap, timeouts, anyLease, kills, moves, yields bool
-
-	upheaval
+	cluster world.Config
+	tables  []table
+	work
+	trouble
 	lasting
 }
 
 type table struct {
 	id     keyspace.Table
 	keys   []keyspace.Key
-	limits locktable.Limits
+	limits held.Limits
+	in     []keySet // by shard: the keys that lie there
+}
+
+type work struct {
+	clients, perClient int // and transactions at once
+	length, think      time.Duration
+	operations         []operation     // with repeats, to draw from
+	modes              []keyspace.Mode // likewise
+
+	repeats                             bool // requests often name the keys of the one before, in its mode
+	overlap, timeouts, anyLease, yields bool
+}
+
+// The counts of trouble are of what is left to come.
+type trouble struct {
+	faults, searchFaults, moves, kills, hangups      int
+	ambushes, commitAmbushes, orderAmbushes, detours int
+	suddenMoves, moveOdds                            int // each comes straight after a step of the shard's owner, of one in so many
+	surveys, copies                                  bool
 }
 
 const ampleMemory = 1 << 30
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func newProfile(random *rand.Rand) profile {
-	const ms = time.Millisecond
-	p := profile{
-		cluster: world.Config{
-			Nodes: 2 + random.IntN(3), Shards: 1 + random.IntN(5),
-			Latency: oneOf(random, ms/20, ms/2, 2*ms), Jitter: oneOf(random, ms/20, ms, 5*ms),
-			Memory: oneOf[int64](random, 24<<10, ampleMemory, ampleMemory, ampleMemory, ampleMemory, ampleMemory, ampleMemory),
-		},
-		clients: 2 + random.IntN(3), perClient: 1 + random.IntN(3),
-		think:  oneOf(random, 3*ms, 30*ms, 150*ms),
-		faults: oneOf(random, 0, 1, 1, 2, 4, 8),
+// rarely returns one of the choices once in so many times, and otherwise zero.
+func rarely[T any](random *rand.Rand, times int, choices ...T) (choice T) {
+	if random.IntN(times) == 0 {
+		choice = oneOf(random, choices...)
+	}
+	return choice
+}
 
-		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, anyLease: random.IntN(2) == 0,
-		kills: random.IntN(5) == 0, moves: random.IntN(2) == 0,
-	}
-	if random.IntN(3) == 0 {
-		p.ambushes = 1 + random.IntN(4)
-	}
-	if p.anyLease && p.faults > 0 {
-		p.commitAmbushes = random.IntN(3)
-	}
-	// Holders pass a call until it is overdue, so it is mostly overdue calls that make cycles of queue order.
-	p.cluster.Bounds.Passes = oneOf[uint8](random, 0, 1, 1, 2)
-	p.yields = random.IntN(2) == 0
-	if random.IntN(3) == 0 {
-		p.cluster.Bounds.Permits, p.cluster.Bounds.Few = 1+random.IntN(3), 1+random.IntN(2)
-	}
-	if random.IntN(25) == 0 {
-		p.perClient = 6 // enough for a waiter to have many blockers
-	}
-	p.length = warmUp + min(4*time.Second, 500*ms+50*p.think)
+func newProfile(random *rand.Rand) profile {
+	p := profile{cluster: newCluster(random), work: newWork(random)}
 	for i := range 1 + random.IntN(maxTables) {
 		p.tables = append(p.tables, newTable(random, i))
 	}
-	p.cluster.Limits = func(t keyspace.Table) locktable.Limits { return p.tables[placeOf(t)].limits }
-	p.operations = []operation{lock, lock, lock, lock}
+	p.addTrouble(random)
+	if random.IntN(6) == 0 {
+		p.addLasting(random)
+	}
+	if random.IntN(8) == 0 {
+		p.addCrowd(random)
+	}
+	for i := range p.tables {
+		p.tables[i].divide(p.cluster.Shards)
+	}
+	p.cluster.Limits = func(t keyspace.Table) held.Limits { return p.tables[placeOf(t)].limits }
+	return p
+}
+
+func newCluster(random *rand.Rand) world.Config {
+	c := world.Config{
+		Nodes: 2 + random.IntN(3), Shards: 1 + random.IntN(5), Memory: ampleMemory, Aliases: random.IntN(4) == 0,
+		Latency: oneOf(random, ms/20, ms/2, 2*ms), Jitter: oneOf(random, ms/20, ms, 5*ms),
+		Slice: rarely(random, 4, 1, 2, 3, 4), MostCredit: rarely(random, 6, 1, 2, 3000),
+		Lateness: rarely(random, 12, 25*ms), IdleLimit: rarely(random, 8, 300*ms, time.Second),
+	}
+	if random.IntN(6) == 0 {
+		c.Memory = oneOf[int64](random, 16, 24, 48, 96) << 10
+	}
+	// Holders pass a call until it is overdue, so it is mostly overdue calls that make cycles of queue order.
+	c.Bounds.Passes, c.Bounds.Front = oneOf[uint8](random, 0, 1, 1, 2), rarely(random, 4, 1, 2, 3)
+	if random.IntN(3) == 0 {
+		c.Bounds.Permits, c.Bounds.Few = 1+random.IntN(3), 1+random.IntN(2)
+	}
+	return c
+}
+
+func newWork(random *rand.Rand) work {
+	w := work{
+		clients: 2 + random.IntN(3), perClient: 1 + random.IntN(3), think: oneOf(random, 3*ms, 30*ms, 150*ms),
+		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, anyLease: random.IntN(2) == 0, yields: random.IntN(2) == 0,
+		operations: []operation{lock, lock, lock, lock},
+	}
+	w.length = warmUp + min(4*time.Second, 500*ms+50*w.think)
+	if random.IntN(25) == 0 {
+		w.perClient = 6 // enough for a waiter to have many blockers
+	}
 	for _, op := range []operation{lockRange, tryLock, lockAvailable, rollback, validate, idle, unlock, lockAll} {
 		if random.IntN(2) == 0 {
-			p.operations = append(p.operations, op)
+			w.operations = append(w.operations, op)
 		}
 	}
 	switch random.IntN(8) {
 	case 0:
-		p.operations = append(p.operations, lockTable)
+		w.operations = append(w.operations, lockTable)
 	case 1:
-		p.operations = append(p.operations, lockAll, lockAll, lockAll, lockAll, lockAll, lockAll)
+		w.operations = append(w.operations, lockAll, lockAll, lockAll, lockAll, lockAll, lockAll)
+	case 2, 3:
+		w.repeats, w.overlap, w.operations = true, true, append(w.operations, lockAll, lockAll, lockAll, unlock)
 	}
 	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
-	p.modes = oneOf(random, []keyspace.Mode{s, x, x}, []keyspace.Mode{s, x, x}, []keyspace.Mode{k, s, n, n, x, x}, []keyspace.Mode{k, n, n, x})
-	return p
+	w.modes = oneOf(random, []keyspace.Mode{s, x, x}, []keyspace.Mode{s, x, x}, []keyspace.Mode{k, s, n, n, x, x}, []keyspace.Mode{k, n, n, x})
+	return w
+}
+
+func (p *profile) addTrouble(random *rand.Rand) {
+	p.trouble = trouble{
+		faults: oneOf(random, 0, 1, 1, 2, 4, 8), searchFaults: rarely(random, 4, 1, 1, 4), ambushes: rarely(random, 3, 1, 2, 3, 4),
+		moves: rarely(random, 2, 1, 2, 3, 4), suddenMoves: rarely(random, 4, 4, 16, 48), moveOdds: oneOf(random, 10, 50, 200),
+		kills: rarely(random, 5, 3), hangups: rarely(random, 8, 4, 20),
+		orderAmbushes: rarely(random, 4, 1, 1, 2, 4), surveys: random.IntN(4) == 0, copies: random.IntN(2) == 0,
+	}
+	if p.anyLease && p.faults > 0 {
+		p.commitAmbushes = random.IntN(3)
+	}
+	if p.cluster.Aliases {
+		p.detours = random.IntN(4)
+	}
 }
 
 func newTable(random *rand.Rand, place int) table {
 	t := table{id: keyspace.Table(place), keys: shortKeys[1 : 1+oneOf(random, 2, 6, 12, 40)]}
-	t.limits = locktable.Limits{Budget: 1 + random.IntN(5), KeepGaps: random.IntN(4) == 0}
+	t.limits = held.Limits{Budget: 1 + random.IntN(5), KeepGaps: random.IntN(4) == 0}
 	if t.limits.KeepGaps {
 		t.limits.Budget += 3
 	}
@@ -109,16 +153,20 @@ func newTable(random *rand.Rand, place int) table {
 	return t
 }
 
+// divide puts the numbers that are no keys of t where its first key is.
+func (t *table) divide(shards int) {
+	t.in = make([]keySet, shards)
+	t.in[t.id.ShardOf(t.keys[0], shards)] = ^setOf(t.keys)
+	for _, k := range t.keys {
+		t.in[t.id.ShardOf(k, shards)] |= 1 << numberOf(k)
+	}
+}
+
 func (p *profile) String() string {
-	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory; %d clients with %d transactions each",
-		p.cluster.Nodes, p.cluster.Shards, p.cluster.Latency, p.cluster.Jitter, p.cluster.Memory, p.clients, p.perClient)
-	s += fmt.Sprintf("; modes %v; bounds %+v", p.modes, p.cluster.Bounds)
-	if p.upheaval != (upheaval{}) {
-		s += fmt.Sprintf("; %+v", p.upheaval)
-	}
-	if p.lasting != (lasting{}) {
-		s += fmt.Sprintf("; %+v", p.lasting)
-	}
+	c := &p.cluster
+	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory, slices of %d, credit %d, lateness %v, idle limit %v, bounds %+v",
+		c.Nodes, c.Shards, c.Latency, c.Jitter, c.Memory, c.Slice, c.MostCredit, c.Lateness, c.IdleLimit, c.Bounds)
+	s += fmt.Sprintf("; %d clients with %d transactions each; %+v; %+v", p.clients, p.perClient, p.trouble, p.lasting)
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)
 	}

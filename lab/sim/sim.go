@@ -1,9 +1,14 @@
 // Package sim tries the production state machines against the contract, one seed at a time.
 //
 // A seed chooses a small cluster (package world), a workload on a few keys and a tiny budget, and some faults.
-// An oracle watches every step. From the owners it takes only which locks and waiting calls each has, and the
-// replacement that a call awaits; from the clients, until when each trusts its locks. What was asked and granted
-// it learns as an application would, and it works out conflicts and wait-for edges by itself.
+// An oracle watches every step. From the owners it takes which records and waits each has, the replacement that a wait needs, and how often
+// that has stepped aside; from the clients, until when each trusts its locks. What was asked and granted it learns as an application would.
+// It works out conflicts, bounds, weights and cycles by itself.
+//
+//	what a seed does    profile.go, workload.go, lasting.go, faults.go
+//	what the oracle sees    view.go, graph.go
+//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, surveys.go
+//	what a fault may cost    excuses.go
 //
 // A run ends at the first [Promise] that is broken, and its seed repeats it exactly:
 //
@@ -20,7 +25,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/lab/sim/meter"
 	"rowlock/lab/sim/world"
 )
@@ -30,31 +36,34 @@ type Promise string
 
 // The promises, with the rules of the contract that make them.
 const (
-	Exclusion   Promise = "no two transactions believe in conflicting locks" // 1
-	Whole       Promise = "a call that fails leaves nothing"                 // 2
+	Exclusion   Promise = "no two transactions have conflicting locks"                  // 1
+	Whole       Promise = "a call that fails leaves nothing"                            // 2
+	Parts       Promise = "a part makes no victim while its client can give it back"    // 2
+	OtherKeys   Promise = "a call in a long wait holds up nobody who wants other keys"  // 4, 10
+	Admitted    Promise = "only newcomers wait outside, and only while holders wait"    // 4
+	WonRace     Promise = "a cancelled call succeeds if its grant won the race"         // 5
+	Bound       Promise = "a transaction retains no more than its budget"               // 6, 9
+	OnlyAsked   Promise = "a transaction holds only what it asked for, or its cover"    // 7 to 10, 25
+	Visible     Promise = "the owners know of every wait of a holder"                   // 12
+	Broken      Promise = "every cycle is broken in time"                               // 12
+	OneVictim   Promise = "a cycle has one victim"                                      // 12
+	RealCycle   Promise = "every victim was on a real cycle"                            // 13
+	RightVictim Promise = "the victim is the weakest of its cycle"                      // 14
+	Weight      Promise = "a call weighs what its transaction holds"                    // 14
+	Undo        Promise = "a victim keeps its locks for a moment, and no longer"        // 15
+	Released    Promise = "nothing blocks after an acknowledged release"                // 16
+	Justified   Promise = "nothing fails without a reason"                              // 17, 18
+	DoubtEnds   Promise = "doubt ends with the client's lease"                          // 17
+	ToldFirst   Promise = "a client knows before its locks are gone"                    // 15, 18, 19
+	LossTold    Promise = "Release never succeeds after a lock was lost"                // 18
+	Fences      Promise = "fences rise"                                                 // 20
+	RightYield  Promise = "a transaction yields only when it may and must, and is told" // 22, 24
+	DueYield    Promise = "a yield that is due comes in time"                           // 22
+	RetryWaits  Promise = "a retry holds nothing until its obstacle has gone"           // 23
+	IdleLimit   Promise = "the idle limit ends those who idle in others' way, and no others"
 	Picks       Promise = "LockAvailable takes the first keys that are free, and no others"
-	SingleCall  Promise = "a transaction of one call is no victim, unless it coarsens" // 2
-	OtherKeys   Promise = "a call in a long wait gives its other parts back"           // 4
-	Visible     Promise = "the owners know of every wait of a holder"                  // 12
-	Bound       Promise = "a transaction retains no more than its budget"              // 6, 9
-	OnlyAsked   Promise = "a transaction holds only what it asked for, or its cover"   // 7 to 10
-	Broken      Promise = "every cycle is broken in time"                              // 12
-	OneVictim   Promise = "a cycle has one victim"                                     // 12
-	RealCycle   Promise = "every victim was on a real cycle"                           // 13
-	RightVictim Promise = "the victim is the weakest of its cycle"                     // 14
-	Undo        Promise = "a victim keeps its locks for a moment, and no longer"       // 15
-	Released    Promise = "nothing blocks after an acknowledged release"               // 16
-	Justified   Promise = "nothing fails without a fault that justifies it"            // 17, 18
-	ToldFirst   Promise = "a client knows before its locks are gone"                   // 15, 18, 19
-	LossTold    Promise = "Release never succeeds after a lock was lost"               // 18
-	DoubtEnds   Promise = "doubt ends with the client's lease"                         // 17
-	Fences      Promise = "fences rise"                                                // 20
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
-	RightYield  Promise = "a transaction yields only when it may and must, and is told why"
-	DueYield    Promise = "a yield that is due comes in time"
-	CleanYield  Promise = "a call that yields waits no more"
-	RetryWaits  Promise = "a retry holds nothing until its obstacle has gone, and then comes back"
-	Admitted    Promise = "only newcomers wait outside, and only while holders wait"
+	Copied      Promise = "a copy of a shard has just what its owner has"
 	Surveyed    Promise = "a survey shows only what is there"
 	Live        Promise = "every call ends once the faults stop"
 	Clean       Promise = "nothing is left at the end"
@@ -81,94 +90,43 @@ type run struct {
 	seed   uint64
 	counts Counts
 
-	txns    map[deadlock.TxnID]*txn
+	txns    []*txn // by sequence number, from 1
 	open    []*txn // those that have not ended, or still have something at an owner
-	lastSeq uint64
 	closing map[*world.Client]bool
-	workers []int // by client: how many are still at work
+	greeted map[*world.Client]time.Duration // when each last began a session
+	workers []int                           // by client: how many are still at work
 
 	slowRoute  *world.Fault
 	lastReturn time.Duration // of a call that is no scan's
 
 	views   []view // by shard
-	scratch view
+	scratch sight
 	version int // counts changes to the views
-	graph   graph
-	probed  []*txn // those that the present step sent detection messages to
-	victims map[string]*txn
-	keptOut map[*ask]time.Duration       // since when a call has been outside for no reason
-	hidden  map[hiddenWait]time.Duration // since when
-	kept    map[*call]time.Duration      // since when a call in a long wait has held someone up with a part
-	grants  [maxTables][]grant
-}
+	spare   *owner.Owner
 
-// From firstEagerSeed on, sweeps race the probes for every cycle. The workload is too small to call for many.
-const firstEagerSeed = 1_000_000_000
+	victims  map[string]*txn // by the calls of their cycles
+	verdicts []verdict       // whose locks are still there
+	killing  *txn            // in the present step
+	fences   [maxTables][64][keyspace.NumModes]fence
 
-// From firstNarrowSeed on, clients get so little credit that calls are held back all the time, as under overload.
-const firstNarrowSeed = 2_000_000_000
-
-// From firstSlicedSeed on, a step does so little that walks over edges, releases and announcements take many,
-// as they do in a table with thousands of holders.
-const firstSlicedSeed = 3_000_000_000
-
-// From firstRestlessSeed on, owners also find that they read every request late. They say that they are overloaded.
-const firstRestlessSeed = 4_000_000_000
-
-// From firstManyOwnersSeed on, each node runs several owners behind its links, as one with several cores does.
-// Half of these seeds are also of one of the kinds above.
-const firstManyOwnersSeed = 5_000_000_000
-
-// From firstUpheavalSeed on, a shard may move after any step, while requests overlap, memory is full and operators look on.
-// Clients know nodes by several addresses. Each of these seeds is also of one of the kinds above.
-const firstUpheavalSeed = 6_000_000_000
-
-// From firstLastingSeed on, trouble may last for as long as the work does: a route stays slow, a connection stays dead, and scans
-// never cease. There are up to 64 shards. Each of these seeds is also of one of the kinds above, and one in three is an upheaval.
-const firstLastingSeed = 7_000_000_000
-
-// From firstCrowdedSeed on, calls that span shards meet a crowd of transactions of two statements, which in one seed of three
-// goes on for as long as the work does. Calls step aside at their first cycle. Each of these seeds is also of one of the kinds above.
-const firstCrowdedSeed = 8_000_000_000
-
-// vary makes a cluster of the seed's kind.
-func vary(c *world.Config, seed uint64) {
-	c.Bounds.Burst = int(seed / 3 % 2) // no seed would reach the real bound
-	if seed >= firstUpheavalSeed {
-		c.Bounds.LaterRanges = uint8(seed % 3) // hardly a seed would reach the real bound
-		seed = []uint64{0, 0, firstEagerSeed, firstNarrowSeed, firstSlicedSeed, firstRestlessSeed, firstManyOwnersSeed}[seed%7] + seed/7%1_000_000
-	}
-	if seed >= firstManyOwnersSeed {
-		c.Owners = 2 + int(seed%3)
-		seed = []uint64{0, 0, 0, 0, firstEagerSeed, firstNarrowSeed, firstSlicedSeed, firstRestlessSeed}[seed%8] + seed/8%1000
-	}
-	c.EagerSweeps = seed >= firstEagerSeed && seed < firstNarrowSeed
-	if seed >= firstRestlessSeed {
-		c.MostCredit, c.Lateness = int(seed%3), 20*time.Millisecond
-	} else if seed >= firstSlicedSeed {
-		c.Slice, c.EagerSweeps = 1+int(seed%4), seed%5 == 0
-	} else if seed >= firstNarrowSeed {
-		c.MostCredit = 1 + int(seed%2)
-	}
+	// What audits remember.
+	audited   time.Duration
+	needs     map[need]time.Duration // since when each has stood
+	outages   []outage
+	suspected map[suspicion]*suspect
 }
 
 // Run plays one seed, and writes what happens to trace unless that is nil.
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	r := &run{seed: seed, profile: newProfile(random), txns: map[deadlock.TxnID]*txn{}, victims: map[string]*txn{}}
-	r.cluster.Trace, r.closing = trace, map[*world.Client]bool{}
-	vary(&r.cluster, seed)
-	if seed >= firstUpheavalSeed && (seed < firstLastingSeed || random.IntN(3) == 0) {
-		r.addUpheaval(random)
+	r := &run{
+		seed: seed, profile: newProfile(random),
+		closing: map[*world.Client]bool{}, greeted: map[*world.Client]time.Duration{},
+		victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
-	if seed >= firstLastingSeed && (seed < firstCrowdedSeed || random.IntN(4) == 0) {
-		r.addLasting(random)
-	}
-	if seed >= firstCrowdedSeed {
-		r.addCrowd(random)
-	}
-	r.views = make([]view, r.cluster.Shards)
+	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
+	r.OnReport, r.OnOrder, r.spare = r.reported, r.ordered, r.newSpare()
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -180,7 +138,8 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 			violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
 		counts = r.total()
-		if violation == nil {
+		if violation == nil { // otherwise a shard's mutex may be held
+			r.addOwnersCounts(&counts)
 			r.Close()
 		}
 	}()
@@ -194,10 +153,11 @@ func (r *run) fail(promise Promise, format string, args ...any) {
 }
 
 const (
-	warmUp = 300 * time.Millisecond // for the nodes to join
+	ms     = time.Millisecond
+	warmUp = 300 * ms // for the nodes to join
 	// patience is how long after the last fault the work may take to finish.
 	patience   = 30 * time.Second
-	auditEvery = 50 * time.Millisecond
+	auditEvery = 50 * ms
 	maxSteps   = 5_000_000
 )
 
@@ -208,14 +168,13 @@ func (r *run) play() {
 		}
 	})
 	r.planFaults()
-	for audited := r.Now; ; r.Step() {
+	for ; ; r.Step() {
 		if r.Steps > maxSteps {
 			r.fail(Live, "still busy after %d steps", r.Steps)
 		}
-		if r.Now-audited < auditEvery {
+		if r.Now-r.audited < auditEvery {
 			continue
 		}
-		audited = r.Now
 		r.audit()
 		if r.Now < r.length || r.disturbed(r.Now, world.Everyone) {
 			continue
@@ -229,6 +188,45 @@ func (r *run) play() {
 			r.fail(promise, "%s", what)
 		}
 	}
+}
+
+// audit checks what is a matter of time.
+func (r *run) audit() {
+	r.auditCycles()
+	r.auditVictims()
+	r.auditFailedCalls()
+	r.auditQueues()
+	r.auditParts()
+	r.auditGates()
+	r.auditYields()
+	r.auditIdlers()
+	r.auditDoubt()
+	r.auditSlowRoute()
+	for what, s := range r.suspected {
+		if s.last != r.Now {
+			delete(r.suspected, what)
+		}
+	}
+	r.audited = r.Now
+}
+
+// A suspicion is something that would break a promise if it lasted.
+type suspicion struct {
+	promise Promise
+	of      any
+}
+
+type suspect struct{ first, last time.Duration }
+
+// lasts notes what the present audit has found, and reports whether every audit has for longer than the bound.
+func (r *run) lasts(promise Promise, of any, bound time.Duration) bool {
+	s := r.suspected[suspicion{promise, of}]
+	if s == nil {
+		s = &suspect{first: r.Now}
+		r.suspected[suspicion{promise, of}] = s
+	}
+	s.last = r.Now
+	return r.Now-s.first > bound
 }
 
 // leftOver names something that should be gone at the end, if there is any.
@@ -248,7 +246,7 @@ func (r *run) leftOver() (_ Promise, what string) {
 		s := n.Owner.Stats(n.Clock())
 		served += len(s.Shards)
 		if s.Txns > 0 || s.Waiters > 0 || s.Memory != 0 {
-			return Clean, fmt.Sprintf("%s has %d records, %d waiters and %d bytes", n.Name, s.Txns, s.Waiters, s.Memory)
+			return Clean, fmt.Sprintf("%s has %d branches, %d waiters and %d bytes", n.Name, s.Txns, s.Waiters, s.Memory)
 		}
 	}
 	if served != r.Shards {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/lab/sim/world"
@@ -14,38 +15,43 @@ import (
 // Counts say how much evidence a verdict rests on.
 type Counts struct {
 	Seeds, Steps, Faults, Moves          int
-	Txns, Grants, Coarsened, Staged      int
+	Txns, Grants, Coarsened              int
 	Victims, Passes, Aborts, Unavailable int
 	Unlocks, Surveyed, Scans             int
-	Swept                                int // victims that a sweep chose
-	Passive                              int // victims that were chosen at a passive part
-	SteppedAside                         int // parts that were asked for in place of their grants
-	Spanned, Insisted                    int // calls of several parts that were granted, and parts that a cycle called back
-	Outgrown                             int // verdicts that were refused
+	Spanned, Framed                      int // calls of several parts that were granted, and requests of several frames
+	Recalls, Shadows                     int
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
-	Yields, Returned, KeptOut            int // calls that yielded, retries that came back, and calls that waited outside a gate
+	Yields, Returned, Idlers             int // calls that yielded, retries that came back, and those whom the idle limit ended
+	KeptOut                              int // times that an audit has found a call outside a gate
+	Compared                             int // times that a copy was compared with its shard
 	Simulated                            time.Duration
-	LongestCycle                         time.Duration // of those that no fault touched, to the nearest audit
+	LongestCycle                         time.Duration // of those that met no more than one failover, to the nearest audit
+}
+
+// all returns those that are sums.
+func (c *Counts) all() []*int {
+	return []*int{
+		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
+		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.Returned, &c.Idlers,
+		&c.KeptOut, &c.Compared,
+	}
 }
 
 func (c *Counts) add(o Counts) {
-	c.Seeds, c.Steps, c.Faults, c.Moves = c.Seeds+o.Seeds, c.Steps+o.Steps, c.Faults+o.Faults, c.Moves+o.Moves
-	c.Txns, c.Grants, c.Coarsened, c.Staged = c.Txns+o.Txns, c.Grants+o.Grants, c.Coarsened+o.Coarsened, c.Staged+o.Staged
-	c.Victims, c.Passes, c.Aborts, c.Unavailable = c.Victims+o.Victims, c.Passes+o.Passes, c.Aborts+o.Aborts, c.Unavailable+o.Unavailable
-	c.Swept, c.Passive, c.Outgrown = c.Swept+o.Swept, c.Passive+o.Passive, c.Outgrown+o.Outgrown
-	c.SteppedAside += o.SteppedAside
-	c.Spanned, c.Insisted = c.Spanned+o.Spanned, c.Insisted+o.Insisted
-	c.Doubted, c.Yields, c.Returned, c.KeptOut = c.Doubted+o.Doubted, c.Yields+o.Yields, c.Returned+o.Returned, c.KeptOut+o.KeptOut
-	c.Unlocks, c.Surveyed, c.Scans = c.Unlocks+o.Unlocks, c.Surveyed+o.Surveyed, c.Scans+o.Scans
+	theirs := o.all()
+	for i, n := range c.all() {
+		*n += *theirs[i]
+	}
 	c.Simulated, c.LongestCycle = c.Simulated+o.Simulated, max(c.LongestCycle, o.LongestCycle)
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults and %d planned moves\n"+
-		"%d transactions, %d grants (%d of several parts), %d parts called back, %d coarsenings, %d parts staged, %d calls kept outside, %d yields, %d returns\n"+
-		"%d victims (%d by sweeps, %d at passive parts), %d verdicts outgrown, %d queues reordered, %d other aborts, %d calls unavailable, %d releases in doubt; longest undisturbed cycle %v",
-		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Txns, c.Grants, c.Spanned, c.Insisted, c.Coarsened, c.Staged, c.KeptOut, c.Yields, c.Returned,
-		c.Victims, c.Swept, c.Passive, c.Outgrown, c.Passes, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(time.Millisecond))
+	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy\n"+
+		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields, %d returns\n"+
+		"%d victims, %d recalls, %d queues reordered, %d idlers, %d other aborts, %d calls unavailable, %d releases in doubt; longest cycle %v",
+		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared,
+		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.Returned,
+		c.Victims, c.Recalls, c.Passes, c.Idlers, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(ms))
 }
 
 func (r *run) total() Counts {
@@ -58,11 +64,14 @@ func (r *run) total() Counts {
 			c.Faults++
 		}
 	}
+	return c
+}
+
+func (r *run) addOwnersCounts(c *Counts) {
 	for _, n := range r.Nodes {
 		stats := n.Owner.Stats(n.Clock())
 		c.Coarsened, c.Passes = c.Coarsened+int(stats.Coarsenings), c.Passes+int(stats.Passes)
 	}
-	return c
 }
 
 // Sweep plays the seeds from first on, so many at a time, until all are done or ctx ends.
@@ -70,9 +79,10 @@ func (r *run) total() Counts {
 func Sweep(ctx context.Context, first uint64, seeds, parallel int) (total Counts, violations []*Violation) {
 	var mu sync.Mutex
 	var running sync.WaitGroup
-	for lane := range parallel {
+	var taken atomic.Int64
+	for range parallel {
 		running.Go(func() {
-			for i := lane; i < seeds && ctx.Err() == nil; i += parallel {
+			for i := taken.Add(1) - 1; i < int64(seeds) && ctx.Err() == nil; i = taken.Add(1) - 1 {
 				counts, violation := Run(first+uint64(i), nil)
 				mu.Lock()
 				total.add(counts)

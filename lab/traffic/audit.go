@@ -17,9 +17,9 @@ import (
 
 	"rowlock"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/holder"
 	"rowlock/lab/history"
 	"rowlock/lab/workload"
 )

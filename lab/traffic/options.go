@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/selected/holder"
 	"rowlock/lab/history"
 	"rowlock/lab/workload"
 )

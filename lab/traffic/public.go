@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/holder"
 	"rowlock/lab/history"
 )
 

@@ -14,7 +14,6 @@ import (
 type Call struct {
 	holder.Call
 	done    chan struct{}
-	ctx     context.Context                  // see ContextOf
 	timer   *time.Timer                      // stopped, or nil, unless its caller is waiting
 	txn     *holder.Txn                      // until it is started
 	step    func(*holder.Holder, clock.Time) // to run instead
@@ -35,12 +34,8 @@ func NewCall() *Call { return calls.Get().(*Call) }
 // Free gives c back for reuse. The slices in its outcome stay the caller's.
 func (c *Call) Free() {
 	c.Trim()
-	c.ctx = nil
 	calls.Put(c)
 }
-
-// ContextOf returns the context that was given to Do with c. It is for a step in which c has not finished.
-func ContextOf(c *holder.Call) context.Context { return c.Data.(*Call).ctx }
 
 // Do runs c for t, and withdraws it if ctx ends first.
 func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
@@ -49,7 +44,7 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 
 // DoWithin is Do under a timeout, unless that is 0. A context with a deadline would cost every call five allocations.
 func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout time.Duration) error {
-	c.txn, c.ctx = t, ctx
+	c.txn = t
 	d.submit(c, true)
 	if c.await(ctx.Done(), timeout) {
 		return c.Err

@@ -17,13 +17,11 @@ const busyBatch = 3
 
 // A conn is a holder.Conn on a real connection.
 type conn struct {
-	driver      *Driver
-	stream      *transport.Conn
-	link        *holder.Link
-	closing     atomic.Bool
-	busy        atomic.Bool  // its last read woke several callers
-	linger      atomic.Int64 // the time.Duration for which the node last asked that requests be gathered
-	lingerUntil atomic.Int64 // the clock.Time when that is too old to go by
+	driver  *Driver
+	stream  *transport.Conn
+	link    *holder.Link
+	closing atomic.Bool
+	busy    atomic.Bool // its last read woke several callers
 
 	// These belong to whoever has the holder. See sound.
 	echo      clock.Time    // when the latest request left that the node has heard
@@ -51,8 +49,6 @@ func (c *conn) Close() {
 func (c *conn) flush(mayYield bool) (yielded bool) {
 	if c.closing.Load() {
 		c.stream.Close()
-	} else if linger := time.Duration(c.linger.Load()); linger > 0 && clock.Now() < clock.Time(c.lingerUntil.Load()) {
-		time.AfterFunc(linger, c.stream.Flush)
 	} else {
 		if yielded = mayYield && c.busy.Load(); yielded {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
@@ -76,7 +72,7 @@ func (c *conn) read() (err error) {
 // receive is a transport.Handler. It takes one message, and those that arrived with it.
 func (c *conn) receive(message []byte, now clock.Time) error {
 	d, reply := c.driver, &c.driver.reply
-	before := len(d.finished)
+	before, first := len(d.finished), c.echo == 0
 	for more := true; more; message, more = c.stream.Next() {
 		*reply = wire.Reply{}
 		if err := reply.UnmarshalVT(message); err != nil {
@@ -92,8 +88,7 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 	}
 	c.noteLosses(now)
 	c.busy.Store(len(d.finished)-before >= busyBatch)
-	c.linger.Store(reply.LingerNs)
-	if first := c.lingerUntil.Swap(int64(now.Add(holder.TickEvery))) == 0; first {
+	if first {
 		d.answer.Send()
 	}
 	return nil

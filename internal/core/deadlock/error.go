@@ -3,7 +3,6 @@ package deadlock
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"rowlock/internal/core/keyspace"
@@ -19,7 +18,7 @@ type Wait struct {
 	Label          string // the waiter's
 	Table          keyspace.Table
 	Mode           keyspace.Mode  // what the waiter asked for
-	Keys           keyspace.Range // a key or range on which the two meet; keys are cut to 64 bytes
+	Keys           keyspace.Range // a key or range on which the two meet; in a cycle, keys are cut to 64 bytes
 }
 
 func (w Wait) String() string {
@@ -30,36 +29,18 @@ func (w Wait) String() string {
 	return fmt.Sprintf("%s waits for %s %s in table %s, held by %s", waiter, w.Mode, w.Keys, w.Table, w.Holder)
 }
 
-// The report of a long cycle is cut short, and so are long keys, so that a confirmation is small beside a link's buffers.
-// That leaves room for about a hundred waits.
-const (
-	maxReportBytes = 8 << 10
-	maxReportKey   = 64
-	maxReportWaits = maxReportBytes / 24 // no real wait is shorter
-)
-
-func appendWait(report []byte, w Wait, always bool) []byte {
-	if len(report) > maxReportBytes && !always {
-		return report
-	}
-	// Encoded messages, one after the other, read as one with their lists joined.
-	more, _ := (&wire.Report{Waits: []*wire.Wait{w.Wire()}}).MarshalVT()
-	return append(report[:len(report):len(report)], more...)
-}
-
-// Wire returns w as a report tells it.
+// Wire is the inverse of WaitOf.
 func (w Wait) Wire() *wire.Wait {
-	short := func(k keyspace.Key) []byte { return k.Append(nil)[:min(k.Len(), maxReportKey)] }
 	return &wire.Wait{
 		Waiter: w.Waiter.Wire(), Holder: w.Holder.Wire(), Label: w.Label,
-		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: short(w.Keys.Lo), Hi: short(w.Keys.Hi),
+		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: w.Keys.Lo.Append(nil), Hi: w.Keys.Hi.Append(nil),
 	}
 }
 
-// WaitOf is the inverse of Wire.
+// WaitOf reads a wait off the wire.
 func WaitOf(w *wire.Wait) Wait {
 	return Wait{
-		Waiter: IDOf(w.GetWaiter()), Holder: IDOf(w.GetHolder()), Label: w.GetLabel(),
+		Waiter: IDOf(w.GetWaiter()), Holder: IDOf(w.GetHolder()), Label: strings.Clone(w.GetLabel()),
 		Table: keyspace.Table(w.GetTable()), Mode: keyspace.Mode(w.GetMode()),
 		Keys: keyspace.Range{Lo: keyspace.Bytes(w.GetLo()), Hi: keyspace.Bytes(w.GetHi())},
 	}
@@ -71,42 +52,13 @@ type Error struct {
 	Length int    // how many transactions were on it
 }
 
-// ErrorOf reads the cycle off a confirmation that has reached its victim.
-func ErrorOf(p *wire.Probe) *Error {
-	var report wire.Report
-	_ = report.UnmarshalVT(p.GetConfirmation().GetReport()) // a garbled report leaves the verdict as it is
-	var waits []Wait
-	for _, w := range slices.Backward(report.Waits[:min(len(report.Waits), maxReportWaits)]) {
-		waits = append(waits, WaitOf(w))
+// ErrorOf reads a cycle off the wire.
+func ErrorOf(c *wire.Cycle) *Error {
+	e := &Error{Length: max(int(c.GetLength()), len(c.GetWaits()))}
+	for _, w := range c.GetWaits() {
+		e.Cycle = append(e.Cycle, WaitOf(w))
 	}
-	victim := IDOf(p.GetTarget().GetId())
-	first := max(0, slices.IndexFunc(waits, func(w Wait) bool { return w.Waiter == victim }))
-	length := max(int(p.GetLength()), len(waits))
-	if isWhole(waits) {
-		length = len(waits) // the confirmation may have gone back by another way than the one that the search counted
-	}
-	return &Error{Cycle: slices.Concat(waits[first:], waits[:first]), Length: length}
-}
-
-// Members names the cycle as wire.Sighting.Members does. It returns 0 if the report has been cut short.
-func (e *Error) Members() (members uint64) {
-	if !isWhole(e.Cycle) {
-		return 0
-	}
-	for _, w := range e.Cycle {
-		members += w.Waiter.hash()
-	}
-	return members
-}
-
-// isWhole reports whether each wait leads to the next, and the last to the first.
-func isWhole(cycle []Wait) bool {
-	for i, w := range cycle {
-		if w.Holder != cycle[(i+1)%len(cycle)].Waiter {
-			return false
-		}
-	}
-	return len(cycle) > 1
+	return e
 }
 
 func (e *Error) Error() string {

@@ -8,126 +8,160 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// LockAvailable goes through its candidates in rounds. A whole table's owner gets as many as fit a request, and picks.
+// LockAvailable goes through its candidates in rounds. A whole table's owner gets as many as fit a frame, and picks.
 // No owner of a sharded table knows which are the first free ones, and to take more than are missing would keep them
 // from other callers. So a round asks all shards for just the next so many. If some were held, the next round only peeks,
 // to drop the candidates that are not free, and the one after takes the rest: three round trips, however many are held.
+//
+// Each round has a call number of its own, since a LOCK replaces what its call has. The call reserves one for each candidate.
 type picking struct {
 	limit      int
 	all        []keyspace.Key
 	candidates []keyspace.Key // those that are left, in the caller's order: the end of all
 	round      int            // how many of the first are out
-	peeking    bool
-	seenFree   int // how many of the first a peek has found free
-	taken      []round
-	startsOver bool // see giveBackPicks
+	seenFree   int            // how many of the first a peek has found free
+	taken      []*branch      // where earlier rounds have taken keys; none if those have been given back
 }
-
-// mostPerRound bounds the step that packs a round. It is about as many integers as fit one request.
-const mostPerRound = keysPerRequest
 
 // SetAvailable makes c lock the first limit keys that are free.
 func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) error {
-	c.reset(wire.Op_LOCK_AVAILABLE)
+	c.reset(pickOp)
 	if err := checkKeys(mode, keys...); err != nil {
 		return err
 	}
-	c.limit = min(limit, len(keys))
 	if limit < 0 {
 		return fmt.Errorf("%w: the limit is %d", ErrInvalid, limit)
 	}
-	c.candidates = grow(c.candidates, len(keys))
+	c.limit, c.all = limit, grow(c.all, len(keys))
 	seen := make(map[keyspace.Key]bool, len(keys))
 	for _, k := range keys {
 		if !seen[k] {
-			seen[k], c.candidates = true, append(c.candidates, k)
+			seen[k], c.all = true, append(c.all, k)
 		}
 	}
-	c.all, c.asks = c.candidates, append(c.asks, ask{table: table, mode: mode})
+	c.candidates, c.asks = c.all, append(c.asks, ask{table: table, mode: mode, shape: wire.Shape_PICK})
 	c.planRound(shards, false)
 	return nil
 }
 
-func (c *Call) missing() int { return c.limit - len(c.Picked) }
+func (c *Call) missing() int { return min(c.limit-len(c.Picked), len(c.candidates)) }
 
-// mostToTake is 0 for any other call. The keys of a sharded table's part are in no order of the caller's, so it is all of them.
-func (c *Call) mostToTake(p *part) uint32 {
-	if c.limit > 0 && p.ask.table.IsSharded() {
-		return uint32(p.keys)
+// mostToTake is all the keys of a sharded table's part, since they are in no order of the caller's.
+func (c *Call) mostToTake(p *part) int {
+	if p.ask.table.IsSharded() {
+		return p.frames[0].keys
 	}
-	return uint32(c.missing())
+	return c.missing()
 }
 
 // planRound makes the parts of the next round. There are none if the call is done.
 func (c *Call) planRound(shards int, peek bool) {
-	a, keys := &c.asks[0], c.candidates[:min(len(c.candidates), mostPerRound)]
-	c.unpack()
+	a, keys := &c.asks[0], c.candidates[:fitInAFrame(c.candidates)]
+	c.emptyParts()
 	switch {
 	case c.missing() == 0:
 		keys = nil
 	case !a.table.IsSharded():
-		keys = keys[:fitInAChunk(keys)]
-		c.pack(a.table.Shard(shards), keys)
+		c.packFor(a.table.Shard(shards), a.mode, keys)
 	default:
 		if c.seenFree > 0 {
-			keys = keys[:c.seenFree]
+			keys = keys[:min(len(keys), c.seenFree)]
 		}
 		if !peek {
 			keys = keys[:min(len(keys), c.missing())]
 		}
-		c.packByShard(shards, a.table, keys)
+		c.packByShard(shards, a.table, a.mode, keys)
 	}
-	a.to, a.keys, a.sum = len(c.chunks), 0, sum{}
-	c.divide()
-	c.round, c.peeking, c.spans = len(keys), peek, c.spans || peek
+	c.round = len(keys)
+	c.divide(a, 0)
+	for i := 0; peek && i < len(c.parts); i++ {
+		c.parts[i].keys = 0 // it takes none, and needs no room under the exact limit
+	}
 }
 
-// endRound takes in the answers to a round, and plans the next.
-func (c *Call) endRound(shards int) {
+// nextPick begins another round if the present one is over. It reports whether that is a peek, which has been sent.
+func (h *Holder) nextPick(c *Call) (peek bool) {
+	switch peeked := len(c.parts) > 0 && c.parts[0].keys == 0; {
+	case len(c.Picked) > 0 && len(c.taken) == 0:
+		h.startOver(c)
+	case peeked:
+		peek = c.endPeek()
+	case len(c.parts) > 0 && int(c.count[held]) == len(c.parts):
+		peek = c.endRound()
+	default:
+		return false
+	}
+	return h.beginRound(c, peek)
+}
+
+func (h *Holder) beginRound(c *Call, peek bool) (peeks bool) {
+	c.unreserve()
+	c.planRound(len(h.routes), peek)
+	h.placeParts(c)
+	for i := 0; peek && i < len(c.parts); i++ {
+		h.ask(c, &c.parts[i], wire.Manner_PEEK)
+	}
+	return peek && len(c.parts) > 0
+}
+
+// found moves the candidates that the round's answers name to the front, and returns them.
+func (c *Call) found() []keyspace.Key {
 	free := map[keyspace.Key]bool{}
 	for i := range c.parts {
 		p := &c.parts[i]
-		c.keys, _ = keyspace.Unpack(c.keys[:0], c.packedKeys(p.from)) // they were packed here
-		for _, position := range p.answer.picked {
+		c.keys, _ = keyspace.Unpack(c.keys[:0], p.frames[0].packed) // they were packed here
+		for _, position := range p.picked {
 			if int(position) < len(c.keys) {
 				free[c.keys[position]] = true
 			}
 		}
 	}
-	found := slices.DeleteFunc(c.candidates[:c.round], func(k keyspace.Key) bool { return !free[k] })
-	short := len(found) < c.round
-	if c.peeking {
-		c.candidates, c.seenFree = c.candidates[c.round-len(found):], len(found)
-		copy(c.candidates, found)
-	} else {
-		c.Picked, c.candidates = append(c.Picked, found...), c.candidates[c.round:]
-		c.seenFree = max(c.seenFree-c.round, 0)
-		if short {
-			c.seenFree = 0 // others are taking the same keys
+	return slices.DeleteFunc(c.candidates[:c.round], func(k keyspace.Key) bool { return !free[k] })
+}
+
+func (c *Call) endPeek() (peekAgain bool) {
+	found := c.found()
+	c.candidates, c.seenFree = c.candidates[c.round-len(found):], len(found)
+	copy(c.candidates, found)
+	return c.seenFree == 0 && c.hasChoice()
+}
+
+func (c *Call) endRound() (peek bool) {
+	for i := range c.parts {
+		if p := &c.parts[i]; len(p.picked) > 0 && !c.hasTaken(p.branch) {
+			c.taken = append(c.taken, p.branch)
 		}
 	}
-	hasChoice := len(c.candidates) > c.missing()
-	peek := c.asks[0].table.IsSharded() && short && c.seenFree == 0 && hasChoice
-	c.planRound(shards, peek)
-}
-
-// giveBackPicks follows when c may have come to wait for a shard that is away. A waiting call holds none of its keys (rule 2),
-// so it gives back its earlier rounds. The present one stays out, to tell when the shard is back, and then the call starts over.
-func (h *Holder) giveBackPicks(c *Call) {
-	waitsForShard := func(r *request) bool { return r.branch.shard.away && !r.granted && r.op != wire.Op_WITHDRAW }
-	if len(c.taken) == 0 || !c.asks[0].table.IsSharded() || !slices.ContainsFunc(c.requests, waitsForShard) {
-		return
+	if p := &c.parts[0]; !p.ask.table.IsSharded() && len(p.picked) == c.missing() {
+		c.round = min(c.round, int(slices.Max(p.picked))+1) // its owner has looked no further, and the call may have to start over
 	}
-	picked := c.Picked
-	h.giveBackRounds(c)
-	c.Picked, c.startsOver = picked, true
+	found := c.found()
+	c.Picked, c.candidates = append(c.Picked, found...), c.candidates[c.round:]
+	c.seenFree = max(c.seenFree-c.round, 0)
+	c.number++
+	if len(found) == c.round {
+		return false
+	}
+	c.seenFree = 0 // others are taking the same keys
+	return c.asks[0].table.IsSharded() && c.hasChoice()
 }
 
-// startOver is endRound for such a call. The keys that it had picked are its first candidates again.
+func (c *Call) hasChoice() bool { return len(c.candidates) > c.missing() }
+
+func (c *Call) hasTaken(br *branch) bool { return slices.Contains(c.taken, br) }
+
+// giveBackRounds leaves the present one out, which tells when a shard is back. Then the call starts over.
+func (h *Holder) giveBackRounds(c *Call) {
+	for _, br := range c.taken {
+		h.sendUndo(c, br, undo{first: c.first, last: c.number - 1, scope: oneTable, table: c.asks[0].table})
+	}
+	c.taken = nil
+}
+
+// startOver makes the keys that c had picked its first candidates again.
 func (h *Holder) startOver(c *Call) {
+	h.giveBackHeld(c, func(*part) bool { return true })
 	c.candidates = c.all[len(c.all)-len(c.candidates)-len(c.Picked):]
 	copy(c.candidates, c.Picked)
-	h.giveBackRounds(c)
-	c.seenFree, c.startsOver, c.asks[0].Fences = 0, false, nil
-	c.planRound(len(h.shards), false)
+	c.Picked, c.seenFree, c.number, c.asks[0].Grant = nil, 0, c.first, Grant{}
 }

@@ -23,14 +23,18 @@ const (
 	lastChance = DefaultLease / 2
 )
 
+// dialling is what a link remembers between connections.
+type dialling struct {
+	nextDial clock.Time
+	attempts int        // since the last welcome
+	broke    clock.Time // when the last connection failed that had been welcomed
+	trouble  error      // why it last failed, or why the node serves nothing
+}
+
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
 // A node that is working through old requests, as after a stall, is left to get on with that.
 func (l *Link) needsDial(now clock.Time) bool {
-	if l.conn == nil {
-		return true
-	}
-	longSilent := l.silent(now) && now.Sub(l.owedSince) > dialAfter
-	return longSilent && !l.catchingUp(now)
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > dialAfter && !l.catchingUp(now)
 }
 
 // catchingUp reports whether late replies keep coming. Those to requests from before the silence may be all that a break
@@ -49,7 +53,7 @@ func (h *Holder) MaySaveLease(addr string) bool {
 }
 
 // reach is for a link from which news is awaited. A connection on which nothing is sent can die without a word,
-// so it is renewed even if no shard is bound to it. That draws a reset or a silence, and then a dial.
+// so it is renewed even if no route is open on it. That draws a reset or a silence, and then a dial.
 func (h *Holder) reach(l *Link) {
 	h.dial(l)
 	if l.welcomed {
@@ -65,7 +69,7 @@ func (h *Holder) dial(l *Link) {
 	pause := dialEvery
 	l.attempts++
 	if time.Duration(l.attempts)*dialEvery > quickDialsFor {
-		pause = renewEvery
+		pause = wire.RenewEvery
 	}
 	l.nextDial = h.now.Add(pause)
 	h.env.Dial(l.addr)
@@ -80,36 +84,32 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 		return nil
 	}
 	h.hangup(l)
-	// A dial that sat out the node's pause says nothing about the distance.
-	l.conn, l.slowness = conn, min(took, silentAfter)
-	l.roundTrip, l.stirred = max(l.roundTrip, took/2), 0 // until the welcome shows better: connecting takes two
 	h.generation++
-	l.generation = h.generation
-	r := h.newRequest(wire.Op_HELLO)
-	r.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.shards) == 0, SaysItWaits: true}
-	h.send(l, r)
+	// A dial that sat out the node's pause says nothing about the distance.
+	l.session = session{conn: conn, generation: h.generation, slowness: min(took, silentAfter), resuming: map[uint64]*route{}}
+	l.roundTrip, l.stirred = max(l.roundTrip, took/2), 0 // until the welcome shows better: connecting takes two
+	m := h.message(wire.Op_HELLO)
+	m.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.routes) == 0}
+	h.write(l, m)
+	for _, r := range h.wanted {
+		if r.link == l && r.state == severed && r.hasAsked() {
+			h.resume(r) // without waiting for the welcome, since the lease is running
+		}
+	}
 	return l
 }
 
 // isSuperseded reports whether l has broken, and nothing is wanted of it any more. Its node may have been reached by another address
 // meanwhile. A new connection would then fence that one, which would be dialled again in its turn, for ever.
 func (h *Holder) isSuperseded(l *Link) bool {
-	if l.conn != nil || l.broke == 0 {
-		return false
-	}
-	for i := range h.shards {
-		if h.shards[i].link == l {
-			return false
-		}
-	}
-	return slices.ContainsFunc(h.linkList, h.knowsRoutes)
+	return l.conn == nil && l.broke != 0 && len(h.routesOf(l)) == 0 && slices.ContainsFunc(h.linkList, h.knowsRoutes)
 }
 
 // DialFailed reports an attempt that came to nothing.
 func (h *Holder) DialFailed(addr string, err error) {
 	l := h.link(addr)
 	if !l.welcomed {
-		l.trouble, l.dialFailed = err, true
+		l.trouble = err
 	}
 	// Dials that fail do not pile up as slow ones do, and a busy owner may need all that is left of the lease to answer.
 	if down := h.now.Sub(l.broke); l.conn == nil && lastChance < down && down < DefaultLease {
@@ -141,9 +141,8 @@ func (h *Holder) drop(l *Link, why error) {
 	if l.welcomed {
 		l.broke = h.now
 	}
-	needed := slices.ContainsFunc(l.shards, (*shard).inUse)
 	h.hangup(l)
-	if needed {
+	if slices.ContainsFunc(h.routesOf(l), (*route).inUse) {
 		h.dial(l)
 	}
 }
@@ -152,33 +151,40 @@ func (h *Holder) hangup(l *Link) {
 	if l.conn == nil {
 		return
 	}
-	for len(l.shards) > 0 {
-		h.unbind(l.shards[len(l.shards)-1])
-	}
+	h.shut(severed, h.routesOf(l)...)
 	l.conn.Close()
-	l.credit, l.window = credit{}, window{}
-	l.conn, l.welcomed, l.trusted, l.kept, l.leased, l.owedSince = nil, false, 0, 0, 0, 0
+	l.session = session{}
 }
 
-func (h *Holder) welcome(r *wire.Reply) error {
+// welcome checks the first reply of a session.
+func (h *Holder) welcome(l *Link, r *wire.Reply) error {
 	shards := int(r.Cluster.GetShards())
 	switch {
 	case r.Kind != wire.Kind_WELCOME || shards < 1 || shards > keyspace.MaxShards:
 		return errors.New("the node's welcome makes no sense")
 	case h.config.Cluster != "" && !strings.HasPrefix(r.Cluster.Id+"/", h.config.Cluster+"/"): // a name, or a whole id
 		return fmt.Errorf("the node belongs to the cluster %s, and the client is for %q: correct the seeds, or WithCluster", r.Cluster.Id, h.config.Cluster)
-	case len(h.shards) == 0:
+	case len(h.routes) == 0:
 		h.join(r.Cluster.Id, shards)
-	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.shards):
-		// Its epochs are higher, so this is a failover of every shard. Nodes that still have the old id count as another cluster from now on.
-		h.cluster = r.Cluster.Id
-		for _, l := range h.linkList {
-			if l.welcomed {
-				h.drop(l, errors.New("the cluster has been recovered under a new id"))
-			}
-		}
-	case r.Cluster.Id != h.cluster || shards != len(h.shards):
+	case slices.Contains(r.Cluster.Former, h.cluster) && shards == len(h.routes):
+		h.followRecovery(r.Cluster.Id)
+	case r.Cluster.Id != h.cluster || shards != len(h.routes):
 		return errors.New("the node belongs to another cluster")
 	}
+	l.welcomed, l.attempts = true, 0
 	return nil
+}
+
+// followRecovery is a failover of every shard, since the epochs under the new id are higher.
+// Nodes that still have the former id count as another cluster from now on.
+func (h *Holder) followRecovery(cluster string) {
+	h.cluster = cluster
+	for _, l := range h.linkList {
+		if l.welcomed {
+			h.drop(l, errors.New("the cluster has been recovered under a new id"))
+		}
+	}
+	for i := range h.routes {
+		h.routes[i].trusted = 0 // or a fence of the former cluster could be handed out under the new id
+	}
 }

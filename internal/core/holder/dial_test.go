@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 )
 
 type openConn struct{ Conn }
@@ -17,12 +18,12 @@ func TestALinkIsDialledAgainUnlessLateRepliesShowThatItWorks(t *testing.T) {
 		want        bool
 	}{
 		{"old replies are streaming in", -time.Millisecond, TickEvery, false},
-		{"a break has left only old replies", -time.Millisecond, renewEvery, true},
-		{"a thin link's renewals are answered late", renewEvery, 2 * renewEvery, false},
-		{"those answers have stopped", renewEvery, dialAfter + 1, true},
+		{"a break has left only old replies", -time.Millisecond, wire.RenewEvery, true},
+		{"a thin link's renewals are answered late", wire.RenewEvery, 2 * wire.RenewEvery, false},
+		{"those answers have stopped", wire.RenewEvery, dialAfter + 1, true},
 	} {
 		now := silence.Add(2 * time.Second)
-		l := Link{conn: openConn{}, owedSince: silence, echo: silence.Add(c.sent), advanced: now.Add(-c.since)}
+		l := Link{session: session{conn: openConn{}, owedSince: silence}, echo: silence.Add(c.sent), advanced: now.Add(-c.since)}
 		if got := l.needsDial(now); got != c.want {
 			t.Errorf("%s: needsDial is %v", c.name, got)
 		}

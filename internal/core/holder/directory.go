@@ -16,23 +16,63 @@ type Directory struct {
 
 // Directory may be called once a node has answered.
 func (h *Holder) Directory() Directory {
-	d := Directory{cluster: h.cluster, shards: len(h.shards)}
-	for i := range h.shards {
-		if s := &h.shards[i]; s.link != nil {
-			d.routes = append(d.routes, &wire.Route{Shard: s.number, Epoch: s.epoch, Addr: s.link.addr})
+	d := Directory{cluster: h.cluster, shards: len(h.routes)}
+	for i := range h.routes {
+		if r := &h.routes[i]; r.link != nil {
+			d.routes = append(d.routes, &wire.Route{Shard: r.shard, Epoch: r.epoch, Addr: r.link.addr})
 		}
 	}
 	return d
 }
 
-// MostLinks returns how many connections the Holder has, or would have if it were asked for locks in the shards that are marked.
-func (h *Holder) MostLinks(shards []bool) int {
+// Learn takes in another Holder's Directory. A new Holder then needs no seed, which may have died
+// or may lead to another cluster by now: it follows only the cluster that the other does.
+func (h *Holder) Learn(d Directory, now clock.Time) {
+	h.now = now
+	if len(h.routes) == 0 {
+		h.join(d.cluster, d.shards)
+	}
+	for _, a := range d.routes {
+		h.hearOf(&h.routes[a.Shard], a)
+	}
+}
+
+func (h *Holder) join(cluster string, shards int) {
+	h.cluster, h.routes = cluster, make([]route, shards)
+	for i := range h.routes {
+		h.routes[i].shard = uint32(i)
+	}
+}
+
+func (h *Holder) routesOf(l *Link) (routes []*route) {
+	for i := range h.routes {
+		if r := &h.routes[i]; r.link == l {
+			routes = append(routes, r)
+		}
+	}
+	return routes
+}
+
+// linksTo returns those of the shards for which wanted is true.
+func (h *Holder) linksTo(wanted func(shard int) bool) map[*Link]bool {
 	links := map[*Link]bool{}
-	for i := range min(len(shards), len(h.shards)) {
-		if l := h.shards[i].link; shards[i] && l != nil {
+	for i := range h.routes {
+		if l := h.routes[i].link; l != nil && wanted(i) {
 			links[l] = true
 		}
 	}
+	return links
+}
+
+func marked(shards []bool) func(int) bool {
+	return func(shard int) bool { return shard < len(shards) && shards[shard] }
+}
+
+func (h *Holder) isSeed(l *Link) bool { return slices.Contains(h.config.Seeds, l.addr) }
+
+// MostLinks returns how many connections the Holder has, or would have if it were asked for locks in the shards that are marked.
+func (h *Holder) MostLinks(shards []bool) int {
+	links := h.linksTo(marked(shards))
 	for _, l := range h.linkList {
 		if l.conn != nil {
 			links[l] = true
@@ -45,46 +85,21 @@ func (h *Holder) MostLinks(shards []bool) int {
 // in use, and returns how many it has closed. An owner may do the same at any time, and the next call connects again.
 func (h *Holder) HangUpUnused(shards []bool, now clock.Time) (closed int) {
 	h.now = now
-	for _, s := range h.wanted {
-		if !s.inUse() && s.healthy(now) {
-			s.downSince = 0 // as the next tick would find
+	h.forgetUnwanted()
+	for _, r := range h.wanted {
+		if int(r.shard) < len(shards) {
+			shards[r.shard] = true
 		}
 	}
-	h.wanted = slices.DeleteFunc(h.wanted, func(s *shard) bool { return !s.stillWanted(now) })
-	needed := map[*Link]bool{}
-	for _, seed := range h.config.Seeds {
-		needed[h.links[seed]] = true
-	}
-	for i := range min(len(shards), len(h.shards)) {
-		if shards[i] = shards[i] || h.shards[i].wanted; shards[i] {
-			needed[h.shards[i].link] = true
-		}
-	}
+	needed := h.linksTo(marked(shards))
 	for _, l := range h.linkList {
-		if l.conn != nil && !needed[l] {
+		if l.conn != nil && !needed[l] && !h.isSeed(l) {
 			h.hangup(l)
 			l.nextDial = 0
 			closed++
 		}
 	}
 	return closed
-}
-
-// Learn takes in another Holder's Directory. A new Holder then needs no seed, which may have died
-// or may lead to another cluster by now: it follows only the cluster that the other does.
-func (h *Holder) Learn(d Directory, now clock.Time) {
-	h.now = now
-	if len(h.shards) == 0 {
-		h.join(d.cluster, d.shards)
-	}
-	h.route(d.routes)
-}
-
-func (h *Holder) join(cluster string, shards int) {
-	h.cluster, h.shards = cluster, make([]shard, shards)
-	for i := range h.shards {
-		h.shards[i].number = uint32(i)
-	}
 }
 
 // fewLinks can all be dialled in turn within a lease, so there is no need to forget any of them.
@@ -96,14 +111,8 @@ func (h *Holder) pruneLinks() {
 	if len(h.linkList) < max(h.pruneAt, fewLinks) {
 		return
 	}
-	needed := map[*Link]bool{}
-	for _, seed := range h.config.Seeds {
-		needed[h.links[seed]] = true
-	}
-	for i := range h.shards {
-		needed[h.shards[i].link] = true
-	}
-	h.linkList = slices.DeleteFunc(h.linkList, func(l *Link) bool { return l.conn == nil && !needed[l] })
+	needed := h.linksTo(func(int) bool { return true })
+	h.linkList = slices.DeleteFunc(h.linkList, func(l *Link) bool { return l.conn == nil && !needed[l] && !h.isSeed(l) })
 	clear(h.links)
 	for _, l := range h.linkList {
 		h.links[l.addr] = l
@@ -123,9 +132,9 @@ func (h *Holder) lookup(shards []uint32) {
 	for range h.linkList {
 		h.turn = (h.turn + 1) % len(h.linkList)
 		if l := h.linkList[h.turn]; h.knowsRoutes(l) {
-			r := h.newRequest(wire.Op_LOOKUP)
-			r.Shards = shards
-			h.send(l, r)
+			m := h.message(wire.Op_LOOKUP)
+			m.Shards = shards
+			h.write(l, m)
 			return
 		}
 	}

@@ -20,7 +20,7 @@ func TestAClientForgetsAddressesThatNoLongerOwnAShard(t *testing.T) {
 	if len(h.links) > 32 || len(h.linkList) != len(h.links) {
 		t.Errorf("after 1,000 addresses it has %d links, and lists %d", len(h.links), len(h.linkList))
 	}
-	if h.links["seed:1"] == nil || h.links["steady:1"] != h.shards[0].link || h.links["pod-999:1"] != h.shards[1].link {
+	if h.links["seed:1"] == nil || h.links["steady:1"] != h.routes[0].link || h.links["pod-999:1"] != h.routes[1].link {
 		t.Error("it has forgotten its seed, or an owner")
 	}
 }

@@ -1,281 +1,208 @@
 package holder
 
 import (
-	"cmp"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
-// A recount counts the distinct keys of a sharded table that a transaction would retain if a call and all earlier
-// ones were granted. It asks each shard concerned for its entries, and how many of those calls' keys are not among
-// them. A grant in the meantime moves a key from one figure to the other, and leaves their sum as it was.
+// A call whose guess has been refused gives back its parts, and PEEKs for its own keys together with those of all the calls that
+// have been admitted. The answers add up to what the transaction would retain if all were granted. If that fits, it tries once more.
 //
-// Later calls need no room in it: each was admitted by a guess that counted this call, or awaits its own recount.
-// A call that will be refused must take no room either, so a recount starts only when the earlier ones are over.
-//
-// No probe sees a call while it is being counted, so that must not take long. All shards are asked at once, and one count
-// is made for as many calls as await theirs: if all of them fit, each does. If not, it is made again for half as many.
+// The calls of one table take turns, since one that will be refused must take no room from another. A round trip for each would
+// hide a cycle for seconds, so those that wait for their turn share the count. If they do not all fit, half as many share the next.
+
+// A recount is the part of a tally that serves that.
 type recount struct {
-	table   keyspace.Table
-	limit   int  // as the refusal gave it
-	most    int  // calls that it may be made for
-	exact   bool // its call has been refused on a count that was only a bound, and needs one of its own
-	running bool // else it awaits its turn, and its call asks for nothing
-	count
-}
-
-// A count is one attempt at a recount.
-type count struct {
-	calls int    // that it is made for
-	upTo  uint64 // the serial of the last of those
-	stale bool   // keys may have been freed meanwhile, so it may be too high
-	split bool   // a shard has had several questions
-	torn  bool   // and its entries have changed between them, so it may be too low
-
-	keys   merge // those not yet asked about
-	unsure []int // other shards, whose entries the client cannot vouch for
-
-	// A key costs nothing under a table lock that does for all the calls: for the strongest mode, and from the earliest level.
-	mode  keyspace.Mode
-	level uint32
-
-	out     int         // questions that have yet to be answered
-	entries map[int]int // by shard, as its first answer gave them
-	missing int
-	ranges  int // the entries of table locks
+	counter *Call // whose turn it is, or nil
+	sharers int
+	own     int // how many parts it has beside those of its PEEKs
 	total   int
+	added   int // how much of that is not held yet
 }
 
-// overLimit handles a refusal of r for the exact limit. If what was refused was only a guess, its call tries again.
-func (h *Holder) overLimit(r *request, reply *wire.Reply) {
-	c, a, t := r.call, r.part.ask, r.branch.txn
-	if a.table.IsSharded() {
-		t.outdateRecounts(a.table)
+// mostMerged is how many bytes of keys one step may merge. Beyond that, those of the other calls count as if they were all new.
+const mostMerged = 8 << 20
+
+// miscount reports whether a refusal may be only that of a guess, and if so notes it.
+func (c *Call) miscount(a *ask, reply *wire.Reply) bool {
+	if a.tally == nil || a.basis == exact || reply.Status != wire.Status_OVER_LIMIT || reply.Text != "" {
+		return false
 	}
-	final := !a.table.IsSharded() || a.sum.counted || c.cannotFit(a, int(reply.Entries))
-	h.dropRefused(r)
-	if final {
-		h.fail(c, failure(a.table, reply))
+	a.tally.limit, c.miscounted = int(reply.Entries), a
+	return true
+}
+
+// recount takes c one step further, and reports whether it may ask again.
+func (h *Holder) recount(c *Call) (fits bool) {
+	a, y := c.miscounted, c.miscounted.tally
+	if y.counter == c {
+		return h.endRecount(c)
+	}
+	c.refused = nil
+	for i := range c.parts {
+		h.giveBack(c, &c.parts[i])
+	}
+	switch {
+	case c.busy():
+	case c.op == pickOp && c.seenFree == 0: // only the keys that it can have count
+		c.miscounted = nil
+		return !h.beginRound(c, true)
+	case y.withdrawing > 0 && !slices.ContainsFunc(c.txn.branches, h.withdrawsInVain):
+		h.watch(c.txn) // those keys would count twice
+	case y.counter == nil:
+		y.recount = recount{counter: c, own: len(c.parts), total: y.entries + y.beside()}
+		c.shareRecount(y)
+		h.peek(c, a)
+		return !c.busy() && h.endRecount(c) // a LockTable may have nothing to ask
+	}
+	return false
+}
+
+// awaitsRecount reports whether c has nothing left to do but wait for a recount of y.
+func (c *Call) awaitsRecount(y *tally) bool {
+	return c.miscounted != nil && c.miscounted.tally == y && !c.busy()
+}
+
+// shareRecount chooses the calls that are counted with c.
+func (c *Call) shareRecount(y *tally) {
+	for o := range c.txn.locking.all {
+		if !o.awaitsRecount(y) {
+			continue
+		}
+		if o.miscounted.basis = guessed; o != c && y.sharers < y.mostSharers {
+			o.miscounted.basis = sharing
+			y.sharers++
+		}
+	}
+}
+
+// withdrawsInVain reports whether br is giving back keys of a sharded table to a shard that is away.
+func (h *Holder) withdrawsInVain(br *branch) bool {
+	reserves := func(q *request) bool { return q.undo.reserved > 0 }
+	return br.route.isAway(h.now) && slices.ContainsFunc(append(br.out.snapshot(), br.unsent.snapshot()...), reserves)
+}
+
+// peek gives c a further part for each shard in question.
+func (h *Holder) peek(c *Call, a *ask) {
+	y, t := a.tally, c.txn
+	var union Call
+	if others := t.admittedFrames(y); len(others) > 0 && !union.merge(len(h.routes), a.table, append(others, c.framesOf(a)...)) {
+		for _, f := range others {
+			y.total += f.keys
+		}
+	}
+	if len(union.parts) == 0 {
+		union.frames = c.framesOf(a)
+		union.divide(&ask{table: a.table}, 0)
+	}
+	c.parts = append(c.parts, union.parts...)
+	c.count[idle] += int32(len(union.parts))
+	for i := y.own; i < len(c.parts); i++ {
+		p := &c.parts[i]
+		p.branch = h.branch(t, p.shard)
+		y.total -= p.branch.shareOf(y).entries
+		h.ask(c, p, wire.Manner_PEEK)
+	}
+}
+
+func (c *Call) framesOf(a *ask) (frames []frame) {
+	for i := range c.parts {
+		if p := &c.parts[i]; p.ask == a && a.shape != wire.Shape_RANGE {
+			frames = append(frames, p.frames...)
+		}
+	}
+	return frames
+}
+
+// admittedFrames returns the keys of the open calls that the limit lets through, or that share the recount.
+func (t *Txn) admittedFrames(y *tally) (frames []frame) {
+	for c := range t.locking.all {
+		for i := range c.asks {
+			if a := &c.asks[i]; a.tally == y && a.keys > 0 && (a.basis == sharing || a != c.miscounted && a.total <= y.limit) {
+				frames = append(frames, c.framesOf(a)...)
+			}
+		}
+	}
+	return frames
+}
+
+// merge makes c ask for the keys of all the frames, and reports whether they are few enough.
+func (c *Call) merge(shards int, table keyspace.Table, frames []frame) bool {
+	size := 0
+	for _, f := range frames {
+		size += len(f.packed) + 64*f.keys // sorting a key costs as much as copying so many bytes
+	}
+	if size > mostMerged {
+		return false
+	}
+	requests := make([]Request, keyspace.NumModes)
+	for i, mode := range keyspace.Modes {
+		requests[i] = Request{Table: table, Mode: mode}
+	}
+	for _, f := range frames {
+		r := &requests[f.mode.Index()]
+		r.Keys, _ = keyspace.Unpack(r.Keys, f.packed) // they were packed here
+	}
+	return c.SetLockAll(shards, requests) == nil
+}
+
+func (c *Call) peeked(p *part, reply *wire.Reply) {
+	if c.miscounted == nil {
+		p.picked = append(p.picked[:0], reply.Picked...)
 		return
 	}
-	h.giveBackAll(c)
-	if c.op == wire.Op_LOCK_AVAILABLE && c.seenFree == 0 {
-		c.planRound(len(h.shards), true) // only the keys that it can have count
-		h.proceed(c)
-	} else {
-		c.recount = &recount{table: a.table, limit: int(reply.Entries), most: maxParts, exact: a.sum.bounded}
-		h.startRecount(t)
-	}
+	y := c.miscounted.tally
+	y.total += int(reply.Entries)
+	y.added += int(reply.Entries) - p.branch.shareOf(y).entries
 }
 
-// cannotFit reports whether the keys of an ask pass the limit by themselves, so that no count could help it.
-// If the limit has been lowered the transaction may have them all already, but not if they are more than all else in the guess.
-func (c *Call) cannotFit(a *ask, limit int) bool {
-	return c.op == wire.Op_LOCK && a.keys > limit && a.keys > a.sum.total-a.keys && !c.holdsAll(a)
-}
-
-// outdateRecounts follows when keys of a table, or a call for some, have been given up.
-func (t *Txn) outdateRecounts(table keyspace.Table) {
-	for _, c := range t.callsIfSharded() {
-		if c.recount != nil && c.recount.table == table {
-			c.recount.stale = true
-		}
-	}
-}
-
-// outdateAllRecounts is for a rollback, which does not say what it frees.
-func (t *Txn) outdateAllRecounts() {
-	for _, c := range t.callsIfSharded() {
-		if c.recount != nil {
-			c.recount.stale = true
-		}
-	}
-}
-
-// startRecount starts those whose turn has come.
-func (h *Holder) startRecount(t *Txn) {
-	// Once a recount has to wait, so do all later ones of its table. To find that out for each would make this step quadratic.
-	var waiting []keyspace.Table
-	// Starting one can finish calls.
-	for i := 0; i < len(t.callsIfSharded()); i++ {
-		switch c := t.calls[i]; {
-		case c.recount == nil || c.recount.running || slices.Contains(waiting, c.recount.table):
-		case slices.ContainsFunc(c.earlier(), func(o *Call) bool { return o.undecided(c.recount.table) }):
-			waiting = append(waiting, c.recount.table)
-			h.watch(t)
-		default:
-			waiting = nil
-			c.recount.running, c.recount.count = true, count{entries: map[int]int{}}
-			h.planRecount(c)
-			h.askQuestions(c)
-		}
-	}
-}
-
-// earlier returns the calls on the table of c's recount that began before it and are still out.
-func (c *Call) earlier() []*Call {
-	calls := slices.Clone(c.txn.calls[:slices.Index(c.txn.calls, c)])
-	return slices.DeleteFunc(calls, func(o *Call) bool { return o.mostIn(c.recount.table) == 0 && !o.mayAddRange(c.recount.table) })
-}
-
-// undecided reports whether it is too soon to say what room c needs in a table. That never takes a wait for a lock.
-// If a request that has left is refused, a recount hears so before the answer to its own question to that shard.
-func (c *Call) undecided(table keyspace.Table) bool {
-	sent := slices.ContainsFunc(c.asks, func(a ask) bool { return a.table == table && a.sum.sent })
-	return c.recount != nil || c.op == wire.Op_LOCK_AVAILABLE || !sent
-}
-
-// mayShareCount reports whether c can do with a count that is made for others too.
-func (c *Call) mayShareCount() bool { return !c.recount.exact && c.op == wire.Op_LOCK }
-
-// sharesCount is that for a call that awaits its turn in the table. Its own count may have begun before an earlier call was refused.
-func (c *Call) sharesCount(table keyspace.Table) bool {
-	return c.recount != nil && c.recount.table == table && !c.recount.running && c.mayShareCount()
-}
-
-// countedCalls chooses the calls that the count of c is made for. It returns those, and all earlier ones that take room.
-func (c *Call) countedCalls() []*Call {
-	n, calls, parts := c.recount, append(c.earlier(), c), len(c.parts)
-	n.calls, n.upTo = 1, c.serial
-	if !c.mayShareCount() {
-		return calls
-	}
-	last := len(calls)
-	for _, o := range c.txn.calls[slices.Index(c.txn.calls, c)+1:] {
-		if o.mostIn(n.table) == 0 && !o.mayAddRange(n.table) {
-			continue
-		}
-		// They all go on in one step, which is no longer than that of the widest call.
-		full := n.calls == n.most || parts+len(o.parts) > maxParts
-		if full || o.undecided(n.table) && !o.sharesCount(n.table) {
-			break
-		}
-		calls = append(calls, o)
-		if o.recount != nil {
-			n.calls, n.upTo, parts, last = n.calls+1, o.serial, parts+len(o.parts), len(calls)
-		}
-	}
-	return calls[:last]
-}
-
-func (h *Holder) planRecount(c *Call) {
-	n, calls := c.recount, c.countedCalls()
-	n.ranges, n.mode, n.level = c.txn.rangeEntries(calls)[n.table], keyspace.KeyShare, c.level
-	for _, o := range calls {
-		if o.op == wire.Op_LOCK_RANGE {
-			continue
-		}
-		n.keys.add(o, n.table)
-		for i := range o.asks {
-			if a := &o.asks[i]; a.table == n.table {
-				n.mode, n.level = max(n.mode, a.mode), min(n.level, o.level)
-			}
-		}
-	}
-	unsure := func(r *request) bool { return r.op == wire.Op_ROLLBACK || r.reserve.table == n.table }
-	for _, br := range c.txn.branches {
-		switch shard := int(br.shard.number); {
-		case n.keys.visits(shard):
-		case slices.ContainsFunc(br.requests, unsure):
-			n.unsure = append(n.unsure, shard)
-		default:
-			n.total += br.entries[n.table]
-		}
-	}
-}
-
-// pose packs the next question and returns whom to ask, unless all have been asked.
-func (n *count) pose() (shard int, question []byte, ok bool) {
-	var keys []keyspace.Key
+func (h *Holder) endRecount(c *Call) (fits bool) {
+	a, y := c.miscounted, c.miscounted.tally
+	c.count[idle] = int32(y.own)
+	c.parts = slices.Delete(c.parts, y.own, len(c.parts))
 	switch {
-	case len(n.keys) > 0:
-		shard, keys = n.keys.take()
-	case len(n.unsure) > 0:
-		shard, n.unsure = n.unsure[0], n.unsure[1:]
-	default:
-		return 0, nil, false
+	case y.total > y.limit && y.sharers > 0:
+		y.counter, y.mostSharers = nil, y.sharers/2
+		return h.recount(c)
+	case y.totalFor(a) > y.limit:
+		h.fail(c, overLimit(a.table, y.limit))
+		return false
 	}
-	return shard, keyspace.Pack(nil, keys), true
+	a.basis, a.total, y.mostSharers = exact, y.totalFor(a), min(2*y.mostSharers+1, wire.MaxWaiting)
+	var sharers []*Call
+	for o := range c.txn.locking.all {
+		if b := o.miscounted; o.awaitsRecount(y) && b.basis == sharing {
+			b.basis, b.total, o.miscounted, sharers = exact, y.totalFor(b), nil, append(sharers, o)
+		}
+	}
+	h.leaveRecount(c)
+	for _, o := range sharers {
+		h.step(o)
+	}
+	return true
 }
 
-// A step poses questions until it has packed bytesAtOnce, and each answer leads to another such step. So the number that is out
-// grows with each round trip, up to one for each shard that a cluster can have.
-const questionsAtOnce, bytesAtOnce = keyspace.MaxShards, 8 * wire.MaxKeyBytes
+// totalFor returns what a recount that has ended lets a say.
+func (y *tally) totalFor(a *ask) int {
+	if y.added <= 0 && a.shape != wire.Shape_RANGE {
+		return 0 // to ask again for what is held changes nothing, even if the limit has been lowered
+	}
+	return y.total
+}
 
-// askQuestions asks the next shards, or else ends the count of c.
-func (h *Holder) askQuestions(c *Call) {
-	n := c.recount
-	for bytes := 0; n.out < questionsAtOnce && bytes < bytesAtOnce; {
-		shard, question, ok := n.pose()
-		if !ok {
-			break
-		}
-		r := h.newRequestOf(c, shard, wire.Op_COUNT)
-		if r == nil {
+// leaveRecount passes the turn on, if c has it.
+func (h *Holder) leaveRecount(c *Call) {
+	a := c.miscounted
+	if c.miscounted = nil; a == nil || a.tally.counter != c {
+		return
+	}
+	a.tally.counter = nil
+	for next := range c.txn.locking.all {
+		if next.awaitsRecount(a.tally) {
+			h.step(next)
 			return
-		}
-		r.keys, n.out, bytes = question, n.out+1, bytes+len(question)
-		h.askFor(r)
-	}
-	if n.out == 0 {
-		h.endCount(c)
-	}
-}
-
-func (h *Holder) counted(r *request, reply *wire.Reply) {
-	c, n, shard := r.call, r.call.recount, int(r.branch.shard.number)
-	r.branch.updateEntries(n.table, reply.Retained)
-	entries := r.branch.entries[n.table]
-	if first, asked := n.entries[shard]; asked {
-		n.split, n.torn = true, n.torn || entries != first
-	} else {
-		n.entries[shard], n.total = entries, n.total+entries
-	}
-	n.missing, n.out = n.missing+int(reply.Entries), n.out-1
-	h.askQuestions(c)
-}
-
-// endCount lets the calls try again with the sum, or has it counted again. A sum that may be too high will do if it fits.
-func (h *Holder) endCount(c *Call) {
-	t, n := c.txn, c.recount
-	n.total += n.missing + n.ranges
-	if n.missing == 0 && (c.op != wire.Op_LOCK_RANGE || n.ranges == 0) {
-		n.total = 0 // the calls need no room of their own
-	}
-	// Between two questions to one shard, what is freed can hide what is granted.
-	mayBeLow := n.torn || n.split && n.stale
-	switch n.running = false; {
-	case mayBeLow:
-	case n.calls == 1 && !n.stale:
-		h.tryAgain(c, sum{total: n.total, known: true, counted: true})
-	case n.total <= n.limit && !n.exact:
-		h.tryAgain(c, sum{total: n.total, known: true, bounded: true})
-	default:
-		n.most = max(n.calls/2, 1)
-	}
-	h.startRecount(t)
-}
-
-// tryAgain gives the sum to the calls that the count of c was made for, and has them ask.
-func (h *Holder) tryAgain(c *Call, total sum) {
-	t, n := c.txn, c.recount
-	var serials []uint64
-	for _, o := range t.calls[slices.Index(t.calls, c):] {
-		if o != c && (o.serial > n.upTo || !o.sharesCount(n.table)) {
-			continue
-		}
-		for i := range o.asks {
-			if a := &o.asks[i]; a.table == n.table {
-				a.sum = total
-			}
-		}
-		o.recount, serials = nil, append(serials, o.serial)
-	}
-	for _, serial := range serials { // one that goes on can finish others
-		if i, found := slices.BinarySearchFunc(t.calls, serial, func(o *Call, serial uint64) int { return cmp.Compare(o.serial, serial) }); found {
-			h.proceed(t.calls[i])
 		}
 	}
 }

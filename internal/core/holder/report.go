@@ -1,75 +1,105 @@
 package holder
 
 import (
-	"cmp"
-	"slices"
+	"math"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
-// Each grant of a call reports what its transaction holds in that table once the whole call has been granted.
+// A Grant reports what its transaction holds in the table, and callers rely on that. Usually the answer to a part says it.
+// Where there is no such answer, or it may show a range that is being taken back, the call PEEKs at the table with no keys.
+// That is no part, so the call goes on with those meanwhile.
 
-// addLooks gives c a part for each whole table that it names without a key, if the transaction may have locks in its shard.
-// Only the owner knows what those are after a rollback or a failed call. Such a part is a peek at no key, so it takes nothing and never waits.
-func (c *Call) addLooks(shards []shard) {
-	had := len(c.parts)
+// askForReports is for the whole tables in which c has no part, unless its transaction can have nothing there.
+func (h *Holder) askForReports(c *Call) {
+	parts := c.parts
 	for i := range c.asks {
-		a := &c.asks[i]
-		if a.from < a.to {
+		a, before := &c.asks[i], len(parts)
+		for len(parts) > 0 && parts[0].ask == a {
+			parts = parts[1:]
+		}
+		if len(parts) < before || a.table.IsSharded() {
 			continue
 		}
-		if a.table.IsSharded() {
-			c.txn.reportSharded(a)
+		if br := c.txn.branchIn(&h.routes[a.table.Shard(len(h.routes))]); br != nil && br.state != fresh {
+			h.askForReport(c, a, br)
+		}
+	}
+}
+
+func (h *Holder) askForReport(c *Call, a *ask, br *branch) {
+	q := h.request(br, wire.Op_LOCK)
+	q.manner, q.report = wire.Manner_PEEK, a
+	c.reports++
+	h.sendFor(c, q)
+}
+
+// describeReport names no call that there is, since a LOCK replaces what its call has.
+func describeReport(m *wire.Request, q *request) {
+	t := q.branch.txn
+	m.Table, m.Manner, m.Mode = uint64(q.report.table), q.manner, uint32(q.report.mode)
+	m.Call, m.Floor = math.MaxUint64, t.locking.oldest().first
+	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
+}
+
+func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) {
+	if c.reports--; reply.Status == wire.Status_OK {
+		h.takeReport(c, a, br, reply)
+	} else {
+		h.fail(c, refusal(a.table, reply))
+	}
+}
+
+// takeReport reads a whole table's off an answer. It leaves out the range of another call that is open, which can yet fail,
+// or be sent again and have to wait for what it had.
+func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
+	if a.Entries, a.Ranges, a.RangeModes = int(reply.Entries), nil, nil; len(reply.RangeModes) == 0 {
+		return
+	}
+	if br.failedRanges > 0 {
+		h.askForReport(c, a, br)
+		return
+	}
+	ends, _ := keyspace.Unpack(nil, reply.Ranges) // they are only shown, so what is malformed is left out
+	for i := range min(len(ends)/2, len(reply.RangeModes)) {
+		if i < len(reply.RangeCalls) && reply.RangeCalls[i] != c.number && c.txn.isOpen(reply.RangeCalls[i]) {
 			continue
 		}
-		shard := a.table.Shard(len(shards))
-		if c.txn.mayHoldIn(&shards[shard]) && !slices.ContainsFunc(c.parts, func(p part) bool { return p.ask.table == a.table }) {
-			c.pack(shard, []keyspace.Key{keyspace.Int(0)}) // a request must name one
-			c.parts = append(c.parts, part{ask: a, shard: shard, from: len(c.chunks) - 1, to: len(c.chunks), looks: true})
+		a.Ranges = append(a.Ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]})
+		a.RangeModes = append(a.RangeModes, keyspace.Mode(reply.RangeModes[i]))
+	}
+}
+
+// isOpen reports whether a call for locks that began with that number has yet to be handed back.
+func (t *Txn) isOpen(call uint64) bool {
+	for o := range t.locking.all {
+		if o.first >= call {
+			return o.first == call
 		}
 	}
-	if len(c.parts) > had {
-		slices.SortStableFunc(c.parts, inWaitingOrder)
-		c.pending, c.spans = len(c.parts), true
-	}
+	return false
 }
 
-// mayHoldIn includes a range that a failed call may have left. Nobody relies on that, so it is not worth a wait for the shard.
-func (t *Txn) mayHoldIn(s *shard) bool {
-	br := t.branchIn(s)
-	return br != nil && (br.hasLocks() || br.asked && s.bound)
-}
-
-func inWaitingOrder(a, b part) int {
-	return cmp.Or(cmp.Compare(a.ask.table, b.ask.table), cmp.Compare(a.shard, b.shard))
-}
-
-// reportLatest gives all the asks of a whole table the answer to the part that was granted last, which has the highest fence.
-func (c *Call) reportLatest(a *ask) {
-	from, _ := slices.BinarySearchFunc(c.parts, a.table, func(p part, table keyspace.Table) int { return cmp.Compare(p.ask.table, table) })
-	var latest *answer
-	for i := from; i < len(c.parts) && c.parts[i].ask.table == a.table; i++ {
-		if o := &c.parts[i].answer; latest == nil || o.fence >= latest.fence {
-			latest = o
+func (h *Holder) dropReports(c *Call) {
+	for q := range c.requests.all {
+		if q.report != nil {
+			h.forget(q)
 		}
 	}
-	if latest != nil {
-		a.Entries, a.Ranges, a.RangeModes = latest.entries, latest.ranges, latest.modes
-	}
-	// Of a transaction's grants in a table, that with the highest fence tells what it holds last. The keys of a were held then too.
-	if latest != nil && c.op == wire.Op_LOCK && a.Fence != 0 {
-		a.Fence = latest.fence
-	}
+	c.reports = 0
 }
 
-// reportSharded needs no owner. The only ranges of such a table are those of LockTable.
-func (t *Txn) reportSharded(a *ask) {
-	a.Entries, a.Ranges, a.RangeModes = t.entries(a.table), nil, nil
-	for _, l := range t.tableLocks {
-		absorbs := func(o tableLock) bool { return o.table == l.table && o.mode > l.mode && o.level <= l.level }
-		if l.table == a.table && l.mode.Writes() && !slices.Contains(a.RangeModes, l.mode) && !slices.ContainsFunc(t.tableLocks, absorbs) {
-			a.Ranges, a.RangeModes = append(a.Ranges, keyspace.AllKeys), append(a.RangeModes, l.mode)
+// reportSharded reads a sharded table's off the tally. No owner knows whether the other parts of a LockTable have been granted.
+func (c *Call) reportSharded(a *ask) {
+	a.Entries = a.tally.entries
+	var strongest keyspace.Mode
+	for _, l := range a.tally.locks {
+		if l.mode.Writes() && l.mode.Covers(strongest) && (l.call == c.first || !c.txn.isOpen(l.call)) {
+			strongest = l.mode
 		}
+	}
+	if strongest != 0 {
+		a.Ranges, a.RangeModes = []keyspace.Range{keyspace.AllKeys}, []keyspace.Mode{strongest}
 	}
 }

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -18,9 +19,11 @@ func (s *steps) time(step func()) {
 	*s = append(*s, time.Since(start))
 }
 
+// drain does all that is due, however far off.
 func (s *steps) drain(r *rig) {
-	for more := true; more; {
-		s.time(func() { more = r.Work() })
+	for due := r.Due(); due != 0; due = r.Due() {
+		r.clock = max(r.clock, due)
+		s.time(func() { r.Work(r.clock) })
 	}
 }
 
@@ -31,110 +34,53 @@ func (s steps) report(b *testing.B, name string) {
 	}
 }
 
-// A short transaction locks 1 to 30 keys and releases, while so many others are open.
+// scattered returns n ascending keys from all over the non-negative numbers.
+func scattered(dice *rand.Rand, n int) (keys []keyspace.Key) {
+	for range n {
+		keys = append(keys, keyspace.Int(dice.Int64()))
+	}
+	keyspace.Sort(keys)
+	return keys
+}
+
+func newDice() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+// pileUp has a settlement coarsen among the negative keys, and n calls wait for it, each for up to 29 other keys too.
+func (r *rig) pileUp(n int64) (settlement *Branch) {
+	dice := newDice()
+	settlement = r.open(Granted, keysEvery(2, -1<<30, -1<<30+200_000)...)
+	for i := range n {
+		r.open(Waiting, append(ints(-1<<30+i), scattered(dice, int(i%30))...)...)
+	}
+	r.drain()
+	return settlement
+}
+
+// A short transaction locks 1 to 30 keys and releases, in a table where 50 others are open.
 func BenchmarkShort(b *testing.B) {
-	for _, c := range []struct {
-		name string
-		open int
-		key  func(int64) keyspace.Key
-	}{{"open=1", 1, keyspace.Int}, {"open=50", 50, keyspace.Int}, {"open=1000", 1000, keyspace.Int}, {"open=100000", 100_000, keyspace.Int}, {"open=1000,long", 1000, longKey}} {
-		b.Run(c.name, func(b *testing.B) {
-			r := newRig(b, 10_000, 1<<32).withoutGates()
-			calls, open := make([][]keyspace.Key, c.open+5000), make([]*Txn, c.open)
-			for i := range calls {
-				calls[i] = r.scattered(1+i%30, c.key)
-				if i < c.open {
-					open[i] = r.open(Granted, calls[i]...)
-				}
-			}
-			b.ReportAllocs()
-			for i := c.open; b.Loop(); i++ {
-				r.finish(open[i%c.open])
-				open[i%c.open] = r.open(Granted, calls[i%len(calls)]...)
-				r.Work()
-			}
-		})
-	}
-}
-
-// A scan locks 1,000 keys at a time, and gives back nine in ten, one by one. An operation is one key.
-func BenchmarkScan(b *testing.B) {
-	r, keys := newRig(b, 1<<30, 1<<32), make([]keyspace.Key, 1000)
-	txn := r.Begin()
-	for i := 0; b.Loop(); i++ {
-		if i%len(keys) == 0 {
-			r.want(Granted, r.Lock(txn, &Request{Table: 1, Mode: keyspace.NoKeyUpdate, Level: 1, Keys: ascending(keys, int64(2*i))}))
-		}
-		if at := i % len(keys); at%10 > 0 {
-			r.Unlock(txn, 1, keys[at:at+1], 0)
-		}
-		r.Work()
-	}
-	b.ReportMetric(float64(r.memory.Used())/float64(txn.Entries(1)), "B/kept-key")
-}
-
-// A settlement locks 2M keys beside 50 short transactions. An operation is the whole settlement.
-func BenchmarkSettlement(b *testing.B) {
-	const rows = 2_000_000
-	for _, c := range []struct {
-		name             string
-		call, budget     int
-		random, keepGaps bool
+	for _, beside := range []struct {
+		name  string
+		setUp func(*rig)
 	}{
-		{"calls=1000", 1000, 10_000, false, false}, {"calls=10", 10, 10_000, false, false},
-		{"calls=1000,random", 1000, 10_000, true, false}, {"calls=1000,gaps", 1000, 10_000, false, true},
-		{"calls=1000,random,gaps", 1000, 10_000, true, true}, {"calls=1000,exact", 1000, rows, false, false},
-		{"calls=10,exact", 10, rows, false, false}, {"calls=1000,random,exact", 1000, rows, true, false},
+		{"nobody", func(*rig) {}},
+		{"a settlement", func(r *rig) { r.pileUp(0) }},
+		{"a settlement and 50,000 waiters", func(r *rig) { r.pileUp(50_000) }},
+		{"a queue of 50,000", func(r *rig) { r.open(Granted, ints(0)...); r.queueUp(50_000) }},
 	} {
-		b.Run(c.name, func(b *testing.B) {
-			r := newRig(b, c.budget, 1<<32).withoutGates()
-			r.limits.KeepGaps = c.keepGaps
-			for range 50 {
-				r.open(Granted, r.scattered(15, keyspace.Int)...)
+		b.Run("beside "+beside.name, func(b *testing.B) {
+			r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates), rand.New(rand.NewPCG(3, 4))
+			beside.setUp(r)
+			var calls [][]keyspace.Key
+			for i := range 4096 {
+				calls = append(calls, scattered(dice, 1+i%30))
 			}
-			keys := ascending(make([]keyspace.Key, rows), -2*rows)
-			if c.random {
-				r.rand.Shuffle(rows, func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-				for call := range slices.Chunk(keys, c.call) {
-					sorted(call)
+			var open [50]*Branch
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				if oldest := open[i%len(open)]; oldest != nil {
+					r.finish(oldest)
 				}
-			}
-			var held steps
-			for b.Loop() {
-				t := r.Begin()
-				for call := range slices.Chunk(keys, c.call) {
-					held.time(func() { r.want(Granted, r.lock(t, keyspace.Exclusive, call...)) })
-					held.drain(r)
-				}
-				b.ReportMetric(float64(r.memory.Used())/rows, "B/key")
-				held.time(func() { r.Release(t) })
-				held.drain(r)
-			}
-			held.report(b, "step")
-		})
-	}
-}
-
-// An explicit range is locked and released among the keys or ranges of 100,000 others.
-func BenchmarkRange(b *testing.B) {
-	for _, others := range []string{"keys", "ranges"} {
-		b.Run("among="+others, func(b *testing.B) {
-			r := newRig(b, 10_000, 1<<32).withoutGates()
-			for i := range int64(100_000) {
-				if others == "keys" {
-					r.open(Granted, keyspace.Int(i*100), keyspace.Int((i+100_000)*100))
-				} else {
-					r.want(Granted, r.lockRange(r.Begin(), keyspace.Exclusive, i*100, i*100+9))
-				}
-			}
-			pass := func() {
-				t, at := r.Begin(), r.rand.Int64N(100_000)*100
-				r.want(Granted, r.lockRange(t, keyspace.Exclusive, at+10, at+90))
-				r.finish(t)
-			}
-			pass() // the first range has the keys put in order
-			for b.Loop() {
-				pass()
+				open[i%len(open)] = r.open(Granted, calls[i%len(calls)]...)
 			}
 		})
 	}
@@ -142,81 +88,90 @@ func BenchmarkRange(b *testing.B) {
 
 // A hot key or range is handed to the next of so many waiters, and another joins the queue.
 func BenchmarkHandOver(b *testing.B) {
-	for _, hot := range []string{"key", "range"} {
-		for _, waiters := range []int{10, 10_000} {
-			b.Run(fmt.Sprintf("%s,waiters=%d", hot, waiters), func(b *testing.B) {
-				r := newRig(b, 10_000, 1<<32).withoutGates()
-				join := func() *Txn {
-					t := r.Begin()
-					if hot == "key" {
-						r.lock(t, keyspace.Exclusive, keyspace.Int(1))
-					} else {
-						r.lockRange(t, keyspace.Exclusive, 1, 9)
-					}
-					return t
-				}
-				r.granted = append(r.granted, join())
+	key, span := ints(1), ints(1, 9)
+	for _, hot := range []struct {
+		name    string
+		request func(*rig) Request
+	}{
+		{"key", func(r *rig) Request { return r.request(keyspace.Exclusive, key...) }},
+		{"key among holders", func(r *rig) Request { return asHolder(r.request(keyspace.Exclusive, key...)) }},
+		{"key among parts", func(r *rig) Request { return asPart(r.request(keyspace.Exclusive, key...)) }},
+		{"range", func(r *rig) Request { return asRange(r.request(keyspace.Exclusive, span...)) }},
+	} {
+		for _, waiters := range []int{10, 50_000} {
+			b.Run(fmt.Sprintf("%s,waiters=%d", hot.name, waiters), func(b *testing.B) {
+				r := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates)
+				r.granted = append(r.granted, r.lockAs(Granted, hot.request(r)))
 				for range waiters {
-					join()
+					r.lockAs(Waiting, hot.request(r))
 				}
+				b.ReportAllocs()
 				for b.Loop() {
 					holder := r.granted[0]
 					r.granted = r.granted[:0]
 					r.finish(holder)
-					join()
+					r.lockAs(Waiting, hot.request(r))
 				}
 			})
 		}
 	}
 }
 
-// 50,000 calls wait behind a settlement, which goes on widening its range and then releases.
-func BenchmarkCrowdBehindRange(b *testing.B) {
-	var widen, blockers, wake steps
+// 50,000 calls come to wait behind a settlement, which goes on widening its range and then releases.
+func BenchmarkPileBehindASettlement(b *testing.B) {
+	var join, widen, wake steps
 	for b.Loop() {
-		r, keys := newRig(b, 10_000, 1<<32).withoutGates(), make([]keyspace.Key, 1000)
-		settlement := r.open(Granted, ascending(make([]keyspace.Key, 100_000), -1<<30)...)
+		r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates), newDice()
+		settlement := r.pileUp(0)
 		for i := range int64(50_000) {
-			r.open(Waiting, append([]keyspace.Key{keyspace.Int(-1<<30 + i)}, r.scattered(int(i%30), keyspace.Int)...)...)
+			keys := append(ints(-1<<30+i), scattered(dice, int(i%30))...)
+			join.time(func() { r.open(Waiting, keys...) })
 		}
-		for range 50 {
-			r.open(Granted, r.scattered(15, keyspace.Int)...)
-		}
+		b.ReportMetric(float64(r.store.Bytes())/50_000, "B/waiter")
 		for i := range int64(1000) {
-			widen.time(func() { r.want(Granted, r.lock(settlement, keyspace.Exclusive, ascending(keys, -1<<29+i*2000)...)) })
+			keys := keysEvery(2, -1<<29+i*2000, -1<<29+i*2000+1998)
+			widen.time(func() { r.want(Granted, r.lock(settlement, keyspace.Exclusive, keys...)) })
 			widen.drain(r)
-			blockers.time(func() { r.blockers(func(*Txn) {}) })
 		}
-		start := time.Now()
-		wake.time(func() { r.Release(settlement) })
-		for more := true; len(r.granted) < 50_000; wake.time(func() { more = r.Work() }) {
-			if !more {
-				b.Fatalf("%d calls were granted", len(r.granted))
-			}
+		wake.time(func() { r.Release(settlement, r.clock) })
+		if wake.drain(r); len(r.granted) != 50_000 {
+			b.Fatalf("%d calls were granted", len(r.granted))
 		}
-		b.ReportMetric(float64(time.Since(start))/1e6, "wake-all-ms")
-		wake.drain(r)
 	}
+	join.report(b, "join")
 	widen.report(b, "widen")
-	blockers.report(b, "blockers")
 	wake.report(b, "wake")
 }
 
-// A Listing is at its worst when neither side is small: 5,000 calls wait among 20,000 holders.
-func BenchmarkBlockers(b *testing.B) {
-	r := newRig(b, 10_000, 1<<32).withoutGates()
-	for i := range 20_000 {
-		keys := r.scattered(3, keyspace.Int)
-		r.open(Granted, keys...)
-		if i%4 == 0 {
-			r.open(Waiting, sorted(append(r.scattered(2, keyspace.Int), keys[0]))...)
+// A writer comes to wait for a key that so many readers hold, exactly or by ranges.
+func BenchmarkWriterAmongReaders(b *testing.B) {
+	for _, shape := range []string{"keys", "ranges"} {
+		for _, readers := range []int{100, 15_000} {
+			b.Run(fmt.Sprintf("%s,readers=%d", shape, readers), func(b *testing.B) {
+				r, key := newRig(b, 10, 1<<32, withoutGates), ints(5)
+				for range readers {
+					if shape == "keys" {
+						r.lockAs(Granted, r.request(keyspace.Shared, key...))
+					} else {
+						r.lockAs(Granted, asRange(r.request(keyspace.Shared, ints(0, 9)...)))
+					}
+				}
+				for b.Loop() {
+					r.finish(r.open(Waiting, key...))
+				}
+			})
 		}
 	}
-	var each steps
+}
+
+// One transaction has as many calls waiting as it may, and ends.
+func BenchmarkManyWaitsOfOneTransaction(b *testing.B) {
+	var release steps
 	for b.Loop() {
-		for l := r.ListBlockers(); !l.Done(); {
-			each.time(func() { l.Step(func(*Txn) {}) })
-		}
+		r := newRig(b, 1<<20, 1<<32, withoutGates)
+		_, txn := r.waitMany(1<<16 - 1)
+		release.time(func() { r.Release(txn, r.clock) })
+		release.drain(r)
 	}
-	each.report(b, "step")
+	release.report(b, "release")
 }

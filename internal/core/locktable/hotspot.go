@@ -55,28 +55,25 @@ func (h *holding) feedsJam() bool {
 // noteHotKeys adds the keys of h to the hotspot. It passes over a holder of many keys, most of which are bystanders'.
 func (s *Shard) noteHotKeys(h *holding) {
 	tb := h.table
-	if tb.gate.sharded || h.records > maxStops {
+	if tb.gate.sharded || h.held.Entries() > fewKeys {
 		return
 	}
 	if tb.hotspot == nil {
-		if !s.admit(hotspotBytes, 0) {
+		if !s.store.Charge(h.branch.Held, hotspotBytes) {
 			return
 		}
-		s.used += hotspotBytes
 		tb.hotspot = &hotspot{gate: s.config.Bounds.newGate()}
 		tb.hotspot.gate.first = tb.gate
 		tb.hotspot.gate.limitPermits(jammedPermits)
 	}
-	var keys [maxStops]keyspace.Key
-	for _, c := range h.claims {
-		for _, k := range c.value.appendKeys(keys[:0]) {
-			at, print := tb.hotspot.place(k)
-			*at = print
-		}
+	var keys [32]keyspace.Key
+	for _, k := range h.held.Sample(keys[:0]) {
+		at, print := tb.hotspot.place(k)
+		*at = print
 	}
 }
 
-// leaveGate must come before h is freed. The jam is over once the hotspot has saved up all its permits again.
+// leaveGate must follow when h has left its table, and come before its locks go. The jam is over once the hotspot has saved up all its permits again.
 // Its keys are then forgotten, or the next jam would take their users with it.
 func (s *Shard) leaveGate(h *holding) {
 	tb, spot := h.table, h.table.hotspot
@@ -87,18 +84,16 @@ func (s *Shard) leaveGate(h *holding) {
 	if cameByIt {
 		spot.users--
 	}
-	over := spot.gate.permits >= spot.gate.mostPermits && !tb.gate.jammed()
+	if cameByIt && spot.gate.closed() {
+		s.noteHotKeys(h) // the next may begin with another of them, and would jam the first gate before that was known
+	}
+	over := tb.holdings == 0 || spot.gate.permits >= spot.gate.mostPermits && !tb.gate.jammed()
 	switch {
 	case over && spot.users == 0:
-		s.dropHotspot(tb)
+		tb.hotspot = nil
+		s.store.Refund(hotspotBytes)
 	case over && cameByIt:
 		clear(spot.keys[:]) // so that its users will leave
 	}
-}
-
-func (s *Shard) dropHotspot(tb *table) {
-	if tb.hotspot != nil {
-		tb.hotspot = nil
-		s.used -= hotspotBytes
-	}
+	h.gate = nil
 }

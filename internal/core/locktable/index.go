@@ -2,215 +2,220 @@ package locktable
 
 import (
 	"math"
-	"slices"
-	"sync"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
 
+// An index finds a table's waits by what they want and reserve.
+type index struct{ points, spans tree }
+
+// A class says what an entry stands for. It has a byte for each role, with a bit in it for each mode.
+type class uint64
+
+// A role is a byte of ones. The first three are for reservations of exact keys, and say whom those bind.
+// The next two are for reserved ranges.
 const (
-	minRun     = 64   // fewer keys than this are indexed one by one
-	maxOverlap = 16   // the most runs that a search for one key has to look into
-	maxClaim   = 4096 // the most keys in one claim
+	inTurn        class = 0xff << (8 * iota) // later calls, unless they go first
+	ahead                                    // those, and earlier newcomers too
+	overdue                                  // all later calls
+	passableRange                            // one that was asked for, until its call is overdue. It binds as inTurn does
+	firmRange                                // any other. It binds all later calls
+	wanted                                   // all that a wait needs, reserved or not
+	sealable                                 // the same, unless it is sealed: a range in a writing mode that came to block it would change its reservation
+	confinable                               // the same, if any range could
+
+	reservedKeys  = inTurn | ahead | overdue
+	reservedRange = passableRange | firmRange
+	everyRole     = 0x0101010101010101
 )
 
-// brokenIndex begins the message of a panic. A removal that took whatever it found could take another transaction's lock,
-// and the key would be granted twice. A node that ends only aborts its transactions, and tells them so.
-const brokenIndex = "locktable: broken index: "
+func inMode(m keyspace.Mode) class { return everyRole << m.Index() }
 
-// An index finds claims of one mode by key. A range is in ranges. The keys of a big call are in runs, by their bounds
-// alone, unless too many runs overlap there. Any other key is in hash or in the tree.
-type index struct {
-	keyTree
-	hash         keyHash // only for held keys: calls that wait for one key must be found in order
-	runs, ranges *spanNode
-	free         []uint32 // ids
-	size         int      // entries, dropped ones included
-	table        *table
-	unordered    int  // how many keys Work is to move from hash to the tree
-	slot         slot // in Shard.unordered
-}
-
-func (x *index) heapBytes() int64 { return x.bytes + x.hash.bytes }
-
-// A layer is an index for each mode.
-type layer [keyspace.NumModes]index
-
-func (l *layer) of(mode keyspace.Mode) *index { return &l[mode.Index()] }
-
-func (l *layer) size() (entries int) {
-	for i := range l {
-		entries += l[i].size
+func against(m keyspace.Mode) (c class) {
+	for _, other := range m.Against() {
+		c |= inMode(other)
 	}
-	return entries
+	return c
 }
 
-// against returns the indexes whose claims conflict with mode, the weakest first.
-func (l *layer) against(mode keyspace.Mode) []index { return l[len(l)-len(mode.Against()):] }
+// A step tells a search how to go on.
+type step uint8
 
-// hasSharingRanges reports whether some range in l is in a mode that does not write.
-func (l *layer) hasSharingRanges() bool {
-	return l.of(keyspace.KeyShare).ranges != nil || l.of(keyspace.Shared).ranges != nil
+const (
+	next    step = iota
+	nextKey      // leave out the other entries at this key
+	stop
+)
+
+// A search visits the entries of other branches that conflict with a claim: the highest keys first, and at each the youngest first.
+type search struct {
+	roles  class
+	except *Branch
+	before *Wait // unless nil, only waits that are older
+
+	classes  class
+	began    clock.Time
+	skipping bool
+	skip     keyspace.Key
 }
 
-// conflicts visits the claims that conflict with p and pass f, and reports false if it was told to stop.
-func (l *layer) conflicts(p *piece, f filter, visit visitor) bool {
-	return meetAll(l.against(p.mode), p, f, visit)
+type visitor func(e *entry, at keyspace.Range) step
+
+// meet runs q over c, and reports false if it was told to stop.
+func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
+	q.begin(c)
+	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit)
 }
 
-func meetAll(indexes []index, p *piece, f filter, visit visitor) bool {
-	for i := range indexes {
-		if x := &indexes[i]; x.size > 0 && !x.meet(p, f, visit) {
+func (q *search) begin(c *held.Claim) {
+	q.classes, q.began, q.skipping = q.roles&against(c.Mode), math.MaxInt64, false
+	if q.before != nil {
+		q.began = q.before.Began
+	}
+}
+
+func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
+	switch {
+	case c.Form != held.Keys:
+		return q.between(t.root, c.Range, visit)
+	case len(c.Keys) > fewKeys || !q.enters(t.root): // many keys share the way down, and may be far more than the entries
+		return q.keys(t.root, c.Keys, visit)
+	}
+	for i := len(c.Keys) - 1; i >= 0; i-- {
+		if !q.keys(t.tops[firstWord(c.Keys[i])], c.Keys[i:i+1], visit) {
 			return false
 		}
 	}
 	return true
 }
 
-func (x *index) meet(p *piece, f filter, visit visitor) bool {
-	return (x.ranges == nil || x.ranges.meet(*p, f, visit)) && x.meetKeys(p, f, visit)
-}
+func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
 
-func (x *index) meetKeys(p *piece, f filter, visit visitor) bool {
-	return x.hash.meet(x.claims, p, f, visit) && x.keyTree.meet(p, f, visit) && (x.runs == nil || x.runs.meet(*p, f, visit))
-}
-
-// oldest returns the oldest claim on the exact key k that passes f, or nil.
-func (x *index) oldest(k keyspace.Key, f filter) *claim {
-	oldest := x.keyTree.oldest(k, f)
-	if x.runs != nil {
-		x.runs.meet(keysPiece([]keyspace.Key{k}, keyspace.Exclusive), f, func(c *claim, _ keyspace.Range) step {
-			if oldest == nil || c.age < oldest.age {
-				oldest = c
-			}
-			return next
-		})
-	}
-	return oldest
-}
-
-// A filter says which claims a search is about. Dropped ones pass only if it is about a backlog.
-type filter struct {
-	from     uint64 // only claims no older than this
-	before   uint64 // and older than this
-	holding  *holding
-	own      bool // only the claims of holding; otherwise all but those
-	absorbed bool // only those in its backlog
-}
-
-func others(h *holding) filter { return filter{before: math.MaxUint64, holding: h} }
-
-func own(h *holding) filter { return filter{before: math.MaxUint64, holding: h, own: true} }
-
-func absorbedBy(h *holding) filter {
-	return filter{before: math.MaxUint64, holding: h, own: true, absorbed: true}
-}
-
-func (f filter) passes(c *claim) bool {
-	if f.absorbed {
-		return c.absorbedBy == f.holding
-	}
-	return c.holding != nil && (c.holding == f.holding) == f.own && f.from <= c.age && c.age < f.before
-}
-
-// A short transaction's claim comes with room for its keys. The room is always the same,
-// because what a claim is charged must not depend on what a pool happens to have.
-const roomyWords = 32
-
-var (
-	bareClaims  = sync.Pool{New: func() any { return new(claim) }}
-	roomyClaims = sync.Pool{New: func() any { return &claim{words: make([]uint64, 0, roomyWords)} }}
-)
-
-// newClaim puts a claim of h into l. If p has keys, they are still to be added.
-func (s *Shard) newClaim(l *layer, h *holding, p *piece, age uint64) *claim {
-	pool := &bareClaims
-	if l == &h.table.held && p.kind == exactKeys && len(p.keys) <= roomyWords {
-		pool = &roomyClaims
-	}
-	x, c := l.of(p.mode), pool.Get().(*claim)
-	c.holding, c.index, c.age, c.span, c.mode, c.kind = h, x, age, p.span, p.mode, p.kind
-	c.run = p.lent || len(p.keys) >= minRun && x.runs.count(p.span, maxOverlap) < maxOverlap
-	if n := len(x.free); n > 0 {
-		c.id, x.free = x.free[n-1], x.free[:n-1]
-		x.claims[c.id] = c
+func (x *index) put(e *entry, c class) {
+	if e.kind == point {
+		x.points.put(e, c)
 	} else {
-		c.id, x.claims = uint32(len(x.claims)), append(x.claims, c)
-		s.used += idBytes
+		x.spans.put(e, c)
 	}
-	x.table, x.hash.seed = h.table, s.config.Seed
-	x.table.users++
-	bytes := claimBytes + 8*int64(cap(c.words))
-	if priority := s.priorityIn(l, h, age); c.kind != exactKeys {
-		x.ranges = x.ranges.insert(c, priority)
-		x.size += 2
-		bytes += spanBytes + tailBytes(c.span.Lo, c.span.Hi)
-	} else if c.run {
-		x.runs = x.runs.insert(c, priority)
-		bytes += spanBytes
-	}
-	s.charge(c, bytes)
-	return c
 }
 
-// priority draws the place of a claim in a tree of spans.
-func (s *Shard) priority() uint64 { return keyspace.Mix(s.tick() ^ s.config.Seed) }
-
-// priorityIn draws nothing for a call in a tail, which has one claim and so can use its age.
-// That layer then has no effect at all on the shape of the others, or on which obstacle a search meets first.
-func (s *Shard) priorityIn(l *layer, h *holding, age uint64) uint64 {
-	if l == h.table.inTails {
-		return keyspace.Mix(age ^ s.config.Seed)
+// skipFrom leaves out the remaining points at k and above.
+func (q *search) skipFrom(k keyspace.Key) {
+	if !q.skipping || k.Less(q.skip) {
+		q.skipping, q.skip = true, k
 	}
-	return s.priority()
 }
 
-const idBytes = 12 // a place in index.claims and one in index.free
+func (q *search) skips(e *entry) bool { return q.skipping && !e.key.Less(q.skip) }
 
-func (s *Shard) charge(c *claim, bytes int64) {
-	c.bytes += bytes
-	s.used += bytes
+func (q *search) enters(e *entry) bool {
+	return e != nil && e.classes&q.classes != 0 && e.oldest <= q.began && (e.sole == nil || e.sole != q.except)
 }
 
-// copyKeys adds a copy of keys to a held claim.
-func (s *Shard) copyKeys(c *claim, keys []keyspace.Key, tails int64) {
-	from, before := c.len(), c.room()
-	if tails > 0 || len(c.keys) > 0 {
-		c.keys = append(c.keys, keys...)
-	} else {
-		c.words = slices.Grow(c.words, len(keys))[:from+len(keys)]
-		for i, words := 0, c.words[from:]; i < len(keys); i++ {
-			words[i] = head(keys[i])
+func (q *search) selects(e *entry) bool {
+	return e.class&q.classes != 0 && e.wait.Branch != q.except && (q.before == nil || e.wait.olderThan(q.before))
+}
+
+func (q *search) visitPoint(e *entry, visit visitor) bool {
+	if q.skips(e) || !q.selects(e) {
+		return true
+	}
+	how := visit(e, only(e.key))
+	if how == nextKey {
+		q.skipFrom(e.key)
+	}
+	return how != stop
+}
+
+func (q *search) keys(e *entry, keys []keyspace.Key, visit visitor) bool {
+	for ; len(keys) > 0 && q.enters(e); e = e.left {
+		i, found := position(keys, e.key)
+		if !q.skips(e) && (!q.keys(e.right, keys[i:], visit) || found && !q.visitPoint(e, visit)) {
+			return false
+		}
+		if found && !q.skips(e) {
+			i++
+		}
+		keys = keys[:i]
+	}
+	return true
+}
+
+func (q *search) between(e *entry, r keyspace.Range, visit visitor) bool {
+	for ; q.enters(e); e = e.left {
+		if q.skips(e) || r.Hi.Less(e.key) {
+			continue
+		}
+		if !q.between(e.right, r, visit) {
+			return false
+		}
+		if e.key.Less(r.Lo) {
+			break
+		}
+		if !q.visitPoint(e, visit) {
+			return false
 		}
 	}
-	c.span = hull(c.span, keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]})
-	s.charge(c, c.room()-before+tails)
-	s.indexKeys(c, from)
+	return true
 }
 
-// indexKeys makes the keys of c from the given position on known to its index.
-func (s *Shard) indexKeys(c *claim, from int) {
-	x := c.index
-	x.size += c.len() - from
-	if c.run {
-		return
+func (q *search) spans(e *entry, c *held.Claim, around keyspace.Range, visit visitor) bool {
+	for ; q.enters(e) && !e.reach.Less(around.Lo); e = e.left {
+		if around.Hi.Less(e.key) {
+			continue
+		}
+		if !q.spans(e.right, c, around, visit) {
+			return false
+		}
+		if q.selects(e) {
+			if at, meet := meeting(e.claim, c); meet && visit(e, at) == stop {
+				return false
+			}
+		}
 	}
-	before := x.heapBytes()
-	for i := from; i < c.len(); i++ {
-		x.addKey(c, i)
-	}
-	s.used += x.heapBytes() - before
+	return true
 }
 
-// addKey puts key number at of c into the hash table, or else into the tree.
-func (x *index) addKey(c *claim, at int) {
-	if c.call != nil || x.table.treeOnly || !x.hash.insert(c, at) {
-		x.insert(c, at)
+// oldestAt returns the oldest of the points at k that q selects, or nil. It is for a search that is under way.
+func (q *search) oldestAt(e *entry, k keyspace.Key) *entry {
+	for ; q.enters(e); e = e.right {
+		if e.key.Less(k) {
+			continue
+		}
+		if older := q.oldestAt(e.left, k); older != nil || k.Less(e.key) {
+			return older
+		}
+		if q.selects(e) {
+			return e
+		}
+	}
+	return nil
+}
+
+// oldestSpan makes q.before the oldest wait with a span that q selects and that meets c, if there is one.
+func (q *search) oldestSpan(e *entry, c *held.Claim) {
+	for around := bounds(c); q.enters(e) && !e.reach.Less(around.Lo); e = e.right {
+		if q.oldestSpan(e.left, c); around.Hi.Less(e.key) {
+			return
+		}
+		if _, meet := meeting(e.claim, c); meet && q.selects(e) {
+			q.before, q.began = e.wait, e.began
+		}
 	}
 }
 
-func (x *index) removeKey(c *claim, at int) {
-	if !x.hash.remove(c, at) {
-		x.remove(c, at)
+// spansOver counts the spans that overlap r, up to most.
+func (e *entry) spansOver(r keyspace.Range, most int) (n int) {
+	for ; e != nil && n < most && !e.reach.Less(r.Lo); e = e.left {
+		if r.Hi.Less(e.key) {
+			continue
+		}
+		if e.claim.Range.Overlaps(r) {
+			n++
+		}
+		n += e.right.spansOver(r, most-n)
 	}
+	return n
 }

@@ -1,246 +1,157 @@
 package locktable
 
-import "rowlock/internal/core/keyspace"
+import (
+	"container/heap"
 
-// A State says how soon a transaction can be expected to let go of its locks. The owner judges that, for it has a clock
-// and hears from the client.
-type State uint8
-
-// A wait is deep if the holder that it waits for is waiting too.
-const (
-	Running     State = iota
-	Blocked           // it stands in a queue that is moving, in any shard
-	BlockedDeep       // likewise, in a deep wait
-	Yielding          // it is stuck behind something long, and will let go as soon as it hears that someone waits
-	Stuck             // it is stuck, and may not yield
-	StuckDeep         // likewise, in a deep wait
-	Long              // it is idle, or at work on something large
+	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
-func (st State) String() string {
-	return [...]string{"running", "blocked", "blocked", "yielding", "stuck", "stuck", "long"}[st]
-}
-
-// Active reports whether the transaction is on its way to its end.
-func (st State) Active() bool { return st < Yielding }
-
-// Slow reports whether a wait for the transaction is a long one.
-func (st State) Slow() bool { return st > Yielding }
-
-func (st State) waits() bool { return st != Running && st != Long }
-
-// A TxnID is the owner's name for a transaction. It is only passed on.
-type TxnID struct{ Client, Seq uint64 }
-
-// State returns the state of t.
-func (t *Txn) State() State { return t.state }
-
-// SetState changes the state of t, unless t has coarsened: a settlement is Long for good. Work must follow.
-// It returns how many waiting calls it has had to search.
-func (s *Shard) SetState(t *Txn, st State) (searched int) {
-	was := t.state
-	if t.coarsened || st == was {
-		return 0
-	}
-	t.state = st
-	for _, h := range t.holdings {
-		s.reclassify(h)
-		if !(was.Active() && st.Active()) {
-			h.emptyLines(s.wakeAll)
-		}
-	}
-	if st.Slow() && !was.Slow() && t.entries <= fewClaims {
-		return s.wakeParkedElsewhere(t)
-	}
-	return 0
-}
-
-// NewRoot says that the chain in which t is stuck now ends elsewhere. Config.Queuing is told of each call that is stuck behind t. Work must follow.
-func (s *Shard) NewRoot(t *Txn) {
-	t.roots++
-	for _, h := range t.holdings {
-		h.emptyLines(s.wakeAll)
-	}
-}
-
-// wakeParkedElsewhere wakes calls that want a lock of t, which has turned slow, and are parked elsewhere.
-// Whom they are parked on may be queueing behind them, and then none of them would ever learn that it is stuck. The search is bounded.
-func (s *Shard) wakeParkedElsewhere(t *Txn) (searched int) {
-	t.meetWaiters(true, (*table).meetWanted, func(w *claim, _ keyspace.Range) step {
-		if c := w.call; !c.stuck() && (c.behind == nil || c.holding.txn.holder) && !c.accompanies && !c.passive {
-			s.wake(c)
-		}
-		searched++
-		if searched == fewClaims {
-			return stop
-		}
-		return next
-	})
-	return searched
-}
-
-// A cause is the slow holder that a call waits for, directly or through the calls that it is parked behind.
-// The zero cause is none. It has no pointers, since it can outlive the holder until the call's next look.
+// A cause is the long holder that a call waits for, directly or through the calls that it is parked behind. The zero cause is none.
+// It can outlive that holder until the call's next look.
 type cause struct {
-	holder TxnID
-	age    uint64 // of the holder's claim
-	roots  uint16 // the holder's
+	branch *Branch
+	serial uint64
+	moving bool // it has only stood in moving queues for that long. That is what a jam looks like, so gates must go on counting it
 }
 
-func (c *call) stuck() bool { return c.cause.age != 0 }
+func (c cause) long() bool { return c.branch != nil }
 
-func (o *obstacle) cause() cause {
-	switch {
-	case o.claim == nil:
-	case o.claim.call != nil:
-		return o.claim.call.cause
-	case o.claim.holding.txn.state.Slow():
-		return cause{o.claim.holding.txn.ID, o.claim.age, o.claim.holding.txn.roots}
-	}
-	return cause{}
+func (c cause) standsStill() bool { return c.long() && !c.moving }
+
+// slow reports whether all locks of b are long, however young. A wait in this shard does not make it so: it may be about to yield.
+func (b *Branch) slow() bool {
+	return b.coarsened || b.said == wire.Progress_STUCK || b.said == wire.Progress_STUCK_DEEP
 }
 
-// deep reports whether the holder in the way is waiting too, and will keep that lock meanwhile.
-func (o *obstacle) deep() bool {
-	switch {
-	case o.claim == nil:
-		return false
-	case o.claim.call != nil:
-		return o.claim.call.deep
-	}
-	return o.claim.holding.txn.state.waits() && !o.claim.givesWay()
+// yields reports whether b will give l up as soon as it hears that someone waits.
+func (b *Branch) yields(l *held.Lock) bool {
+	return b.said == wire.Progress_YIELDING && (l.Call != b.stuckCall || l.Form == held.Coarsened)
 }
 
-// maxLongHolders is how many slow holders may follow one another, each having taken a key that a call
-// had left unreserved, before that call reserves all that it needs.
-const maxLongHolders = 3
-
-func (c *call) outOfPatience() bool { return c.longHolders >= maxLongHolders }
-
-// noteCause reports whether c has become stuck, has ceased to be, or is stuck behind another holder or root.
-// A slow holder does not count against the patience of c while an earlier call is in its way too, for then c has lost nothing to it.
-// If all of a queue reserved their other keys, a stall of many holders would chain the table's queues into one convoy.
-func (c *call) noteCause(o obstacle) (changed bool) {
-	was, why := c.cause, o.cause()
-	c.cause.age = why.age
-	if why.age == 0 {
-		return was.age != 0 // it remembers the holder, which may turn slow again
-	}
-	c.wasStuck, c.cause.roots = true, why.roots
-	c.cause.holder = why.holder
-	c.causeCounted = c.causeCounted && why.holder == was.holder
-	behindEarlier := o.claim.call != nil && o.claim.call.age < c.age
-	if !c.causeCounted && !behindEarlier && why.age > c.age && !c.outOfPatience() {
-		c.longHolders, c.causeCounted = c.longHolders+1, true
-	}
-	return was.age == 0 || why.holder != was.holder || why.roots != was.roots
-}
-
-// dueScope returns where c, which has just been parked on o, may reserve.
-func (c *call) dueScope(o obstacle) scope {
-	if c.question == late {
-		return nowhere
-	}
-	rangeDecides := o.scope.confined && !o.instead     // rule 6 comes first
-	reservesAll := c.outOfPatience() && !o.scope.empty // rule 7 has ended
-	if c.stuck() && !rangeDecides && !reservesAll {
-		return scope{span: only(o.key), confined: true, stuck: true, coarse: o.scope.coarse, empty: o.scope.empty}
-	}
-	return o.scope
-}
-
-// A Stop says where a waiting call is held up.
-type Stop struct {
-	Table keyspace.Table
-	Mode  keyspace.Mode  // the call's
-	Keys  keyspace.Range // the key that stops it or, unless it asks for keys there, its scope in a range
-}
-
-func (c *call) stop() Stop {
-	keys := only(c.key)
-	if c.scope.confined && c.scope.span.Contains(c.key) { // ranges that have nothing in common leave no scope
-		keys = c.scope.span
-		if from, to := within(c.keys, keys); from < to {
-			keys = only(c.keys[from])
+// judge says whether a lock in the way of w is long, or else when it will be. A holder that yields is told, and gets time to do so.
+// Otherwise all who wait for it would be stuck at once, and yield too.
+func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time) {
+	b, since := BranchOf(l.Holding), l.Since
+	if b.yields(l) {
+		if b.wantedAt == 0 && w.Manner == wire.Manner_WAIT {
+			s.tellWanted(w, in, l)
+		}
+		if since = max(since, b.wantedAt); b.wantedAt == 0 {
+			since = s.now
 		}
 	}
-	return Stop{c.holding.table.id, c.mode, keys}
+	if turning := since.Add(wire.LongAfter); turning > s.now && !b.slow() {
+		return cause{}, turning
+	}
+	moving := b.activity.moves() && (b.activity != running || s.now < b.timerEnds) // while nobody waited, it was not retired
+	return cause{b, b.serial, moving}, 0
 }
 
-// A Queuing is what a waiting call's client needs to know of it.
-type Queuing struct {
-	Deep     bool // as of its last look: a call is not woken when a holder begins or ends a short wait
-	Stuck    bool // it waits for something long, which is Holder
-	Holder   TxnID
-	At       Stop
-	Confined bool // by a range
-	Coarse   bool // and one of those is coarsened
-	Replaces bool // it needs a replacement
-	Next     bool // see isNext
-	Outside  bool
+func (s *Shard) tellWanted(w *Wait, in *held.Claim, l *held.Lock) {
+	b := BranchOf(l.Holding)
+	b.wantedAt = s.now
+	s.config.Wanted(b, w.blockByLock(in, l))
 }
 
-// Queuing describes a waiting call.
-func (t *Txn) Queuing(call uint64) Queuing {
-	c := t.call(call)
-	return Queuing{c.deep, c.stuck(), c.cause.holder, c.stop(), c.scope.inRange(), c.scope.coarse, len(c.cover) > 0, c.isNext(), c.side == outside}
-}
-
-// A Waiter is a call that waits for a lock of some holder.
-type Waiter struct {
-	Txn  *Txn
-	Call uint64
-	At   Stop
-}
-
-// Waiters yields calls that wait for a lock of t, some of them more than once. It begins with the two ends of each key's queue,
-// so that a long queue hides neither another key's nor its own front. It looks up all that t holds, so it yields none for a large one.
-func (t *Txn) Waiters(yield func(Waiter) bool) {
-	if t.entries > maxClaim {
+// remindWanted tells a holder that yields of a call that waits for it already, wherever that is parked.
+func (s *Shard) remindWanted(b *Branch) {
+	if b.said != wire.Progress_YIELDING || b.wantedAt != 0 {
 		return
 	}
-	more := true
-	show := func(w *claim, keys keyspace.Range) step {
-		if more && w != nil && !w.call.passive {
-			more = yield(Waiter{w.holding.txn, w.call.id, Stop{w.holding.table.id, w.mode, keys}})
+	b.meetWaiters(func(l *held.Lock, e *entry) step {
+		if b.yields(l) {
+			s.tellWanted(e.wait, e.claim, l)
 		}
-		if !more {
+		return stop
+	}, func() bool { return b.wantedAt != 0 })
+}
+
+// noteSlowness wakes the calls for which it matters that b has turned slow, or has ceased to be. Those are also the ones
+// that want a lock of b and are parked elsewhere, perhaps on a call that queues behind them.
+func (s *Shard) noteSlowness(b *Branch) {
+	for _, h := range b.Held.Holdings() {
+		holdingOf(h).eachLine(s.wakeAll)
+	}
+	if b.coarsened || !b.slow() {
+		return
+	}
+	seen := 0
+	b.meetWaiters(func(_ *held.Lock, e *entry) step {
+		if w := e.wait; !w.cause.long() && (w.place == onHolder || w.place == leader || w.place == follower && w.Holder()) {
+			s.wake(w)
+		}
+		if seen++; seen == fewKeys {
 			return stop
 		}
 		return next
-	}
-	t.meetWaiters(false, func(tb *table, p *piece, f filter, _ visitor) bool {
-		return tb.meetAllWaiters(p, f, func(w *claim, keys keyspace.Range) step {
-			if w.call.passive {
-				return next
-			}
-			if show(w, keys) == stop || w.kind == exactKeys && show(w.index.oldest(keys.Lo, f), only(keys.Lo)) == stop {
-				return stop
-			}
-			return nextKey
-		})
-	}, nil)
-	if more {
-		t.meetWaiters(false, (*table).meetAllWaiters, show)
-	}
+	}, func() bool { return seen == fewKeys })
 }
 
-func (tb *table) meetWanted(p *piece, f filter, visit visitor) bool {
-	return tb.wanted.conflicts(p, f, visit)
-}
-
-// meetWaiters visits what others want of the locks of t, as meet finds it.
-func (t *Txn) meetWaiters(softToo bool, meet func(*table, *piece, filter, visitor) bool, visit visitor) {
-	for _, h := range t.holdings {
-		for i := 0; i < len(h.claims) && h.table.waiters > 0; i++ {
-			c := h.claims[i].value
-			if !softToo && c.soft() {
-				continue
-			}
-			p := piece{keys: sorted(c.appendKeys(nil)), span: c.span, mode: c.mode, kind: c.kind}
-			if !meet(h.table, &p, others(h), visit) {
-				return
-			}
+// meetWaiters visits what others want of each lock of b, until it has had enough. It sees all that a transaction which may yield can hold.
+func (b *Branch) meetWaiters(visit func(*held.Lock, *entry) step, enough func() bool) {
+	left := 2 * keyspace.ManyKeys
+	var p probe
+	for _, locks := range b.Held.Holdings() {
+		if x := &holdingOf(locks).table.index; x.has(wanted) && left > 0 && !enough() {
+			locks.Locks(func(l held.Lock) bool {
+				q := search{roles: wanted, except: b}
+				x.meet(p.lock(&l), &q, func(e *entry, _ keyspace.Range) step { return visit(&l, e) })
+				left--
+				return left > 0 && !enough()
+			})
 		}
+	}
+}
+
+// timers is a heap of the waits that have a lock in their way which is not long yet. Those that only stand behind them have none.
+type timers []*Wait
+
+func (t timers) Len() int           { return len(t) }
+func (t timers) Less(i, j int) bool { return t[i].timerEnds < t[j].timerEnds }
+
+func (t timers) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].timer, t[j].timer = i+1, j+1
+}
+
+func (t *timers) Push(w any) {
+	*t = append(*t, w.(*Wait))
+	w.(*Wait).timer = len(*t)
+}
+
+func (t *timers) Pop() any {
+	last := len(*t) - 1
+	w := (*t)[last]
+	(*t)[last], w.timer = nil, 0
+	*t = fifo.Trim((*t)[:last])
+	return w
+}
+
+// nextLook returns when w, which has just been parked on o, is to be looked at though nothing has woken it, or 0.
+// A replacement that keeps gaps leaves open those that others hold, so any release in the table can change it.
+func (s *Shard) nextLook(w *Wait, o *obstacle) clock.Time {
+	if o.turning == 0 && w.keepsGaps() {
+		return s.now.Add(wire.LongAfter)
+	}
+	return o.turning
+}
+
+// setTimer has w looked at again at the given time, or with 0 not at all. A companion leaves that to its leader.
+func (s *Shard) setTimer(w *Wait, ends clock.Time) {
+	if w.timer > 0 {
+		heap.Remove(&s.timers, w.timer-1)
+	}
+	if w.timerEnds = ends; ends != 0 && w.place != companion {
+		heap.Push(&s.timers, w)
+	}
+}
+
+func (s *Shard) wakeTimedOut(most int) {
+	for ; most > 0 && len(s.timers) > 0 && s.timers[0].timerEnds <= s.now; most-- {
+		s.wake(heap.Pop(&s.timers).(*Wait))
 	}
 }

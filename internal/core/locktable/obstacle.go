@@ -1,260 +1,288 @@
 package locktable
 
 import (
-	"cmp"
-
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
-// A scope is the part of a table in which a call may reserve.
-type scope struct {
-	span     keyspace.Range
-	confined bool // otherwise it is the whole table
-	stuck    bool // no range is the cause, but a long wait for one key
-	coarse   bool // one of the ranges is a replacement, or waits for one
-	empty    bool // nothing may be reserved, not even that key: see slowHolderOr
-	// If it lies in a range of a writing mode, this is that mode. The reservation is then
-	// no stronger, so it holds up nobody who is not held up anyway.
-	seal keyspace.Mode
-}
-
-// nowhere is the scope of a call that stands aside.
-var nowhere = scope{confined: true, stuck: true, empty: true}
-
-func (w *scope) sealed() bool { return w.seal != 0 }
-
-// clip returns what may be reserved of pieces inside w.
-func (w *scope) clip(pieces []piece) (parts []piece) {
-	for i := range pieces {
-		if part, ok := pieces[i].clip(w.span); ok && !w.empty {
-			part.mode = min(part.mode, cmp.Or(w.seal, part.mode))
-			parts = append(parts, part)
-		}
-	}
-	return parts
-}
-
-// reserves reports whether w, which is confined, leaves room for a reservation in r.
-func (w *scope) reserves(r keyspace.Range) bool {
-	common := intersect(w.span, r)
-	return !w.empty && !common.Hi.Less(common.Lo)
-}
-
-func (w *scope) inRange() bool { return w.confined && !w.stuck }
-
-// liesIn reports whether p is a range that would leave w as it is.
-func (w *scope) liesIn(p *piece) bool {
-	return w.inRange() && p.kind != exactKeys && !p.mode.Writes() && intersect(w.span, p.span) == w.span
-}
-
-func (w *scope) narrow(r keyspace.Range) {
-	if w.confined {
-		r = intersect(w.span, r)
-	}
-	w.span, w.confined = r, true
-}
-
-func (c *call) setScope(w scope) {
-	tb := c.holding.table
-	if c.scope.sealed() {
-		tb.sealed--
-	}
-	c.scope = w
-	if w.sealed() {
-		tb.sealed++
-	}
-}
-
-// An obstacle is why a call cannot be granted: one claim, held or reserved, and the scope that ranges leave the call.
+// An obstacle is why a call cannot be granted: one lock or one reservation, and the scope that ranges leave the call.
 type obstacle struct {
-	claim *claim
-	key   keyspace.Key // where; for a range, the first key that it blocks
-	scope scope
+	in    *held.Claim    // the part of its need that is stopped, or nil if none is
+	at    keyspace.Range // where
+	lock  held.Lock      // by this,
+	entry *entry         // or else by this
 
-	instead bool // claim is a slow holder's, taken in place of a call ahead. The scope is that call's doing, and may open unnoticed.
+	scope   scope
+	cause   cause
+	turning clock.Time // when a lock in the way will be long, if that is to come
+
+	onlyGaps bool // a coarsened range stops the call, and no exact lock does
 }
 
-// obstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
+func (o *obstacle) found() bool { return o.in != nil }
+
+func (o *obstacle) ahead() *Wait {
+	if o.entry == nil {
+		return nil
+	}
+	return o.entry.wait
+}
+
+func (o *obstacle) setLock(in *held.Claim, l *held.Lock, why cause) {
+	o.in, o.at, o.lock, o.entry, o.cause = in, meetingLock(in, l), *l, nil, why
+}
+
+func (o *obstacle) setEntry(in *held.Claim, e *entry, at keyspace.Range) {
+	o.in, o.at, o.lock, o.entry, o.cause = in, at, held.Lock{}, e, e.wait.cause
+}
+
+// deep reports whether the holder in the way is waiting too.
+func (o *obstacle) deep() bool {
+	if o.entry != nil {
+		return o.entry.wait.deep
+	}
+	return BranchOf(o.lock.Holding).activity.waits()
+}
+
+// mostSeen bounds how many locks, and how many awaited ranges, one look sees. Any that it misses is found when the others have gone.
+const mostSeen = 32
+
+// plainlyFree is the short way for an arrival in a table where nobody reserves anything.
+func (w *Wait) plainlyFree(need []held.Claim) bool {
+	free := !w.holding.table.index.has(reservedKeys | reservedRange)
+	if free {
+		w.Branch.shard.store.Conflicts(w.Holding, need, func(*held.Claim, held.Lock) bool {
+			free = false
+			return false
+		})
+	}
+	return free
+}
+
+// anyObstacle is findObstacle for a call that will not wait, so that any will do.
+func (w *Wait) anyObstacle(need []held.Claim, o *obstacle) bool {
+	s := w.Branch.shard
+	s.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
+		o.setLock(in, &l, cause{})
+		return false
+	})
+	if o.found() || w.passes || w.holding.table.waiting == 0 {
+		return o.found()
+	}
+	s.inquiry++
+	if w.findRangesAhead(need, o); !o.found() {
+		w.findKeysAhead(need, o)
+	}
+	return o.found()
+}
+
+// findObstacle finds what stands in the way of need. It prefers a range, because the call must be looked at again when
 // its scope opens, and then the nearest call ahead, so that a hand-over wakes one call and not the whole queue.
 // A call that goes first prefers a holder to a call ahead: see dueBand.
-func (c *call) obstacle(need []piece) obstacle {
-	c.holding.txn.shard.inquiry++
-	need = c.holding.beyondCounted(need)
-	if o := c.anotherObstacle(need); o.claim != nil {
-		return o
+func (w *Wait) findObstacle(need []held.Claim, o *obstacle) bool {
+	w.Branch.shard.inquiry++
+	var exact obstacle
+	w.findHolders(need, o, &exact)
+	if !w.passes {
+		w.findRangesAhead(need, o)
 	}
-	if o := c.passerAhead(); o.claim != nil && len(need) > 0 {
-		return o
+	onlyHolder := !o.found() && exact.found() && w.goesFirst(need)
+	if !onlyHolder && !o.scope.sealed() && !w.passes {
+		w.findKeysAhead(need, o)
 	}
-	return c.starvedAhead(need)
+	switch {
+	case !o.found():
+		*o = exact
+	case o.entry != nil && !o.cause.long() && w.standing != newcomer && exact.found():
+		w.preferLongHolder(o, &exact)
+	}
+	o.onlyGaps = !exact.found() && (o.lock.Form == held.Coarsened || o.entry != nil && o.entry.claim.Form == held.Coarsened)
+	if o.scope.extent == inRange && !o.scope.sealed() && len(need) == 1 {
+		o.scope.narrow(bounds(&need[0])) // so that a further range over the same keys changes nothing: see confine
+	}
+	return o.found()
 }
 
-// anotherObstacle is obstacle for keys, of the same holding as the last time, with nothing changed since.
-func (c *call) anotherObstacle(need []piece) (o obstacle) {
-	tb := c.holding.table
-	if c.onlyAsks && c.findHolder(need, &o) {
-		return o
-	}
-	for mode := keyspace.Exclusive; mode.Valid() && !o.scope.sealed(); mode-- {
-		c.findRanges(need, mode, &o)
-	}
-	if o.scope.confined && !o.scope.sealed() && onlyKeys(need) {
-		o.scope.narrow(need[0].span) // so that a further range over the same keys changes nothing: see confine
-	}
-	first := c.goesFirst(need)
-	if first && o.claim == nil {
-		if found := c.findHolder(need, &o); found {
-			return o
-		}
-	}
-	if !o.scope.sealed() && !c.passes && tb.reserved.size() > 0 {
-		c.findCallAhead(need, &o)
-	}
-	if !first && o.claim == nil {
-		c.findHolder(need, &o)
-		return o
-	}
-	holdersUnseen := !first || o.scope.confined
-	if holdersUnseen && c.holding.txn.holder && o.isMovingQueue() {
-		return c.slowHolderOr(need, o)
-	}
-	return o
-}
-
-// isMovingQueue reports whether o is a call ahead that is not stuck.
-func (o *obstacle) isMovingQueue() bool { return o.claim.call != nil && o.cause().age == 0 }
-
-// slowHolderOr returns a slow holder in the way of c, if there is one, in place of the call ahead that o names.
-// That queue may be waiting for this very transaction, and would seem to move for as long as the slow holder stays.
-func (c *call) slowHolderOr(need []piece, o obstacle) obstacle {
-	slow := obstacle{scope: o.scope, instead: true}
-	if found := c.findHolder(need, &slow); !found || slow.cause().age == 0 {
-		return o
-	}
-	// A call that is stuck reserves the key that stops it, but under rule 10 only if that lies in every range in its way.
-	// The search for those has stopped at the first that seals.
-	if o.scope.sealed() || o.scope.confined && !o.scope.span.Contains(slow.key) {
-		if c.outOfPatience() {
-			return o
-		}
-		slow.scope.empty = true
-	}
-	return slow
-}
-
-// findHolder looks for a held claim in conflict with need. Among the first few it prefers the one
-// that will be there longest. Any that it misses is found when the others have gone.
-func (c *call) findHolder(need []piece, o *obstacle) (found bool) {
-	looks := 32
-	for i := 0; o.claim == nil && i < len(need); i++ {
-		c.holding.table.held.conflicts(&need[i], others(c.holding), func(held *claim, at keyspace.Range) step {
-			state := held.holding.txn.state
-			if o.claim == nil || state > o.claim.holding.txn.state {
-				o.claim, o.key = held, at.Lo
+// findHolders looks at the first locks in the way of need. The ranges that confine w narrow ranges. Of the other locks,
+// exact gets the one that will be there longest.
+func (w *Wait) findHolders(need []held.Claim, ranges, exact *obstacle) {
+	s := w.Branch.shard
+	for i := range need {
+		seen := 0
+		s.store.Conflicts(w.Holding, need[i:i+1], func(_ *held.Claim, l held.Lock) bool {
+			why, turning := s.judge(w, &need[i], &l)
+			into := exact
+			if l.Form != held.Keys && w.heeds(l.Form == held.Coarsened) {
+				into = ranges
 			}
-			looks--
-			if looks == 0 || state == Long {
+			if turning != 0 && (into.turning == 0 || turning < into.turning) {
+				into.turning = turning
+			}
+			if into == ranges && ranges.scope.meet(l.Keys, l.Mode, l.Form == held.Coarsened) || !into.found() ||
+				!into.scope.sealed() && into.givesPlaceTo(&l, why) {
+				into.setLock(&need[i], &l, why)
+			}
+			if seen++; seen == mostSeen && into == ranges {
+				ranges.scope.giveUpAt(ranges.at.Lo)
+			}
+			return seen < mostSeen
+		})
+	}
+}
+
+// givesPlaceTo reports whether l will be there longer than the lock that o names.
+func (o *obstacle) givesPlaceTo(l *held.Lock, why cause) bool {
+	if why.long() || o.cause.long() {
+		return !o.cause.long() || why.standsStill() && o.cause.moving
+	}
+	return BranchOf(l.Holding).waiting() > BranchOf(o.lock.Holding).waiting()
+}
+
+// preferLongHolder puts a long holder in place of the call ahead that o names, whose queue moves. That queue may be waiting
+// for this very transaction, and would seem to move for as long as the long holder stays.
+func (w *Wait) preferLongHolder(o, exact *obstacle) {
+	if !exact.cause.long() {
+		if exact.at != o.at { // there the call ahead keeps watch, or a whole queue would have timers
+			o.turning = exact.turning
+		}
+		return
+	}
+	// A call that is stuck reserves the key that stops it, but only if that lies in every range in its way.
+	was := o.scope
+	forbidden := was.sealed() || was.extent != everywhere && !was.covers(exact.at.Lo)
+	if !forbidden && was.extent != everywhere && w.outOfPatience() {
+		exact.scope = was
+	} else if forbidden && w.outOfPatience() {
+		return
+	} else if forbidden {
+		exact.scope = scope{extent: nowhere, coarse: was.coarse}
+	}
+	*o = *exact
+}
+
+// findRangesAhead narrows o to the awaited ranges that bind w.
+func (w *Wait) findRangesAhead(need []held.Claim, o *obstacle) {
+	x, seen := &w.holding.table.index, 0
+	if !x.spans.has(reservedRange) {
+		return
+	}
+	q := search{roles: w.bindingRanges(need), except: w.Branch, before: w}
+	for i := range need {
+		x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
+			if w.holdsUp(e.wait) {
+				return next
+			}
+			r, coarse := e.claim, e.claim.Form == held.Coarsened || e.wait.scope.coarse
+			heeded := w.heeds(coarse)
+			if heeded && o.meetRangeAhead(e, coarse) || !o.found() {
+				o.setEntry(&need[i], e, at)
+			}
+			if seen++; seen >= mostSeen && heeded {
+				o.scope.giveUpAt(o.at.Lo)
+			}
+			if heeded && r.Mode.Writes() || seen >= mostSeen {
 				return stop
 			}
 			return next
 		})
 	}
-	return o.claim != nil
 }
 
-func (c *call) earlier() filter { return inTurn.before(c.age, c.holding) }
-
-// findRanges narrows o to the ranges of one mode, awaited or held, that block need.
-func (c *call) findRanges(need []piece, mode keyspace.Mode, o *obstacle) {
-	awaited, held := c.holding.table.reserved.of(mode).ranges, c.holding.table.held.of(mode).ranges
-	if c.passes {
-		awaited = nil
+// meetRangeAhead takes in an awaited range, and reports whether the call is to be parked on that: on its seal if it has one,
+// and otherwise on the youngest, which is likely to go last.
+func (o *obstacle) meetRangeAhead(e *entry, coarse bool) bool {
+	r := e.claim
+	// A queue for a hot range is handed on one by one. The call ahead keeps watch on the holder for both.
+	if o.found() && o.entry == nil && r.Mode == o.scope.seal && r.Range.Overlaps(o.lock.Keys) && e.wait.cause == o.cause {
+		o.scope.seal, o.turning = 0, 0
 	}
-	if awaited == nil && held == nil {
-		return
-	}
-	visit := func(r *claim, at keyspace.Range) step {
-		if r.call != nil && (c.passesRange(r, need) || c.holdsUp(r.call)) {
-			return next
-		}
-		if o.claim == nil || r.age > o.claim.age { // the youngest is likely to go last
-			o.claim, o.key = r, at.Lo
-		}
-		o.scope.narrow(r.span)
-		o.scope.coarse = o.scope.coarse || r.kind == coarseRange || r.call != nil && r.call.scope.coarse
-		if mode.Writes() {
-			o.scope.seal = mode
-			return stop
-		}
-		if c.onlyAsks {
-			return stop
-		}
-		return next
-	}
-	for _, p := range need {
-		if mode.Conflicts(p.mode) && !(awaited.meet(p, c.earlier(), visit) && held.meet(p, others(c.holding), visit)) {
-			return
-		}
-	}
+	later := o.entry == nil || o.entry.wait.olderThan(e.wait)
+	return o.scope.meet(r.Range, r.Mode, coarse) || !o.scope.sealed() && later
 }
 
-// findCallAhead looks for calls whose reservations of keys bind c. Whoever is behind a confined call is confined with it.
-func (c *call) findCallAhead(need []piece, o *obstacle) {
-	tb := c.holding.table
-	// Only a range in a sharing mode can confine a call ahead without blocking this one itself.
-	firstWillDo := !tb.held.hasSharingRanges() && !tb.reserved.hasSharingRanges()
-	visit := func(r *claim, at keyspace.Range) step {
-		if c.holdsUp(r.call) {
-			if c.holding.blocksKey(at.Lo, max(r.mode, keyspace.NoKeyUpdate)) {
-				return nextKey // an upgrade that stops the writers: all who queue for this key wait for it in the end
-			}
-			return next
-		}
-		theirs := r.call.scope
-		if o.claim == nil || theirs.inRange() && !o.scope.confined {
-			o.claim, o.key = r, at.Lo
-		}
-		if theirs.inRange() {
-			o.scope.narrow(theirs.span)
-		}
-		o.scope.coarse = o.scope.coarse || theirs.coarse
-		if firstWillDo {
-			return stop
-		}
-		return nextKey
-	}
-	for b := range bands {
-		f, any := c.binding(b, need)
-		for i := 0; any && i < len(need); i++ {
-			indexes := tb.reserved.against(need[i].mode)
-			for j := len(indexes) - 1; j >= 0; j-- {
-				if !indexes[j].meetKeys(&need[i], f, visit) {
-					return
+// findKeysAhead looks for calls whose reservations of keys bind w. Whoever is behind a confined call is confined with it.
+func (w *Wait) findKeysAhead(need []held.Claim, o *obstacle) {
+	x, seen := &w.holding.table.index, 0
+	for _, q := range w.binding(need) {
+		for i := 0; i < len(need) && x.has(q.roles); i++ {
+			x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
+				if w.holdsUp(e.wait) {
+					return w.passQueue(&q, e, &need[i])
 				}
-			}
+				theirs := &e.wait.scope
+				confines := theirs.extent == inRange && w.heeds(theirs.coarse)
+				if !o.found() || confines && o.scope.extent == everywhere {
+					o.setEntry(&need[i], e, at)
+				}
+				if confines {
+					o.scope.narrow(theirs.span)
+				}
+				o.scope.coarse = o.scope.coarse || theirs.coarse
+				if seen++; seen >= fewKeys {
+					return stop
+				}
+				return nextKey
+			})
 		}
 	}
 }
 
-// holdsUp reports whether w waits for the transaction of c anyway, so that queueing behind w would close a cycle.
-// It looks only a few calls ahead; a Walk finds the longer cycles.
-func (c *call) holdsUp(w *call) bool {
-	h := c.holding
-	if len(h.claims) == 0 && len(h.txn.calls) == 0 {
+// passQueue says how far a search can skip at a reservation that w passes, because its transaction holds that call up.
+// If it stops the writers there, all who queue at that lock wait for it in the end. A settlement can have thousands in its range.
+func (w *Wait) passQueue(q *search, e *entry, in *held.Claim) step {
+	mode := e.claim.Mode
+	if !mode.Writes() {
+		mode = keyspace.NoKeyUpdate
+	}
+	if e.kind == point {
+		w.Holding.InTheWay(w.Branch.shard.probe.key(e.key, mode), func(_ *held.Claim, l held.Lock) bool {
+			if q.skipFrom(e.key); l.Mode.Covers(in.Mode) {
+				q.skipFrom(l.Keys.Lo)
+			}
+			return true
+		})
+	}
+	return next
+}
+
+// heeds reports whether a range confines w. One that was asked for does so only so many times, or ranges could starve it.
+func (w *Wait) heeds(coarsened bool) bool { return coarsened || w.retreats <= wire.RetreatsForRanges }
+
+// holdsUp reports whether v waits for the transaction of w anyway, so that queueing behind v would close a cycle.
+// It looks only a few calls ahead; the search for deadlocks finds the longer cycles.
+func (w *Wait) holdsUp(v *Wait) bool {
+	h := w.holding
+	if len(h.waits) == 0 && h.held.Entries() == 0 {
 		return false
 	}
-	for steps := 0; w != nil && w.holding != nil && steps < 4; w, steps = w.next(), steps+1 {
-		if w.holding == h || w.isBlockedBy(h) {
+	for steps := 0; v != nil && steps < 4; v, steps = v.Ahead(), steps+1 {
+		if v.holding == h || v.isBlockedBy(h) {
 			return true
 		}
 	}
 	return false
 }
 
-// isBlockedBy looks up all that c needs. A search for an obstacle meets c at each key that they share, so the answer is kept for as long as that lasts.
-func (c *call) isBlockedBy(h *holding) bool {
-	if inquiry := h.txn.shard.inquiry; c.inquiry != inquiry {
-		c.inquiry, c.blocked = inquiry, h.blocks(c.need)
+// isBlockedBy looks up all that w needs. A search for an obstacle meets w at each key that they share, so the answer is kept for as long as that lasts.
+func (w *Wait) isBlockedBy(h *holding) bool {
+	if inquiry := h.branch.shard.inquiry; w.inquiry != inquiry {
+		w.inquiry, w.isBlocked = inquiry, h.blocks(w.need)
 	}
-	return c.blocked
+	return w.isBlocked
+}
+
+func (h *holding) blocks(need []held.Claim) (some bool) {
+	if h.held.Entries() > 0 {
+		h.held.InTheWay(need, func(*held.Claim, held.Lock) bool {
+			some = true
+			return false
+		})
+	}
+	return some
+}
+
+func (h *holding) blocksKey(k keyspace.Key, mode keyspace.Mode) bool {
+	return h.blocks(h.branch.shard.probe.key(k, mode))
 }

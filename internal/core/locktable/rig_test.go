@@ -1,135 +1,121 @@
 package locktable
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"runtime"
-	"slices"
+	"math"
 	"testing"
+	"time"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
-// A rig is one shard with an owner that only keeps count.
+// A rig is one shard with an owner that only keeps count. Its clock moves a microsecond with each request.
 type rig struct {
 	*Shard
 	testing.TB
-	memory  *Memory
-	limits  Limits
-	granted []*Txn // after a wait
+	memory  *held.Memory
+	limits  held.Limits
+	clock   clock.Time
 	calls   uint64
-	rand    *rand.Rand
+	granted []*Branch // after a wait
 }
 
-func newRig(tb testing.TB, budget int, memory int64) *rig {
-	r := &rig{TB: tb, memory: NewMemory(memory), limits: Limits{Budget: budget}, rand: rand.New(rand.NewPCG(1, 2))}
+// withoutGates is for tests that open thousands of transactions at once.
+var withoutGates = Bounds{Permits: 1 << 30, Few: 1 << 30}
+
+func newRig(tb testing.TB, budget int, memory int64, bounds Bounds) *rig {
+	r := &rig{TB: tb, memory: held.NewMemory(memory), limits: held.Limits{Budget: budget}, clock: clock.Time(time.Hour)}
 	r.Shard = NewShard(Config{
-		Memory: r.memory,
-		Limits: func(keyspace.Table) Limits { return r.limits },
-		Done:   func(t *Txn, _ uint64, _ Result) { r.granted = append(r.granted, t) },
+		Held:   held.Config{Memory: r.memory, Limits: func(keyspace.Table) held.Limits { return r.limits }},
+		Bounds: bounds,
+		Done: func(w *Wait, res Result) {
+			if res.Outcome == Granted {
+				r.granted = append(r.granted, w.Branch)
+			}
+		},
+		Queuing: func(*Wait) {},
+		Wanted:  func(*Branch, Block) {},
 	})
 	return r
 }
 
-// withoutGates is for tests that open thousands of transactions at once, and have no clock to admit them by.
-func (r *rig) withoutGates() *rig {
-	r.config.Bounds = Bounds{Permits: 1 << 30, Few: 1 << 30}
-	return r
-}
-
-func (r *rig) lock(t *Txn, mode keyspace.Mode, keys ...keyspace.Key) Result {
+// request is a call whose earlier ones have all returned.
+func (r *rig) request(mode keyspace.Mode, keys ...keyspace.Key) Request {
 	r.calls++
-	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys})
+	r.clock = r.clock.Add(time.Microsecond)
+	return Request{ID: r.calls, Call: r.calls, Floor: r.calls, Table: 1, Mode: mode, Keys: keys, Began: r.clock}
 }
 
-func (r *rig) lockRange(t *Txn, mode keyspace.Mode, lo, hi int64) Result {
-	r.calls++
-	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, IsRange: true, Range: keyspace.Range{Lo: keyspace.Int(lo), Hi: keyspace.Int(hi)}})
+func (r *rig) lock(b *Branch, mode keyspace.Mode, keys ...keyspace.Key) Result {
+	req := r.request(mode, keys...)
+	req.Holder = b.Held.Weight() > 0
+	return r.Lock(b, &req, r.clock)
 }
 
-// lockAll is what an owner sees of a LockAll whose requests name one table: a provisional part for each, all kept afterwards.
-func (r *rig) lockAll(t *Txn, mode keyspace.Mode, level uint32, requests ...[]keyspace.Key) {
-	first := r.calls + 1
-	for _, keys := range requests {
-		r.calls++
-		r.want(Granted, r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys, Level: level, Provisional: true}))
-	}
-	for id := first; id <= r.calls; id++ {
-		r.Keep(t, id)
-	}
-}
-
-// lockInParts sends a big call as a client would, and also returns the most entries that t had meanwhile.
-func (r *rig) lockInParts(t *Txn, mode keyspace.Mode, keys []keyspace.Key) (res Result, kept int) {
-	const each = 1600
-	r.calls++
-	for part := uint32(0); part == 0 || res.Status == Staged; part++ {
-		n := min(each, len(keys))
-		res = r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys[:n], Part: part, More: n < len(keys)})
-		keys, kept = keys[n:], max(kept, t.entries)
-	}
-	return res, kept
-}
-
-// lockAs begins a transaction that asks for one key exclusive, as a holder of locks elsewhere or as a newcomer.
-func (r *rig) lockAs(holder bool, table keyspace.Table, key int64) (*Txn, Status) {
-	t := r.Begin()
-	r.calls++
-	res := r.Lock(t, &Request{ID: r.calls, Table: table, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(key)}, Holder: holder})
-	r.drain()
-	return t, res.Status
-}
-
-func (r *rig) tryLock(t *Txn, mode keyspace.Mode, keys ...keyspace.Key) Result {
-	r.calls++
-	return r.Lock(t, &Request{ID: r.calls, Table: 1, Mode: mode, Keys: keys, NoWait: true})
-}
-
-// move hands the shard to another owner, and returns its transactions there, in the order of Export.
-func (r *rig) move() []*Txn {
-	_, state := r.Export()
-	return r.takeOver(state)
-}
-
-func (r *rig) takeOver(state []byte) []*Txn {
-	r.Close()
-	moved, txns, err := Import(r.config, state)
-	if err != nil {
-		r.Fatal(err)
-	}
-	r.Shard = moved
-	r.drain()
-	return txns
-}
-
-func (r *rig) want(status Status, res Result) {
-	if res.Status != status {
-		r.Helper()
-		r.Fatalf("got %+v, want %v", res, status)
-	}
+// lockAs begins a transaction with one request.
+func (r *rig) lockAs(want Outcome, req Request) *Branch {
+	b := r.Begin()
+	r.want(want, r.Lock(b, &req, r.clock))
+	return b
 }
 
 // open begins a transaction that locks keys exclusive.
-func (r *rig) open(status Status, keys ...keyspace.Key) *Txn {
-	t := r.Begin()
-	r.want(status, r.lock(t, keyspace.Exclusive, keys...))
-	return t
+func (r *rig) open(want Outcome, keys ...keyspace.Key) *Branch {
+	return r.lockAs(want, r.request(keyspace.Exclusive, keys...))
 }
 
-func (r *rig) finish(t *Txn) {
-	r.Release(t)
-	r.drain()
+func asHolder(req Request) Request {
+	req.Holder = true
+	return req
 }
 
-func (r *rig) drain() {
-	for r.Work() {
+func asPart(req Request) Request {
+	req.Holder, req.EmptyHanded = true, true
+	return req
+}
+
+func asRange(req Request) Request {
+	req.Shape = wire.Shape_RANGE
+	return req
+}
+
+func inManner(m wire.Manner, req Request) Request {
+	req.Manner = m
+	return req
+}
+
+func (r *rig) want(outcome Outcome, res Result) {
+	if res.Outcome != outcome {
+		r.Helper()
+		r.Fatalf("got %+v, want outcome %d", res, outcome)
 	}
 }
 
-// ascending fills keys with every other number from the given one on.
-func ascending(keys []keyspace.Key, from int64) []keyspace.Key {
-	for i := range keys {
-		keys[i] = keyspace.Int(from + 2*int64(i))
+func (r *rig) finish(b *Branch) {
+	r.Release(b, r.clock)
+	r.drain()
+}
+
+// drain does all that is due now.
+func (r *rig) drain() { r.slices() }
+
+// sleep does all that falls due in the given time, each thing when it does.
+func (r *rig) sleep(d time.Duration) {
+	until := r.clock.Add(d)
+	for due := r.Due(); due != 0 && due <= until; due = r.Due() {
+		r.clock = max(r.clock, due)
+		r.Work(r.clock)
+	}
+	r.clock = until
+}
+
+const lastCall = math.MaxUint64
+
+func ints[N int | int64](numbers ...N) (keys []keyspace.Key) {
+	for _, n := range numbers {
+		keys = append(keys, keyspace.Int(int64(n)))
 	}
 	return keys
 }
@@ -142,49 +128,31 @@ func keysEvery(step, from, to int64) (keys []keyspace.Key) {
 	return keys
 }
 
-// scattered returns n ascending keys from all over the non-negative numbers.
-func (r *rig) scattered(n int, key func(int64) keyspace.Key) []keyspace.Key {
-	keys := make([]keyspace.Key, n)
-	for i := range keys {
-		keys[i] = key(r.rand.Int64())
+// queueUp has n newcomers wait for key 0, and each for a key of its own: the first for 1, and so on.
+func (r *rig) queueUp(n int) (queue []*Branch) {
+	for i := range n {
+		queue = append(queue, r.open(Waiting, ints(0, 1+i)...))
 	}
-	return sorted(keys)
+	return queue
 }
 
-func longKey(n int64) keyspace.Key {
-	return keyspace.Bytes(fmt.Appendf(nil, "/accounts/eu-west/%020d", n))
-}
-
-func liveHeap() int64 {
-	var m runtime.MemStats
-	runtime.GC()
-	runtime.GC() // pools let go on the second
-	runtime.ReadMemStats(&m)
-	return int64(m.HeapAlloc)
-}
-
-func without[T comparable](s []T, v T) []T {
-	return slices.DeleteFunc(s, func(o T) bool { return o == v })
-}
-
-// edges takes a whole Walk.
-func (s *Shard) edges(t *Txn, w Walk, yield func(Edge)) {
-	for !w.Done() {
-		for _, e := range w.Step(t, nil) {
-			yield(e)
-		}
+// waitMany has one transaction wait with n calls, each for its own key of one holder.
+func (r *rig) waitMany(n int64) (holder, waiter *Branch) {
+	holder, waiter = r.open(Granted, keysEvery(1, 1, n)...), r.Begin()
+	for k := range n {
+		req := asHolder(r.request(keyspace.Exclusive, ints(1+k)...))
+		req.Floor = 1
+		r.want(Waiting, r.Lock(waiter, &req, r.clock))
 	}
+	return holder, waiter
 }
 
-// edgesOfEachCall yields a holder for every call that it blocks.
-func (s *Shard) edgesOfEachCall(t *Txn, yield func(Edge)) {
-	for _, c := range t.calls {
-		s.edges(t, Walk{Call: c.id}, yield)
+// slices counts the slices that Work takes to do all that is due now.
+func (r *rig) slices() (n int) {
+	for due := r.Due(); due != 0 && due <= r.clock; due, n = r.Due(), n+1 {
+		r.Work(r.clock)
 	}
+	return n
 }
 
-func (s *Shard) blockers(yield func(*Txn)) {
-	for l := s.ListBlockers(); !l.Done(); {
-		l.Step(yield)
-	}
-}
+func (r *rig) say(b *Branch, p wire.Progress) { r.SetProgress(b, p, 0, r.clock) }

@@ -4,327 +4,411 @@ package locktable
 
 import (
 	"maps"
-	"math"
 	"slices"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
-// These are the promises that TestAgreesWithTheModel checks at every step.
+// These are the package's rules, written over plain lists. Who holds what, and what a call needs, are read from package held,
+// which has a model of its own. What a call reserves is read from its entries, since it may stand at any of several obstacles.
 
-// checkHeld: exclusion, the bound, and that nothing owed is ever lost.
-func (w *world) checkHeld() {
-	for i, t := range w.txns {
-		if got, want := w.locksOf(t).canonical(), t.held.canonical(); !slices.Equal(got, want) {
-			w.Fatalf("txn %d holds %v, want %v", t.name, got, want)
-		}
-		if h := t.real.find(w.table); h != nil && h.tally.entries() != t.held.entries() || t.held.entries() > w.limits.exact()+2 {
-			w.Fatalf("txn %d retains %d entries under %+v, and counts %+v", t.name, t.held.entries(), w.limits, h.tally)
-		}
-		for i := 0; t.real.Uses(w.table) && i < keyspace.NumModes; i++ {
-			atLeast := t.held.keys().where(func(l mlock) bool { return l.mode >= keyspace.Modes[i] })
-			if h := t.real.find(w.table); int(h.tally.keys[i]) != atLeast.entries() {
-				w.Fatalf("txn %d holds %v, and counts %+v", t.name, t.held, h.tally)
-			}
-		}
-		if lost := t.owed.where(func(l mlock) bool { return !t.held.satisfy(l) }); len(lost) > 0 {
-			w.Fatalf("txn %d has lost %v", t.name, lost)
-		}
-		if t.real.holder != t.holder || t.real.State() != t.state {
-			w.Fatalf("txn %d should be %v, and a holder: %v", t.name, t.state, t.holder)
-		}
-		for _, o := range w.txns[:i] {
-			if t.held.conflict(o.held) {
-				w.Fatalf("txns %d and %d hold one key", t.name, o.name)
-			}
-		}
-	}
-}
+type lock = held.Lock
 
-// checkCover: each range of a replacement begins and ends on something that was asked for in its mode, and nothing in that mode is left out.
-func (w *world) checkCover(asked, after, cover mlocks) {
-	for _, r := range cover {
-		if inside := asked.in(r.mode).where(r.covers); len(inside) == 0 || inside.hull() != r {
-			w.Fatalf("%v is not the smallest cover of %v", r, inside)
+func locksIn(claims []held.Claim) (locks []lock) {
+	for _, c := range claims {
+		if c.Form != held.Keys {
+			locks = append(locks, lock{Form: c.Form, Mode: c.Mode, Keys: c.Range})
 		}
-		if len(after.in(r.mode)) != len(cover.in(r.mode)) {
-			w.Fatalf("%v leaves out some of %v", cover, after.in(r.mode))
-		}
-	}
-}
-
-func (w *world) verdict(c *mcall) verdict {
-	var cover mlocks
-	if real := c.txn.real.call(c.id); w.limits.KeepGaps && real != nil {
-		cover = w.locksInCover(real.cover)
-	}
-	return c.judge(w.limits, w.table.IsSharded(), cover)
-}
-
-// ahead returns the earlier calls of other transactions that wait inside, unless c passes them.
-func (w *world) ahead(c *mcall) (calls []*mcall) {
-	for _, o := range w.waiting {
-		if o == c || c.passes {
-			break
-		}
-		if o.txn != c.txn && !o.outside() {
-			calls = append(calls, o)
-		}
-	}
-	return calls
-}
-
-func (w *world) heldByOthers(t *mtxn) (locks mlocks) {
-	for _, o := range w.txns {
-		if o != t {
-			locks = append(locks, o.held...)
+		for _, k := range c.Keys {
+			locks = append(locks, lock{Mode: c.Mode, Keys: only(k)})
 		}
 	}
 	return locks
 }
 
-// mayPass reports whether anyone could be waiting for the transaction of c, which would let c go first.
-// An earlier call can wait even for a holder that has nothing here, since its call binds newcomers.
-func (c *mcall) mayPass() bool {
-	return c.passes || c.txn.holder
+func locksAsked(r *Request) []lock {
+	if r.Shape == wire.Shape_RANGE {
+		return []lock{{Form: held.Explicit, Mode: r.Mode, Keys: r.span()}}
+	}
+	return locksIn([]held.Claim{{Mode: r.Mode, Keys: r.Keys}})
 }
 
-// rangesInTheWay returns the ranges that may block c, and those that surely do.
-func (w *world) rangesInTheWay(c *mcall) (may, sure mlocks) {
-	blocks := func(need mlocks) func(mlock) bool {
-		return func(r mlock) bool { return need.conflict(mlocks{r}) }
-	}
-	need := w.verdict(c).need
-	sure = w.heldByOthers(c.txn).ranges().where(blocks(need))
-	may = slices.Clone(sure)
-	for _, o := range w.ahead(c) {
-		awaited := w.verdict(o).need.ranges().where(blocks(need))
-		if w.goesFirst(c, need) && o.real().band != overdue {
-			awaited = awaited.replacements()
-		}
-		if len(awaited) > 0 {
-			may = append(may, awaited...)
-			if !c.mayPass() && !w.isConfined(o) {
-				sure = append(sure, awaited...)
-			}
-		}
-	}
-	return may, sure
+func where(locks []lock, keep func(lock) bool) []lock {
+	return slices.DeleteFunc(slices.Clone(locks), func(l lock) bool { return !keep(l) })
 }
 
-func (w *world) isConfined(c *mcall) bool { return c.txn.real.call(c.id).scope.confined }
-
-// mayReserve returns the most that rule 10 lets a waiting call reserve. Inside
-// a writing range that blocks it, a reservation that is no stronger holds up nobody else.
-func (w *world) mayReserve(c *mcall) (locks mlocks) {
-	may, sure := w.rangesInTheWay(c)
-	scopes := may.writing()
-	common := mlock{lo: 0, hi: math.MaxInt, mode: keyspace.Exclusive}
-	for _, r := range sure {
-		common.lo, common.hi = max(common.lo, r.lo), min(common.hi, r.hi)
-	}
-	if len(sure.writing()) == 0 {
-		scopes = append(scopes, common)
-	}
-	for _, scope := range scopes {
-		for _, l := range w.verdict(c).need {
-			l.lo, l.hi = max(l.lo, scope.lo), min(l.hi, scope.hi)
-			if l.lo <= l.hi {
-				l.mode = min(l.mode, scope.mode)
-				locks = append(locks, l)
-			}
-		}
-	}
-	return locks
-}
-
-// justified reports whether the contract lets c wait for need.
-func (w *world) justified(c *mcall, need mlocks) bool {
-	return need.conflict(w.heldByOthers(c.txn)) || slices.ContainsFunc(w.waiting, func(o *mcall) bool {
-		reserves := need.conflict(w.binding(o, c, need)) && need.conflict(w.mayReserve(o))
-		return (reserves || w.starvedBefore(o, c, need)) && !c.txn.held.conflict(w.verdict(o).need)
+func inTheWay(locks, of []lock) []lock {
+	return where(locks, func(l lock) bool {
+		return slices.ContainsFunc(of, func(o lock) bool { return l.Mode.Conflicts(o.Mode) && l.Keys.Overlaps(o.Keys) })
 	})
 }
 
-func askedFor(l mlock) bool { return l.kind == explicitRange }
+func clash(a, b []lock) bool { return len(inTheWay(a, b)) > 0 }
 
-// starvedBefore reports whether rule 10 gives way for o, so that c may wait for it. That is only for a range that c has asked for,
-// and not while a coarsened range blocks o, unless a writing range that was asked for does too.
-func (w *world) starvedBefore(o, c *mcall, need mlocks) bool {
-	bound := w.config.Bounds.laterRanges()
-	if o.txn == c.txn || o.id > c.id || c.passes || o.real().laterRanges < bound {
-		return false
-	}
-	if o.laterRanges < int(bound) {
-		w.Fatalf("call %d is starved, after %d ranges have passed it", o.id, o.laterRanges)
-	}
-	may, sure := w.rangesInTheWay(o)
-	forCoarse := len(sure.replacements()) > 0 && len(may.writing().where(askedFor)) == 0
-	return !forCoarse && need.where(askedFor).conflict(w.verdict(o).need)
+// beyond returns the locks that none of has does for.
+func beyond(locks, has []lock) []lock {
+	return where(locks, func(l lock) bool {
+		return !slices.ContainsFunc(has, func(o lock) bool { return o.Mode.Covers(l.Mode) && o.Keys.Covers(l.Keys) })
+	})
 }
 
-// checkQueue: no wake-up is missed, and each call reserves what it should.
-func (w *world) checkQueue() {
-	for _, c := range w.waiting {
-		if c.outside() {
-			continue
+func isRange(l lock) bool     { return l.Form != held.Keys }
+func isCoarsened(l lock) bool { return l.Form == held.Coarsened }
+
+func locksOf(h *held.Holding) []lock { return slices.Collect(h.Locks) }
+
+func (w *world) holdings(id keyspace.Table) (all []*held.Holding) {
+	for _, t := range w.txns {
+		if t != nil && t.Held.Holding(id) != nil {
+			all = append(all, t.Held.Holding(id))
 		}
-		if v := w.verdict(c); v.overLimit || !w.justified(c, v.need) {
-			w.Fatalf("call %d waits for no reason: %+v", c.id, v)
+	}
+	return all
+}
+
+func (w *world) heldByOthers(h *held.Holding) (locks []lock) {
+	for _, o := range w.holdings(h.Table.ID) {
+		if o != h {
+			locks = append(locks, locksOf(o)...)
 		}
-		real := c.real()
-		if real.shrunk != c.tailStamp && w.config.Bounds.Front != 0 {
-			c.stops, c.tailStamp = nil, real.shrunk // it may have been in a tail since the last check
+	}
+	return locks
+}
+
+func (w *world) waits(id keyspace.Table) (all []*Wait) {
+	for _, h := range w.holdings(id) {
+		all = append(all, holdingOf(h).waits...)
+	}
+	return all
+}
+
+func reserved(v *Wait) (locks []lock) {
+	for i := range v.entries {
+		e := &v.entries[i]
+		for _, mode := range keyspace.Modes {
+			c := *e.claim
+			if c.Mode = mode; e.kind == point {
+				c.Keys = []keyspace.Key{e.key}
+			}
+			if e.class&(reservedKeys|reservedRange)&inMode(mode) != 0 {
+				locks = append(locks, locksIn([]held.Claim{c})...)
+			}
 		}
-		if real.inTail != nil {
-			w.checkTail(c)
-			continue
+	}
+	return locks
+}
+
+// binding returns the part of the reservation of o that v must leave alone.
+func (w *world) binding(o, v *Wait, need []lock) []lock {
+	isOverdue := v.passed >= w.shard.config.Bounds.Passes
+	first, keysOnly := (v.standing == holder || isOverdue) && !slices.ContainsFunc(need, isCoarsened), !slices.ContainsFunc(need, isRange)
+	piledReader := v.wasStuck && !isOverdue && len(need) == 1 && need[0].Form == held.Explicit && !need[0].Mode.Writes()
+	switch {
+	case o.Branch == v.Branch || v.passes:
+	case o.band == ahead && (piledReader || keysOnly && !first):
+		return reserved(o)
+	case o.olderThan(v) && first && o.band != overdue:
+		return where(reserved(o), isCoarsened)
+	case o.olderThan(v):
+		return reserved(o)
+	}
+	return nil
+}
+
+// waitsFor reports whether o, or a call that it queues behind, waits for h or is one of its own.
+func waitsFor(o *Wait, h *held.Holding, has []lock) bool {
+	for ; o != nil; o = o.Ahead() {
+		if o.Holding == h || clash(has, locksIn(o.need)) {
+			return true
 		}
-		// The stops come from the lock table, so they must be ones that the call may have.
-		forgotten := func(k keyspace.Key) bool { return !slices.Contains(real.stops, k) }
-		if real.stops != nil && (c.among <= w.shard.crowd || slices.ContainsFunc(c.stops, forgotten)) {
-			w.Fatalf("call %d reserves only %v, after %v, and was one of %d waiting", c.id, real.stops, c.stops, c.among)
+	}
+	return false
+}
+
+// Gained: a grant takes nothing that binds it, unless the other waits for its transaction anyway.
+func (w *world) Gained(h *held.Holding, claims []held.Claim) {
+	v, need := w.ended, locksIn(claims)
+	if w.arrival != nil && (v == nil || v.serial == 0 || v.Holding != h || v.Manner != wire.Manner_WAIT) {
+		v = w.arrival
+	}
+	had := where(locksOf(h), func(l lock) bool {
+		return l.Call != v.Call
+	})
+	for _, o := range w.waits(h.Table.ID) {
+		taken := inTheWay(w.binding(o, v, need), need)
+		upgraded := func(l lock) bool {
+			return slices.ContainsFunc(had, func(own lock) bool { return own.Keys.Overlaps(l.Keys) })
 		}
-		c.stops = real.stops
-		if ahead := real.behind; ahead != nil && ahead.scope.inRange() && !real.scope.confined {
-			w.Fatalf("call %d waits behind a confined call, and reserves all that it needs", c.id)
+		if len(where(taken, upgraded)) < len(taken) && !waitsFor(o, h, had) && !slices.ContainsFunc(need, isCoarsened) {
+			w.Fatalf("%s has jumped %s at %v", v.Branch.Label, name(o), taken)
 		}
-		if may, _ := w.rangesInTheWay(c); real.scope.inRange() && len(may) == 0 && real.behind == nil {
-			w.Fatalf("call %d is confined, and no range blocks it", c.id)
-		}
-		w.checkStuck(c)
-		w.checkReservation(c)
-		w.checkBand(c)
 	}
 }
 
-// checkTail: only a newcomer stands in a tail, with no claims but its own kind, and its leader reserves the key that it queues for.
-func (w *world) checkTail(c *mcall) {
-	real := c.real()
-	if c.txn.holder || w.isOverdue(c) || len(real.wanted)+len(real.reserved) > 0 || real.stuck() || real.tail.first() != nil {
-		w.Fatalf("call %d stands in a tail, and reserves %v", c.id, w.reserved(real))
+func (w *world) quiet() bool {
+	s := w.shard
+	return s.nextDue() == nil && s.changed.first() == nil && s.wakeQueue.line.first() == nil && s.notices.untold.first() == nil
+}
+
+// checkAnswer: what is granted is held, and what cannot wait is refused only for a reason.
+func (w *world) checkAnswer(t *txn, r *Request, asked []lock, res Result, quiet bool) {
+	h := res.Holding
+	if res.Why == held.Invalid && r.Frame == 1 || res.Why == held.OverMemory && w.memory == 0 {
+		w.Fatalf("it is refused: %v", res.Why)
 	}
-	end := &real.link
-	for end.call != nil {
+	if r.Shape == wire.Shape_PICK && res.Outcome == Granted {
+		all := asked
+		asked = nil
+		for i, l := range all {
+			if slices.Contains(res.Picked, uint32(i)) {
+				asked = append(asked, l)
+			} else if len(asked) < r.Limit && h.Entries()+r.Limit <= w.limits.Budget && !h.Coarsened() && !w.anyoneWants(h, []lock{l}) {
+				w.Fatalf("%v was skipped for no reason", l)
+			}
+		}
+	}
+	takes := r.Manner != wire.Manner_PEEK && r.Manner != wire.Manner_AWAIT
+	if res.Outcome == Granted && takes && len(beyond(where(asked, func(l lock) bool { return !isRange(l) }), locksOf(h))) > 0 {
+		w.Fatalf("it was granted %v, and holds %v", asked, locksOf(h))
+	}
+	if res.Outcome == Conflict && (res.Block.Blocker == t.Branch || res.Block.Blocker != nil && quiet && !res.Block.Gap && !w.anyoneWants(h, asked)) {
+		w.Fatalf("it has met a conflict for no reason: %+v", res.Block)
+	}
+}
+
+func (w *world) anyoneWants(h *held.Holding, locks []lock) bool {
+	return clash(locks, w.heldByOthers(h)) || slices.ContainsFunc(w.waits(h.Table.ID), func(o *Wait) bool { return o.Holding != h && clash(locks, reserved(o)) })
+}
+
+// checkAlways holds even while Work has calls to look at: exclusion, the index, the gates' counts, and no ring of waits.
+func (w *world) checkAlways() {
+	for _, id := range w.tables {
+		waits, entries := w.waits(id), 0
+		for _, v := range waits {
+			for o, steps := v, 0; o != nil; o, steps = o.Ahead(), steps+1 {
+				if steps > len(waits) {
+					w.Fatalf("%s stands in a ring", name(v))
+				}
+			}
+			for i := range v.entries {
+				entries += min(int(v.entries[i].class>>1|v.entries[i].class&1), 1)
+			}
+		}
+		for i, h := range w.holdings(id) {
+			if clash(locksOf(h), w.heldByOthers(h)) {
+				w.Fatalf("%s holds a key that another does", BranchOf(h).Label)
+			}
+			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil) != entries {
+				w.Fatalf("the index does not have the %d entries of the waits", entries)
+			}
+			if points, tops := &holdingOf(h).table.index.points, map[uint64]*entry{}; i == 0 {
+				if w.findTops(points.root, tops); !maps.Equal(tops, points.tops) {
+					w.Fatalf("the index has %d tops, which are not the %d of its tree", len(points.tops), len(tops))
+				}
+			}
+		}
+	}
+	w.checkGates()
+}
+
+func (w *world) checkTree(e, parent *entry) int {
+	if e == nil {
+		return 0
+	}
+	n := 1 + w.checkTree(e.left, e) + w.checkTree(e.right, e)
+	inOrder := (e.left == nil || !e.before(e.left)) && (e.right == nil || !e.right.before(e))
+	if reach := e.reach; e.parent != parent || !inOrder || parent != nil && parent.priority < e.priority || e.sum() || reach != e.reach {
+		w.Fatalf("the tree is broken at %v", e.key)
+	}
+	return n
+}
+
+func (w *world) findTops(e *entry, tops map[uint64]*entry) {
+	if e == nil {
+		return
+	}
+	if e.isTop != (tops[e.word()] == nil) {
+		w.Fatalf("the entry at %v is wrongly marked", e.key)
+	}
+	if e.isTop {
+		tops[e.word()] = e
+	}
+	w.findTops(e.left, tops)
+	w.findTops(e.right, tops)
+}
+
+func (w *world) checkGates() {
+	type counts struct {
+		holders           [idle]int
+		expected, keptOut int
+	}
+	gates := map[*gate]*counts{&w.shard.shardedGate: {}}
+	for _, id := range w.tables {
+		for _, locks := range w.holdings(id) {
+			h := holdingOf(locks)
+			if gates[h.gate] == nil {
+				gates[h.gate] = &counts{}
+			}
+			if c, a := gates[h.gate], h.branch.activity; a != idle && locks.Entries() > 0 && !h.branch.lingers {
+				if c.holders[a]++; a.moves() && h.permit.expected() {
+					c.expected++
+				}
+			}
+			for _, v := range h.waits {
+				if v.place == outside {
+					gates[h.gate].keptOut++
+				}
+			}
+		}
+	}
+	for g, want := range gates {
+		if got := (counts{g.holders, g.expected, g.keptOut}); got != *want {
+			w.Fatalf("a gate counts %+v, want %+v", got, *want)
+		}
+	}
+}
+
+func (w *world) holdsUpAwait(b *Branch, v *Wait) bool {
+	h := b.Held.Holding(v.Holding.Table.ID)
+	return b.serial == v.awaits.serial && h != nil && holdingOf(h).blocks(v.ask.Claims)
+}
+
+// checkQuiet holds once Work has nothing to do.
+func (w *world) checkQuiet() {
+	for _, id := range w.tables {
+		for _, v := range w.waits(id) {
+			v.Blocks(nil, 4)
+			switch {
+			case !w.quiet():
+			case v.Manner == wire.Manner_AWAIT:
+				if b := v.awaits.branch; v.Ahead() == nil && !w.holdsUpAwait(b, v) || v.Ahead() != nil && v.Ahead().cause.branch != b {
+					w.Fatalf("%s awaits a holder that is not in its way", name(v))
+				}
+			case v.place == shadow:
+				w.checkObserver(v)
+			default:
+				w.checkObserver(v)
+				w.checkWait(v)
+			}
+		}
+	}
+}
+
+// needOf returns what v needs now. If that depends on which gaps others hold, it need only be planned again soon.
+func (w *world) needOf(v *Wait) []lock {
+	need := locksIn(v.Need())
+	if !w.limits.KeepGaps || !slices.ContainsFunc(need, isCoarsened) {
+		return need
+	}
+	if v.place == shadow {
+		return w.seen[v].need
+	}
+	if v.place != outside && v.timer == 0 {
+		w.Fatalf("%s would never be planned again", name(v))
+	}
+	w.seen[v].need = locksIn(v.need)
+	return locksIn(v.need)
+}
+
+// checkObserver: what it was last told makes the same edges as what is so.
+func (w *world) checkObserver(v *Wait) {
+	s, need, has := w.seen[v], w.needOf(v), locksOf(v.Holding)
+	if len(beyond(need, s.need))+len(beyond(s.need, slices.Concat(need, has))) > 0 || s.ahead != v.Ahead() || s.holder != v.Holder() {
+		w.Fatalf("%s was last seen to need %v, and now needs %v; or it has moved", name(v), s.need, need)
+	}
+	if v.Holder() && v.place != shadow && s.queuing != v.Queuing() {
+		w.Fatalf("the owner of %s was told %+v, and now it is %+v", name(v), s.queuing, v.Queuing())
+	}
+}
+
+// checkWait: no wake-up is missed, and each call reserves what it should.
+func (w *world) checkWait(v *Wait) {
+	need := w.needOf(v)
+	holders := inTheWay(w.heldByOthers(v.Holding), need)
+	if v.place == outside {
+		if v.Holder() || v.holding.gate.admits() || len(reserved(v)) > 0 {
+			w.Fatalf("%s is outside for no reason", name(v))
+		}
+		return
+	}
+	for _, l := range holders {
+		b, waitsForARange := BranchOf(l.Holding), v.scope.sealed() && v.cause.long() && !v.scope.span.Covers(l.Keys)
+		if _, blocking := b.Blocking(); !waitsForARange && len(holders) < mostSeen && (!blocking || b.yields(&l) && !b.Data.(*txn).wanted) {
+			w.Fatalf("%s does not know that %s waits for it", b.Label, name(v))
+		}
+	}
+	switch o := v.Ahead(); {
+	case v.place == inTail:
+		w.checkTail(v)
+		return
+	case v.place != follower:
+		if len(holders) == 0 {
+			w.Fatalf("%s waits for no holder", name(v))
+		}
+		w.checkStuck(v, holders)
+	case o == nil || !clash(need, w.binding(o, v, need)) || clash(locksOf(v.Holding), locksIn(o.need)):
+		w.Fatalf("%s queues behind nothing that binds it", name(v))
+	case v.cause != o.cause || o.scope.extent == inRange && v.heeds(o.scope.coarse) && v.scope.extent == everywhere:
+		w.Fatalf("%s is not stuck or confined as %s is", name(v), name(o))
+	}
+	w.checkReservation(v, need, holders)
+}
+
+// checkStuck: a call that is parked on a holder is stuck only for something long. Otherwise it will be looked at when that is.
+func (w *world) checkStuck(v *Wait, holders []lock) {
+	switch {
+	case v.cause.long():
+		if !slices.ContainsFunc(holders, w.isLong) {
+			w.Fatalf("%s is stuck behind nothing long", name(v))
+		}
+	case v.place != companion && (v.timer == 0 || v.timerEnds.Sub(w.now) > wire.LongAfter):
+		w.Fatalf("%s would never learn that it is stuck", name(v))
+	case !slices.ContainsFunc(holders, func(l lock) bool { return !BranchOf(l.Holding).slow() }):
+		w.Fatalf("%s is not stuck, though all in its way are slow", name(v))
+	}
+}
+
+func (w *world) isLong(l lock) bool {
+	return BranchOf(l.Holding).slow() || w.now.Sub(l.Since) >= wire.LongAfter
+}
+
+// checkTail: only a newcomer stands in a tail, and its leader reserves the key that it queues for.
+func (w *world) checkTail(v *Wait) {
+	end := &v.link
+	for end.of != nil {
 		end = end.next
 	}
-	i := slices.IndexFunc(w.waiting, func(o *mcall) bool { return &o.real().tail.end == end })
-	if key := below(w.keys, real.key); i < 0 || !c.asked.have(key) || !w.reserved(w.waiting[i].real()).have(key) {
-		w.Fatalf("call %d stands in a tail for key %d, which has no leader", c.id, key)
+	waits := w.waits(v.holding.table.id)
+	i := slices.IndexFunc(waits, func(o *Wait) bool { return &o.tail.end == end })
+	hasKey := func(l lock) bool { return l.Keys == only(v.key) }
+	if v.Holder() || len(reserved(v)) > 0 || i < 0 || !slices.ContainsFunc(reserved(waits[i]), hasKey) || !slices.ContainsFunc(locksIn(v.need), hasKey) {
+		w.Fatalf("%s stands in a tail for key %v, which has no leader", name(v), v.key)
 	}
 }
 
-type sighting struct {
-	call    uint64
-	blocker *mtxn
-}
-
-// edges reads all edges, after the cycles of queue order that reading them resolves.
-func (w *world) edges() map[sighting]Edge {
-	for {
-		edges := map[sighting]Edge{}
-		for _, t := range w.txns {
-			w.shard.edgesOfEachCall(t.real, func(e Edge) {
-				s := sighting{e.Call, e.Blocker.Data.(*mtxn)}
-				if _, twice := edges[s]; twice || s.blocker == t {
-					w.Fatalf("edge %+v is repeated, or leads to its own transaction", e)
-				}
-				edges[s] = e
-			})
-		}
-		if w.shard.due.first() == nil {
-			return edges
-		}
-		for _, c := range w.waiting {
-			c.passes = c.txn.real.call(c.id).passes
-		}
-		w.work()
+// checkReservation: a call reserves all that it needs, except where a range confines it, it is stuck, or it has joined a crowd.
+// It reserves no key outside a held range that blocks it, unless that lies in an awaited one in a writing mode.
+func (w *world) checkReservation(v *Wait, need, holders []lock) {
+	has, reserves := locksOf(v.Holding), reserved(v)
+	ranges := where(holders, func(l lock) bool { return isCoarsened(l) || isRange(l) && v.retreats <= wire.RetreatsForRanges })
+	var awaited []lock
+	for _, o := range w.waits(v.holding.table.id) {
+		awaited = append(awaited, where(inTheWay(w.binding(o, v, need), need), isRange)...)
 	}
-}
-
-// checkEdges: hard edges are exactly the conflicts, every waiting call but one that is passive has an edge, and Blockers covers them all.
-func (w *world) checkEdges() {
-	edges, blockers := w.edges(), map[*mtxn]int{}
-	w.shard.blockers(func(t *Txn) { blockers[t.Data.(*mtxn)]++ })
-	w.checkPairs(edges)
-	inTheWay := map[*mtxn]bool{}
-	for i, c := range slices.Concat(w.waiting, w.passives) {
-		need, found, passive := w.verdict(c).need, false, i >= len(w.waiting)
-		if c.outside() {
-			need, found = nil, true // it holds nothing, so no cycle runs through it
-		}
-		inTail := c.real().inTail != nil // likewise, but it has its edges
-		for _, t := range w.txns {
-			s := sighting{c.id, t}
-			e, ok := edges[s]
-			hard := t != c.txn && t.held.conflict(need)
-			if hard != (ok && !e.Soft) || passive && e.Soft || ok && (hard || !inTail) && blockers[t] != 1 {
-				w.Fatalf("call %d and txn %d: conflict %v, edge %v %+v, blocker %d times", c.id, t.name, hard, ok, e, blockers[t])
-			}
-			if at := (mlocks{w.mlock(e.Keys, keyspace.Exclusive, 0, 0)}); hard && !(at.conflict(need) && at.conflict(t.held)) {
-				w.Fatalf("edge %+v names keys on which they do not meet", e)
-			}
-			found, inTheWay[t] = found || ok, inTheWay[t] || hard
-			w.checkStamp(s, hard && !inTail, e.Stamp)
-		}
-		if passive || inTail {
-			continue
-		} else if !found {
-			w.Fatalf("call %d has no edge", c.id)
-		}
-		for _, o := range w.waiting {
-			inTheWay[o.txn] = inTheWay[o.txn] || need.conflict(w.binding(o, c, need)) || w.starvedBefore(o, c, need)
+	seals := where(slices.Concat(ranges, awaited), func(l lock) bool { return l.Mode.Writes() })
+	for _, r := range ranges {
+		if out := where(beyond(reserves, slices.Concat(seals, has)), func(l lock) bool { return r.Mode.Writes() || !r.Keys.Covers(l.Keys) }); len(out) > 0 {
+			w.Fatalf("%s reserves %v, although %v blocks it", name(v), out, r)
 		}
 	}
-	for t := range blockers {
-		if !inTheWay[t] {
-			w.Fatalf("txn %d is listed as a blocker, and blocks nobody", t.name)
-		}
-	}
-}
-
-// checkStamp: an edge that lapsed and came back has another stamp.
-func (w *world) checkStamp(s sighting, hard bool, stamp uint32) {
-	old, seen := w.stamps[s]
-	if hard && w.lapsed[s] && old == stamp {
-		w.Fatalf("the edge of call %d lapsed and kept its stamp", s.call)
-	}
-	w.lapsed[s] = seen && !hard
-	if hard {
-		w.stamps[s] = stamp
-	}
-}
-
-// checkPairs: a walk over all the calls of a transaction has one hard edge to each of its blockers, and every soft edge.
-func (w *world) checkPairs(edges map[sighting]Edge) {
-	for _, t := range w.txns {
-		got, want, walk := map[sighting]int{}, map[sighting]int{}, Walk{}
-		if w.oneIn(2) {
-			walk = Walk{Candidates: len(w.txns), Among: func(i int) *Txn { return w.txns[i].real }}
-		}
-		pair := func(e Edge) sighting {
-			if e.Soft {
-				return sighting{e.Call, e.Blocker.Data.(*mtxn)}
-			}
-			return sighting{0, e.Blocker.Data.(*mtxn)}
-		}
-		for _, e := range edges {
-			if t.real.call(e.Call) != nil {
-				want[pair(e)] = 1
-			}
-		}
-		w.shard.edges(t.real, walk, func(e Edge) {
-			alone := edges[sighting{e.Call, e.Blocker.Data.(*mtxn)}]
-			if walk.Among != nil {
-				alone.Keys = e.Keys // they may meet in several places
-			}
-			got[pair(e)]++
-			if e != alone {
-				w.Fatalf("a walk over that call alone did not find %+v", e)
-			}
-		})
-		if !maps.Equal(got, want) {
-			w.Fatalf("txn %d has the edges %v, want %v", t.name, got, want)
-		}
+	switch open := beyond(need, reserves); {
+	case len(beyond(reserves, slices.Concat(need, has))) > 0:
+		w.Fatalf("%s reserves %v, and needs only %v", name(v), reserves, need)
+	case len(open) == 0 || v.stops != 0 && len(reserves) > 0 && v.standing != holder:
+	case v.cause.long() && (v.retreats <= wire.RetreatsForLongHolders || v.scope.extent == nowhere):
+	case len(ranges)+len(awaited) == 0 && (v.Ahead() == nil || v.scope.extent != inRange) && !v.cause.long():
+		w.Fatalf("%s leaves %v unreserved", name(v), open)
 	}
 }

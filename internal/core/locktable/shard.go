@@ -2,268 +2,204 @@ package locktable
 
 import (
 	"cmp"
-	"slices"
-	"sync"
+	"unsafe"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
 
-// Limits are a table's settings. They are read on each use, and lowering one takes no lock away.
-type Limits struct {
-	Budget     int  // entries in the writing modes that stay exact; at least 1
-	ExactLimit int  // entries in all; a value below the budget means the budget
-	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
-}
-
-// Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions
-// reaches them. A zero stands for the usual value.
-type Bounds struct {
-	Passes      uint8 // in place of maxPasses
-	LaterRanges uint8 // in place of maxLaterRanges
-	Permits     int   // in place of mostPermits
-	Few         int   // see gateBounds
-	Burst       int   // in place of manyCalls
-	Front       int   // in place of queueFront
-}
-
-// Config is what a shard needs from its owner.
+// Config is what a Shard needs from its owner. No function in it may change the shard.
 type Config struct {
-	Memory *Memory
-	Limits func(keyspace.Table) Limits
-	Seed   uint64 // keeps clients from choosing keys or ranges that unbalance an index
-	Slice  int    // unless 0, in place of DefaultSlice
+	Held   held.Config
 	Bounds Bounds
-	// Done is told, from Work or MakeWay, that a waiting call was granted or has failed. It must not re-enter the shard.
-	Done func(t *Txn, call uint64, r Result)
-	// Queuing, unless nil, is told when what Txn.Queuing says of a holder's call has changed. It may ask that, and no more.
-	Queuing func(t *Txn, call uint64)
-	// Wanted, unless nil, is told that a call has been parked on a holder that is not Active. It must not re-enter the shard.
-	Wanted func(holder *Txn, by Waiter)
-	// Contested, unless nil, is told that a provisional grant is in the way of a call. It must not re-enter the shard.
-	Contested func(holder *Txn, id uint64, insists bool)
-	// Ask, unless nil, is told that a call now waits only for [Shard.Answer]. It must not re-enter the shard.
-	Ask func(t *Txn, call uint64)
-	// Woken, unless nil, is told that reading an edge of t has woken a call, so that Work must follow. It must not re-enter the shard.
-	Woken func(t *Txn)
-	// Now, unless nil, dates what ClosedGates reports. It decides nothing.
-	Now func() clock.Time
+	// Done is told that a wait has been granted or has failed, before any other change to its branch. The wait is not used again.
+	// It is told from Work, and from a Lock that cannot wait.
+	Done func(*Wait, Result)
+	// Queuing is told when what Wait.Queuing says of a holder's wait has changed, and when a newcomer's has become a holder's.
+	Queuing func(*Wait)
+	// Wanted is told, once for each SetProgress, that a call waits for a branch that is YIELDING, and not just for parts of its stuck call.
+	Wanted func(holder *Branch, by Block)
+	// Silent, unless nil, reports whether the client of a branch has missed a renewal.
+	Silent func(*Branch) bool
+	// Observer, unless nil, follows the waits and the holders.
+	Observer Observer
+}
+
+// An Observer is told of all that can make or end an edge of the wait-for graph, just after it has happened. AWAIT has no edges.
+type Observer interface {
+	WaitBegan(*Wait)
+	// WaitChanged says that its Need or what is Ahead of it may be different, or that its transaction has become a holder.
+	WaitChanged(*Wait)
+	WaitEnded(*Wait)
+	// Gained says that a holding has been granted need.
+	Gained(h *held.Holding, need []held.Claim)
+	// Lost says that a branch has lost some records, or has been doomed.
+	Lost(*Branch)
+	// Released is the last that is heard of a branch. Its waits have ended, and its locks go as soon as this returns.
+	Released(*Branch)
+}
+
+type noObserver struct{}
+
+func (noObserver) WaitBegan(*Wait)                    {}
+func (noObserver) WaitChanged(*Wait)                  {}
+func (noObserver) WaitEnded(*Wait)                    {}
+func (noObserver) Gained(*held.Holding, []held.Claim) {}
+func (noObserver) Lost(*Branch)                       {}
+func (noObserver) Released(*Branch)                   {}
+
+// Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions reaches them.
+// A zero stands for the usual value.
+type Bounds struct {
+	Passes  uint8 // in place of maxPasses
+	Permits int   // in place of mostPermits
+	Few     int   // see gateBounds
+	Front   int   // in place of crowd
 }
 
 // A Shard is all the tables of one shard. It is not safe for concurrent use.
 type Shard struct {
-	config      Config
-	tables      map[keyspace.Table]*table
-	mostTables  int
-	txns        slotSet[*Txn]
-	forks       slotSet[*Txn]   // those that are, or have been, waiting in several places
-	contended   slotSet[*table] // those with waiting calls
-	closed      slotSet[*gate]  // those with calls outside
+	config Config
+	store  *held.Store
+	now    clock.Time
+	serial uint64 // numbers waits and branches, since their addresses are used again
+
+	due, runQueue line[Wait] // waits to look at again, the urgent ones in due
+	upsets        uint64     // how often a whole line has been moved: see mayBeDue
+	wakeQueue     wakeQueue
+	timers        timers
+	notices       notices
+	changed       line[holding] // those whose waits are under review
+
+	active      line[Branch] // holders that gates count, by when that is to be reviewed
 	shardedGate gate
-	nextClosed  int
-	keptOut     int
+	closed      line[gate] // those with calls outside
+	closedGates int
+	nextTick    clock.Time
 
-	due, runQueue line     // calls to look at again
-	wakeQueue     line     // likewise, but not yet
-	gathered      uint32   // how often calls have joined it
-	dropped       []*claim // still in their indexes
-	unordered     slotSet[*index]
-	unmerged      slotSet[*holding] // see mergeKept
-	settling      slotSet[*Txn]     // see KeepBelow
-	absorbing     slotSet[*holding] // those with a backlog: see absorbed.go
-	insisting     []insistence      // the first is the one that Work goes on with
+	waiting, outside int
 
-	clock    uint64 // orders calls and claims
-	crowd    int    // see noteStop
-	youngest uint64 // the age of the last call to wait
-	inquiry  uint64 // counts the searches for obstacles: see isBlockedBy
-
-	used, charged int64 // bytes: in use, and taken from config.Memory
-	rationed      bool
-
-	sighted map[*holding]*sighted // those to which some call may remember an edge
-
-	scratch struct {
-		plan plan
-		call call
-		has  []possession
-		keys []keyspace.Key
-
-		doubts doubts
-		fresh  *freshPlan // unless nil, the one that is being made
-	}
+	spares  []*Wait
+	inquiry uint64 // counts the searches for obstacles: see isBlockedBy
+	plan    held.Plan
+	need    held.Plan // for Wait.Need
+	probe   probe
+	picks   picks
 }
 
-// A Txn is one transaction's state in one shard. It must not be used after Release.
-type Txn struct {
-	Data any // the owner's
-	ID   TxnID
+// A table is what the waits in one table have in common.
+type table struct {
+	id      keyspace.Table
+	index   index
+	gate    *gate
+	ownGate gate
+	hotspot *hotspot
 
-	shard        *Shard
-	holdings     []*holding
-	byTable      map[keyspace.Table]*holding // only if there are many
-	calls        []*call                     // by id
-	provisions   []provision                 // likewise
-	lead         Lead
-	entries      int // held and asked for, in all tables: its size, when memory is short
-	locked       int64
-	keptBelow    uint64 // its client will give back no grant with a lower id
-	seen         uint64 // the last Walk that reported a hard edge to it
-	seenAhead    uint64 // the last that reported a soft one
-	listed       uint64 // the last Listing that found it
-	waiting      int32
-	opening      uint64 // the id of a call: see opens
-	shed         uint32 // how often it has let go of locks
-	lapses       uint32 // and of one that a call waited for
-	leastStamp   uint32 // see stamp.go
-	slot         slot
-	forkSlot     slot
-	settlingSlot slot
-	forked       bool
-	ending       bool // see Dismantle
-	holder       bool // it holds locks, here or elsewhere, or may at any moment; otherwise it is a newcomer
-	emptyHanded  bool // it is past its first call, and so past the gates, but holds nothing: it does not go first
-	coarsened    bool
-	partsPass    bool // see provisional.go
-	state        State
-	spares       uint32 // see admitStaged
-	roots        uint16 // how often NewRoot has been called
+	holdings       int
+	waiting        int // with manner WAIT
+	waitingHolders int
 }
 
-var txns = sync.Pool{New: func() any { return new(Txn) }}
+// A holding is what waits have to do with one branch in one table.
+type holding struct {
+	held   *held.Holding
+	branch *Branch
+	table  *table
+
+	waits  []*Wait // its own, by call
+	review review
+
+	// The waits that are parked on it: on a coarsened range, which only its release ends; on its other locks; and on those with AWAIT.
+	behindRange, parked, awaiting line[Wait]
+	lastAwaited                   uint64 // no later call has a lock that one of them is parked on
+
+	gate    *gate
+	counted activity
+	permit  permit
+}
+
+const (
+	branchBytes  = int64(unsafe.Sizeof(Branch{}))
+	holdingBytes = int64(unsafe.Sizeof(holding{}))
+	tableBytes   = int64(unsafe.Sizeof(table{}))
+)
 
 // NewShard returns an empty shard.
 func NewShard(c Config) *Shard {
-	return &Shard{config: c, crowd: defaultCrowd, tables: map[keyspace.Table]*table{}, shardedGate: c.Bounds.newShardedGate()}
-}
-
-// Reconfigure gives s other functions to call. The rest of c must be as it was.
-func (s *Shard) Reconfigure(c Config) { s.config = c }
-
-func (s *Shard) tick() uint64 {
-	s.clock++
-	return s.clock
-}
-
-// Begin returns a new transaction, or nil if memory is exhausted.
-func (s *Shard) Begin() *Txn {
-	if !s.admit(txnBytes, 0) {
-		return nil
+	if c.Observer == nil {
+		c.Observer = noObserver{}
 	}
-	s.used += txnBytes
-	t := txns.Get().(*Txn)
-	t.shard = s
-	s.txns.add(t, &t.slot)
-	return t
-}
-
-// DefaultSlice is how many claims or calls a Walk, or Dismantle, looks at in one step. That takes some tens of microseconds.
-const DefaultSlice = 256
-
-func (s *Shard) slice() int { return cmp.Or(s.config.Slice, DefaultSlice) }
-
-// findCall returns where the call with that id is among those of t, or would be.
-func (t *Txn) findCall(id uint64) (at int, found bool) {
-	return slices.BinarySearchFunc(t.calls, id, func(c *call, id uint64) int { return cmp.Compare(c.id, id) })
-}
-
-func (t *Txn) call(id uint64) *call {
-	if i, found := t.findCall(id); found {
-		return t.calls[i]
+	if c.Silent == nil {
+		c.Silent = func(*Branch) bool { return false }
 	}
-	return nil
+	c.Bounds.Passes, c.Bounds.Front = cmp.Or(c.Bounds.Passes, maxPasses), cmp.Or(c.Bounds.Front, crowd)
+	c.Held.Extra.Branch, c.Held.Extra.Holding, c.Held.Extra.Table = c.Held.Extra.Branch+branchBytes, holdingBytes, tableBytes
+	return &Shard{config: c, store: held.NewStore(c.Held), shardedGate: c.Bounds.newShardedGate(), upsets: 1}
 }
 
-func (t *Txn) addCall(c *call) {
-	i, _ := t.findCall(c.id)
-	t.calls = slices.Insert(t.calls, i, c)
+// Store returns the shard's locks, to be read and charged. Only the shard changes them.
+func (s *Shard) Store() *held.Store { return s.store }
+
+// Waiters returns how many calls wait with WAIT or AWAIT, and how many of those are kept outside a table.
+func (s *Shard) Waiters() (all, outside int) { return s.waiting, s.outside }
+
+// Close gives all memory back. Neither s nor its branches may be used again.
+func (s *Shard) Close() {
+	s.store.Close()
+	*s = Shard{store: s.store}
 }
 
-func (t *Txn) removeCall(c *call) {
-	i, found := t.findCall(c.id)
-	if !found || t.calls[i] != c {
-		panic(brokenIndex + "a call to be removed is not among its transaction's")
+func (s *Shard) nextSerial() uint64 {
+	s.serial++
+	return s.serial
+}
+
+// attached returns the T that data points to, which it makes on first use.
+func attached[T any](data *any) *T {
+	if *data == nil {
+		*data = new(T)
 	}
-	t.calls = fifo.Trim(fifo.Delete(t.calls, i))
+	return (*data).(*T)
 }
 
-// Withdraw ends a call that is waiting or staged, and reports whether there was one. Done is not told.
-// It also frees what the call has been granted as a part. A revocable grant stays: see [Shard.Revoke].
-func (s *Shard) Withdraw(t *Txn, call uint64) bool {
-	c := t.call(call)
-	if c != nil {
-		s.cancel(c)
-	}
-	if !t.Revocable(call) {
-		s.takeBack(t, call)
-	}
-	s.reconcile()
-	return c != nil
-}
+func holdingOf(h *held.Holding) *holding { return h.Data.(*holding) }
 
-// noteLoss must follow when h has let go of locks, and its tally is up to date.
-func (s *Shard) noteLoss(h *holding) {
-	s.replan(h)
-	s.reclassify(h)
-	h.txn.shed++
-}
-
-// Dismantle takes one slice of its calls and locks from a transaction that is too large to release in one step,
-// and reports whether it still is. Once it has reported that, t must only be dismantled further or released.
-// withdrawn is told of each call that it ends.
-func (s *Shard) Dismantle(t *Txn, withdrawn func(call uint64)) (more bool) {
-	if !t.ending && t.entries+len(t.calls)+len(t.holdings) <= s.slice() {
-		return false
+// open returns the holding of b in a table. A new one gets its gate by the keys that it asks for first.
+func (s *Shard) open(b *Branch, id keyspace.Table, keys []keyspace.Key) (*holding, held.Status) {
+	opened, newHolding, newTable, status := s.store.Open(b.Held, id)
+	if status != held.Fits {
+		return nil, status
 	}
-	t.ending = true
-	s.settling.remove(&t.settlingSlot)
-	for n := s.slice(); n > 0 && len(t.holdings) > 0; n-- {
-		switch h := t.holdings[len(t.holdings)-1]; {
-		case len(t.calls) > 0:
-			c := t.calls[len(t.calls)-1]
-			s.cancel(c)
-			withdrawn(c.id)
-		case len(h.claims) > 0:
-			s.letGo(h, h.claims[len(h.claims)-1].value)
-			t.changeAllStamps()
-			h.forgetSightings()
-		default:
-			delete(t.byTable, h.table.id)
-			t.holdings = pop(t.holdings)
-			s.freeHolding(h)
+	h := attached[holding](&opened.Data)
+	if !newHolding {
+		return h, held.Fits
+	}
+	tb := attached[table](&opened.Table.Data)
+	if newTable {
+		*tb = table{id: id, gate: &tb.ownGate, ownGate: s.config.Bounds.newGate()}
+		if id.IsSharded() {
+			tb.gate = &s.shardedGate
 		}
 	}
-	s.reconcile()
-	return len(t.holdings) > 0
+	// One that is used again was left with empty lines.
+	h.held, h.branch, h.table, h.lastAwaited, h.counted, h.permit = opened, b, tb, 0, idle, noPermit
+	tb.holdings++
+	h.joinGate(keys)
+	return h, held.Fits
 }
 
-// Release ends t and withdraws its calls. From then on nothing of it blocks anyone; Work frees its memory.
-func (s *Shard) Release(t *Txn) {
-	for len(t.calls) > 0 {
-		s.cancel(t.calls[len(t.calls)-1])
-	}
-	for _, h := range t.holdings {
-		s.freeHolding(h)
-	}
-	s.txns.remove(&t.slot)
-	s.forks.remove(&t.forkSlot)
-	for i := range t.provisions {
-		s.used -= shareBytes * int64(len(t.provisions[i].shares))
-	}
-	s.settling.remove(&t.settlingSlot)
-	s.used -= provisionBytes*int64(len(t.provisions)) + stagedBytes*int64(t.spares)
-	*t = Txn{provisions: emptied(t.provisions), holdings: emptied(t.holdings), calls: emptied(t.calls)}
-	txns.Put(t)
-	s.used -= txnBytes
-	s.reconcile()
+// close ends a holding that has no waits of its own.
+func (s *Shard) close(h *holding) {
+	h.eachLine(s.wakeAll)
+	h.review.link.leave()
+	h.table.holdings--
+	s.uncount(h)
+	s.leaveGate(h)
 }
 
-// Memory returns the bytes that the shard uses.
-func (s *Shard) Memory() int64 { return s.used }
-
-// Close gives all memory back. Neither s nor its transactions may be used again.
-func (s *Shard) Close() {
-	s.config.Memory.Free(s.charged)
-	*s = Shard{config: s.config}
+func (h *holding) eachLine(do func(*line[Wait])) {
+	do(&h.behindRange)
+	do(&h.parked)
+	do(&h.awaiting)
 }

@@ -34,18 +34,18 @@ func (g *gate) penalize() { g.permits = max(g.permits-deepPenalty, -mostDebt) }
 func (tb *table) standsBy(own int) bool {
 	g := tb.gate
 	burstIsOver := g.jammed() || g.permits < 0 || g.closedTicks > 1
-	return g.sharded && burstIsOver && tb.waiters == own && tb.waitingHolders == 0
+	return g.sharded && burstIsOver && tb.waiting == own && tb.waitingHolders == 0
 }
 
 // letBystandersIn is for those that came too early to be told apart, or while another call waited in their table.
 func (s *Shard) letBystandersIn() {
 	at := s.shardedGate.outside.last()
-	for looks := DefaultSlice; looks > 0 && at.call != nil; looks-- {
-		c := at.call
+	for looks := mostTicked; looks > 0 && at.of != nil; looks-- {
+		w := at.of
 		at = at.prev
-		if c.holding.table.standsBy(1) {
-			c.holding.permit = exempt
-			s.wake(c)
+		if w.holding.table.standsBy(1) {
+			w.holding.permit = exempt
+			s.wake(w)
 		}
 	}
 }

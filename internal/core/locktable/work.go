@@ -1,179 +1,179 @@
 package locktable
 
 import (
-	"slices"
+	"cmp"
+	"time"
 
-	"rowlock/internal/core/keyspace"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/net/wire"
 )
 
 // sliceEffort is how much one call of Work does. One unit is about a key in cache: some tens of nanoseconds.
 const sliceEffort = 384
 
-// Work does one bounded slice of what other steps have put off, and reports whether there is more.
-// The owner calls it after every step, and between steps for as long as it returns true.
-func (s *Shard) Work() (more bool) {
-	effort := s.lookAtDue()
-	effort -= s.tidy(effort)
-	s.order(effort)
-	s.mergeKept(effort)
-	s.keepFurther()
-	s.noteBacklog()
-	s.insistFurther()
-	s.reconcile()
-	return s.due.first() != nil || s.runQueue.first() != nil || len(s.dropped)+len(s.unordered)+len(s.unmerged)+len(s.settling)+len(s.insisting)+len(s.absorbing) > 0
-}
+// sliceSteps is how many waits or holders one slice may wake or count without looking at them.
+const sliceSteps = 64
 
-// WorkUrgently may take the place of Work after a step, if Work is to follow anyway. It only looks at calls, unless memory is short.
-// Tidying up after millions of keys takes seconds. If each request did a slice of that, it would cost several times what it does otherwise.
-func (s *Shard) WorkUrgently() {
-	if effort := s.lookAtDue(); s.memoryIsShort() {
-		s.tidy(effort)
+// Work does one bounded slice of what other steps, or the time, have made due. The owner calls it after a step while Due is not in the future.
+func (s *Shard) Work(now clock.Time) { s.work(now, true) }
+
+// WorkUrgently may take the place of Work after a step, if Work is to follow anyway. It leaves out tidying up, unless memory is short.
+// After millions of keys that takes seconds. If each request did a slice of it, each would cost fifty times what it does otherwise.
+func (s *Shard) WorkUrgently(now clock.Time) { s.work(now, false) }
+
+func (s *Shard) work(now clock.Time, tidy bool) {
+	s.now = now
+	s.retireHolders(sliceSteps)
+	s.wakeTimedOut(sliceSteps)
+	s.tickGates()
+	if s.wakeQueue.line.first() != nil {
+		s.letGo()
 	}
-	s.reconcile()
+	if h := s.changed.first(); h != nil && h.branch.doomed {
+		s.withdrawSome(h)
+	} else if h != nil {
+		s.reviewSome(h)
+	}
+	// While many calls wait to be granted, tidying up can wait, unless memory is short.
+	if effort := s.lookAtDue(); s.store.Busy() && (tidy && effort > 0 || s.config.Held.Memory.Scarce()) {
+		s.store.Work()
+	}
+	s.tellUntold()
 }
 
-func (s *Shard) memoryIsShort() bool { m := s.config.Memory; return m.Used() > m.ceiling(1<<30) }
+// Due returns when Work next has something to do, which may be in the past, or 0 if it has nothing. It is cheap.
+func (s *Shard) Due() (due clock.Time) {
+	if s.nextDue() != nil || s.changed.first() != nil || s.store.Busy() {
+		return max(s.now, 1)
+	}
+	if s.waiting == 0 {
+		return 0
+	}
+	consider := func(t clock.Time) { due = min(cmp.Or(due, t), t) }
+	if b := s.active.first(); b != nil {
+		consider(b.timerEnds)
+	}
+	if len(s.timers) > 0 {
+		consider(s.timers[0].timerEnds)
+	}
+	if s.wakeQueue.line.first() != nil {
+		consider(s.wakeQueue.next)
+	}
+	if s.notices.untold.first() != nil {
+		consider(s.notices.next)
+	}
+	if s.outside > 0 {
+		consider(s.nextTick)
+	}
+	return due
+}
 
 // lookAtDue returns the effort that it has left of a slice.
 func (s *Shard) lookAtDue() (effort int) {
-	effort = sliceEffort
-	if c := s.runQueue.first(); c != nil {
-		s.wake(c) // so that the run queue moves however many others fall due
+	if w := s.runQueue.first(); w != nil {
+		s.wake(w) // so that the run queue moves however many others fall due
 	}
-	for c := s.nextDue(); c != nil && effort > 0; c = s.nextDue() {
-		keys := len(c.keys) + c.joint.size()
-		s.look(c)
-		effort -= 32 + 6*keys
-		// While many calls wait to be granted, tidying up after them can wait, unless memory is short.
-		if s.runQueue.first() == nil || s.memoryIsShort() {
-			effort -= s.tidy(min(16+16*keys, sliceEffort))
-		}
+	effort = sliceEffort
+	for w := s.nextDue(); w != nil && effort > 0; w = s.nextDue() {
+		effort -= 32 + 6*countKeys(w.ask.Claims)
+		s.look(w)
 	}
 	return effort
 }
 
-func (s *Shard) nextDue() *call {
-	if c := s.due.first(); c != nil {
-		return c
-	}
-	return s.runQueue.first()
+func (s *Shard) nextDue() *Wait { return cmp.Or(s.due.first(), s.runQueue.first()) }
+
+func (s *Shard) wake(w *Wait) {
+	w.looked = 0
+	w.join(&s.due)
 }
 
-// keyEffort is the effort of adding a key to x or removing one. A large index misses the cache.
-func (x *index) keyEffort() int {
-	if x.heapBytes() > 1<<20 {
-		return 8
-	}
-	return 1
-}
-
-// drop ends a claim at once. Taking it out of its index is left to Work.
-func (s *Shard) drop(c *claim) {
-	s.wakeAll(&c.parked)
-	c.holding, c.call = nil, nil
-	if c.absorbedBy == nil {
-		s.dropped = append(s.dropped, c)
-	}
-}
-
-// dropAtOnce is drop for a claim of a few keys on which nobody is parked. It leaves nothing to Work.
-func (s *Shard) dropAtOnce(c *claim) {
-	c.holding, c.call = nil, nil
-	if !c.run {
-		s.unindexKeys(c, c.len())
-	}
-	s.freeClaim(c)
-}
-
-// tidy takes dropped claims out of their indexes, and returns the effort that it spent.
-// The latest go first, so that a huge release delays no small one.
-func (s *Shard) tidy(effort int) (spent int) {
-	for spent < effort && len(s.dropped) > 0 {
-		c := s.dropped[len(s.dropped)-1]
-		if c.kind == exactKeys && !c.run {
-			each := c.index.keyEffort()
-			spent += each * s.unindexKeys(c, (effort-spent)/each+1)
-			if c.len() > 0 {
-				break
-			}
+// wakeAll wakes a line. Most of a long one goes to the run queue, so that it delays no other wake-up.
+func (s *Shard) wakeAll(q *line[Wait]) {
+	for range 16 {
+		w := q.first()
+		if w == nil {
+			return
 		}
-		spent += 8
-		s.dropped = pop(s.dropped)
-		s.freeClaim(c)
+		s.wake(w)
 	}
-	return spent
+	s.upsets++
+	s.runQueue.take(q)
 }
 
-// unindexKeys takes the last keys of c out of its index, and returns how many.
-func (s *Shard) unindexKeys(c *claim, most int) int {
-	x, n := c.index, min(c.len(), most)
-	before, left := x.heapBytes(), c.len()-n
-	for i := c.len() - 1; i >= left; i-- {
-		x.removeKey(c, i)
-	}
-	c.words, c.keys = c.words[:min(left, len(c.words))], c.keys[:min(left, len(c.keys))]
-	x.size -= n
-	s.used += x.heapBytes() - before
-	return n
+// A review goes round the waits of a holding that has changed, since their needs may have too. There can be thousands.
+type review struct {
+	link  link[holding]
+	left  int
+	next  uint64 // a call
+	which reviewed
 }
 
-func (s *Shard) freeClaim(c *claim) {
-	x := c.index
-	if c.kind != exactKeys {
-		x.ranges = x.ranges.remove(c)
-	} else if c.run {
-		x.runs = x.runs.remove(c)
+type reviewed uint8
+
+const (
+	// A gain changes nothing for a call that waits for a holder of its keys and is still far from any limit.
+	// Otherwise each grant would cost a transaction with thousands of waiting calls thousands of looks.
+	restlessWaits reviewed = iota
+	allWaits
+)
+
+func (s *Shard) reviewWaits(h *holding, which reviewed) {
+	if len(h.waits) == 0 {
+		return
 	}
-	x.size -= c.entries()
-	x.claims[c.id], x.free = nil, append(x.free, c.id)
-	if len(x.free) == len(x.claims) {
-		s.used -= idBytes * int64(len(x.claims))
-		s.unordered.remove(&x.slot)
-		x.claims, x.free, x.unordered = emptied(x.claims), emptied(x.free), 0
+	r := &h.review
+	if r.link.inLine() {
+		r.left, r.which = len(h.waits), max(r.which, which)
+		return
 	}
-	s.used -= c.bytes
-	if cap(c.words) == roomyWords {
-		*c = claim{words: c.words[:0]}
-		roomyClaims.Put(c)
-	} else {
-		*c = claim{}
-		bareClaims.Put(c)
-	}
-	s.leaveTable(x.table)
+	r.left, r.which = len(h.waits), which
+	s.reviewSome(h)
 }
 
-// expectRanges is told of a need that is about to be looked for. A range in it has to read the hash tables whole,
-// so keys are moved to the trees for the next one: a few if that was cheap, and all if it held up the shard.
-func (s *Shard) expectRanges(tb *table, need []piece) {
-	for i := range tb.held {
-		x := &tb.held[i]
-		reads := func(p piece) bool { return p.kind != exactKeys && x.hash.overlaps(p.span) }
-		if x.hash.used < minBuckets || !slices.ContainsFunc(need, reads) {
+func (s *Shard) reviewSome(h *holding) {
+	r, room := &h.review, s.config.Held.Limits(h.table.id).Budget-h.held.Entries()
+	i, _ := h.find(r.next)
+	for n := min(r.left, len(h.waits), sliceSteps); n > 0; n-- {
+		w := h.waits[i%len(h.waits)]
+		i, r.left, r.next = i+1, r.left-1, w.Call+1
+		staysExact := !hasForm(w.need, held.Coarsened) && onlyKeys(w.ask.Claims) && countKeys(w.ask.Claims) <= room
+		restless := !staysExact || w.place == follower || w.place == companion || w.place == shadow
+		if !w.hasEdges() || r.which == restlessWaits && !restless {
 			continue
 		}
-		x.unordered = x.hash.used
-		if x.hash.used < 12*segmentKeys {
-			x.unordered /= 64
+		if w.place != shadow {
+			s.wake(w)
 		}
-		s.unordered.add(x, &x.slot)
+		s.config.Observer.WaitChanged(w)
+	}
+	if r.link.leave(); r.left > 0 && len(h.waits) > 0 {
+		s.changed.push(&r.link, h)
 	}
 }
 
-// order moves keys from hash tables to trees, as expectRanges asked.
-func (s *Shard) order(effort int) {
-	for effort > 0 && len(s.unordered) > 0 {
-		x := s.unordered[len(s.unordered)-1].value
-		if x.unordered == 0 || x.hash.used == 0 {
-			s.unordered.remove(&x.slot)
-			continue
-		}
-		before, b := x.heapBytes(), x.hash.pick(keyspace.Mix(s.tick()))
-		if !x.hash.remove(x.claims[b.id], int(b.at-1)) {
-			panic(brokenIndex + "a key is not in its bucket")
-		}
-		x.insert(x.claims[b.id], int(b.at-1))
-		x.unordered--
-		s.used += x.heapBytes() - before
-		effort -= 3 * x.keyEffort()
+// notices paces Config.Queuing. The first word about a call is paid for by the call, which flow control has let through.
+// But one holder that turns long can change thousands, and each notice brings reports to other owners.
+type notices struct {
+	untold line[Wait]
+	next   clock.Time
+}
+
+const noticeGap, noticeBurst = 20 * time.Microsecond, 256
+
+func (s *Shard) tell(w *Wait) {
+	if w.Holder() && w.Manner == wire.Manner_WAIT && !w.notice.inLine() {
+		s.notices.untold.push(&w.notice, w)
+	}
+}
+
+func (s *Shard) tellUntold() {
+	n := &s.notices
+	for w := n.untold.first(); w != nil && n.next <= s.now; w = n.untold.first() {
+		w.notice.leave()
+		n.next = max(n.next, s.now.Add(-noticeBurst*noticeGap)).Add(noticeGap)
+		w.told = w.Queuing()
+		s.config.Queuing(w)
 	}
 }

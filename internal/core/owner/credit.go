@@ -1,203 +1,93 @@
 package owner
 
 import (
-	"cmp"
-	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
 
-// An owner that is sent more than it can read falls further and further behind, until the renewals, releases and probes in its
-// queue come too late. So every reply carries credit: how many calls the client may have sent that the owner has not read yet.
-// The rest wait at their clients, where they cost the owner nothing. wire.Request.SpendsCredit says which requests count.
+// A node that is sent more than it can read falls further and further behind, until the releases in its queues come too late.
+// So every reply carries credit: a window of bytes beyond those that the node has read. The rest wait at their clients.
 //
-// A link's credit follows one figure: how long its requests wait at this node before they are read. A call that has waited
-// less than the target adds up to one to the credit, and a call that has waited longer takes up to one away. So credit
-// doubles in a round trip while nothing waits, and in one round trip it shrinks by the factor by which the wait is too long.
+// The window follows one figure: how long the link's requests wait at this node before they are read. One that has waited less than
+// the target widens it by its cost, so it doubles in a round trip. One that has waited longer narrows it by the factor by which the wait
+// is too long, at most twice in one wait. To take off only its cost would not do: a link that uses little of its window would keep the rest.
 //
-//   - The node measures the wait itself. So a slow route is not taken for a queue, and what a client says affects only its own credit.
-//   - Links are read fairly (see transport.Share). So the link that floods is the one that waits, loses its credit and is told
-//     that the node is overloaded. One that ignores its credit only lengthens its own queue.
-//   - A node is not overloaded just because it is never idle. With many clients it is busy with packets long before it is full,
-//     and it gets through more as each packet carries more.
+//   - A request waits that long only if the node is never idle meanwhile. So credit holds nobody back while there is time to spare.
+//   - The node measures the wait itself. So a slow route is not taken for a queue.
+//   - Links are read fairly (see transport.Share). So the link that floods is the one that waits and loses its credit.
+//     One that ignores its credit only lengthens its own queue.
 const (
-	// The more credit a link has, the shorter is its target. A few busy links then keep some hundreds of transactions at a fast
-	// node, which fit a core's cache: with thousands, each took twice as long. Hundreds of links still have a few calls each to
-	// share a packet. And links that wait equally long come to have equal credit.
-	leastTarget, targetOfOne = 500 * time.Microsecond, 32 * time.Millisecond
-	// A queue may always add this part to a round trip. A distant client's calls come in bursts, which say little about the load.
-	partOfRoundTrip = 8
+	usualWindow = 1 << 20 // a thousand short calls, or 130,000 integers
+	// A busy client far away needs more. A link gets no more than the node has just read from it in so long, since a stall fills the window.
+	mostWindow, provenPeriod = 4 * usualWindow, 250 * time.Millisecond
 
-	// A link keeps no more than twice what it has had out lately, or an equal part of unusedCredit if that is more.
-	// All links may spend what they have just when the node stalls.
-	unusedCredit = 2048
-	mostCredit   = 1 << 15                // with a round trip of 100 ms, that is still over 300,000 calls a second
-	demandPeriod = 250 * time.Millisecond // longer than any round trip, so that it sees a whole one
+	leastWindow = wire.CallCost // any window lets one request go, however large
+	targetWait  = wire.Tick     // far below a lease, and below what makes a wait long
 
-	// A link with one call of credit, which can shrink no further, pauses after each for so many times the excess of its wait.
-	// Even so, a thousand links leave an owner that can serve 2,500 calls a second with a queue of only 0.1 s.
-	pausePerExcess = 4
-	longestPause   = 2 * wire.RenewEvery // the renewals that pass meanwhile cost the owner more than the call would
-
-	// A link is overloaded once its calls have been late and short of credit for longer than a stall or a burst explains.
-	overloadedAfter = 250 * time.Millisecond
-	// That is remembered for two of the longest pauses, and more.
-	remembered = 5 * longestPause / 2
-
-	// Requests that would stand in the node's queue anyway are gathered by their client for a quarter of that time, to
-	// share a packet. No timer is good for less than the least.
-	leastLinger, mostLinger = 500 * time.Microsecond, 3 * time.Millisecond
-
-	// Calls that the owner lets go by itself spend no credit. So many go in the time that their link's requests wait, which
-	// keeps that wait to what they cost together. The least gap is a few times what one costs a fast owner, with its release,
-	// and at the most a thousand still go each second.
-	letGoPerWait      = 256
-	leastGap, mostGap = 20 * time.Microsecond, time.Millisecond
+	// A link is overloaded once its requests have kept being late for longer than a stall or a burst explains.
+	overloadedAfter    = 250 * time.Millisecond
+	overloadRemembered = time.Second
 )
 
-// A credit is one link's. All the owners of a node may use it at once.
+// A credit is one session's, in the units of wire.Request.Cost.
 type credit struct {
-	calls           atomic.Int64 // the whole part of exact
-	spent           atomic.Int64 // since the last reply
-	waited          atomic.Int64 // the time.Duration for which the latest request did
-	overloadedUntil atomic.Int64 // a clock.Time
+	window, most uint64
+	spent        uint64     // by all the requests that have been read
+	told         uint64     // in the latest reply
+	toldAt       clock.Time // when the client had last been heard then
 
-	// Of PROBED replies: how many the link has carried, and how many its client is ready for, if it has said.
-	probes, probeLimit atomic.Uint64
-
-	// These belong to whoever reads the link.
-	exact    float64
-	demand   demand
-	shortage shortage
-}
-
-// A demand is the most calls that a client has had out at once, in the present demandPeriod and in the one before.
-type demand struct {
-	period         int64
-	latest, before float64
-}
-
-// A shortage is a run of calls that waited for about the target or longer, and left no credit.
-// It begins anew whenever credit reaches a new height,
-// since the node then had time for more after all.
-type shortage struct {
-	first, last clock.Time
-	credit      float64 // at the first
-}
-
-// set spares other cores a write that would change nothing.
-func set[T ~int64](a *atomic.Int64, to T) {
-	if a.Load() != int64(to) {
-		a.Store(int64(to))
-	}
+	narrowed, lateSince clock.Time // the last and the first of the present run of narrowings
+	overloadedUntil     clock.Time
+	period              clock.Time // when the present provenPeriod began
+	spentThen, proven   uint64     // what had been spent by then; and what was in the period before
 }
 
 // NoteWait says how long the requests that follow have waited at this node before they were read.
-func (l *Link) NoteWait(waited time.Duration) { set(&l.credit.waited, waited) }
+func (ss *Session) NoteWait(waited time.Duration) { ss.waited = waited }
 
-func (c *credit) wait() time.Duration { return time.Duration(c.waited.Load()) }
-
-// overloaded is the one signal of overload: the node has no more time for this link, and its client has more to send.
-func (c *credit) overloaded(now clock.Time) bool { return now < clock.Time(c.overloadedUntil.Load()) }
-
-func (o *Owner) lately(t clock.Time) bool { return t != 0 && o.now.Sub(t) < remembered }
-
-// openCredit gives a new link its first credit. If the client's last link was overloaded, this one goes on from there:
-// after a break, hundreds come back at once with all that has piled up.
-func (o *Owner) openCredit(l *Link) {
-	c, last := l.credit, l.client.credit
-	l.client.credit = c
-	if c.exact > 0 {
-		return // another owner of the node has welcomed it
+// open starts a link at the least if the node is overloaded: after a break, hundreds come back at once with all that has piled up.
+func (c *credit) open(most int, overloadedUntil, now clock.Time) {
+	c.window, c.most = min(uint64(most), usualWindow), uint64(most)
+	if now < overloadedUntil {
+		c.window, c.overloadedUntil = min(c.most, leastWindow), overloadedUntil
 	}
-	c.exact = mostCredit
-	if last != nil && last.overloaded(o.now.Add(-remembered)) {
-		c.exact = float64(last.calls.Load())
-		set(&c.overloadedUntil, o.now.Add(remembered))
-	}
-	o.limitCredit(l)
 }
 
-func (o *Owner) limitCredit(l *Link) {
-	c, equalPart := l.credit, float64(unusedCredit)/float64(len(o.clientList))
-	c.exact = max(min(c.exact, max(2*c.demand.latest, 2*c.demand.before, equalPart), float64(cmp.Or(l.MostCredit, mostCredit))), 1)
-	set(&c.calls, int64(c.exact))
-}
-
-// spend adjusts the credit of l for one request, and reports whether the client needs to hear that it has been read.
-func (o *Owner) spend(l *Link, r *wire.Request) (owesReply bool) {
-	c := l.credit
-	if c.wait() > targetOfOne {
-		o.lastLate = o.now
+// spend takes note of a request, and reports whether the link is overloaded.
+func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overloaded bool) {
+	c.spent += cost
+	if since := now.Sub(c.period); since >= provenPeriod {
+		c.period, c.spentThen, c.proven = now, c.spent, (c.spent-c.spentThen)/uint64(since/provenPeriod)
 	}
-	if period := int64(o.now) / int64(demandPeriod); period > c.demand.period {
-		c.demand.begin(period)
-		o.limitCredit(l)
-	}
-	if !r.SpendsCredit() {
+	if waited <= targetWait || cost == 0 {
+		c.window = min(c.window+cost, max(c.proven, usualWindow), c.most)
 		return false
 	}
-	c.adjust(r, o.now)
-	o.limitCredit(l)
-	if c.overloaded(o.now) {
-		o.lastOverloaded = o.now
+	// A narrower window takes about one wait to show. But the wait of a socket that is never empty just goes on growing, so half must do.
+	if since := now.Sub(c.narrowed); since >= waited/2 {
+		if since > waited+overloadedAfter {
+			c.lateSince = now
+		}
+		used := min(c.window, 2*max(c.proven, c.spent-c.spentThen)+wire.CallCost) // to narrow what was never used would change nothing
+		c.window, c.narrowed = min(max(used*uint64(targetWait)/uint64(waited), leastWindow), c.most), now
 	}
-	return 2*c.spent.Add(1) >= int64(c.exact)
+	return c.narrowed.Sub(c.lateSince) >= overloadedAfter
 }
 
-func (d *demand) begin(period int64) {
-	if period > d.period+1 {
-		d.latest = 0
-	}
-	*d = demand{period: period, before: d.latest}
+func (c *credit) tell(heard clock.Time) uint64 {
+	c.told, c.toldAt = c.spent+c.window, heard
+	return c.told
 }
 
-func (c *credit) adjust(r *wire.Request, now clock.Time) {
-	out, roundTrip, waited := float64(r.Unread)+1, time.Duration(r.UnreadMs)*time.Millisecond, c.wait()
-	target := max(leastTarget+time.Duration(float64(2*targetOfOne)/(c.exact+1)), roundTrip/partOfRoundTrip)
-	c.exact += float64(target-waited) / float64(max(target, waited))
-	c.demand.latest = max(c.demand.latest, out)
-	if late, usedUp := waited > target/2, out+1 > c.exact; !late || !usedUp {
-		return
-	}
-	s := &c.shortage
-	if now.Sub(s.last) > remembered || c.exact > s.credit+1 {
-		*s = shortage{first: now, credit: c.exact}
-	}
-	s.last = now
-	if now.Sub(s.first) >= overloadedAfter {
-		set(&c.overloadedUntil, now.Add(remembered))
-	}
+// owesReply is for a client whose calls all wait, and so get no replies. It must run out of neither credit nor trust.
+func (c *credit) owesReply(heard clock.Time) bool {
+	return c.spent+c.window/2 >= c.told || heard.Sub(c.toldAt) >= wire.RenewEvery
 }
 
-func (o *Owner) giveCredit(l *Link, r *wire.Reply) {
-	c := l.credit
-	calls, waited := c.calls.Load(), c.wait()
-	set(&c.spent, int64(0))
-	r.Credit, r.Overloaded, r.PauseNs, r.LingerNs = uint32(calls), c.overloaded(o.now), 0, 0
-	if linger := waited / 4; linger >= leastLinger {
-		r.LingerNs = int64(min(linger, mostLinger))
-	}
-	if calls == 1 && waited > targetOfOne {
-		r.PauseNs = int64(min(pausePerExcess*(waited-targetOfOne), longestPause))
-	}
-}
-
-// leastGap is the time between two calls that the owner lets go by itself. c is nil for a client that has never had a link here.
-func (c *credit) leastGap() time.Duration {
-	if c == nil {
-		return leastGap
-	}
-	return min(max(c.wait()/letGoPerWait, leastGap), mostGap)
-}
-
-// probeCost is what a message of deadlock detection is charged. It rises on a link that is behind.
-func (c *credit) probeCost() time.Duration { return max(deadlock.MessageCost, c.leastGap()/2) }
-
-// takesProbes reports whether the client has read nearly all the probes that it was sent.
-func (c *credit) takesProbes() bool {
-	return c == nil || c.probeLimit.Load() == 0 || c.probes.Load() < c.probeLimit.Load()
+func (ss *Session) stillOwesReply() bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.credit.owesReply(ss.heard)
 }

@@ -4,65 +4,118 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 )
 
-// callFor has l make a call every millisecond for four seconds, and returns the last reply.
-func callFor(o *Owner, l *Link, told *inbox, waited time.Duration, usesAll bool) *wire.Reply {
-	for i := range uint64(4000) {
-		r := lockKey(int64(l.client.id>>8+i), 1)
-		r.Txn = 1 + i
-		if usesAll {
-			r.Unread = told.last().Credit - 1
+func TestAClientWhoseCallsAllWaitNeverRunsOutOfCredit(t *testing.T) {
+	r := newRig(t, Config{})
+	r.connect(1).ok(lockOf(1, 1, 5))
+	p, spent := r.connect(2), uint64(0)
+	for txn := range uint64(5000) {
+		if credit := p.last().Credit; spent >= credit {
+			t.Fatalf("it has spent %d of %d", spent, credit)
 		}
-		l.NoteWait(waited)
-		o.Receive(l, r, at(time.Duration(i)*time.Millisecond))
+		request := lockOf(txn, 1, 5)
+		p.send(request)
+		spent += request.Cost()
 	}
-	return told.last()
-}
-
-func TestALinkIsOverloadedOnlyIfFewerCallsWouldHelp(t *testing.T) {
-	for name, c := range map[string]struct {
-		waited              time.Duration
-		usesAll, overloaded bool
-		least, most         uint32
-	}{
-		"it cannot keep up":           {4500 * time.Microsecond, true, true, 10, 400},
-		"it is starved":               {time.Second, true, true, 1, 1},
-		"it is busy, and keeps up":    {4500 * time.Microsecond, false, false, 10, 400},
-		"the route has become slower": {0, true, false, 4000, mostCredit},
-		"it is calm":                  {0, false, false, unusedCredit / 4, unusedCredit},
-	} {
-		o := serving(t, time.Hour)
-		l, told := connect(o, 1, at(0))
-		if r := callFor(o, l, told, c.waited, c.usesAll); r.Overloaded != c.overloaded || r.Credit < c.least || r.Credit > c.most {
-			t.Errorf("%s: the credit is %d, and overloaded is %v", name, r.Credit, r.Overloaded)
-		}
+	if pongs := len(p.all(wire.Kind_PONG)); pongs > 10 {
+		t.Errorf("that took %d replies", pongs)
 	}
 }
 
-// One client overstates its demand, another's clock says that each of its requests has queued for longer than the last,
-// and the requests of a third really do.
-func TestNoClientTalksDownTheCreditOfAnother(t *testing.T) {
-	o := serving(t, time.Hour)
-	honest, told := connect(o, 1, at(0))
-	greedy, _ := connect(o, 2, at(0))
-	late, _ := connect(o, 3, at(0))
-	flooding, _ := connect(o, 4, at(0))
-	for i := range uint64(100) {
-		now := time.Duration(i) * 10 * time.Millisecond
-		flooding.NoteWait(now)
-		for l, unread := range map[*Link]uint32{honest: 0, greedy: 1 << 31, late: 0, flooding: 1 << 31} {
-			r := lockKey(int64(l.client.id>>8+i), 1)
-			r.Txn = 1 + i
-			r.Unread, r.Sent = unread, int64(now)
-			if l == late {
-				r.Sent = -r.Sent
+// Each client always has more to send, and the node reads a short call in 5 µs. In each round it reads a window of every link.
+func TestWindowsKeepTheQueueShortAndTheNodeBusy(t *testing.T) {
+	const perCall = 5 * time.Microsecond
+	for _, c := range []struct {
+		links      int
+		overloaded bool
+	}{{1, false}, {3, false}, {200, true}, {1000, true}, {10_000, true}} {
+		links, now := make([]credit, c.links), clock.Time(time.Hour)
+		for i := range links {
+			links[i].open(usualWindow, 0, 0)
+		}
+		var round time.Duration
+		var overloaded bool
+		for range 50 {
+			calls := func(l *credit) uint64 { return (l.window + wire.CallCost - 1) / wire.CallCost }
+			round = 0
+			for i := range links {
+				round += time.Duration(calls(&links[i])) * perCall
 			}
-			o.Receive(l, r, at(now))
+			now = now.Add(round)
+			for i := range links {
+				for range calls(&links[i]) {
+					overloaded = links[i].spend(wire.CallCost, round, now) || overloaded
+				}
+			}
 		}
-		if r := told.last(); r.Credit < unusedCredit/4 || r.Overloaded {
-			t.Fatalf("after %v the honest one is told %v", now, r)
+		least := min(targetWait/2, time.Duration(c.links)*usualWindow/wire.CallCost*perCall)
+		if most := max(3*targetWait, time.Duration(c.links)*perCall); round < least || round > most || overloaded != c.overloaded {
+			t.Errorf("with %d links a request waits for %v; overloaded: %v", c.links, round, overloaded)
 		}
+	}
+}
+
+func TestOneStallIsNoOverloadAndCostsNoCreditForLong(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connect(1)
+	window := func() uint64 { return p.session.credit.window }
+	txn := uint64(0)
+	call := func() { txn++; p.ok(lockOf(txn, 1, int64(txn))) }
+	for range 3 {
+		r.pass(2*time.Second, p)
+		p.session.NoteWait(time.Second)
+		for range 1000 {
+			call()
+		}
+		if window() > usualWindow/10 || r.Stats(r.now).Overloaded {
+			t.Fatalf("after a stall the window is %d; %+v", window(), r.Stats(r.now))
+		}
+		p.session.NoteWait(0)
+		for range 1024 {
+			call()
+		}
+		if window() != usualWindow {
+			t.Fatalf("the window has grown to only %d", window())
+		}
+	}
+}
+
+// 200 links are each offered 25 calls a second, far less than a window, and the node can read half of them.
+func TestWindowsThatWereHardlyUsedStillStopAQueueFromGrowing(t *testing.T) {
+	const offered, read = 40 * ms, 80 * ms
+	var link credit
+	link.open(usualWindow, 0, 0)
+	start := clock.Time(time.Hour)
+	var queue []clock.Time
+	sent, told, backlog, longest := uint64(0), link.tell(start), 0, time.Duration(0)
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += offered {
+		now := start.Add(elapsed)
+		if elapsed%read == 0 && len(queue) > 0 {
+			longest = max(longest, now.Sub(queue[0]))
+			link.spend(wire.CallCost, now.Sub(queue[0]), now)
+			queue, told = queue[1:], link.tell(now)
+		}
+		for backlog++; backlog > 0 && sent < told; backlog-- {
+			queue, sent = append(queue, now), sent+wire.CallCost
+		}
+	}
+	if longest > wire.MinLease {
+		t.Errorf("a request waited for %v", longest)
+	}
+}
+
+func TestALinkThatComesToAnOverloadedNodeBeginsWithOneRequest(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connect(1)
+	p.session.NoteWait(3 * targetWait)
+	for txn := range uint64(10) {
+		p.ok(lockOf(txn, 1, int64(txn)))
+		r.pass(3 * targetWait)
+	}
+	if credit := p.reconnect().last().Credit; credit != leastWindow || !r.Stats(r.now).Overloaded {
+		t.Errorf("its credit is %d; %+v", credit, r.Stats(r.now))
 	}
 }

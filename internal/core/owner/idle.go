@@ -1,43 +1,74 @@
 package owner
 
 import (
-	"time"
-
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 )
 
-// Only a client can tell that its transaction is idle. Under an idle limit, an owner tells it in each round's blocking notice
-// for how long others have been waiting. Those that have yielded to it wait too, though they have no call here.
+// A transaction that is quiet here may be busy elsewhere. So under an idle limit an owner only tells it, in rounds, for how long others
+// have been waiting. Those that have yielded to it wait too. Rounds go on for as long as anything in the shard waits.
+const roundEvery = wire.RenewEvery
 
-// idleness is a record's part in that. Rounds count from 1.
-type idleness struct {
-	blockingSince clock.Time
-	blockedIn     uint64 // the last round in which it blocked someone
-	watchedIn     uint64 // the last round for which it has been put into Owner.watched
+type idleRound struct {
+	next    clock.Time // when its next slice is due, or 0
+	left    int        // the branches at the front of shard.list that it has yet to come to
+	anyWait bool       // it has met a wait, or one has begun
 }
 
-// A blocker is one that a round has yet to notify.
-type blocker struct {
-	bookmark
-	watched bool // it is listed for its watches, and not for a call
-	ofTail  bool // it holds up only calls in tails
-}
-
-// noteWatched has the next round look at rec, if there is an idle limit.
-func (o *Owner) noteWatched(rec *record) {
-	if o.config.IdleLimit > 0 && len(rec.watches) > 0 && rec.idle.watchedIn <= o.rounds {
-		rec.idle.watchedIn, o.watched = o.rounds+1, append(o.watched, blocker{bookmark: rec.bookmark(), watched: true})
+// watchIdle follows the beginning of a wait.
+func (s *shard) watchIdle() {
+	if s.o.config.IdleLimit > 0 {
+		s.idle.anyWait = true
+		s.idle.next = earlier(s.idle.next, s.now.Add(roundEvery))
 	}
 }
 
-// blockingFor returns for how long every round has found rec blocking someone. The present one may have yet to come to it.
-func (o *Owner) blockingFor(rec *record) time.Duration {
-	if o.config.IdleLimit == 0 || rec.idle.blockedIn == 0 || rec.idle.blockedIn+1 < o.rounds {
-		return 0
+// remindIdle does one slice of a round. It goes backwards, because a release moves the last branch into its place.
+func (s *shard) remindIdle() {
+	round := &s.idle
+	if round.left == 0 {
+		round.left, round.anyWait = len(s.list), false
 	}
-	return o.now.Sub(rec.idle.blockingSince)
+	round.left = min(round.left, len(s.list))
+	for effort := s.o.slice; effort > 0 && round.left > 0; effort-- {
+		round.left--
+		if b := s.list[round.left]; b.waits() {
+			round.anyWait = true
+		} else if b.verdict == nil {
+			s.remind(b)
+		}
+	}
+	switch {
+	case round.left > 0:
+	case round.anyWait:
+		round.next = s.now.Add(roundEvery)
+	default:
+		round.next = 0
+	}
 }
 
-func (o *Owner) noteBlocking(rec *record) {
-	rec.idle.blockingSince, rec.idle.blockedIn = o.now.Add(-o.blockingFor(rec)), o.rounds
+func (s *shard) remind(b *branch) {
+	block, blocks := b.locks.Blocking()
+	// Notices for a client that has gone quiet would only pile up unread.
+	if !blocks || s.now.Sub(b.session.lastHeard()) > wire.LongestBreak {
+		return
+	}
+	w := &b.wanted
+	if s.now.Sub(w.lastRound) > 2*roundEvery {
+		w.firstRound = s.now
+	}
+	w.lastRound = s.now
+	reply := s.newNotice(wire.Kind_WANTED, b)
+	reply.Blocker, reply.IdleLimitNs, reply.BlockingNs = s.blocker(&block), int64(s.o.config.IdleLimit), int64(s.now.Sub(w.firstRound))
+	s.tell(b, reply)
+}
+
+// waits reports whether b has a call waiting here.
+func (b *branch) waits() bool {
+	if b.locks != nil {
+		for range b.locks.Waits {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -8,7 +9,22 @@ import (
 	"rowlock/internal/net/wire"
 )
 
+// A leaseState is what the node has made of its lease. Whether it has one is read off the clock, because a pause can come anywhere.
+//
+//	lapsed ──SetLease──> inForce ──its end is noticed──> stalled ──stallPatience──> lapsed
+//	                        ^────────────SetLease───────────┘
+type leaseState uint8
+
 const (
+	lapsed  leaseState = iota // it has sent its clients away, and tells those that come that it serves nothing
+	inForce                   // as far as anyone has noticed
+	stalled                   // it stands still, and keeps its sessions
+)
+
+const (
+	// stallPatience is how long after it has noticed a lapse a node waits for a renewal before it sends its clients away.
+	// That is a few requests for a renewal, and leaves the clients most of the break that they can survive.
+	stallPatience = wire.LongestBreak / 4
 	// settlementKeys is how many keys a transaction must have locked in a shard to be worth a slower failover.
 	// It is where coarsening begins by default.
 	settlementKeys = keyspace.DefaultBudget
@@ -17,65 +33,59 @@ const (
 	slowRemembered = 5 * time.Second
 )
 
-// stallPatience is how long after it has noticed a lapse a node waits for a renewal before it sends its clients away.
-// That is a few requests for a renewal, and leaves the clients most of the break that they can survive.
-const stallPatience = wire.LongestBreak / 4
-
 const noLease = "the node cannot renew its lease: no majority of the coordinators answers it"
 
-// SetLease says until when no other node can serve this one's shards.
+// SetLease says until when no other node can serve this one's shards. Those that it has lost must have been dropped before.
 func (o *Owner) SetLease(until, now clock.Time) {
-	o.begin(now)
-	o.leaseEnd = max(o.leaseEnd, until)
-	if o.lapsed && now < o.leaseEnd {
-		o.lapsed, o.resumeBy = false, 0
-		for _, s := range o.shards {
-			o.schedule(s)
-		}
-		o.announceAll()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	raise(&o.leaseEnd, until)
+	was := o.lease
+	if was == inForce || !o.leased(now) {
+		return
+	}
+	o.lease = inForce
+	if was == lapsed {
+		o.tellRoutes(o.servedRoutes())
+	}
+	if o.config.Wake != nil {
+		o.config.Wake()
 	}
 }
 
-// begin starts every event. The lease is checked here and not on a timer, because a pause can come anywhere.
-func (o *Owner) begin(now clock.Time) {
-	o.now = now
-	if !o.lapsed && now >= o.leaseEnd {
-		o.lapsed, o.resumeBy = true, now.Add(stallPatience)
-	} else if o.resumeBy != 0 && now >= o.resumeBy {
-		o.closeLinks()
-	}
-}
+func (o *Owner) leased(now clock.Time) bool { return now < clock.Time(o.leaseEnd.Load()) }
 
 // Stalled reports whether the lease has only just lapsed. The node then stands still, and requests should be left unread: after
 // a short pause the renewal is one round trip away, while hundreds of new connections could take longer than their clients' leases.
 func (o *Owner) Stalled(now clock.Time) bool {
-	o.begin(now)
-	return o.resumeBy != 0
-}
-
-// closeLinks must come before any request is dropped for want of a lease.
-func (o *Owner) closeLinks() {
-	o.resumeBy = 0
-	for _, c := range o.clientList {
-		o.refuse(c.link, noLease)
+	if o.leased(now) {
+		return false
 	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.leased(now):
+		return false
+	case o.lease == inForce:
+		o.lease, o.stallEnd = stalled, now.Add(stallPatience)
+	case o.lease == stalled && now >= o.stallEnd:
+		o.lease = lapsed
+		for len(o.sessions) > 0 {
+			o.closeSession(o.sessions[len(o.sessions)-1], noLease)
+		}
+	}
+	return o.lease == stalled
 }
 
 // WantsLongLease reports whether a short lease would now cost more than a quick failover saves. A settlement would have minutes of
 // work to repeat after a false one. And a client believes no reply that took longer than the lease, so a slow one would get nowhere.
-func (o *Owner) WantsLongLease(now clock.Time) bool { return o.settlements > 0 || now < o.slowUntil }
-
-func (o *Owner) noteRoundTrip(l *Link, r *wire.Request) {
-	if r.ShortLease || l.credit.overloaded(o.now) {
-		o.slowUntil = o.now.Add(slowRemembered)
-	}
+func (o *Owner) WantsLongLease(now clock.Time) bool {
+	return o.settlements.Load() > 0 || now < clock.Time(o.slowUntil.Load())
 }
 
-func (o *Owner) setSettlement(rec *record, is bool) {
-	if is && !rec.settlement {
-		o.settlements++
-	} else if rec.settlement && !is {
-		o.settlements--
+// raise moves a time forward, and never back.
+func raise(t *atomic.Int64, to clock.Time) {
+	for was := t.Load(); was < int64(to) && !t.CompareAndSwap(was, int64(to)); {
+		was = t.Load()
 	}
-	rec.settlement = is
 }

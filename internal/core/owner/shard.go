@@ -1,190 +1,192 @@
 package owner
 
 import (
-	"fmt"
-	"maps"
-	"slices"
+	"sync"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/deadlock/edges"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
+// A shardState says what the node has of a shard. epoch.go has the transitions.
+type shardState uint8
+
+const (
+	absent shardState = iota
+	serving
+	frozen  // it keeps the branches of an epoch that is over, for the next one to inherit
+	copying // it has a part of what another node serves
+	copied  // it has all that another node has frozen, for the next epoch to inherit
+)
+
+// A shard is the node's place for one, whether that is here or not.
 type shard struct {
-	number  int
-	epoch   uint64
-	origin  uint64
-	serving bool // else frozen here, or staged from elsewhere, at this epoch
-	vouched bool // replies renew the trust in it: it is serving, or see FreezeVouching
-	fence   int64
+	o      *Owner
+	number int
+	work   timer
 
-	leasesLeft map[*client]leaseLeft // only while it is staged
-	lastLeases map[uint64]leaseLeft  // likewise, by client: see StageLeases
-	kills      []stagedKill          // likewise
-	vouchedTo  []*client             // only after FreezeVouching: those that have records in it
+	mu       sync.Mutex
+	now      clock.Time // of the step under way; it never goes back
+	workAt   clock.Time // work is set to run by then, or 0
+	state    shardState
+	epoch    uint64
+	fence    int64
+	frozenAt clock.Time
 
-	locks   *locktable.Shard
-	records []*record
-	weighed []*record // those that have had a waiting call that could be a victim: all that a sweep need look at
-	task    task      // for what the lock table has put off
-	closed  bool      // it is in Owner.closed
-	waiting int
-	watches int // of its records
-	pace    pace
-	calls   uint64
+	locks      *locktable.Shard // nil while it is absent
+	reporter   *edges.Reporter  // likewise
+	feeds      []shardFeed      // while it is served
+	branches   map[deadlock.TxnID]*branch
+	list       []*branch // the same, in an order that a replay repeats
+	idle       idleRound
+	stream     *stream // to another node, if any
+	lastStream uint64  // its number
+	intake     intake  // while it is a copy
 
-	hasYielders bool // a transaction that may yield has been here
+	counts     Counts // since the node started, like the times
+	times      WaitTimes
+	callsEarly uint64 // of the counted calls, those before the shard last came here
 
-	soughtAt clock.Time // when one of its holders last needed a livePass
+	// Scratch space, so that a common request allocates nothing.
+	reply   wire.Reply
+	request locktable.Request
+	keys    []keyspace.Key
+	ends    []keyspace.Key
+	ranges  []held.HeldRange
+	packed  []byte
+	calls   []uint64
+	blocks  []locktable.Block
+	label   string // of the latest branch
 }
 
-// staged reports whether s has come from elsewhere and is not yet open. Some transactions in its lock table may have no record yet.
-func (s *shard) staged() bool { return s.leasesLeft != nil }
-
-func (s *shard) nextFence() int64 {
-	s.fence++
-	if uint64(s.fence>>wire.FenceCountBits) != s.epoch {
-		panic("owner: the epoch has run out of fences") // stopIfSpent comes long before
-	}
-	return s.fence
+func newShard(o *Owner, number int) *shard {
+	s := &shard{o: o, number: number}
+	s.work.run = s.onTime
+	return s
 }
 
-func (s *shard) fencesUsed() int64 { return (1<<wire.FenceCountBits - 1) & s.fence }
+// lock begins a step. Threads read the clock before they wait for the mutex, so their times come out of order.
+//
+// A step that changes locks does not defer the unlock. Half of one can leave a key free that is held, so after a panic the mutex is kept.
+func (s *shard) lock(now clock.Time) {
+	s.mu.Lock()
+	s.now = max(s.now, now)
+}
 
-// Worn lists the shards that have used half of their epoch's fences. Each should be opened with its locks under the next epoch, after EndEpoch.
-func (o *Owner) Worn() (numbers []int) {
-	for _, s := range o.shards {
-		if s != nil && s.vouched && s.fencesUsed() >= o.config.EpochFences/2 {
-			numbers = append(numbers, s.number)
+// unlock ends a step that may have changed something. What that has made due begins at once, so that a key is handed over without a timer.
+// A backlog is left to Owner.Work, or bystanders would pay for it.
+func (s *shard) unlock() {
+	if s.state == serving {
+		due := s.due()
+		if s.isDue(due) && s.o.leased(s.now) {
+			if backlog := s.isDue(s.workAt); backlog {
+				s.locks.WorkUrgently(s.now)
+			} else {
+				s.doWork()
+			}
+			due = s.due()
+		}
+		if due != 0 && (s.workAt == 0 || max(due, s.now) < s.workAt) {
+			s.workAt = max(due, s.now)
+			s.o.agenda.set(&s.work, s.workAt)
 		}
 	}
-	return numbers
+	s.mu.Unlock()
 }
 
-// stopIfSpent is for a shard whose next epoch is very late. It takes no more requests, and its locks can still be trusted, as after
-// FreezeVouching. The eighth of the fences that is left is far more than the step under way can use.
-func (o *Owner) stopIfSpent(s *shard) {
-	if s != nil && s.serving && s.fencesUsed() >= o.config.EpochFences-o.config.EpochFences/8 {
-		s.serving = false
-		o.announce(s.number)
+// look calls f with the shard to itself. f changes no lock, so a panic in it leaves the shard whole.
+func (s *shard) look(now clock.Time, f func()) {
+	s.lock(now)
+	defer s.mu.Unlock()
+	f()
+}
+
+func (s *shard) onTime(now clock.Time) {
+	s.lock(now)
+	s.workAt = 0
+	// Only here: after each step, a backlog of edges would make every request to the shard cost a slice.
+	if s.state == serving && s.isDue(s.reporter.Due()) {
+		s.reporter.Work(s.now)
+	}
+	s.unlock()
+}
+
+// due returns when onTime next has something to do, or 0.
+func (s *shard) due() clock.Time {
+	return earlier(earlier(s.locks.Due(), s.reporter.Due()), s.idle.next)
+}
+
+// doWork does one slice of each kind of work that is due.
+func (s *shard) doWork() {
+	if s.isDue(s.locks.Due()) {
+		s.locks.Work(s.now)
+	}
+	if s.isDue(s.idle.next) {
+		s.remindIdle()
 	}
 }
 
-func (s *shard) contains(table keyspace.Table, keys []keyspace.Key, shards int) bool {
-	if !table.IsSharded() {
-		keys = keys[:1]
+func (s *shard) isDue(at clock.Time) bool { return at != 0 && at <= s.now }
+
+func (s *shard) receive(ss *Session, r *wire.Request, now clock.Time) {
+	s.lock(now)
+	// The session is checked under this mutex. Checked before, it could be fenced meanwhile, and the request land after the next one's RESUME.
+	if s.state == serving && s.epoch == r.Epoch && ss.is(open) {
+		s.locks.NoteDelay(ss.waited)
+		s.serve(ss, r)
+	} else {
+		s.o.pong(ss, 0) // or its client would take the node for silent
 	}
-	return !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return table.ShardOf(k, shards) != s.number })
+	s.unlock()
 }
 
-func (o *Owner) shard(number int) *shard {
-	if number < 0 || number >= len(o.shards) {
-		return nil
-	}
-	return o.shards[number]
-}
-
-func (o *Owner) serves(s *shard) bool { return s != nil && s.serving && !o.lapsed }
-
-func (o *Owner) vouchesFor(s *shard) bool { return s != nil && s.vouched && !o.lapsed }
-
-func (o *Owner) tableConfig() locktable.Config {
-	return locktable.Config{
-		Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Bounds: o.config.Bounds, Done: o.waitEnded,
-		Queuing: o.queuingChanged, Wanted: o.wanted, Contested: o.contested, Ask: o.askWhichKept, Now: func() clock.Time { return o.now },
-		Woken:  func(t *locktable.Txn) { o.schedule(recordOf(t).shard) },
-		Limits: func(t keyspace.Table) locktable.Limits { return o.limits(t) },
-	}
-}
-
-// Open starts to serve a shard. With inherit it serves the state that was frozen or staged in the epoch before.
-// Without, it starts empty. Either way the node's lease must cover that epoch, as far as SetLease has ever reached.
-func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) error {
-	o.begin(now)
-	s := o.shard(number)
-	switch {
-	case number < 0 || number >= len(o.shards) || epoch == 0 || epoch > wire.MaxEpoch:
-		return fmt.Errorf("there is no shard %d of epoch %d", number, epoch)
-	case s != nil && s.epoch >= epoch:
-		return fmt.Errorf("shard %d is already at epoch %d", number, s.epoch)
-	case inherit && (s == nil || s.vouched || s.epoch != epoch-1):
-		return fmt.Errorf("the state of shard %d at epoch %d is not here", number, epoch-1)
-	case !inherit:
-		o.Drop(number, now)
-		s = &shard{number: number, origin: epoch, locks: locktable.NewShard(o.tableConfig())}
-		o.shards[number] = s
-	default:
-		o.resumeLeases(s)
-	}
-	s.vouched = true
-	s.epoch, s.fence, s.serving = epoch, int64(epoch)<<wire.FenceCountBits, true
-	o.schedule(s)
-	o.announce(number)
-	return nil
-}
-
-// Drop forgets a shard, whatever state it is in.
-func (o *Owner) Drop(number int, now clock.Time) {
-	o.begin(now)
-	s := o.shard(number)
-	if s == nil {
+func (s *shard) serve(ss *Session, r *wire.Request) {
+	if r.Op == wire.Op_RESUME {
+		s.resumeAll(ss, r)
 		return
 	}
-	o.shards[number] = nil
-	o.stopServing(s)
-	for work := o.newSlicer(); len(s.records) > 0; work.did(1) {
-		o.forget(s.records[len(s.records)-1])
+	b := s.branches[deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}]
+	if b != nil && b.session != ss && !s.resume(b, ss) {
+		return
 	}
-	s.locks.Close()
-}
-
-func (o *Owner) stopServing(s *shard) {
-	if s.vouched {
-		s.serving, s.vouched = false, false
-		o.announce(s.number)
-	}
-}
-
-// SetRoutes notes where shards are, for clients that ask. Those of shards that have just left are announced.
-func (o *Owner) SetRoutes(routes []*wire.Route, now clock.Time) {
-	o.begin(now)
-	var left []int
-	for _, r := range routes {
-		if int(r.Shard) >= len(o.routes) || r.Epoch <= o.routes[r.Shard].GetEpoch() || r.Addr == "" {
-			continue
-		}
-		o.routes[r.Shard] = r
-		if s := o.shards[r.Shard]; s != nil && s.epoch < r.Epoch {
-			left = append(left, s.number)
-		}
-	}
-	o.announce(left...)
-}
-
-// noteUnreachable counts a client's question about a shard. It was told all routes when it began, so it asks only about one that it cannot reach.
-// That replaces nobody: one rack that is cut off must not be able to end a settlement.
-func (o *Owner) noteUnreachable(route *wire.Route) {
-	if o.unreachable == nil {
-		o.unreachable = map[string]uint64{}
-	}
-	if route != nil {
-		o.unreachable[route.Addr]++
+	switch r.Op {
+	case wire.Op_LOCK:
+		s.lockKeys(ss, b, r)
+	case wire.Op_UNDO:
+		s.undo(ss, b, r)
+	case wire.Op_RELEASE:
+		s.answerRelease(ss, b, r)
+	case wire.Op_PROGRESS:
+		s.noteProgress(b, r)
 	}
 }
 
-// UnreachableReports returns how often clients have told this node that they cannot reach a shard, by the address of its owner at the time.
-func (o *Owner) UnreachableReports() map[string]uint64 { return maps.Clone(o.unreachable) }
+// newReply returns scratch space, which any call into the lock table may use again.
+func (s *shard) newReply(kind wire.Kind) *wire.Reply {
+	s.reply = wire.Reply{}
+	s.reply.Kind = kind
+	return &s.reply
+}
 
-func (o *Owner) lookup(shards []uint32) (routes []*wire.Route) {
-	if len(shards) == 0 {
-		routes = slices.Clone(o.routes)
+func (s *shard) newAnswer(id uint64, status wire.Status) *wire.Reply {
+	reply := s.newReply(wire.Kind_ANSWER)
+	reply.Id, reply.Status = id, status
+	return reply
+}
+
+func (s *shard) newNotice(kind wire.Kind, b *branch) *wire.Reply {
+	reply := s.newReply(kind)
+	reply.Txn, reply.Shard = b.id.Seq, uint32(s.number)
+	return reply
+}
+
+// tell sends the client of b a reply about it. Nothing is said in an epoch that is over: the client asks again in the next.
+func (s *shard) tell(b *branch, r *wire.Reply) {
+	if s.state == serving {
+		s.o.send(b.session, r)
 	}
-	for _, number := range shards[:min(len(shards), len(o.routes))] {
-		if int(number) < len(o.routes) {
-			routes = append(routes, o.routes[number])
-			o.noteUnreachable(o.routes[number])
-		}
-	}
-	return slices.DeleteFunc(routes, func(r *wire.Route) bool { return r == nil })
 }

@@ -1,11 +1,15 @@
 package owner
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
 )
 
 // Counts are totals since the node started.
@@ -15,15 +19,27 @@ type Counts struct {
 	GapWaits    uint64 // those that waited only because of a coarsened range
 	Coarsenings uint64
 	Refused     uint64 // calls over a limit, or over the lock memory
-	Probes      uint64 // detection messages sent, blocking notices included
-	Sweeps      uint64 // sweeps that have asked this node for its waits
-	Deadlocks   uint64 // victims chosen here, once they have let go
+	Probes      uint64 // messages to searchers
+	Deadlocks   uint64 // victims chosen here
 	Passes      uint64 // cycles resolved by changing the order of a queue
 	Yields      uint64 // holders that yielded to a waiter here
-	Reaped      uint64 // records whose client's lease ran out
+	Reaped      uint64 // branches whose client's lease ran out
 }
 
-// Stats describe a node at one instant.
+func (c *Counts) add(other *Counts) {
+	c.Calls += other.Calls
+	c.Waits += other.Waits
+	c.GapWaits += other.GapWaits
+	c.Coarsenings += other.Coarsenings
+	c.Refused += other.Refused
+	c.Probes += other.Probes
+	c.Deadlocks += other.Deadlocks
+	c.Passes += other.Passes
+	c.Yields += other.Yields
+	c.Reaped += other.Reaped
+}
+
+// Stats describe a node.
 type Stats struct {
 	Counts
 	Memory, PeakMemory     int64
@@ -31,28 +47,6 @@ type Stats struct {
 	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
 	Overloaded             bool
-}
-
-// Add takes in the Stats of another Owner on the same node. The two share their lock memory, their sweeps and most of their clients.
-func (s *Stats) Add(other Stats) {
-	s.Calls += other.Calls
-	s.Waits += other.Waits
-	s.GapWaits += other.GapWaits
-	s.Coarsenings += other.Coarsenings
-	s.Refused += other.Refused
-	s.Probes += other.Probes
-	s.Sweeps = max(s.Sweeps, other.Sweeps)
-	s.Deadlocks += other.Deadlocks
-	s.Passes += other.Passes
-	s.Yields += other.Yields
-	s.Reaped += other.Reaped
-	s.Memory, s.PeakMemory = other.Memory, other.PeakMemory
-	s.Txns += other.Txns
-	s.Waiters += other.Waiters
-	s.Clients = max(s.Clients, other.Clients)
-	s.Outside += other.Outside
-	s.Shards = append(s.Shards, other.Shards...)
-	s.Overloaded = s.Overloaded || other.Overloaded
 }
 
 // ShardStats describe one shard. Calls are counted from when it came to this node.
@@ -65,61 +59,98 @@ type ShardStats struct {
 
 // Stats takes time in proportion to the shards, not the locks.
 func (o *Owner) Stats(now clock.Time) Stats {
-	o.begin(now)
-	stats := Stats{Counts: o.counts, Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Clients: len(o.clients)}
-	stats.Overloaded = o.lately(o.lastOverloaded)
+	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: now < clock.Time(o.overloadedUntil.Load())}
 	for _, s := range o.shards {
-		if s == nil {
-			continue
-		}
-		stats.Txns += len(s.records)
-		stats.Waiters += s.waiting
-		outside, _ := s.locks.KeptOut()
-		stats.Outside += outside
-		if o.serves(s) {
-			stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.calls, len(s.records), s.waiting, s.locks.Memory()})
-		}
+		s.look(now, func() { s.addTo(&stats) })
 	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	stats.Clients = len(o.clients)
 	return stats
 }
 
-// A Deadlock is one that this node broke.
-type Deadlock struct {
-	At clock.Time
-	*deadlock.Error
-
-	victim deadlock.TxnID
-	call   uint64
+func (s *shard) addTo(stats *Stats) {
+	stats.add(&s.counts)
+	if s.state == absent || s.isCopy() {
+		return
+	}
+	waiters, outside := s.locks.Waiters()
+	stats.Txns += len(s.list)
+	stats.Waiters += waiters
+	stats.Outside += outside
+	if s.state == serving && s.o.leased(s.now) {
+		stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.counts.Calls - s.callsEarly, len(s.list), waiters, s.locks.Store().Bytes()})
+	}
 }
 
-// recent is how many deadlocks, and how many yields, are kept for operators: more than they would read at once.
-const recent = 64
-
-// remember lists a deadlock at once. It is counted when its victim's record goes, since a count cannot be taken back.
-func (o *Owner) remember(victim *record, call uint64, e *deadlock.Error) {
-	victim.chosen, victim.chosenOn = call, victim.client.generation
-	o.deadlocks = append(o.deadlocks[max(0, len(o.deadlocks)+1-recent):], Deadlock{o.now, e, victim.id(), call})
+// WaitTimes is a histogram of the waits that have ended in a grant, a withdrawal or a deadlock.
+type WaitTimes struct {
+	Counts [WaitBuckets + 1]uint64 // by WaitBound; the last has no bound
+	Sum    time.Duration
 }
 
-// spare is for a verdict that its client has refused, or has never heard and so asks again.
-func (o *Owner) spare(rec *record, call uint64) {
-	if rec.chosen == call {
-		rec.chosen = 0
+// WaitBuckets is how many buckets of WaitTimes have a bound.
+const WaitBuckets = 22
+
+// WaitBound returns the longest wait in a bucket: from 50 µs, doubling, to 105 s.
+func WaitBound(bucket int) time.Duration { return 50 * time.Microsecond << bucket }
+
+// noteWaited is for a wait that ends.
+func (s *shard) noteWaited(w *locktable.Wait) {
+	if w.Manner == wire.Manner_WAIT {
+		waited := s.now.Sub(w.Since)
+		s.times.Counts[min(bits.Len64(uint64(max(0, waited-1)/WaitBound(0))), WaitBuckets)]++
+		s.times.Sum += waited
 	}
-	o.deadlocks = slices.DeleteFunc(o.deadlocks, func(d Deadlock) bool { return d.call == call && d.victim == rec.id() })
 }
 
-// Deadlocks returns the most recent ones, oldest first.
-func (o *Owner) Deadlocks() []Deadlock { return slices.Clone(o.deadlocks) }
+// WaitTimes returns the totals since the node started.
+func (o *Owner) WaitTimes() (sum WaitTimes) {
+	for _, s := range o.shards {
+		s.look(0, func() {
+			sum.Sum += s.times.Sum
+			for i, n := range s.times.Counts {
+				sum.Counts[i] += n
+			}
+		})
+	}
+	return sum
+}
 
-// Txns yields the transactions in a shard, and reports whether the shard is open here: neither frozen nor staged.
-func (o *Owner) Txns(shard int, yield func(deadlock.TxnID, *locktable.Txn)) (open bool) {
-	s := o.shard(shard)
-	if s == nil {
-		return false
+// JamAfter is how long a table must have kept calls outside, without a break, before operators are told of a jam.
+// Any burst closes a gate for some milliseconds. The wait of the oldest call would not do: lock timeouts can keep it short.
+const JamAfter = time.Second
+
+// A Jam is a table that has kept calls outside for JamAfter or more.
+type Jam struct {
+	Shard            int
+	Table            keyspace.Table // as in locktable.ClosedGate, and so are the counts
+	Lasted, Oldest   time.Duration  // Oldest is how long the first call in line has waited
+	Outside          int
+	Holders, Waiting int
+}
+
+// Jams takes time in proportion to the shards. The longest comes first.
+func (o *Owner) Jams(now clock.Time) (jams []Jam) {
+	for _, s := range o.shards {
+		s.look(now, func() { jams = s.appendJams(jams) })
 	}
-	for _, rec := range s.records {
-		yield(rec.id(), rec.locks)
+	slices.SortStableFunc(jams, func(a, b Jam) int { return cmp.Compare(b.Lasted, a.Lasted) })
+	return jams
+}
+
+func (s *shard) appendJams(jams []Jam) []Jam {
+	if s.state != serving || !s.o.leased(s.now) {
+		return jams
 	}
-	return s.serving
+	for g := range s.locks.ClosedGates {
+		j := Jam{Shard: s.number, Table: g.Table, Lasted: s.now.Sub(g.Since), Outside: g.Outside, Holders: g.Holders, Waiting: g.Waiting}
+		if g.First != nil {
+			j.Oldest = s.now.Sub(g.First.Since)
+		}
+		if j.Lasted >= JamAfter {
+			jams = append(jams, j)
+		}
+	}
+	return jams
 }

@@ -7,8 +7,10 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
 )
 
 // A Filter selects holdings and waiting calls. Zero fields select everything.
@@ -30,26 +32,24 @@ type Survey struct {
 	// What it has found since Forget. Samples are in no order.
 	Held      []Held
 	Waiting   []Waiting
-	Obstacles []Obstacle // with Waits
+	Obstacles []Obstacle // with Waits; each comes once for each shard
 
 	// The shards that it has looked into, and those that it has passed over since they had not opened yet. Forget keeps them.
 	Entered, Staged []int
 
-	shard  int
-	left   int // the records of the shard that are still to come; 0 before it is entered
-	at     deadlock.TxnID
-	item   int // of the record at left-1, if that is still at's: its tables, its waiting calls, and last its watches
-	blocks []locktable.Block
-	keys   []keyspace.Key // of all the samples: a step that allocates may be made to help the garbage collector
+	shard     int
+	left      int // the branches of the shard that are still to come; 0 before it is entered
+	at        deadlock.TxnID
+	item      int                    // of the branch at left-1, if that is still at's: its holdings, and then its waits
+	obstacles []Obstacle             // those of the shard so far
+	places    map[deadlock.TxnID]int // in obstacles
+	keys      []keyspace.Key         // of all the samples: a step that allocates may be made to help the garbage collector
 }
 
 // Forget empties the findings. Their space is used again, that of their samples too.
 func (v *Survey) Forget() {
 	v.Held, v.Waiting, v.Obstacles, v.keys = v.Held[:0], v.Waiting[:0], v.Obstacles[:0], v.keys[:0]
 }
-
-// Rewind readies v for another Owner.
-func (v *Survey) Rewind() { v.shard, v.left, v.at = 0, 0, deadlock.TxnID{} }
 
 // A Sighting is what one shard knows of a transaction.
 type Sighting struct {
@@ -65,7 +65,7 @@ type Sighting struct {
 // Held is what a transaction holds in one table.
 type Held struct {
 	Txn Sighting
-	locktable.Holding
+	held.Summary
 	Sample []keyspace.Key // a few of the exact keys
 }
 
@@ -82,144 +82,154 @@ type Waiting struct {
 	Extra           bool // the call has been reported with another blocker
 }
 
-// An Obstacle is a transaction that others have yielded to. They wait in their clients, holding nothing, until it has gone.
+// An Obstacle is a transaction that others have yielded to. They wait, holding nothing, until it has gone.
 type Obstacle struct {
 	Txn     Sighting
-	Yielded int // by their clients' word
+	Yielded int
 }
 
 const (
 	shownBlockers = 8  // of one call; a range can have 100,000
-	skippedAtOnce = 32 // records that are of no interest, which take about as long as describing one
+	skippedAtOnce = 32 // branches that are of no interest, which take about as long as describing one
+	waitsAtOnce   = 32 // of one branch, since each step must first pass those before
 )
 
-// Survey takes one step, which describes at most one holding or one call, and reports whether there are more.
+// Survey takes one step, which describes at most one holding or a few calls, and reports whether there are more.
 func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
-	o.begin(now)
-	for range skippedAtOnce {
-		if v.shard == len(o.shards) {
-			return false
-		}
-		s := o.shards[v.shard]
-		if s != nil && s.staged() {
-			v.Staged = append(v.Staged, v.shard)
-		}
-		if s == nil || s.staged() || !v.concerns(s, len(o.shards)) || len(s.records) == 0 {
-			v.shard, v.left = v.shard+1, 0
-			continue
-		}
-		if v.left == 0 {
-			v.Entered = append(v.Entered, v.shard)
-		}
-		// Backwards, because a release moves the last record into its place: one that has been seen, or is new.
-		if v.left == 0 || v.left > len(s.records) {
-			v.left = len(s.records)
-		}
-		if found := o.surveyRecord(v, s.records[v.left-1]); found {
-			return true
-		}
-		v.left, v.at = v.left-1, (deadlock.TxnID{})
-		if v.left == 0 {
-			v.shard++
-		}
+	if v.shard == len(o.shards) {
+		return false
+	}
+	s := o.shards[v.shard]
+	s.look(now, func() { s.survey(v) })
+	if v.left == 0 {
+		v.shard, v.Obstacles, v.obstacles = v.shard+1, append(v.Obstacles, v.obstacles...), v.obstacles[:0]
+		clear(v.places)
 	}
 	return true
 }
 
-func (v *Survey) concerns(s *shard, shards int) bool {
-	hasTable := v.Table == nil || v.Table.IsSharded() || v.Table.Shard(shards) == s.number
-	return hasTable && (v.Holdings || s.waiting+s.watches > 0)
+func (s *shard) survey(v *Survey) {
+	if len(s.list) == 0 || v.Table != nil && !v.Table.IsSharded() && v.Table.Shard(len(s.o.shards)) != s.number {
+		v.left = 0
+		return
+	}
+	if s.isCopy() {
+		v.Staged, v.left = append(v.Staged, s.number), 0
+		return
+	}
+	if v.left == 0 {
+		v.Entered, v.left = append(v.Entered, s.number), len(s.list)
+	}
+	// Backwards, because a release moves the last branch into its place: one that has been seen, or is new.
+	v.left = min(v.left, len(s.list))
+	for skipped := 0; skipped < skippedAtOnce && v.left > 0; skipped++ {
+		if found := s.surveyBranch(v, s.list[v.left-1]); found {
+			return
+		}
+		v.left, v.at = v.left-1, deadlock.TxnID{}
+	}
 }
 
-func (v *Survey) selects(rec *record) bool {
-	hasItems := v.Holdings || len(rec.waiting)+len(rec.watches) > 0
-	return hasItems && (v.Txns == nil || v.Txns[rec.id()]) && strings.Contains(rec.label, v.Label)
+func (v *Survey) selects(b *branch) bool {
+	return (v.Txns == nil || v.Txns[b.id]) && strings.Contains(b.label, v.Label)
 }
 
-// surveyRecord looks at the next item of rec, and reports whether there was one.
-func (o *Owner) surveyRecord(v *Survey, rec *record) bool {
-	if !v.selects(rec) {
+// surveyBranch looks at the next items of b, and reports whether there were any.
+func (s *shard) surveyBranch(v *Survey, b *branch) (found bool) {
+	if b.locks == nil {
 		return false
 	}
-	if v.at != rec.id() {
-		v.at, v.item = rec.id(), 0
+	if v.at != b.id {
+		v.at, v.item = b.id, 0
 	}
-	tables := 0
-	if v.Holdings {
-		tables = rec.locks.Tables()
+	var holdings []*held.Holding
+	if v.Holdings && v.selects(b) {
+		holdings = b.locks.Held.Holdings()
 	}
-	i := v.item
-	v.item++
-	switch {
-	case i < tables:
-		o.surveyHolding(v, rec, i)
-	case v.Waits && i-tables < len(rec.waiting):
-		o.surveyCall(v, rec, &rec.waiting[i-tables])
-	case v.Waits && i-tables == len(rec.waiting) && len(rec.watches) > 0:
-		o.surveyObstacle(v, rec)
-	default:
+	if v.item < len(holdings) {
+		s.surveyHolding(v, b, holdings[v.item])
+		v.item++
+		return true
+	}
+	if !v.Waits {
 		return false
 	}
-	return true
-}
-
-func (o *Owner) surveyHolding(v *Survey, rec *record, i int) {
-	table := rec.locks.TableAt(i)
-	if v.Table != nil && *v.Table != table || o.now.Sub(rec.began) < v.Older {
-		return
-	}
-	if v.Key != nil && !rec.locks.Holds(table, *v.Key) {
-		return
-	}
-	if h, ok := rec.locks.HoldingAt(i); ok {
-		held := Held{Txn: o.sight(rec), Holding: h}
-		if start := len(v.keys); v.Samples {
-			v.keys = rec.locks.SampleAt(v.keys, i)
-			held.Sample = v.keys[start:]
-		}
-		v.Held = append(v.Held, held)
-	}
-}
-
-func (o *Owner) surveyCall(v *Survey, rec *record, w *waitingCall) {
-	if v.Table != nil && *v.Table != w.table || o.now.Sub(w.since) < v.Older {
-		return
-	}
-	if at, outside := rec.locks.Outside(w.id); outside && (v.Key == nil || at.Keys.Contains(*v.Key)) {
-		v.Waiting = append(v.Waiting, Waiting{
-			Waiter: o.sight(rec), Call: w.id, Waited: o.now.Sub(w.since), Table: w.table, Mode: at.Mode, Keys: at.Keys, Outside: true,
-		})
-	}
-	extra := false
-	v.blocks = rec.locks.Blocks(v.blocks[:0], w.id, shownBlockers)
-	for _, b := range v.blocks {
-		if v.Key == nil || b.Keys.Contains(*v.Key) {
-			v.Waiting = append(v.Waiting, Waiting{
-				Waiter: o.sight(rec), Blocker: o.sight(recordOf(b.Blocker)), Call: w.id, Waited: o.now.Sub(w.since),
-				Table: w.table, Mode: b.Mode, Keys: b.Keys, Claim: b.Claim, Gap: b.Gap, Queued: b.Queued, Extra: extra,
-			})
-			extra = true
+	first, i := v.item, len(holdings)
+	for w := range b.locks.Waits {
+		if i++; i > first+waitsAtOnce {
+			break
+		} else if i > first {
+			s.surveyWait(v, b, w)
+			v.item++
 		}
 	}
+	return v.item > first
 }
 
-// surveyObstacle goes by what the obstacle holds, since a watch does not say what its transactions asked for.
-func (o *Owner) surveyObstacle(v *Survey, rec *record) {
-	inTable := v.Table == nil || rec.locks.Uses(*v.Table)
-	atKey := v.Key == nil || v.Table != nil && rec.locks.Holds(*v.Table, *v.Key)
-	if yielded := rec.yielded(); yielded > 0 && inTable && atKey && o.now.Sub(rec.began) >= v.Older {
-		v.Obstacles = append(v.Obstacles, Obstacle{o.sight(rec), yielded})
+func (s *shard) surveyHolding(v *Survey, b *branch, h *held.Holding) {
+	if h.Entries() == 0 || v.Table != nil && *v.Table != h.Table.ID || s.now.Sub(b.began) < v.Older || v.Key != nil && !h.Holds(*v.Key) {
+		return
+	}
+	found := Held{Txn: s.sight(b), Summary: h.Summary()}
+	if start := len(v.keys); v.Samples {
+		v.keys = h.Sample(v.keys)
+		found.Sample = v.keys[start:]
+	}
+	v.Held = append(v.Held, found)
+}
+
+func (s *shard) surveyWait(v *Survey, b *branch, w *locktable.Wait) {
+	switch waited := s.now.Sub(w.Since); {
+	case v.Table != nil && *v.Table != w.Holding.Table.ID:
+	case w.Manner == wire.Manner_AWAIT:
+		s.surveyObstacle(v, w)
+	case w.Manner == wire.Manner_WAIT && v.selects(b) && waited >= v.Older:
+		extra := false
+		s.blocks = w.Blocks(s.blocks[:0], shownBlockers)
+		for _, block := range s.blocks {
+			if v.Key != nil && !block.Keys.Contains(*v.Key) {
+				continue
+			}
+			found := Waiting{
+				Waiter: s.sight(b), Call: w.ID, Waited: waited, Table: block.Table, Mode: block.Mode, Keys: block.Keys,
+				Claim: block.Claim, Gap: block.Gap, Queued: block.Queued, Outside: block.Blocker == nil,
+			}
+			if block.Blocker != nil {
+				found.Blocker, found.Extra, extra = s.sight(branchOf(block.Blocker)), extra, true
+			}
+			v.Waiting = append(v.Waiting, found)
+		}
 	}
 }
 
-func (o *Owner) sight(rec *record) Sighting {
-	s := Sighting{ID: rec.id(), Label: rec.label, Shard: rec.shard.number, Age: o.now.Sub(rec.began)}
-	s.Waits = len(rec.waiting) > 0 || rec.said != locktable.Running
-	if len(rec.waiting) == 0 {
-		s.Idle = o.now.Sub(rec.lastCall)
+// surveyObstacle counts w for what is in its way. The filter is about that, and not about who has yielded.
+func (s *shard) surveyObstacle(v *Survey, w *locktable.Wait) {
+	block := s.firstBlock(w)
+	if block == nil || block.Blocker == nil {
+		return
 	}
-	if l := rec.client.link; l != nil {
-		s.From, _ = l.conn.(fmt.Stringer)
+	obstacle := branchOf(block.Blocker)
+	if !v.selects(obstacle) || s.now.Sub(obstacle.began) < v.Older || v.Key != nil && !block.Claim.Contains(*v.Key) {
+		return
 	}
-	return s
+	place, seen := v.places[obstacle.id]
+	if !seen {
+		if v.places == nil {
+			v.places = map[deadlock.TxnID]int{}
+		}
+		place, v.obstacles = len(v.obstacles), append(v.obstacles, Obstacle{Txn: s.sight(obstacle)})
+		v.places[obstacle.id] = place
+	}
+	v.obstacles[place].Yielded++
+}
+
+func (s *shard) sight(b *branch) Sighting {
+	sighting := Sighting{ID: b.id, Label: b.label, Shard: s.number, Age: s.now.Sub(b.began), Waits: b.waits()}
+	if !sighting.Waits {
+		sighting.Idle, sighting.Waits = s.now.Sub(b.lastCall), b.locks.Progress() != wire.Progress_RUNNING
+	}
+	if b.session != nil {
+		sighting.From = b.session.from()
+	}
+	return sighting
 }

@@ -1,77 +1,101 @@
 package owner
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
-func TestASurveyMissesNobodyWhoStays(t *testing.T) {
-	suite.Check(t, 1, func(rt *rapid.T) {
-		o := serving(t, time.Hour)
-		l, _ := connect(o, 1, at(0))
-		var open []uint64
-		last := uint64(0)
-		begin := func() {
-			last++
-			open = append(open, last)
-			for table := range uint64(2) {
-				r := lockKey(int64(last), 1)
-				r.Txn, r.Id, r.Table = last, 2*last+table, table
-				o.Receive(l, r, at(0))
-			}
-		}
-		for range rapid.IntRange(1, 40).Draw(rt, "transactions") {
-			begin()
-		}
-		original := last
-		v := &Survey{Holdings: true}
-		for o.Survey(v, at(0)) {
-			for range rapid.IntRange(0, 2).Draw(rt, "changes") {
-				if i := rapid.IntRange(-len(open)/2-1, len(open)-1).Draw(rt, "release"); i >= 0 {
-					o.Receive(l, &wire.Request{Op: wire.Op_RELEASE, Txn: open[i], Epoch: 1}, at(0))
-					open = slices.Delete(open, i, i+1)
-				} else if last < 200 {
-					begin()
-				}
-			}
-		}
-		for _, txn := range open {
-			for table := range uint64(2) {
-				if txn <= original && !slices.ContainsFunc(v.Held, func(h Held) bool { return h.Txn.ID.Seq == txn && uint64(h.Table) == table }) {
-					rt.Fatalf("transaction %d held a key of table %d throughout, and was not seen", txn, table)
-				}
-			}
-		}
-	})
+func (r *rig) survey(v *Survey) *Survey {
+	for r.Survey(v, r.now) {
+	}
+	return v
 }
 
-func TestSamplesStandForEveryWait(t *testing.T) {
-	const waiters = 10 * samplesPerWindow
-	o := serving(t, time.Hour)
-	l, _ := connect(o, 1, at(0))
-	for txn := range uint64(1 + waiters) {
-		r := lockKey(7, 1)
-		r.Txn = txn
-		o.Receive(l, r, at(0))
+func TestASurveyMissesNobodyWhoStays(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connect(1)
+	const txns = 300
+	for txn := range uint64(txns) {
+		p.ok(lockOf(txn, 1, int64(txn)))
 	}
-	samples, calls := o.WaitSamples(nil), 0
-	for _, s := range samples {
-		calls += s.Calls
+	v := &Survey{Holdings: true}
+	for leaving := uint64(1); r.Survey(v, r.now); leaving += 2 {
+		p.send(releaseOf(leaving % txns))
+		p.send(lockOf(txns+leaving, 1, txns+int64(leaving)))
 	}
-	if len(samples) != samplesPerWindow || calls != waiters || samples[0].Claim.String() != "7" {
-		t.Errorf("%d samples stand for %d calls, at %v", len(samples), calls, samples[0].Claim)
+	seen := map[deadlock.TxnID]bool{}
+	for _, h := range v.Held {
+		seen[h.Txn.ID] = true
 	}
+	for txn := uint64(0); txn < txns; txn += 2 {
+		if !seen[p.id(txn)] {
+			t.Errorf("it missed transaction %d", txn)
+		}
+	}
+}
 
-	// A bucket includes its bound.
-	o.Receive(l, &wire.Request{Op: wire.Op_RELEASE, Txn: 0, Epoch: 1}, at(WaitBound(3)))
-	o.Receive(l, &wire.Request{Op: wire.Op_WITHDRAW, Txn: 9, Id: 1, Epoch: 1}, at(WaitBound(3)+1))
-	if times := o.WaitTimes(); times.Counts != [WaitBuckets + 1]uint64{3: 1, 4: 1} || times.Sum != 2*WaitBound(3)+1 {
-		t.Errorf("got %+v", times)
+func TestASurveyShowsWaitsAndCountsThoseWhoHaveYielded(t *testing.T) {
+	r := newRig(t, Config{})
+	a, b := r.connect(1), r.connect(2)
+	a.ok(with(lockOf(1, 1, 5, 6), func(q *wire.Request) { q.Label = "settlement" }))
+	r.pass(time.Second, a, b)
+	const calls = 3 * waitsAtOnce / 2
+	b.ok(lockOf(1, 1, 9))
+	for call := range uint64(calls) {
+		b.waits(with(lockOf(1, 2+call, 5), func(q *wire.Request) { q.Floor = 2 }))
+	}
+	for txn := range uint64(3) {
+		b.waits(a.awaited(1, inManner(wire.Manner_AWAIT, lockOf(2+txn, 1, 6))))
+	}
+	b.waits(inManner(wire.Manner_SHADOW, lockOf(9, 1, 6)))
+	for name, c := range map[string]struct {
+		Filter
+		held, waiting, yielded int
+	}{
+		"all":           {Filter{}, 2, calls, 3},
+		"label":         {Filter{Label: "settle"}, 1, 0, 3},
+		"key":           {Filter{Key: new(keyspace.Int(5))}, 1, calls, 0},
+		"age":           {Filter{Older: time.Second}, 1, 0, 3},
+		"another table": {Filter{Table: new(keyspace.Table(1))}, 0, 0, 0},
+		"transaction":   {Filter{Txns: map[deadlock.TxnID]bool{b.id(1): true}}, 1, calls, 0},
+	} {
+		v := r.survey(&Survey{Filter: c.Filter, Holdings: true, Waits: true})
+		waiting, yielded := 0, 0
+		for _, w := range v.Waiting {
+			if !w.Extra && w.Blocker.ID == a.id(1) && w.Waiter.Waits && w.Blocker.Idle == time.Second {
+				waiting++
+			}
+		}
+		for _, o := range v.Obstacles {
+			yielded = o.Yielded
+		}
+		if len(v.Held) != c.held || waiting != c.waiting || yielded != c.yielded || len(v.Obstacles) > 1 {
+			t.Errorf("%s: %d held, %d waiting, and the obstacles are %+v", name, len(v.Held), waiting, v.Obstacles)
+		}
+	}
+}
+
+func TestSamplesAndTimesStandForEveryWait(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connect(1)
+	p.ok(lockOf(0, 1, 5))
+	const waits = 1000
+	for txn := range uint64(waits) {
+		p.waits(lockOf(1+txn, 1, 5))
+		r.pass(ms)
+		p.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1 + txn, Call: 1, LastCall: 1})
+	}
+	sampled := 0
+	for _, s := range r.WaitSamples(nil) {
+		if s.Blocker == p.id(0) && s.Claim.Lo == keyspace.Int(5) {
+			sampled += s.Calls
+		}
+	}
+	if times := r.WaitTimes(); sampled != waits || times.Sum != waits*ms || times.Counts[5] != waits {
+		t.Errorf("the samples stand for %d, and the times are %v", sampled, times)
 	}
 }

@@ -15,7 +15,7 @@ import (
 func TestAnEventOfAClosedConnectionIsNotTakenForItsSuccessors(t *testing.T) {
 	p, caller := NewPoller(), new(Share)
 	send := func(c *Conn) {
-		c.Queue(&wire.Request{Op: wire.Op_RENEW})
+		c.Queue(&wire.Request{Op: wire.Op_PING})
 		c.Flush()
 	}
 	oldClient, old := pair(t)

@@ -1,17 +1,17 @@
 package wire
 
 import (
-	fmt "fmt"
+	"fmt"
 	"time"
 )
 
 // The times on the data path follow from these few. Whatever depends on one of them is written in its terms.
 const (
-	// CycleBound is how long a deadlock may stand (rule 12 of the contract).
+	// CycleBound is how long a deadlock may stand.
 	CycleBound = 2 * time.Second
-	// LongestBreak is how long a connection may be broken, or a client paused, at no cost to its transactions (rule 17).
+	// LongestBreak is how long a connection may be broken, or a client paused, at no cost to its transactions.
 	LongestBreak = time.Second
-	// LongAfter is how long a transaction may keep others waiting, or a call go without any word, before that wait is a long one (rule 22).
+	// LongAfter is how long a lock may be held, or a call go without any word, before the wait for it is a long one.
 	// It is far above the holds of short transactions and the stalls of a busy machine, and it is all that bystanders lose.
 	LongAfter = 100 * time.Millisecond
 	// Tick is how often a client looks at the time. It is many round trips, so most transactions never meet one.
@@ -19,21 +19,27 @@ const (
 
 	// DefaultLease is a client's. It must outlast a break, and yet end a dead client's cycles in time, so it lies halfway.
 	DefaultLease = (LongestBreak + CycleBound) / 2
-	// RenewEvery is how often an idle lease is renewed at the least. A break that begins just before a renewal
+	// RenewEvery is how often an idle session is renewed at the least. A break that begins just before a renewal
 	// then still leaves 300 ms in which to connect again.
 	RenewEvery = 200 * time.Millisecond
-	// Round is how often an owner notifies the holders that block others. Every other round starts a probe,
-	// so a cycle gets four chances within its bound.
-	Round = CycleBound / 8
+
+	// MaxTrust is how long after a session's last request its client may trust its locks, whatever the leases.
+	// A reply gives that less the drift of the clocks.
+	MaxTrust = 800 * time.Millisecond
+	// VictimGrace is how long after its session's last request before the verdict a victim keeps its locks.
+	// It can be no shorter than any trust, and what it leaves of CycleBound must do for a report, a recall and a failover.
+	VictimGrace = MaxTrust
+	// Patience is how long a check, a cut or a recall has to take effect.
+	Patience = CycleBound / 10
+	// PinLife is how long after a cycle's CHECK its CUT may come, with a CONFIRM between them. It bounds the age of a verdict.
+	PinLife = 2 * Patience
 )
 
 const (
-	// MinLease leaves room for two renewals.
+	// MinLease leaves room for two renewals. No trust is longer than the client's lease either.
 	MinLease = 500 * time.Millisecond
 	// MaxLease is how long a dead client's locks can last at worst, until an operator kills its transactions.
 	MaxLease = time.Hour
-	// MaxTrust is the longest that a client trusts one reply, whatever its lease. It bounds how long a kill or a move must wait.
-	MaxTrust = 2 * time.Second
 )
 
 // CheckLease says why a client may not ask for lease, if it may not.

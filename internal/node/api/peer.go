@@ -9,7 +9,6 @@ import (
 
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/net/wire"
 )
 
 // A Greeting asks a node what it knows. It needs no quorum, and changes nothing but whom that node may ask in turn.
@@ -59,44 +58,13 @@ func (c Client) Take(ctx context.Context, addr string, r membership.Request) (me
 	return post[membership.Report](ctx, c, addr, "/v1/plan", r)
 }
 
-// HandOver gives the snapshot of a shard, frozen at epoch, to its next owner, and returns nil
-// once that may take over. With no snapshot it only asks whether the next owner is ready for one.
-func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, snapshot []byte) error {
+// HandOver gives a batch of a shard's changes in an epoch to its next owner, and returns nil once that has replayed them.
+// With no batch it only asks whether the next owner is ready for one.
+func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, batch []byte) error {
 	step := "stage"
-	if snapshot == nil {
+	if batch == nil {
 		step = "offer"
 	}
 	path := fmt.Sprintf("/v1/handover/%s?shard=%d&epoch=%d&to=%s", step, shard, epoch, url.QueryEscape(to.ID))
-	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(snapshot), &struct{}{})
-}
-
-// SendLastLeases follows the HandOver of a heavy shard.
-func (c Client) SendLastLeases(ctx context.Context, to record.Owner, last *wire.LastLeases) error {
-	encoded, err := last.MarshalVT()
-	if err != nil {
-		return err
-	}
-	return c.do(ctx, http.MethodPost, to.Addr, "/v1/node/last-leases?to="+url.QueryEscape(to.ID), bytes.NewReader(encoded), &struct{}{})
-}
-
-// AskForSweep has the node at addr look for deadlocks on all owners soon.
-func (c Client) AskForSweep(ctx context.Context, addr string) error {
-	return c.do(ctx, http.MethodPost, addr, "/v1/node/sweep", nil, &struct{}{})
-}
-
-// SweepStep has the owner at addr take one step of a sweep.
-func (c Client) SweepStep(ctx context.Context, addr string, r *wire.SweepRequest) (*wire.SweepReply, error) {
-	var encoded []byte
-	var reply wire.SweepReply
-	request, err := r.MarshalVT()
-	if err == nil {
-		err = c.do(ctx, http.MethodPost, addr, "/v1/node/sweep/step", bytes.NewReader(request), &encoded)
-	}
-	if err == nil {
-		err = reply.UnmarshalVT(encoded)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &reply, nil
+	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(batch), &struct{}{})
 }

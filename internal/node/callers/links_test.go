@@ -1,5 +1,3 @@
-//go:build !next
-
 package callers_test
 
 import (
@@ -19,7 +17,7 @@ import (
 type forger struct {
 	*transport.Conn
 	client uint64
-	served *wire.Served
+	served *wire.Route
 	table  uint64 // its own
 	lastID uint64
 }
@@ -38,9 +36,9 @@ func forge(offence func(*forger)) func(offender, context.Context, int) {
 			return
 		}
 		f := &forger{Conn: link, client: client, table: workTable + uint64(welcome.Cluster.Shards)*(1000+rand.Uint64N(1e9))}
-		if f.await(func(r *wire.Reply) { welcome.Serving = append(welcome.Serving, r.Serving...) }) {
-			at := slices.IndexFunc(welcome.Serving, func(s *wire.Served) bool { return s.Shard == workTable })
-			f.served = welcome.Serving[at]
+		if f.await(func(r *wire.Reply) { welcome.Routes = append(welcome.Routes, r.Routes...) }) {
+			at := slices.IndexFunc(welcome.Routes, func(r *wire.Route) bool { return r.Shard == workTable && r.ServedHere })
+			f.served = welcome.Routes[at]
 			offence(f)
 		}
 	}
@@ -51,6 +49,9 @@ func (f *forger) ask(txn uint64, r *wire.Request) {
 	if r.Id == 0 {
 		f.lastID++
 		r.Id = f.lastID
+	}
+	if r.Op == wire.Op_LOCK {
+		r.Call, r.Floor = r.Id, r.Id
 	}
 	if r.Table == 0 {
 		r.Table = f.table
@@ -69,14 +70,14 @@ func lockOf(mode keyspace.Mode, keys ...int64) *wire.Request {
 
 // await shows every reply to see, until the node has read all that was asked. It reports whether the link is still open.
 func (f *forger) await(see func(*wire.Reply)) bool {
-	f.Queue(&wire.Request{Op: wire.Op_LOOKUP, Shards: []uint32{0}})
+	f.Queue(&wire.Request{Op: wire.Op_PING, Id: 1})
 	f.Flush()
 	for {
 		var reply wire.Reply
 		message, err := f.Read()
 		if err != nil || reply.UnmarshalVT(message) != nil {
 			return false
-		} else if reply.Kind == wire.Kind_ROUTES {
+		} else if reply.Kind == wire.Kind_PONG && reply.Id == 1 {
 			return true
 		} else if see != nil {
 			see(&reply)
@@ -119,7 +120,7 @@ func keysFrom(from, count int64) (keys []int64) {
 // askCostly floods with ranges over 9,000 keys of its own. Each request is short, and makes the node look at every key.
 func (f *forger) askCostly() { f.rangeOverKeys(1000) }
 
-// deferRollbacks locks those keys one at a time, so that a rollback takes several steps and the rest of the flood piles up behind it.
+// deferRollbacks locks those keys one at a time, so that each range and each rollback meets 9,000 records.
 func (f *forger) deferRollbacks() { f.rangeOverKeys(1) }
 
 func (f *forger) rangeOverKeys(perCall int64) {
@@ -129,18 +130,18 @@ func (f *forger) rangeOverKeys(perCall int64) {
 	}
 	f.flood(inBatches(func() {
 		all := lockOf(keyspace.Exclusive, 0, keys)
-		all.Op, all.Level, all.Holds = wire.Op_LOCK_RANGE, 1, true
+		all.Shape, all.Holder = wire.Shape_RANGE, true
 		f.ask(1, all)
-		f.ask(1, &wire.Request{Op: wire.Op_ROLLBACK})
+		f.ask(1, &wire.Request{Op: wire.Op_UNDO, Call: all.Call, LastCall: all.Call})
 	}))
 }
 
-// lieAboutCredit gives extreme values to all that a client says of its lease, its clock and its credit.
+// lieAboutCredit gives extreme values to all that a client says of its clock and its calls.
 func (f *forger) lieAboutCredit() {
 	extreme := func() int64 { return []int64{math.MinInt64, -1, 0, 1, math.MaxInt64}[rand.IntN(5)] }
 	f.flood(inBatches(func() {
 		r := lockOf(keyspace.Exclusive, 1)
-		r.Sent, r.UnheardNs, r.Unread, r.UnreadMs, r.ShortLease = extreme(), extreme(), uint32(extreme()), uint32(extreme()), true
+		r.Sent, r.AgeNs, r.Weight, r.Retreats, r.ShortTrust = extreme(), extreme(), extreme(), uint32(extreme()), true
 		f.ask(1, r)
 		f.ask(1, &wire.Request{Op: wire.Op_RELEASE})
 	}))
@@ -151,39 +152,46 @@ func (f *forger) flap() {
 	f.ask(1, lockOf(keyspace.Exclusive, 0))
 	for txn := range uint64(2000) {
 		f.ask(2+txn, lockOf(keyspace.Exclusive, 1+int64(txn)))
-		f.ask(2+txn, lockOf(keyspace.Shared, 0))
+		f.ask(2+txn, asHolder(lockOf(keyspace.Shared, 0)))
 	}
 	f.flood(inBatches(func() {
-		holder := &wire.TxnID{Client: f.client, Seq: rand.Uint64N(4000)}
-		root, obstacle := &wire.Root{Shard: workTable, Holder: holder}, &wire.Obstacle{Wait: &wire.Wait{Holder: holder}}
-		f.ask(1, &wire.Request{Op: wire.Op_PROGRESS, Progress: wire.Progress(rand.IntN(6)), Root: root})
-		f.ask(1, &wire.Request{Op: wire.Op_YIELD, Obstacle: obstacle})
-		f.ask(1, &wire.Request{Op: wire.Op_WATCH, Limit: math.MaxUint32, Total: math.MaxUint32, Obstacle: obstacle})
-		f.ask(1, &wire.Request{Op: wire.Op_CHECK_ROOT, Root: root})
+		obstacle := &wire.Blocker{Wait: &wire.Wait{Holder: &wire.TxnID{Client: f.client, Seq: rand.Uint64N(4000)}}}
+		f.ask(1, &wire.Request{Op: wire.Op_PROGRESS, Progress: wire.Progress(rand.IntN(7)), Blocker: obstacle})
+		await := lockOf(keyspace.Exclusive, 0)
+		await.Manner = wire.Manner_AWAIT
+		f.ask(0, await)
+		f.ask(0, &wire.Request{Op: wire.Op_RELEASE})
 	}))
 }
 
-// tangle has 300 readers of a key all upgrade it, and floods with their probes. None says what it weighs, so no sweep can choose a victim.
+func asHolder(r *wire.Request) *wire.Request {
+	r.Holder = true
+	return r
+}
+
+// tangle has 300 readers of a key all upgrade it, over and over. Each says that its call is old, so that every searcher hears of it.
 func (f *forger) tangle() {
 	const readers = 300
-	for _, mode := range []keyspace.Mode{keyspace.Shared, keyspace.Exclusive} {
-		for txn := range uint64(readers) {
-			f.ask(1+txn, lockOf(mode, 0))
+	f.flood(func() {
+		for _, mode := range []keyspace.Mode{keyspace.Shared, keyspace.Exclusive} {
+			for txn := range uint64(readers) {
+				r := asHolder(lockOf(mode, 0))
+				r.AgeNs = int64(time.Second)
+				f.ask(1+txn, r)
+			}
 		}
-	}
-	f.flood(inBatches(func() {
-		origin := &wire.TxnID{Client: f.client, Seq: rand.Uint64()}
-		f.ask(1+rand.Uint64N(readers), &wire.Request{Op: wire.Op_PROBE, Probe: &wire.Probe{Origin: origin, Round: rand.Uint32(), Fresh: rand.IntN(2) == 0}})
-	}))
+		for txn := range uint64(readers) {
+			f.ask(1+txn, &wire.Request{Op: wire.Op_RELEASE})
+		}
+	})
 }
 
-// pester waits for the bystanders' keys over and over, so that they are sent as many blocking notices and probes as the node will send.
+// pester waits for the bystanders' keys over and over, so that the node reports as many waits for them as it will.
 func (f *forger) pester() {
 	f.flood(inBatches(func() {
 		txn, r := 1+rand.Uint64N(100), lockOf(keyspace.Exclusive, rand.Int64N(3))
-		r.Table, r.Id, r.Traced = heldTable, 1, true
+		r.Table, r.Id, r.Traced, r.Holder, r.AgeNs = heldTable, 1, true, true, int64(time.Second)
 		f.ask(txn, r)
-		f.ask(txn, &wire.Request{Op: wire.Op_PROBE, Probe: &wire.Probe{Origin: &wire.TxnID{Client: f.client, Seq: rand.Uint64()}, Round: rand.Uint32()}})
 		if rand.IntN(100) == 0 {
 			f.ask(txn, &wire.Request{Op: wire.Op_RELEASE})
 		}
@@ -204,16 +212,16 @@ func (f *forger) stampede() {
 	})
 }
 
-// overfillRequests sends the largest requests that there are, with as many piggybacks, keys or kept ids as fit.
+// overfillRequests sends the largest requests that there are, with as many keys or transactions as fit.
 func (f *forger) overfillRequests() {
-	piggybacks := slices.Repeat([]wire.Piggyback{{uint64(f.served.Shard), f.served.Epoch, 1}}, wire.MaxKeyBytes/3)
-	keys := keysFrom(0, 1500)
+	keys, txns := keysFrom(0, 2000), make([]uint64, wire.MaxResumed)
 	f.flood(func() {
 		r := lockOf(keyspace.Exclusive, keys...)
-		r.Op, r.Limit = wire.Op_LOCK_AVAILABLE, math.MaxUint32
+		r.Shape, r.Manner, r.Limit = wire.Shape_PICK, wire.Manner_NO_WAIT, math.MaxUint32
 		f.ask(1, r)
-		f.ask(1, &wire.Request{Op: wire.Op_KEEP, Kept: make([]uint64, wire.MaxKeyBytes)})
-		f.ask(1, &wire.Request{Op: wire.Op_RELEASE, Also: wire.PackPiggybacks(nil, piggybacks)})
+		f.ask(1, &wire.Request{Op: wire.Op_RESUME, Txns: txns})
+		f.ask(1, &wire.Request{Op: wire.Op_UNDO, LastCall: math.MaxUint64, Keys: r.Keys})
+		f.ask(1, &wire.Request{Op: wire.Op_RELEASE})
 	})
 }
 

@@ -340,7 +340,7 @@ func (o offender) floodLink(ctx context.Context, i int) {
 		io.Copy(io.Discard, link.Stream())
 		link.Close()
 	}()
-	renew, _ := (&wire.Request{Op: wire.Op_RENEW}).MarshalVT()
+	renew, _ := (&wire.Request{Op: wire.Op_PING}).MarshalVT()
 	burst := bytes.Repeat(append(binary.BigEndian.AppendUint32(nil, uint32(len(renew))), renew...), 5000)
 	for err := error(nil); err == nil; link.AwaitSent() {
 		_, err = link.Stream().Write(burst)

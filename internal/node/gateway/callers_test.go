@@ -18,12 +18,12 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"rowlock"
+	members "rowlock/internal/core/deadlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
 	"rowlock/internal/node/callers"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
-	members "rowlock/internal/selected/deadlock"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"

@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/node/callers"
-	"rowlock/internal/selected/driver"
 )
 
 // maxClients bounds the gateway's links, of which each Client has one to every owner that it uses. So many callers can have

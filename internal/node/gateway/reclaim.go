@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/node/callers"
-	"rowlock/internal/selected/driver"
 )
 
 // A client keeps its links between transactions, and passes them on to its next caller, so that few calls wait for a dial.

@@ -8,10 +8,10 @@ import (
 	"sync"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
-	"rowlock/internal/selected/driver"
-	"rowlock/internal/selected/holder"
 )
 
 // How many finished transactions are remembered, to tell a late request what became of them.

@@ -206,7 +206,6 @@ type openCall struct {
 	tables     []rowlock.Table
 	savepoints int // that came before it
 	returned   chan struct{}
-	inLine
 }
 
 func (c *openCall) hasReturned() bool {
@@ -223,7 +222,6 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 	for _, r := range requests {
 		c.tables = append(c.tables, r.Table)
 	}
-	c.join(s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.calls == nil {
@@ -234,7 +232,6 @@ func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *ope
 }
 
 func (s *session) closeCall(c *openCall) {
-	defer c.leave(s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.calls, c); len(s.calls) == 0 {

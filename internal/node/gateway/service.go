@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
-	"rowlock/internal/selected/holder"
 )
 
 const (
@@ -43,7 +43,7 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 			opts, yielded = append(opts, earlier.retry), earlier.yielded
 		}
 	}
-	s, err := g.begin(ctx, lease, r.Acknowledges, opts)
+	s, err := g.begin(ctx, lease, opts)
 	if err != nil {
 		return nil, status(err)
 	}
@@ -93,9 +93,6 @@ func (g service) lock(ctx context.Context, r lockRequest, asked []*pb.TableKeys,
 		trustMs, err = s.promiseAll(arrivalOf(ctx).at, grantTrust)
 	} else if errors.Is(err, rowlock.ErrYield) {
 		s.yielded.Store(true)
-	}
-	if errors.Is(err, rowlock.ErrDeadlock) {
-		s.tell(ctx, false)
 	}
 	if err != nil {
 		return nil, 0, status(s.explain(err))
@@ -258,12 +255,6 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 	if reasons < len(r.Txns) {
 		callers.ChargeOf(ctx).Renewed()
 	}
-	slices.Sort(r.Acknowledged)
-	for _, handle := range slices.Compact(r.Acknowledged) {
-		if s, err := g.sessions.find(ctx, handle); err == nil && errors.Is(s.txn.Err(), rowlock.ErrDeadlock) {
-			s.told()
-		}
-	}
 	return reply, nil
 }
 
@@ -272,11 +263,7 @@ func (g service) keepAlive(ctx context.Context, handle string, arrived time.Time
 	if err != nil {
 		return 0, err
 	}
-	s.keepAsVictim()
 	trustMs, _, err = s.promise(arrived, s.lease)
-	if errors.Is(err, rowlock.ErrDeadlock) {
-		s.tell(ctx, true)
-	}
 	return trustMs, err
 }
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
-	"rowlock/internal/selected/driver"
 )
 
 // A session is a transaction that the gateway holds for a caller.
@@ -24,8 +24,6 @@ type session struct {
 	client  *client
 	txn     *rowlock.Txn
 	lease   time.Duration
-	// Its caller has undertaken to say when it knows that it is a victim.
-	acknowledges bool
 	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
 	yielded atomic.Bool
 
@@ -33,7 +31,6 @@ type session struct {
 	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
 	holds atomic.Bool
 
-	victim
 	heldBack atomic.Int64 // the clock.Time until which an answer was last held back
 
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
@@ -54,7 +51,7 @@ type session struct {
 	calls      map[*openCall]struct{}
 }
 
-func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges bool, opts []rowlock.TxnOption) (*session, error) {
+func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock.TxnOption) (*session, error) {
 	callers.ChargeOf(ctx).Heard() // it renews nothing, and may wait for a connection
 	charge, err := callers.ChargeOf(ctx).Transaction(txnCost)
 	if err != nil {
@@ -66,7 +63,7 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges b
 		charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, acknowledges: acknowledges, charge: charge, named: map[rowlock.Table]namedKeys{}}
+	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, charge: charge, named: map[rowlock.Table]namedKeys{}}
 	s.txn = client.Begin(append(opts, s.relay)...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -80,7 +77,6 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, acknowledges b
 func (s *session) relay(txn *rowlock.Txn) {
 	_, state := driver.Unwrap(txn)
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
-	s.relayNews(state)
 }
 
 // resume returns the session that a request names, and renews its lease.
@@ -103,12 +99,8 @@ func (g *Gateway) renew(ctx context.Context, handle string) (*session, error) {
 
 // renew notes a request. s.mu is held.
 func (s *session) renew(ctx context.Context) {
-	request := callers.ChargeOf(ctx)
-	s.routes.Add(request)
+	s.routes.Add(callers.ChargeOf(ctx))
 	s.expires = time.Now().Add(s.lease)
-	if s.acknowledges || request.ShowsDelivery() {
-		s.keepAsVictim()
-	}
 }
 
 // reprieve returns for how long the reaper has nothing to do. A renewal that was sent in time counts, however long it lies

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/owner"
 )
 
 // Locks lists holdings and waiting calls.

@@ -5,10 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/owner"
 )
 
 // These put an owner's findings in the words of the admin interface.
@@ -38,7 +39,7 @@ func (in *Inspector) holdingOf(h owner.Held) api.Holding {
 		NoKeyUpdate: h.Keys[keyspace.NoKeyUpdate.Index()], Exclusive: h.Keys[keyspace.Exclusive.Index()],
 		Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
 		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes,
-		Ranges: convert(h.Ranges, func(r owner.HeldRange) api.HeldRange {
+		Ranges: convert(h.Ranges, func(r held.HeldRange) api.HeldRange {
 			return api.HeldRange{Range: rangeOf(r.Range), Mode: r.Mode.String(), Coarsened: r.Coarsened}
 		}),
 	}

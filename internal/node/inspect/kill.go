@@ -10,9 +10,9 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/owner"
 )
 
 // killTimeout is twice what an owner needs to take the locks of a client that will not let go.

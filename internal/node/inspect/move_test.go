@@ -17,8 +17,8 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/deadlock"
 )
 
 // The shard goes to a standby after the map has been read, and before its old owner answers.

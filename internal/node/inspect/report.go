@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/owner"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // A section boils a survey down to one part of a report.

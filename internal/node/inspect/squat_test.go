@@ -1,5 +1,3 @@
-//go:build !next
-
 package inspect_test
 
 import (
@@ -34,7 +32,7 @@ func (q *squatter) squat(ctx context.Context, addr string, at *api.Owner) {
 	send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: q.token, Generation: q.generation, LeaseNs: int64(time.Hour)}})
 	if at != nil {
 		send(&wire.Request{
-			Op: wire.Op_LOCK, Txn: 1, Id: 1, Table: 4, Shard: uint32(at.Shard), Epoch: at.Epoch,
+			Op: wire.Op_LOCK, Txn: 1, Id: 1, Call: 1, Floor: 1, Table: 4, Shard: uint32(at.Shard), Epoch: at.Epoch,
 			Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, ints(1)),
 		})
 	}
@@ -44,15 +42,17 @@ func (q *squatter) squat(ctx context.Context, addr string, at *api.Owner) {
 		if err != nil || reply.UnmarshalVT(message) != nil || reply.Kind == wire.Kind_REFUSED {
 			return
 		}
-		q.trusted.Store(max(q.trusted.Load(), reply.Echo+reply.LeaseNs))
+		if !q.told.Load() { // from then on, a trust is only for its other transactions
+			q.trusted.Store(max(q.trusted.Load(), reply.Trust, reply.Deadline))
+		}
 		switch reply.Kind {
 		case wire.Kind_ANSWER:
 			close(q.holds)
-		case wire.Kind_KILL:
+		case wire.Kind_VICTIM:
 			q.told.Store(true)
-		case wire.Kind_WELCOME, wire.Kind_RENEWED:
+		case wire.Kind_WELCOME, wire.Kind_PONG:
 			time.Sleep(20 * time.Millisecond)
-			send(&wire.Request{Op: wire.Op_RENEW})
+			send(&wire.Request{Op: wire.Op_PING})
 		}
 	}
 }

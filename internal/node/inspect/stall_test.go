@@ -1,5 +1,3 @@
-//go:build !next
-
 package inspect
 
 import (
@@ -15,7 +13,7 @@ import (
 	"rowlock/internal/node/server"
 )
 
-// BenchmarkReport measures how long a report takes on a crowded node, and how long it keeps others from the node's mutex.
+// BenchmarkReport measures how long a report takes on a crowded node, and how long it keeps others from a shard's mutex.
 func BenchmarkReport(b *testing.B) {
 	for _, c := range []struct {
 		name          string
@@ -59,7 +57,8 @@ func knock(srv *server.Server, stop <-chan struct{}) (stalls []time.Duration) {
 		default:
 		}
 		asked := clock.Now()
-		srv.Each(func(_ *owner.Owner, now clock.Time) { stalls = append(stalls, now.Sub(asked)) })
+		srv.Worn()
+		stalls = append(stalls, clock.Now().Sub(asked))
 		for next := clock.Now().Add(25 * time.Microsecond); clock.Now() < next; {
 		}
 	}
@@ -68,7 +67,6 @@ func knock(srv *server.Server, stop <-chan struct{}) (stalls []time.Duration) {
 type deaf struct{}
 
 func (deaf) Send(*wire.Reply) {}
-func (deaf) Congested() bool  { return false }
 func (deaf) Close()           {}
 
 // crowded returns a server whose open transactions hold 15 keys each, and whose waiters want a key of the first.
@@ -80,7 +78,7 @@ func crowded(b *testing.B, open, waiting int) *server.Server {
 		b.Fatal(err)
 	}
 	srv.Each(func(o *owner.Owner, now clock.Time) {
-		l := owner.NewLink(deaf{})
+		l := owner.NewSession(deaf{})
 		o.Receive(l, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: make([]byte, wire.TokenLen), Generation: 1, LeaseNs: int64(time.Hour)}}, now)
 		for txn := range int64(open + waiting) {
 			keys := []keyspace.Key{keyspace.Int(txn % 15)}
@@ -90,7 +88,7 @@ func crowded(b *testing.B, open, waiting int) *server.Server {
 					keys = append(keys, keyspace.Int(15*txn+i))
 				}
 			}
-			o.Receive(l, &wire.Request{Op: wire.Op_LOCK, Txn: uint64(txn), Id: 1, Epoch: 1, Alone: true, Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, keys)}, now)
+			o.Receive(l, &wire.Request{Op: wire.Op_LOCK, Txn: uint64(txn), Id: 1, Epoch: 1, Call: 1, Floor: 1, Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, keys)}, now)
 		}
 	})
 	return srv

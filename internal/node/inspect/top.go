@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/owner"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // Top ranks keys by the calls that wait for them, and transactions by the keys that they have locked.

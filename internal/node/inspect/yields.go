@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/owner"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // An obstacleList has what a survey saw of each obstacle, by shard, so that one which was seen twice counts once.

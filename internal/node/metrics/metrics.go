@@ -26,10 +26,10 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/sync/singleflight"
 
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
-	"rowlock/internal/selected/owner"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // A Node is what the lock server does not know about its node.
@@ -155,7 +155,6 @@ func (out sink) counts(c owner.Counts) {
 	out.counter("yields_total", "Transactions that yielded because a call waited for them here.", c.Yields)
 	out.counter("queue_reorders_total", "Cycles resolved by changing the order of a queue, with no victim.", c.Passes)
 	out.counter("probes_total", "Messages sent to find deadlocks.", c.Probes)
-	out.counter("sweeps_total", "Times that this node was asked for all its waits, because probes were too slow somewhere.", c.Sweeps)
 	out.counter("reaped_transactions_total", "Transactions whose client's lease ran out, counted once in each shard.", c.Reaped)
 }
 

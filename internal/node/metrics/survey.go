@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"rowlock/internal/selected/deadlock"
-	"rowlock/internal/selected/owner"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/node/server"
 )
 
 // Each root that is named is a new series, so only a few are, and only those that have lasted.

@@ -26,8 +26,8 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/server"
 	"rowlock/internal/notify"
-	"rowlock/internal/selected/server"
 )
 
 // ErrNoLease is what an operator is told of a node without a lease.

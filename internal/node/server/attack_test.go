@@ -2,9 +2,7 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"maps"
 	"runtime"
 	"strings"
 	"testing"
@@ -13,9 +11,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"rowlock"
-	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
@@ -30,8 +27,8 @@ func (r *rig) as(client int) *rawLink {
 
 // settle returns once the node has handled all that was sent.
 func (l *rawLink) settle() {
-	l.send(&wire.Request{Op: wire.Op_RENEW})
-	l.await(wire.Kind_RENEWED)
+	l.send(&wire.Request{Op: wire.Op_PING})
+	l.await(wire.Kind_PONG)
 }
 
 // padded returns m with a field that no version knows, which protobuf keeps and passes on.
@@ -43,13 +40,12 @@ func padded[M interface{ UnmarshalVT([]byte) error }](m M, bytes int) M {
 func TestNoRequestReachesAnotherClientsTransaction(t *testing.T) {
 	r := newRig(t)
 	l, victim := r.hello(1), r.txn.ID()
-	for op := wire.Op_LOCK; op <= wire.Op_PROBE; op++ {
+	for op := wire.Op_RESUME; op <= wire.Op_PROGRESS; op++ {
 		for epoch := range uint64(3) {
 			for id := range uint64(3) {
 				request := lockRequest(victim.Seq, id, keyspace.Int(1))
-				request.Op, request.Epoch, request.NoWait = op, epoch, true
-				request.Weighed, request.Holds, request.Priority = true, true, 1<<62
-				request.Probe = &wire.Probe{Origin: victim.Wire(), Target: &wire.Member{Id: victim.Wire(), Priority: 1 << 62}, Confirmation: &wire.Confirmation{Lapped: true}}
+				request.Op, request.Epoch, request.Manner, request.LastCall = op, epoch, wire.Manner_NO_WAIT, 9
+				request.Holder, request.Priority, request.Txns = true, 1<<62, []uint64{victim.Seq}
 				l.send(request)
 			}
 		}
@@ -60,107 +56,6 @@ func TestNoRequestReachesAnotherClientsTransaction(t *testing.T) {
 	impostor.send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: guess, Generation: 1 << 62, LeaseNs: int64(time.Second)}})
 	impostor.send(&wire.Request{Op: wire.Op_RELEASE, Txn: victim.Seq, Id: 1, Epoch: 1})
 	impostor.await(wire.Kind_ANSWER)
-}
-
-// A client passes probes on. One that had been fattened would be too big for a request, and cost it its link.
-func TestAFatProbeCostsNobodyTheirLink(t *testing.T) {
-	r := newRig(t)
-	blocker := r.as(1)
-	blocker.send(lockRequest(1, 1, keyspace.Int(5)))
-	blocker.await(wire.Kind_ANSWER)
-	ctx, cancel := context.WithCancel(t.Context())
-	outcome := make(chan error)
-	go func() {
-		_, err := r.txn.Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(5))
-		outcome <- err
-	}()
-	blocker.await(wire.Kind_BLOCKING)
-	links := func() (all map[*link]struct{}) {
-		r.server.mu.Lock()
-		defer r.server.mu.Unlock()
-		return maps.Clone(r.server.links)
-	}
-	forger := r.hello(1)
-	forger.send(lockRequest(1, 1, keyspace.Int(1)))
-	forger.settle()
-	before := links()
-	for round := range uint32(200) {
-		request := &wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: &wire.Probe{Round: round, Fresh: true}}
-		request.Probe.Origin = padded(r.txn.ID().Wire(), wire.MaxRequest-60-int(round))
-		forger.send(request)
-		forger.settle()
-	}
-	r.must(r.txn.Validate(t.Context()))
-	if !maps.Equal(before, links()) {
-		t.Error("a link was closed")
-	}
-	cancel()
-	if !errors.Is(<-outcome, context.Canceled) {
-		t.Error("the waiting call did not wait")
-	}
-}
-
-// confirm sends a search from one of l's transactions in the name of another, and confirms it with a report of its own
-// when it gets there. It returns the next probe that l is sent.
-func (l *rawLink) confirm(from, origin uint64, report []byte) *wire.Reply {
-	id := func(seq uint64) *wire.TxnID { return &wire.TxnID{Client: wire.ClientID(token), Seq: seq} }
-	l.send(&wire.Request{Op: wire.Op_PROBE, Txn: from, Epoch: 1, Probe: &wire.Probe{Origin: id(origin), Round: 1, Fresh: true}})
-	own := func() *wire.Reply {
-		for { // others start probes too
-			if reply := l.await(wire.Kind_PROBED); deadlock.IDOf(reply.Probe.Origin) == deadlock.IDOf(id(origin)) {
-				return reply
-			}
-		}
-	}
-	reply := own()
-	reply.Probe.Target, reply.Probe.Confirmation = &wire.Member{Id: id(from)}, &wire.Confirmation{Closing: reply.Probe.Hop, Report: report}
-	l.send(&wire.Request{Op: wire.Op_PROBE, Txn: reply.Txn, Epoch: 1, Probe: reply.Probe})
-	return own()
-}
-
-// The forger's 2 waits for an innocent transaction, which waits for the forger's 1. There is no cycle.
-func TestAForgedProbeShowsNobodysLabel(t *testing.T) {
-	r := newRig(t)
-	forger, innocent := r.hello(1), r.client.Begin(rowlock.WithLabel("payroll"))
-	_, err := innocent.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(6))
-	r.must(err)
-	forger.send(lockRequest(1, 1, keyspace.Int(5)))
-	forger.send(lockRequest(2, 2, keyspace.Int(6)))
-	forger.settle()
-	go innocent.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(5))
-	forger.await(wire.Kind_BLOCKING)
-	if report := forger.confirm(2, 1, nil).Probe.Confirmation.Report; len(report) == 0 || bytes.Contains(report, []byte("payroll")) {
-		t.Errorf("the forger got the report %q", report)
-	}
-}
-
-func TestAForgedReportPutsNobodyOnADeadlock(t *testing.T) {
-	r := newRig(t)
-	forger := r.hello(1)
-	for i, key := range []int64{5, 6, 6, 5} { // a real cycle of its own
-		forger.send(lockRequest(uint64(1+i%2), uint64(1+i), keyspace.Int(key)))
-	}
-	forger.settle()
-	slander, _ := (&wire.Report{Waits: []*wire.Wait{{Waiter: r.txn.ID().Wire(), Label: "innocent"}}}).MarshalVT()
-	second := forger.confirm(1, 2, slander) // has confirmed that 1 waits for 2
-	forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: 2, Epoch: 1, Probe: &wire.Probe{Origin: second.Probe.Origin, Round: 2, Fresh: true}})
-	otherEdge, firstEdge := forger.await(wire.Kind_PROBED).Probe.Hop, second.Probe.Hop
-	pass := func(txn uint64, p *wire.Probe, hop *wire.Hop) {
-		p.Hop = hop
-		forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: txn, Epoch: 1, Probe: p})
-	}
-	// Nor can it add to the report on the way.
-	var longer wire.Probe
-	encoded, _ := second.Probe.MarshalVT()
-	r.must(longer.UnmarshalVT(encoded))
-	longer.Confirmation.Report = append(longer.Confirmation.Report, slander...)
-	pass(1, &longer, otherEdge)
-	pass(1, second.Probe, otherEdge)
-	pass(2, forger.await(wire.Kind_PROBED).Probe, firstEdge)
-	verdict := forger.await(wire.Kind_ANSWER)
-	if told := deadlock.ErrorOf(verdict.Probe); verdict.Status != wire.Status_DEADLOCK || len(told.Cycle) != 2 || strings.Contains(told.Error(), "innocent") {
-		t.Errorf("got %v, with %v", verdict.Status, told)
-	}
 }
 
 func TestATransactionMayHaveOnlySoManyCallsWaiting(t *testing.T) {
@@ -208,7 +103,7 @@ func TestUnreadRepliesLeaveMemoryForShortTransactions(t *testing.T) {
 		go func() {
 			for t.Context().Err() == nil {
 				for range 1000 {
-					l.conn.Queue(&wire.Request{Op: wire.Op_RENEW})
+					l.conn.Queue(&wire.Request{Op: wire.Op_PING})
 				}
 				l.conn.Flush()
 				l.conn.AwaitSent()
@@ -220,7 +115,7 @@ func TestUnreadRepliesLeaveMemoryForShortTransactions(t *testing.T) {
 		r.server.mu.Lock()
 		defer r.server.mu.Unlock()
 		for l := range r.server.links {
-			if !l.Congested() {
+			if l.conn.Unsent() <= congestedBytes {
 				n++
 			}
 		}
@@ -248,15 +143,15 @@ func TestWhatAClientMakesANodeKeepIsCharged(t *testing.T) {
 	for name, attack := range map[string]func(l *rawLink, txn uint64){
 		"a padded call that waits": func(l *rawLink, txn uint64) {
 			request := lockRequest(txn, 1, keyspace.Int(1))
-			request.Weighed, request.Holds = true, true
+			request.Holder = true
 			l.send(padded(request, 16_000))
 		},
 		"picks that were rolled back": func(l *rawLink, txn uint64) {
 			for id := range uint64(2) {
 				request := lockRequest(txn, 1+2*id, keys...)
-				request.Op, request.Limit, request.Level = wire.Op_LOCK_AVAILABLE, uint32(len(keys)), 1
+				request.Shape, request.Manner, request.Limit = wire.Shape_PICK, wire.Manner_NO_WAIT, uint32(len(keys))
 				l.send(request)
-				l.send(&wire.Request{Op: wire.Op_ROLLBACK, Txn: txn, Id: 2 + 2*id, Epoch: 1})
+				l.send(&wire.Request{Op: wire.Op_UNDO, Txn: txn, LastCall: 9, Id: 2 + 2*id, Epoch: 1})
 			}
 		},
 	} {
@@ -338,23 +233,22 @@ func TestAskingForLongListsStaysWithinLockMemory(t *testing.T) {
 	}
 }
 
-// heapAtRest holds the owners still. Go counts all that is allocated during a collection as live, garbage too.
+// heapAtRest holds the links still. Go counts all that is allocated during a collection as live, garbage too.
 func (r *rig) heapAtRest() int64 {
-	for _, w := range r.server.workers {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-	}
+	r.server.unwritten.mu.Lock() // each turn ends there, once something is listed
+	defer r.server.unwritten.mu.Unlock()
+	r.server.unwritten.any.Store(true)
 	return heap()
 }
 
 // A short request can take long, as the rollback of a million locks does. Here the table's limits are slow to look up.
 func TestARunOfSlowRequestsCostsNobodyTheirLocks(t *testing.T) {
 	r := newRig(t)
-	r.server.SetLimits(func(table keyspace.Table) locktable.Limits {
+	r.server.SetLimits(func(table keyspace.Table) held.Limits {
 		if table == 7 {
 			time.Sleep(40 * time.Millisecond)
 		}
-		return locktable.Limits{Budget: 100, ExactLimit: 100}
+		return held.Limits{Budget: 100, ExactLimit: 100}
 	})
 	l := r.hello(1)
 	for id := range uint64(64) {
@@ -371,7 +265,7 @@ func TestAHolderCanComeBackToANodeWhoseMemoryIsFull(t *testing.T) {
 	r := newRigOf(t, Config{LockMemory: 4 << 20})
 	holder, offender := r.hello(1), r.as(0)
 	holder.send(lockRequest(1, 1, keyspace.Int(2)))
-	recordID := holder.await(wire.Kind_ANSWER).RecordId
+	holder.await(wire.Kind_ANSWER)
 	for txn, status := uint64(10), wire.Status_OK; status == wire.Status_OK; txn++ {
 		offender.send(lockRequest(txn, txn, keyspace.Int(int64(txn))))
 		status = offender.await(wire.Kind_ANSWER).Status
@@ -392,14 +286,14 @@ func TestAHolderCanComeBackToANodeWhoseMemoryIsFull(t *testing.T) {
 		fillWithLinks()
 	}
 	holder = r.hello(3)
-	holder.send(&wire.Request{Op: wire.Op_CHECK, Txn: 1, Id: 2, Epoch: 1})
-	if got := holder.await(wire.Kind_ANSWER).RecordId; got != recordID {
-		t.Errorf("the holder's record id was %d, and is %d", recordID, got)
+	holder.send(&wire.Request{Op: wire.Op_RESUME, Txns: []uint64{1}, Id: 2, Epoch: 1})
+	if lost := holder.await(wire.Kind_ANSWER).Lost; len(lost) != 0 {
+		t.Errorf("the holder has lost %v", lost)
 	}
 	if stats := r.server.Stats(); stats.PeakMemory > 4<<20 {
 		t.Errorf("the node spent %d bytes", stats.PeakMemory)
 	}
-	for txn := range uint64(2000) { // the rig's last check needs room
+	for txn := range uint64(5000) { // the rig's last check needs room
 		offender.send(&wire.Request{Op: wire.Op_RELEASE, Txn: txn, Id: 1 << 20, Epoch: 1})
 	}
 	offender.settle()

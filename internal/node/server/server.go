@@ -1,26 +1,27 @@
 // Package server gives package owner its sockets and its clock.
 //
-//  1. A node's shards are shared out among several owners, each behind a mutex of its own (worker.go, and package dispatch).
-//  2. No system call is made under such a mutex. Replies are queued, and written when it has been let go.
-//  3. Nobody keeps one for long. A link's turn ends by the clock, and deferred work, surveys and sweeps go in slices.
-//  4. A link's buffers are charged to lock memory, and a client that does not read its replies is not read from (link.go).
+//  1. Requests are handled on the threads that read them. One more goroutine does the owner's timed and deferred work (work.go).
+//  2. No system call is made under a mutex of the owner's. Replies are queued, and written when the step is over (link.go).
+//  3. Nobody keeps a thread for long. A link's turn ends by the clock, and deferred work and surveys go in slices.
+//  4. A link's buffers are charged to lock memory, and a client that does not read its replies is not read from.
 //  5. A panic in a step that can change locks ends the node. One in a step that only looks at them costs just its request.
 //
-// For example, A's release arrives while B waits for its key. The poller reads A's connection, takes the mutex of the shard's
-// owner and hands it the request. The owner queues A's answer and B's grant. The poller lets go of the mutex, and writes both.
+// For example, A's release arrives while B waits for its key. The poller reads A's connection and hands the request to the owner,
+// which queues A's answer and B's grant under the shard's mutex. At the end of A's turn the poller writes both.
 package server
 
 import (
+	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
+	"math/rand/v2"
+	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/dispatch"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
@@ -33,7 +34,6 @@ type Config struct {
 	Former     []string // as in owner.Config
 	Shards     int
 	LockMemory int64
-	Secret     []byte        // the same on every node
 	IdleLimit  time.Duration // as in owner.Config
 	MaxTxns    int           // likewise
 	Log        *slog.Logger
@@ -57,21 +57,18 @@ type Route struct {
 // A Server serves one node's shards. Its methods are safe for concurrent use.
 type Server struct {
 	config  Config
+	owner   *owner.Owner
+	memory  *held.Memory
 	poller  *transport.Poller
-	workers []*worker
-	shards  *dispatch.Map // to workers
-	memory  *locktable.Memory
-	shared  *owner.Shared
+	kick    notify.Signal // for work
 	closing sync.Once
 	closed  chan struct{}
 	running sync.WaitGroup
 
-	surveying   chan struct{} // one at a time
-	sweepWanted notify.Signal
-
-	timing timing
-
-	assigning sync.Mutex // held until a shard's worker is ready for it
+	surveying chan struct{} // one at a time
+	unwritten unwritten
+	timing    timing
+	yielded   atomic.Int64 // a clock.Time: see between
 
 	mu    sync.Mutex
 	links map[*link]struct{} // nil once closed
@@ -82,57 +79,45 @@ func New(config Config) *Server {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	workers := min(mostWorkers(), config.Shards)
 	s := &Server{
-		poller:      transport.NewPoller(),
-		shards:      dispatch.NewMap(config.Shards, workers),
-		config:      config,
-		closed:      make(chan struct{}),
-		surveying:   make(chan struct{}, 1),
-		sweepWanted: notify.New(),
-		memory:      locktable.NewMemory(config.LockMemory),
-		shared:      owner.NewShared(),
-		links:       map[*link]struct{}{},
+		config:    config,
+		memory:    held.NewMemory(config.LockMemory),
+		poller:    transport.NewPoller(),
+		kick:      notify.New(),
+		closed:    make(chan struct{}),
+		surveying: make(chan struct{}, 1),
+		links:     map[*link]struct{}{},
 	}
-	for range workers {
-		s.workers = append(s.workers, s.newWorker(s.shared))
-	}
-	s.running.Go(s.workers[0].run)
+	s.owner = owner.New(owner.Config{
+		Cluster: config.Cluster, Former: config.Former, Shards: config.Shards, Memory: s.memory, Seed: rand.Uint64(),
+		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns, EpochFences: config.EpochFences, Wake: s.kick.Send, Between: s.between,
+	})
+	s.running.Go(s.work)
 	return s
 }
 
-// Each calls f with one owner after another, each to itself. That holds up the owner's requests, so f must be quick.
+// Each calls f with the owner, and has the replies written that it has queued. If f panics, the node ends.
+//
+// The writing is left to another goroutine. So the shards that open after a failover share their packets, and a lease does not wait for them.
 func (s *Server) Each(f func(*owner.Owner, clock.Time)) {
-	for _, w := range s.workers {
-		w.with(f)
+	defer endOnPanic()
+	f(s.owner, clock.Now())
+	if s.unwritten.any.Load() {
+		s.kick.Send()
 	}
 }
 
-// Look is Each for an f that changes nothing. A panic in Each ends the node, while one in Look reaches its caller.
-func (s *Server) Look(f func(*owner.Owner, clock.Time)) {
-	for _, w := range s.workers {
-		w.look(f)
-	}
-}
+// Look is Each for an f that changes nothing. A panic in that leaves the owner whole, so it reaches the caller.
+func (s *Server) Look(f func(*owner.Owner, clock.Time)) { f(s.owner, clock.Now()) }
 
-func (s *Server) workerOf(shard int) *worker { return s.workers[s.shards.Owner(shard)] }
-
-// assign is workerOf for a shard that is about to arrive. A worker starts with its first, so a node with one shard runs one.
-func (s *Server) assign(shard int) *worker {
-	s.assigning.Lock()
-	defer s.assigning.Unlock()
-	if s.shards.Assign(shard) {
-		s.mu.Lock()
-		links := slices.Collect(maps.Keys(s.links))
-		if s.links != nil {
-			s.running.Go(s.workerOf(shard).run)
-		}
-		s.mu.Unlock()
-		for _, l := range links {
-			l.extend()
-		}
+// endOnPanic is deferred by whatever changes the owner. Half a step can leave a key free that is held, so its shard's mutex is kept, and
+// the panic is raised again where nothing can recover from it, as net/http would for an operator's kill or a shard that arrives.
+func endOnPanic() {
+	if p := recover(); p != nil {
+		report := fmt.Sprintf("%v\n\n%s", p, debug.Stack())
+		go func() { panic(report) }()
+		select {}
 	}
-	return s.workerOf(shard)
 }
 
 // SetLease says until when no other node can be given this one's shards. Past that, nothing is granted.
@@ -140,92 +125,60 @@ func (s *Server) assign(shard int) *worker {
 func (s *Server) SetLease(until clock.Time) (wantsLong bool) {
 	s.Each(func(o *owner.Owner, now clock.Time) {
 		o.SetLease(until, now)
-		wantsLong = wantsLong || o.WantsLongLease(now)
+		wantsLong = o.WantsLongLease(now)
 	})
 	return wantsLong
 }
 
-// SetLimits changes the budgets and exact limits of tables. limits is called for every request.
-func (s *Server) SetLimits(limits func(keyspace.Table) locktable.Limits) {
-	s.Each(func(o *owner.Owner, _ clock.Time) { o.SetLimits(limits) })
-}
+// SetLimits is owner.Owner.SetLimits.
+func (s *Server) SetLimits(limits func(keyspace.Table) held.Limits) { s.owner.SetLimits(limits) }
 
-// SetRoutes notes where some shards are, for the clients that ask.
+// SetRoutes is owner.Owner.SetRoutes.
 func (s *Server) SetRoutes(routes []Route) {
 	list := make([]*wire.Route, len(routes))
 	for i, r := range routes {
 		list[i] = &wire.Route{Shard: uint32(r.Shard), Epoch: r.Epoch, Addr: r.Addr}
 	}
-	s.Each(func(o *owner.Owner, now clock.Time) { o.SetRoutes(list, now) })
+	s.Each(func(o *owner.Owner, _ clock.Time) { o.SetRoutes(list) })
 }
 
 // Open is owner.Owner.Open.
 func (s *Server) Open(shard int, epoch uint64, inherit bool) (err error) {
-	s.assign(shard).with(func(o *owner.Owner, now clock.Time) { err = o.Open(shard, epoch, inherit, now) })
+	s.Each(func(o *owner.Owner, now clock.Time) { err = o.Open(shard, epoch, inherit, now) })
 	return err
 }
 
-// Freeze is owner.Owner.Freeze or FreezeVouching, with the snapshot encoded.
-func (s *Server) Freeze(shard int, vouch bool) (_ []byte, err error) {
-	freeze := (*owner.Owner).Freeze
-	if vouch {
-		freeze = (*owner.Owner).FreezeVouching
-	}
-	var snapshot *wire.Snapshot
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { snapshot, err = freeze(o, shard, now) })
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.MarshalVT()
+// Freeze is owner.Owner.Freeze.
+func (s *Server) Freeze(shard int) (err error) {
+	s.Each(func(o *owner.Owner, now clock.Time) { err = o.Freeze(shard, now) })
+	return err
 }
 
-// FinishesKill is owner.Owner.FinishesKill.
-func (s *Server) FinishesKill(shard int) (does bool) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { does = o.FinishesKill(shard, now) })
-	return does
+// Drop is owner.Owner.Drop.
+func (s *Server) Drop(shard int) {
+	s.Each(func(o *owner.Owner, now clock.Time) { o.Drop(shard, now) })
 }
 
 // Worn is owner.Owner.Worn.
-func (s *Server) Worn() (shards []int) {
-	s.Look(func(o *owner.Owner, _ clock.Time) { shards = append(shards, o.Worn()...) })
-	return shards
-}
+func (s *Server) Worn() []int { return s.owner.Worn() }
 
-// EndEpoch is owner.Owner.EndEpoch.
-func (s *Server) EndEpoch(shard int) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.EndEpoch(shard, now) })
-}
+// Stats describes the node now.
+func (s *Server) Stats() Stats { return s.owner.Stats(clock.Now()) }
 
-// StopVouching is owner.Owner.StopVouching.
-func (s *Server) StopVouching(shard int) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.StopVouching(shard, now) })
-}
+// WaitTimes is owner.Owner.WaitTimes.
+func (s *Server) WaitTimes() owner.WaitTimes { return s.owner.WaitTimes() }
 
-// Stage is owner.Owner.Stage, with the snapshot encoded.
-func (s *Server) Stage(encoded []byte) (err error) {
-	var snapshot wire.Snapshot
-	if err := snapshot.UnmarshalVT(encoded); err != nil {
-		return err
-	}
-	s.assign(int(snapshot.Shard)).with(func(o *owner.Owner, now clock.Time) { err = o.Stage(&snapshot, now) })
-	return err
-}
+// Jams is owner.Owner.Jams.
+func (s *Server) Jams() []owner.Jam { return s.owner.Jams(clock.Now()) }
 
-// LastLeases is owner.Owner.LastLeases.
-func (s *Server) LastLeases(shard int) (last *wire.LastLeases) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { last = o.LastLeases(shard, now) })
-	return last
-}
+// Deadlocks is owner.Owner.Deadlocks.
+func (s *Server) Deadlocks() []owner.Deadlock { return s.owner.Deadlocks() }
 
-// StageLeases is owner.Owner.StageLeases.
-func (s *Server) StageLeases(last *wire.LastLeases) {
-	s.workerOf(int(last.Shard)).with(func(o *owner.Owner, now clock.Time) { o.StageLeases(last, now) })
-}
+// Yields is owner.Owner.Yields.
+func (s *Server) Yields() []owner.Yield { return s.owner.Yields() }
 
-// Drop forgets a shard, whatever state it is in.
-func (s *Server) Drop(shard int) {
-	s.workerOf(shard).with(func(o *owner.Owner, now clock.Time) { o.Drop(shard, now) })
-}
+// UnreachableReports is owner.Owner.UnreachableReports.
+func (s *Server) UnreachableReports() map[string]uint64 { return s.owner.UnreachableReports() }
 
 // Close drops every link, and waits for its goroutines.
 func (s *Server) Close() {

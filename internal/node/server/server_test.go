@@ -17,7 +17,10 @@ import (
 
 	"rowlock"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers/callerstest"
@@ -37,7 +40,7 @@ type rig struct {
 func newRig(t *testing.T) *rig { return newRigOf(t, Config{}) }
 
 func newRigOf(t *testing.T, config Config) *rig {
-	config.Shards, config.LockMemory, config.Secret = max(1, config.Shards), cmp.Or(config.LockMemory, 64<<20), []byte("secret")
+	config.Shards, config.LockMemory = max(1, config.Shards), cmp.Or(config.LockMemory, 64<<20)
 	r := &rig{T: t, server: New(config)}
 	t.Cleanup(r.server.Close)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -119,7 +122,7 @@ func (l *rawLink) awaitClose() {
 }
 
 func lockRequest(txn, id uint64, keys ...keyspace.Key) *wire.Request {
-	return &wire.Request{Op: wire.Op_LOCK, Txn: txn, Id: id, Epoch: 1, Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, keys)}
+	return &wire.Request{Op: wire.Op_LOCK, Txn: txn, Id: id, Call: id, Floor: id, Epoch: 1, Mode: uint32(keyspace.Exclusive), Keys: keyspace.Pack(nil, keys)}
 }
 
 func TestBadFramesCloseOnlyTheirOwnLink(t *testing.T) {
@@ -147,7 +150,7 @@ func TestBadFramesCloseOnlyTheirOwnLink(t *testing.T) {
 func TestBadRequestsAreAnswered(t *testing.T) {
 	l := newRig(t).hello(1)
 	inverted := lockRequest(1, 1, keyspace.Int(9), keyspace.Int(8))
-	inverted.Op = wire.Op_LOCK_RANGE
+	inverted.Shape = wire.Shape_RANGE
 	for _, request := range []*wire.Request{
 		inverted, lockRequest(1, 2), lockRequest(1, 3, keyspace.Int(9), keyspace.Int(9)), lockRequest(1, 4, keyspace.Bytes(make([]byte, 1025))),
 	} {
@@ -164,7 +167,7 @@ func TestAClientThatStopsReadingCostsLittle(t *testing.T) {
 	l := r.hello(1)
 	var requests []byte
 	for range 10_000 {
-		requests = append(requests, 0, 0, 0, 2, 8, byte(wire.Op_RENEW))
+		requests = append(requests, 0, 0, 0, 2, 8, byte(wire.Op_PING))
 	}
 	// Once the kernel's buffers are full both ways, the server must have stopped reading.
 	for written := 0; ; written += len(requests) {
@@ -195,39 +198,12 @@ func TestALockOnAFencedConnectionCannotOutliveItsRelease(t *testing.T) {
 func TestARequestOfAnotherEpochIsDropped(t *testing.T) {
 	l := newRig(t).hello(1)
 	l.send(lockRequest(1, 1, keyspace.Int(5)))
-	recordID := l.await(wire.Kind_ANSWER).RecordId
+	l.await(wire.Kind_ANSWER)
 	l.send(&wire.Request{Op: wire.Op_RELEASE, Txn: 1, Id: 2, Epoch: 2})
-	l.send(&wire.Request{Op: wire.Op_CHECK, Txn: 1, Id: 3, Epoch: 1})
-	if reply := l.await(wire.Kind_ANSWER); reply.Id != 3 || reply.RecordId != recordID {
+	l.send(&wire.Request{Op: wire.Op_RESUME, Txns: []uint64{1}, Id: 3, Epoch: 1})
+	if reply := l.await(wire.Kind_ANSWER); reply.Id != 3 || len(reply.Lost) != 0 {
 		t.Fatalf("got %v", reply)
 	}
-}
-
-func TestAForgedConfirmationAbortsNobody(t *testing.T) {
-	r := newRig(t)
-	forger := r.hello(1)
-	forger.send(lockRequest(1, 1, keyspace.Int(5)))
-	forger.await(wire.Kind_ANSWER)
-	outcome := make(chan error, 1)
-	go func() {
-		_, err := r.txn.Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(5))
-		outcome <- err
-	}()
-	forger.await(wire.Kind_BLOCKING)
-	victim, self := r.txn.ID().Wire(), &wire.TxnID{Client: wire.ClientID(token), Seq: 1}
-	for call := range uint64(5) {
-		for _, origin := range []*wire.TxnID{self, victim} {
-			for _, confirmation := range []*wire.Confirmation{{}, {Lapped: true, TargetCall: call}} {
-				forger.send(&wire.Request{Op: wire.Op_PROBE, Txn: 1, Epoch: 1, Probe: &wire.Probe{
-					Origin: origin, Target: &wire.Member{Id: victim}, Length: 2,
-					Hop: &wire.Hop{Waiter: victim, Call: call, Epoch: 1}, Confirmation: confirmation,
-				}})
-			}
-		}
-	}
-	// It also releases the victim's number, which is only ever its own.
-	forger.send(&wire.Request{Op: wire.Op_RELEASE, Txn: victim.Seq, Id: 2, Epoch: 1})
-	r.must(<-outcome)
 }
 
 func TestOtherProtocolsShareThePort(t *testing.T) {
@@ -238,4 +214,49 @@ func TestOtherProtocolsShareThePort(t *testing.T) {
 	if response.StatusCode != http.StatusNotFound {
 		t.Fatal(response.Status)
 	}
+}
+
+// With the race detector, this shows that the steps of one shard leave the others alone.
+func TestANodeServesWhileOneOfItsShardsChangesItsEpoch(t *testing.T) {
+	r := newRigOf(t, Config{Shards: 2})
+	r.must(r.server.Open(1, 1, false))
+	client, err := rowlock.Dial(t.Context(), []string{r.addr}, rowlock.WithLease(wire.MaxLease))
+	r.must(err)
+	defer client.Close()
+	var holders []*rowlock.Txn
+	for key := range int64(2 * wire.MaxResumed) {
+		holders = append(holders, client.Begin())
+		_, err := holders[key].Lock(t.Context(), 1, rowlock.Exclusive, rowlock.Int(key))
+		r.must(err)
+	}
+	moved := make(chan error, 1)
+	go func() { moved <- errors.Join(r.server.Freeze(1), r.server.Open(1, 2, true)) }()
+	for len(moved) == 0 {
+		r.server.SetLimits(func(rowlock.Table) held.Limits { return held.Limits{Budget: 100} })
+		r.server.Stats()
+		r.must(r.txn.Validate(t.Context()))
+	}
+	r.must(<-moved)
+	for _, txn := range holders {
+		r.must(errors.Join(txn.Validate(t.Context()), txn.Release(t.Context())))
+	}
+}
+
+// No request comes that would have these written.
+func TestRepliesAreWrittenThoughNoLinkHasATurn(t *testing.T) {
+	r := newRigOf(t, Config{Shards: 2})
+	victim, waiter := r.hello(1), r.as(1)
+	victim.send(lockRequest(1, 1, keyspace.Int(5)))
+	victim.await(wire.Kind_ANSWER)
+	waiter.send(lockRequest(1, 1, keyspace.Int(5)))
+	waiter.settle()
+	r.server.Each(func(o *owner.Owner, now clock.Time) {
+		o.Kill(deadlock.TxnID{Client: wire.ClientID(token), Seq: 1}, "why", now)
+	})
+	victim.await(wire.Kind_VICTIM)
+	waiter.await(wire.Kind_ANSWER)
+	r.must(r.server.Open(1, 1, false))
+	waiter.await(wire.Kind_ROUTES)
+	r.server.Drop(1)
+	waiter.await(wire.Kind_LEFT)
 }

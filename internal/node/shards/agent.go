@@ -12,11 +12,11 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/renewal"
-	"rowlock/internal/selected/owner"
-	"rowlock/internal/selected/server"
+	"rowlock/internal/node/server"
 )
 
 // Config is what an Agent needs from its node.
@@ -42,7 +42,7 @@ type Agent struct {
 	limit  epochLimit
 	moving chan struct{} // a token for each shard that is being handed over
 
-	heavyMoves atomic.Int32
+	copies atomic.Int32
 
 	publishing sync.Mutex
 	published  *placement.Map
@@ -178,18 +178,18 @@ func (a *Agent) ForgetHeard() {
 	}
 }
 
-func limits(tables record.Tables) func(keyspace.Table) owner.Limits {
-	of := func(table string) owner.Limits {
+func limits(tables record.Tables) func(keyspace.Table) held.Limits {
+	of := func(table string) held.Limits {
 		s := tables.Of(table)
-		return owner.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps}
+		return held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps}
 	}
-	fallback, special := of(record.Default), map[keyspace.Table]owner.Limits{}
+	fallback, special := of(record.Default), map[keyspace.Table]held.Limits{}
 	for name := range tables {
 		if table, err := keyspace.ParseTable(name); err == nil {
 			special[table] = of(name)
 		}
 	}
-	return func(table keyspace.Table) owner.Limits {
+	return func(table keyspace.Table) held.Limits {
 		if l, ok := special[table]; ok {
 			return l
 		}

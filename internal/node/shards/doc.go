@@ -8,9 +8,8 @@
 //     (rule 5 of package membership). In an external etcd, its record must be in the tally (placement.Incarnation.Tally).
 //  3. A shard keeps its locks only from one epoch to the very next, and only if its record says so.
 //  4. A shard that has been frozen is never served under the same epoch again, because its receiver may have the state.
-//  5. A heavy shard can take longer to move than its clients' leases. So its owner goes on renewing them until the receiver has
-//     answered, and the receiver counts them from when it opens the shard (owner.Owner.FreezeVouching).
-//  6. A shard that has used half of its epoch's fences is handed over to this same node, with no snapshot, and stops only once
+//  5. A large shard can take longer to copy than its clients' leases. So it is copied while it serves, and frozen only for what has come since.
+//  6. A shard that has used half of its epoch's fences is handed over to this same node, with no copy, and stops only once
 //     the map has its next epoch (epoch.go).
 //
 // # A planned move, from A to B
@@ -18,9 +17,9 @@
 //	controller  names B as Next in the shard's record
 //	A           offers the shard; if B does not accept, withdraws Next and has frozen nothing
 //	A           if it is draining and B says that it is full, names another node that has room instead (room.go)
-//	A           freezes it, and sends B the snapshot
-//	B           stages it, and answers
-//	A           if it is heavy, stops renewing, and sends B what is left of each lease; it waits for no answer
+//	A           streams its branches to B until the copy has caught up; if that fails, withdraws Next (stream.go)
+//	A           freezes it, and streams the rest
+//	B           replays each batch, and answers
 //	A           swaps the record to (B, epoch+1, inherit), or to (A, epoch+1, inherit) if B did not answer
 //	A or B      whichever the record then names asks for its lease, which waits for nothing, and opens the shard; the other drops it
 //

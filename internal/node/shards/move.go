@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MovesAtOnce limits the shards of one node that are frozen together, since their snapshots share its network and its cores.
+	// MovesAtOnce limits the shards of one node that move together, since their streams share its network and its cores.
 	MovesAtOnce = 8
 	// stageWithin bounds the wait for the receiver, at a third of a client's lease. That is not renewed during a
 	// freeze, and the swap and the opening must fit in what is left of it.
@@ -28,8 +28,8 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	case <-a.ctx.Done():
 		return a.ctx.Err()
 	}
-	memory, err := a.offer(shard, s)
-	if err != nil {
+	memory := a.memoryOf(shard)
+	if err := a.offer(shard, s); err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return a.apply(placement.Propose(shard, s, record.Owner{}))
 	}
@@ -39,7 +39,7 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 			return a.apply(placement.Propose(shard, s, to))
 		}
 	}
-	frozenAt, err := a.transfer(shard, s, memory)
+	frozenAt, err := a.transfer(shard, s)
 	switch {
 	case err != nil && a.slots[shard].phase != frozen:
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
@@ -55,33 +55,30 @@ func (a *Agent) handOver(shard int, s record.Shard) error {
 	return nil
 }
 
-func (a *Agent) sizeOf(shard int) (memory int64, txns int) {
+func (a *Agent) memoryOf(shard int) int64 {
 	for _, stats := range a.Server.Stats().Shards {
 		if stats.Shard == shard {
-			return stats.Memory, stats.Txns
+			return stats.Memory
 		}
 	}
-	return 0, 0
+	return 0
 }
 
-// offer succeeds if the move is likely to succeed, and so worth a freeze. It returns the shard's lock memory.
-func (a *Agent) offer(shard int, s record.Shard) (memory int64, err error) {
-	if memory, err = a.checkMovable(shard); err != nil {
-		return 0, err
-	}
+// offer succeeds if the move is likely to succeed, and so worth a freeze.
+func (a *Agent) offer(shard int, s record.Shard) error {
 	if err := a.checkAbleToOpen(a.ctx, s.Epoch+1); err != nil {
-		return 0, err
+		return err
 	}
-	return memory, a.send(shard, s, nil, stageWithin)
+	return a.send(shard, s, nil, stageWithin)
 }
 
-// MovingHeavy reports whether a shard is on its way that may take many seconds to arrive.
-func (a *Agent) MovingHeavy() bool { return a.heavyMoves.Load() > 0 }
+// Copying reports whether a shard is being copied to its next owner, which can take many seconds.
+func (a *Agent) Copying() bool { return a.copies.Load() > 0 }
 
-func (a *Agent) send(shard int, s record.Shard, snapshot []byte, within time.Duration) error {
+func (a *Agent) send(shard int, s record.Shard, batch []byte, within time.Duration) error {
 	ctx, cancel := context.WithTimeout(a.ctx, within)
 	defer cancel()
-	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, snapshot)
+	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, batch)
 }
 
 // checkAbleToOpen returns nil if the node has a lease, may open that epoch, and a call to etcd that is made now is answered soon.
@@ -112,8 +109,8 @@ func (a *Agent) checkWilling(ctx context.Context, shard int) error {
 	return err
 }
 
-// Receive is the receiver's half. With no snapshot, it answers an offer.
-func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot []byte) error {
+// Receive is the receiver's half. With no batch, it answers an offer.
+func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, batch []byte) error {
 	unlock, err := a.lock(ctx, shard)
 	if err != nil {
 		return err
@@ -130,13 +127,13 @@ func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, snapshot [
 			return errors.New("no such move is planned")
 		}
 	}
-	if snapshot == nil {
+	if batch == nil {
 		if err := a.checkWilling(ctx, shard); err != nil {
 			return err
 		}
 		return a.checkAbleToOpen(ctx, epoch+1)
 	}
-	return a.take(shard, epoch, snapshot)
+	return a.take(shard, epoch, batch)
 }
 
 // MoveStats counts the shards that a node has handed over, in all its incarnations.

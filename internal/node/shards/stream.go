@@ -1,5 +1,3 @@
-//go:build next
-
 package shards
 
 import (
@@ -7,7 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/next/owner"
+	"rowlock/internal/core/owner"
 )
 
 const (
@@ -17,13 +15,8 @@ const (
 	batchWithin = 4 * stageWithin
 )
 
-func (a *Agent) checkMovable(shard int) (int64, error) {
-	memory, _ := a.sizeOf(shard)
-	return memory, nil
-}
-
 // transfer copies the shard to its next owner while it serves, and freezes it only for what has come since.
-func (a *Agent) transfer(shard int, s record.Shard, _ int64) (frozenAt time.Time, _ error) {
+func (a *Agent) transfer(shard int, s record.Shard) (frozenAt time.Time, _ error) {
 	if err := a.Server.BeginStream(shard); err != nil {
 		return frozenAt, err
 	}
@@ -49,8 +42,8 @@ func (a *Agent) endEpoch(shard int) error {
 }
 
 func (a *Agent) copyAhead(shard int, s record.Shard) error {
-	a.heavyMoves.Add(1)
-	defer a.heavyMoves.Add(-1)
+	a.copies.Add(1)
+	defer a.copies.Add(-1)
 	for began := time.Now(); time.Since(began) < longestMove; {
 		if lag, err := a.sendBatch(shard, s, batchWithin); err != nil || lag == owner.CaughtUp {
 			return err

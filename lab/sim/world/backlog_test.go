@@ -51,7 +51,7 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 	}
 }
 
-// Calls that stand in a queue get no reply, so only ticks move a backlog of them. Its owner is idle all the while.
+// Calls that stand in a queue get no answer, so their credit must come back without one. Its owner is idle all the while.
 func TestABacklogOfCallsThatWaitKeepsUp(t *testing.T) {
 	t.Parallel()
 	for name, gap := range map[string]time.Duration{"a burst": time.Microsecond, "a stream": 200 * time.Microsecond} {
@@ -118,7 +118,7 @@ func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
 	}
 }
 
-// Holders that come later go straight to the shard, so those in its backlog are passed for as long as they stay there.
+// Others may be waiting for a holder, so it has no place in a backlog.
 func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)

@@ -4,16 +4,14 @@ package world
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"testing"
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
@@ -26,8 +24,6 @@ type bed struct {
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
 	onVerdict       func(*Node, *Client)
-	ignoresLeads    bool // as owners of version 0.1.0 do
-	forgetsParts    bool // as owners do that are short of memory
 }
 
 func newBed(seed uint64, roundTrip time.Duration) *bed {
@@ -35,25 +31,13 @@ func newBed(seed uint64, roundTrip time.Duration) *bed {
 }
 
 func newBedWithIdleLimit(seed uint64, roundTrip, idleLimit time.Duration) *bed {
-	return newBedWith(seed, roundTrip, idleLimit, 1)
-}
-
-// withOneOwnerAndSeveral runs a test on nodes of one core, and on nodes whose every shard has an owner of its own.
-// There, the tables that apart returns are not those of a node's first owner, which alone reads a client's own HELLO.
-func withOneOwnerAndSeveral(t *testing.T, test func(t *testing.T, newBed func(uint64, time.Duration) *bed)) {
-	for _, owners := range []int{1, 4} {
-		t.Run(fmt.Sprint("owners=", owners), func(t *testing.T) {
-			test(t, func(seed uint64, roundTrip time.Duration) *bed { return newBedWith(seed, roundTrip, 0, owners) })
-		})
-	}
-}
-
-func newBedWith(seed uint64, roundTrip, idleLimit time.Duration, owners int) *bed {
 	d := new(bed)
 	d.World = New(Config{
-		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30, IdleLimit: idleLimit, Owners: owners,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Nodes: 16, Shards: 64, Latency: roundTrip / 2, Memory: 2 << 30, IdleLimit: idleLimit,
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(seed, 0)), d)
+	d.OnOrder = func(_ *Node, o *wire.Order) { d.messages, d.bytes = d.messages+1, d.bytes+o.SizeVT() }
+	d.OnReport = func(_ *Node, r *wire.Report) { d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT() }
 	d.run(time.Second)
 	for range 16 {
 		d.AddClient(holder.DefaultLease)
@@ -82,24 +66,14 @@ func (d *bed) slowFailovers() {
 }
 
 func (d *bed) Requested(_ *Client, r *wire.Request) {
-	if d.ignoresLeads || d.forgetsParts {
-		r.Lead = 0
-	}
 	if r.Op == wire.Op_LOCK {
 		d.locks++
-	}
-	if r.Op == wire.Op_PROBE || r.Op == wire.Op_FORK {
-		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
 	}
 }
 
 func (d *bed) Replied(n *Node, c *Client, r *wire.Reply) {
-	r.HeedsLead = r.HeedsLead && !d.ignoresLeads
-	if r.Status == wire.Status_DEADLOCK && d.onVerdict != nil {
+	if r.Kind == wire.Kind_VICTIM && d.onVerdict != nil {
 		d.onVerdict(n, c)
-	}
-	if r.Kind == wire.Kind_BLOCKING || r.Kind == wire.Kind_PROBED {
-		d.messages, d.bytes = d.messages+1, d.bytes+r.SizeVT()
 	}
 	if r.Kind == wire.Kind_REFUSED {
 		d.refusals++

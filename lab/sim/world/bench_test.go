@@ -27,8 +27,6 @@ func (d *bed) measure(b *testing.B, length time.Duration) {
 	before := cpu()
 	d.run(length)
 	b.ReportMetric(float64(cpu()-before)/float64(length), "cores")
-	n := d.Nodes[0]
-	b.ReportMetric(float64(n.Owner.Stats(n.Clock()).Sweeps), "sweeps") // since the start
 	b.ReportMetric(float64(d.messages)/length.Seconds(), "msgs/s")
 	b.ReportMetric(float64(d.bytes)/length.Seconds()/1000, "kB/s")
 }

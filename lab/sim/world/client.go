@@ -30,7 +30,7 @@ type Client struct {
 func (w *World) AddClient(lease time.Duration) *Client {
 	c, i := &Client{Lease: lease, mostCredit: w.MostCredit, Heard: map[Hosts]time.Duration{}, Spoke: map[*Node]time.Duration{}, Sought: map[*Node]time.Duration{}, reached: map[*Node]bool{}}, len(w.Clients)
 	c.Process = w.newProcess(fmt.Sprintf("c%d", i), Etcd<<(1+len(w.Nodes)+i), c.step)
-	config := holder.Config{Lease: lease, Slice: w.Slice, StepsAsideAtOnce: w.StepsAsideAtOnce}
+	config := holder.Config{Lease: lease, Slice: w.Slice}
 	for len(config.Token) < wire.TokenLen {
 		config.Token = binary.BigEndian.AppendUint64(config.Token, w.Rand.Uint64())
 	}
@@ -41,6 +41,12 @@ func (w *World) AddClient(lease time.Duration) *Client {
 	w.Clients = append(w.Clients, c)
 	c.After(0, c.tick)
 	return c
+}
+
+// HangUpUnused closes the connections that c has no use for just now, and returns how many. It must be a step of c.
+func (c *Client) HangUpUnused() int {
+	clear(c.reached)
+	return c.Holder.HangUpUnused(make([]bool, c.world.Shards), c.Clock())
 }
 
 func (c *Client) tick() {

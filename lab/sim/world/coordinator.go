@@ -5,17 +5,22 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock/search"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/meter"
 )
 
-// A coordinator runs the production lease.Grantor and lease.Watch, as package granting does. The three share etcd's host,
+// A coordinator runs the production lease.Grantor, lease.Watch and search.Searcher, as a node does. The three share etcd's host,
 // so a node reaches all of them or none. The simulation in package lease cuts them off one by one.
 type coordinator struct {
 	Process
 	grantor  lease.Grantor
 	watch    lease.Watch
-	revision int // of the placement that it has followed; 0 until it has read one
+	searcher *search.Searcher
+	alarm    clock.Time // when that next works, or 0
+	revision int        // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
 	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
 	recovery *Fault                // or the restart that started it, if any
@@ -24,7 +29,8 @@ type coordinator struct {
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
 func (e *etcd) startCoordinator(name string) *coordinator {
 	w := e.world
-	c := &coordinator{Process: w.newProcess(name, Etcd, func() {}), long: map[*incarnation]bool{}}
+	c := &coordinator{long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
+	c.Process = w.newProcess(name, Etcd, func() { c.workAt(&c.alarm, c.searcher.Due(), c.search) })
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
 		if c.recovery != nil { // its wait for the old leases begins only now, however long etcd has stood still
@@ -34,6 +40,7 @@ func (e *etcd) startCoordinator(name string) *coordinator {
 		w.Post(&e.Process, &c.Process, func() { c.follow(p) })
 	})
 	c.After(lease.TickEvery, c.tick)
+	c.After(0, c.tendFeeds)
 	return c
 }
 
@@ -201,3 +208,6 @@ func (w *World) SetLease(d time.Duration) {
 	w.etcd.setting = d
 	w.etcd.publish()
 }
+
+// search is not metered, and nor is anything else that a searcher does: it has a goroutine of its own, and no request waits for it.
+func (c *coordinator) search(now clock.Time) { meter.Exempt(func() { c.searcher.Work(now) }) }

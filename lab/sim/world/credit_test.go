@@ -93,18 +93,18 @@ type frames struct {
 }
 
 func (f *frames) Requested(_ *Client, r *wire.Request) {
-	if r.Op != wire.Op_RENEW {
+	if r.Op != wire.Op_PING {
 		f.count++
 	}
 }
 
 func (f *frames) Replied(_ *Node, _ *Client, r *wire.Reply) {
-	if r.Kind != wire.Kind_RENEWED {
+	if r.Kind != wire.Kind_PONG {
 		f.count++
 	}
 }
 
-func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
+func TestAReleaseTakesOneFrameEachWayForEachShard(t *testing.T) {
 	t.Parallel()
 	f := &frames{bed: newBed(1, time.Millisecond)}
 	txn := f.begin(f.Clients[0])
@@ -115,8 +115,8 @@ func TestAReleaseTakesOneFrameEachWayForEachNode(t *testing.T) {
 	f.observer = f
 	txn.release()
 	f.run(5 * time.Millisecond)
-	if f.count != 2*len(f.Nodes) || txn.client.Holder.Open() > 0 {
-		t.Errorf("%d frames for %d nodes, and %d transactions are still open", f.count, len(f.Nodes), txn.client.Holder.Open())
+	if f.count != 2*f.Shards || txn.client.Holder.Open() > 0 {
+		t.Errorf("%d frames for %d shards, and %d transactions are still open", f.count, f.Shards, txn.client.Holder.Open())
 	}
 }
 

@@ -26,14 +26,16 @@ func newNarrow(lease time.Duration) (*overload, *Client) {
 }
 
 // A call is granted while its connection is down, and withdrawn before its turn has come to be sent again.
-func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
+func TestACallThatIsWithdrawnInTheCreditQueueKeepsNoGrantThatItMissed(t *testing.T) {
 	t.Parallel()
 	o, c := newNarrow(holder.DefaultLease)
 	blocker := o.begin(o.Clients[0])
 	blocker.lock(o.slow, keyspace.Exclusive, -1, func(error) {})
 	o.run(50 * time.Millisecond)
-	for range 50 {
-		o.begin(c).lock(o.slow, keyspace.Shared, -1, func(error) {})
+	var readers []*txn
+	for i := range 50 {
+		readers = append(readers, o.begin(c))
+		readers[i].lock(o.slow, keyspace.Shared, -1, func(error) {})
 	}
 	o.run(2 * time.Second)
 	last, call, outcome := o.begin(c), new(holder.Call), errors.New("it never ended")
@@ -45,8 +47,12 @@ func TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue(t *testing.T) {
 	o.run(200 * time.Millisecond)
 	c.After(0, func() { c.Holder.Withdraw(call, c.Clock()) })
 	o.run(time.Second)
-	if outcome != nil {
-		t.Errorf("a call that holds its key ended with: %v", outcome)
+	for _, reader := range readers {
+		reader.release()
+	}
+	o.run(100 * time.Millisecond)
+	if free := o.canTake(keyspace.Table(o.slow), keyspace.Int(-1)); outcome != holder.ErrWithdrawn || !free {
+		t.Errorf("the call ended with %v; its key is free: %t", outcome, free)
 	}
 }
 
@@ -75,7 +81,7 @@ func TestAPausedClientDoesNotBlameTheOwnerForItsWaitInTheCreditQueue(t *testing.
 	}
 }
 
-// Transactions that make two calls at once have no place in a backlog, and need not hold anything yet.
+// To grant one of the two calls and refuse the other would waste the owner's time.
 func TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
@@ -154,8 +160,8 @@ func TestAConnectionThatIsBackWithinASecondFailsNoCallInTheCreditQueue(t *testin
 	}
 }
 
-// The holders in the credit queue came after the shard was back, so one that has sat out its time in the backlog goes first.
-func TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain(t *testing.T) {
+// It goes ahead of the backlog of newcomers, and of the holders that came after the shard was back.
+func TestAHolderThatHasWaitedForAShardGetsItsCreditFirst(t *testing.T) {
 	t.Parallel()
 	o, c := newNarrow(holder.DefaultLease)
 	holders := make([]*txn, 80)

@@ -81,12 +81,16 @@ func TestEveryCallGivesUpADoubtThatOutlastsTheLease(t *testing.T) {
 	t.Parallel()
 	const far, near, lease = 3, 4, 10 * time.Second
 	key := []keyspace.Key{keyspace.Int(2)}
-	for name, set := range map[string]func(*holder.Call, uint32) error{
-		"Lock":        func(c *holder.Call, _ uint32) error { return c.SetLock(64, far, keyspace.Exclusive, false, key) },
-		"Lock nearby": func(c *holder.Call, _ uint32) error { return c.SetLock(64, near, keyspace.Exclusive, false, key) },
-		"Unlock":      func(c *holder.Call, since uint32) error { return c.SetUnlock(64, far, since, key) },
-		"RollbackTo":  func(c *holder.Call, since uint32) error { c.SetRollback(since); return nil },
-		"Validate":    func(c *holder.Call, _ uint32) error { c.SetValidate(); return nil },
+	for name, set := range map[string]func(*holder.Call, holder.Savepoint) error{
+		"Lock": func(c *holder.Call, _ holder.Savepoint) error {
+			return c.SetLock(64, far, keyspace.Exclusive, false, key)
+		},
+		"Lock nearby": func(c *holder.Call, _ holder.Savepoint) error {
+			return c.SetLock(64, near, keyspace.Exclusive, false, key)
+		},
+		"Unlock":     func(c *holder.Call, since holder.Savepoint) error { return c.SetUnlock(64, far, since, key) },
+		"RollbackTo": func(c *holder.Call, since holder.Savepoint) error { c.SetRollback(since); return nil },
+		"Validate":   func(c *holder.Call, _ holder.Savepoint) error { c.SetValidate(); return nil },
 	} {
 		for _, roundTrip := range []time.Duration{1500 * time.Millisecond, 1700 * time.Millisecond} {
 			d := newBed(1, time.Millisecond)

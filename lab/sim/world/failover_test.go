@@ -155,15 +155,13 @@ func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
 	}
 }
 
-// Only the end of its lease breaks a cycle that a dead client is on, and the cycle may close as the shard opens.
-// Here the next owner has only the snapshot to go by.
+// The client dies while the shard is being copied.
 func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead, table := d.Clients[0], 0
 	d.begin(dead).lock(table, keyspace.Exclusive, 0, ignore)
 	d.run(10 * time.Millisecond)
-	d.LastLeasesLate = time.Second
 	d.MoveHeavy(time.Second, table, d.Nodes[1], func(_, _ *Node) {})
 	d.run(500 * time.Millisecond)
 	d.Crash(&dead.Process, true)
@@ -222,7 +220,7 @@ func TestFortyMovesInARowNeitherShortenALeaseNorAddUp(t *testing.T) {
 	}
 }
 
-// Rule 17. The snapshot, or the last word on leases, finds the client as silent as a dead one.
+// Rule 17. The freeze finds the client as silent as a dead one.
 func TestAPauseOfASecondCostsNoLockInAHeavyMove(t *testing.T) {
 	t.Parallel()
 	const table, freezeAt, underWay = 0, time.Second, 600 * time.Millisecond
@@ -256,7 +254,7 @@ func TestARecoveryLastsUntilItsShardsAreBack(t *testing.T) {
 	}
 }
 
-// So must a restart of the coordinators that holds up a failover.
+// The oracle excuses a call that fails while a restart of the coordinators holds up a failover, and none after it.
 func TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack(t *testing.T) {
 	t.Parallel()
 	for _, pause := range []time.Duration{0, 500 * time.Millisecond, 4 * time.Second} {

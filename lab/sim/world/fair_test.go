@@ -62,9 +62,9 @@ func TestWritersDoNotStarveAmongReadersThatMakeTheSameLockAll(t *testing.T) {
 	}
 }
 
-// Each has its first part, so all go first at the others.
+// Each has its first part at once, and gives it back whenever a reader turns long.
 func TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn(t *testing.T) {
-	suite.KnownIssue(t)
+	suite.Long(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 8; seed++ {
 		d := newBed(seed, time.Millisecond)

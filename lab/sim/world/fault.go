@@ -46,7 +46,6 @@ type Fault struct {
 	Extra    time.Duration // what a SlowRoute adds to each message, and the most that a Delay does
 	Held     time.Duration // until when a Stall or a Death holds up its connection: past To, if that is idle and nobody notices
 	Long     bool          // of a Failover: the node had wanted a long lease, as it does with a settlement
-	Heavy    bool          // of a Moving: the last owner went on vouching for the shard
 	Promised time.Duration // of a Failover or a recovery: when the last lease ends that the node was granted afterwards, which its successor must wait out
 }
 
@@ -104,6 +103,11 @@ func (w *World) Crash(p *Process, power bool) *Fault {
 			if pipe.from == p && !power {
 				pipe.sever(w.Rand.IntN(len(pipe.packets) + 1))
 			}
+		}
+	}
+	for _, f := range w.feeds {
+		if !power && (f.reports.from == p || f.orders.from == p) {
+			f.sever()
 		}
 	}
 	return w.note(Crash, p.Host, Everyone, Forever)

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -42,23 +43,22 @@ func (o *overload) cut(clients []*Client, n *Node, length time.Duration) {
 }
 
 // Rule 17 at an owner that is flooded: a call may be refused because of the flood, but nothing is put down to the break.
-func TestABreakInAFloodLosesNothing(t *testing.T) { breakInAFlood(t, 900*time.Millisecond) }
-
-// The lease then has no room for the owner's queue as well.
-func TestNorDoesOneOfAlmostASecond(t *testing.T) { breakInAFlood(t, 999*time.Millisecond) }
+// After the longer one, the lease has no room for the owner's queue as well.
+func TestABreakInAFloodLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{900 * time.Millisecond, 999 * time.Millisecond} {
+		t.Run(length.String(), func(t *testing.T) { breakInAFlood(t, length) })
+	}
+}
 
 // The owner is slow but all but idle, until every client needs a new connection at once.
+// To accept 300 takes it longer than any of their leases has left.
 func TestABreakOfAllClientsOfASlowOwnerLosesNothing(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
-	breakOfAllClients(t, 200)
-}
-
-// One connection for each takes the owner longer than any of their leases has left.
-func TestNorDoesOneOfMoreClientsThanItCanAcceptInTime(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	breakOfAllClients(t, 300)
+	for _, clients := range []int{200, 300} {
+		t.Run(fmt.Sprint(clients, " clients"), func(t *testing.T) { breakOfAllClients(t, clients) })
+	}
 }
 
 func breakOfAllClients(t *testing.T, clients int) {
@@ -188,7 +188,7 @@ func TestABreakInAFloodLeavesEveryCycleItsBound(t *testing.T) {
 }
 
 func TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		if stood := ringsInAFlood(1+seed, 30*time.Second); stood[0] > wire.CycleBound {

@@ -10,9 +10,9 @@ import (
 	"time"
 	"weak"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/lab/suite"
 )
 
@@ -77,7 +77,7 @@ func TestAnOldTransactionKeepsNoLaterOnesInMemory(t *testing.T) {
 	p := &program{bed: new(bed)}
 	p.World = New(Config{
 		Nodes: 1, Shards: 64, MostCredit: 16, Latency: 100 * time.Microsecond, Jitter: 200 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(1, 0)), p.bed)
 	defer p.Close()
 	p.run(time.Second)

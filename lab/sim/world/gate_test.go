@@ -17,7 +17,7 @@ func TestLongTransactionsThatQueueElsewhereDoNotShutATable(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	for worker := range 150 {
 		long := d.begin(d.anyClient())
-		var start uint32
+		var start holder.Savepoint
 		var lock func(nth int)
 		lock = func(nth int) {
 			if nth < 3 {
@@ -51,15 +51,15 @@ func TestLongTransactionsThatQueueElsewhereDoNotShutATable(t *testing.T) {
 	}
 }
 
-// Each of 500 workers claims a row of its own by TryLock, as in a job queue. It ends after ten such statements on average, and begins again.
-func TestNorDoThoseThatEnterByTryLockAndEndNowAndThen(t *testing.T) {
+// Each of 500 workers claims a row of its own by TryLock, as in a job queue. Its statements lock three of 12 rows of another table. It ends after ten on average, and begins again.
+func TestWorkersThatEnterByTryLockAndQueueElsewhereDoNotShutATable(t *testing.T) {
 	t.Parallel()
 	const theirOwn, hot = 3, 4
 	d := newBed(1, time.Millisecond)
 	var work func(row int)
 	work = func(row int) {
 		long := d.begin(d.anyClient())
-		var start uint32
+		var start holder.Savepoint
 		var lock func(nth int)
 		lock = func(nth int) {
 			switch end := new(holder.Call); {

@@ -1,3 +1,5 @@
+//go:build unix
+
 package world
 
 import (
@@ -9,7 +11,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // do makes a call that must succeed at once.
@@ -25,10 +26,6 @@ func (d *bed) do(t *txn, set func(*holder.Call) error) *holder.Call {
 
 func lockAllOf(requests ...holder.Request) func(*holder.Call) error {
 	return func(c *holder.Call) error { return c.SetLockAll(64, requests) }
-}
-
-func exclusively(table keyspace.Table, keys []keyspace.Key) holder.Request {
-	return holder.Request{Table: table, Mode: keyspace.Exclusive, Keys: keys}
 }
 
 func wantReport(t *testing.T, of string, g *holder.Grant, entries int, ranges ...keyspace.Range) {
@@ -76,21 +73,19 @@ func rangeOf(table keyspace.Table, lo, hi int64) func(*holder.Call) error {
 
 func TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft(t *testing.T) {
 	t.Parallel()
-	askForNoKeysAfterAFailedCall(t, false)
-}
-
-func TestSoDoesOneForNoKeysWhileItsConnectionIsBroken(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	askForNoKeysAfterAFailedCall(t, true)
+	t.Run("connected", func(t *testing.T) { askForNoKeysAfterAFailedCall(t, false) })
+	t.Run("during a break", func(t *testing.T) { askForNoKeysAfterAFailedCall(t, true) })
 }
 
 func askForNoKeysAfterAFailedCall(t *testing.T, broken bool) {
 	d := newBed(1, time.Millisecond)
 	a, failed := d.begin(d.Clients[0]), new(holder.Call)
-	tooMany := holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100_000, 20_000)}
-	a.start(failed, failed.SetLockAll(64, []holder.Request{tooMany, exclusively(3, consecutive(0, 10_001))}), ignore)
-	d.run(time.Second)
+	d.Deafen(d.etcd.shards[3].owner.node.Host, a.client.Host, 200*time.Millisecond)
+	a.start(failed, failed.SetLockAll(64, []holder.Request{exclusively(3, consecutive(0, 10_001))}), ignore)
+	a.timeOut(failed, 10*time.Millisecond)
+	if d.run(time.Second); failed.Err == nil {
+		t.Fatal("the call has not failed, so this shows nothing")
+	}
 	if broken {
 		d.sever(a.client)
 		d.run(2 * time.Millisecond) // the client has noticed, and has no new connection yet
@@ -121,15 +116,10 @@ func TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall(t *testing.T) {
 	}
 }
 
-func TestThatLaterCallClosesNoLinkThoughMemoryIsScarce(t *testing.T) {
+func TestCallsAfterABurstWithARangeCloseNoLinkThoughMemoryIsScarce(t *testing.T) {
 	t.Parallel()
-	askAgainWhileMemoryIsScarce(t, 1)
-}
-
-func TestNorDoSeveralSuchCallsAtOnce(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	askAgainWhileMemoryIsScarce(t, 2)
+	t.Run("one", func(t *testing.T) { askAgainWhileMemoryIsScarce(t, 1) })
+	t.Run("several at once", func(t *testing.T) { askAgainWhileMemoryIsScarce(t, 2) })
 }
 
 func askAgainWhileMemoryIsScarce(t *testing.T, calls int) {
@@ -152,7 +142,12 @@ func askAgainWhileMemoryIsScarce(t *testing.T, calls int) {
 	}
 }
 
-func TestARangeWhoseAnswerWasLostCountsNoKeysThatItAbsorbs(t *testing.T) {
+// nextReport returns the grant of a call for no keys. By rule 7, ranges have absorbed their keys by then.
+func (d *bed) nextReport(x *txn, table keyspace.Table) *holder.Grant {
+	return d.do(x, lockAllOf(exclusively(table, nil))).Grant(0)
+}
+
+func TestARangeWhoseAnswerWasLostAbsorbsItsKeysAtTheNextCall(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, 10*time.Millisecond)
 	a, wide := d.begin(d.Clients[0]), new(holder.Call)
@@ -160,18 +155,21 @@ func TestARangeWhoseAnswerWasLostCountsNoKeysThatItAbsorbs(t *testing.T) {
 	a.start(wide, rangeOf(3, 0, 999)(wide), ignore)
 	a.client.After(7*time.Millisecond, func() { d.sever(a.client) })
 	d.run(time.Second)
-	wantReport(t, "the range", wide.Grant(0), 2, keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(999)})
+	span := keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(999)}
+	wantReport(t, "the range", wide.Grant(0), 1002, span)
+	wantReport(t, "the next call", d.nextReport(a, 3), 2, span)
 }
 
-func TestNorDoesACallThatIsOutBesideThatRange(t *testing.T) {
-	suite.KnownIssue(t)
+func TestARangeThatIsOutBesideAnotherCallAbsorbsItsKeysAtTheNext(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, wide := d.begin(d.Clients[0]), new(holder.Call)
 	d.do(a, lockAllOf(exclusively(3, consecutive(0, 1000))))
 	a.start(wide, rangeOf(3, 0, 999)(wide), ignore)
 	beside := d.do(a, lockAllOf(exclusively(3, consecutive(5000, 1))))
-	wantReport(t, "the call", beside.Grant(0), 3, keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(999)})
+	span := keyspace.Range{Lo: keyspace.Int(0), Hi: keyspace.Int(999)}
+	wantReport(t, "the call", beside.Grant(0), 1003, span)
+	wantReport(t, "the next call", d.nextReport(a, 3), 3, span)
 }
 
 func TestAGrantReportsTheLockOnAShardedTable(t *testing.T) {
@@ -184,6 +182,18 @@ func TestAGrantReportsTheLockOnAShardedTable(t *testing.T) {
 	wantReport(t, "Lock of no keys", d.do(a, lockAllOf(exclusively(table, nil))).Grant(0), 0, keyspace.AllKeys)
 	d.do(a, func(c *holder.Call) error { c.SetRollback(level); return nil })
 	wantReport(t, "Lock after a rollback", d.do(a, lockAllOf(exclusively(table, consecutive(1, 2)))).Grant(0), 2)
+}
+
+// The LockTable has all its parts but the last, and never gets that.
+func TestAGrantReportsNoLockOnAShardedTableThatIsStillAwaited(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	a, all := d.begin(d.Clients[0]), new(holder.Call)
+	d.begin(d.Clients[1]).lockSpread(keyspace.Exclusive, ignore, keyIn(63, 0))
+	d.run(5 * time.Millisecond)
+	a.start(all, all.SetTable(64, spread, keyspace.Exclusive), ignore)
+	d.run(10 * time.Millisecond)
+	wantReport(t, "a call beside it", d.do(a, lockAllOf(exclusively(spread, []keyspace.Key{keyIn(0, 0)}))).Grant(0), 1)
 }
 
 // failVictimsLockAll makes a victim of a LockAll that has been granted a key in table 5, whose owner is so far away from its client.
@@ -220,7 +230,6 @@ func TestAVictimsLockAllLeavesNothingWhenItReturns(t *testing.T) {
 
 // Rules 9 and 11.
 func TestALockAllThatPassesALimitLeavesNoRange(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a, all, try := d.begin(d.Clients[0]), new(holder.Call), new(holder.Call)

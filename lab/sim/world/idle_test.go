@@ -3,9 +3,11 @@
 package world
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/suite"
 )
@@ -63,5 +65,27 @@ func TestTheIdleLimitEndsManyIdleHolders(t *testing.T) {
 	}
 	if ended < holders || seldom.aborted() {
 		t.Errorf("%d of %d idle holders have been ended, and the one that is seldom waited for: %t", ended, holders, seldom.aborted())
+	}
+}
+
+// yieldAt has a transaction yield to the holder of a key, and returns what begins its retry. That sets *back once it has taken its first lock.
+func (d *bed) yieldAt(t *testing.T, tables []int, key int) (retry func(back *bool)) {
+	first, other := d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	first.MayYield = true
+	d.take(first, tables[1], key)
+	var outcome error
+	first.lock(tables[0], keyspace.Exclusive, key, func(err error) {
+		outcome = err
+		first.release()
+	})
+	other.lock(tables[1], keyspace.Exclusive, key, func(error) { other.release() })
+	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
+		t.Fatalf("it did not yield: %v", outcome)
+	}
+	return func(back *bool) {
+		x := d.begin(first.client)
+		x.Retry(&first.Txn)
+		x.lock(tables[1], keyspace.Exclusive, key, func(error) { *back = true })
+		d.run(100 * time.Millisecond)
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/lab/sim/meter"
 )
 
@@ -36,7 +36,7 @@ func runLarge(t *testing.T, shards, clients, budget int, play func(*large)) {
 	l := &large{bed: new(bed), t: t}
 	l.World = New(Config{
 		Nodes: 2, Shards: shards, Latency: 200 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: budget} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: budget} },
 	}, rand.New(rand.NewPCG(1, 0)), l.bed)
 	defer func() {
 		if long := recover(); long != nil {
@@ -365,6 +365,16 @@ func TestLargeReleaseOfManyCalls(t *testing.T) {
 	})
 }
 
+func TestLargeClientDiesWithManyCalls(t *testing.T) {
+	runLarge(t, 2, 2, 100_000, func(l *large) {
+		w, _ := l.waiter()
+		l.await(nil, l.lock(w, 0, keyspace.Exclusive, keyspace.Int(-1)))
+		l.manyCalls(w)
+		w.client.Dead = true
+		l.await(nil, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, keyspace.Int(-1)))
+	})
+}
+
 func TestLargeVictimHasManyCalls(t *testing.T) {
 	runLarge(t, 2, 2, 100_000, func(l *large) {
 		w, held := l.waiter()
@@ -500,10 +510,11 @@ func TestLargeShardMoves(t *testing.T) {
 		}
 		from := l.etcd.shards[0].owner.node
 		to := l.Nodes[1-slices.Index(l.Nodes, from)]
-		l.MoveHeavy(3*time.Second, 0, to, func(_, _ *Node) {})
+		began, last := l.Now, l.Now
+		l.MoveHeavy(200*time.Millisecond, 0, to, func(_, _ *Node) { last = l.Now }) // for each of some twenty batches
 		l.run(6 * time.Second)
-		if l.etcd.shards[0].owner.node != to || from.epochs[0] != 0 {
-			t.Fatal("the shard has not moved")
+		if l.etcd.shards[0].owner.node != to || from.epochs[0] != 0 || last-began < 3*time.Second {
+			t.Fatalf("the shard has not moved, or not slowly: the last step came after %v", last-began)
 		}
 		for _, txn := range all {
 			if !txn.Trusted(txn.client.Clock()) {

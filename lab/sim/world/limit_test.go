@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 )
 
 // A transaction holds all the keys that a sharded table allows it, and upgrades some of them in as many concurrent calls.
@@ -46,8 +45,8 @@ func TestManyCallsAtTheLimitOfAShardedTableDoNotStallTheirClient(t *testing.T) {
 	}
 }
 
-// The calls have all their keys in one shard, so nothing would take back their grants if they were refused.
-func TestACallWhoseGrantWasLostIsGrantedAgainUnderALowerLimit(t *testing.T) {
+// The repeat replaces the grant, and so meets the limit as it is then.
+func TestACallWhoseGrantWasLostLeavesNothingIfALowerLimitRefusesIt(t *testing.T) {
 	t.Parallel()
 	table := keyspace.Sharded(1)
 	for name, size := range map[string]int{"small": 20, "in parts": 5000, "available": 20} {
@@ -66,18 +65,17 @@ func TestACallWhoseGrantWasLostIsGrantedAgainUnderALowerLimit(t *testing.T) {
 		}
 		x.start(call, invalid, func(err error) { outcome = err })
 		node := d.etcd.shards[0].owner.node
-		for held := 0; held < size; {
+		for d.entriesIn(0, x, table) < size {
 			d.Step()
-			node.Owner.Of(0).Txns(0, func(_ deadlock.TxnID, locks *locktable.Txn) { held = max(held, locks.Entries(table)) })
 		}
 		for _, k := range d.conns {
 			if k.node == node {
 				k.down.sever(0)
 			}
 		}
-		node.Owner.Of(0).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10} })
-		if d.run(time.Second); outcome != nil {
-			t.Errorf("%s: its transaction has its keys, and it was told: %v", name, outcome)
+		node.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 10} })
+		if d.run(time.Second); !errors.Is(outcome, holder.ErrLimit) || d.entriesIn(0, x, table) > 0 {
+			t.Errorf("%s: its transaction has %d keys, and it was told: %v", name, d.entriesIn(0, x, table), outcome)
 		}
 	}
 }

@@ -4,7 +4,6 @@ package world
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) 
 	}
 }
 
-// Rule 17: a longer lease delays rule 12 only "for that client's failures". Here nobody fails: a heavy shard is moved.
+// Rule 12.2. Nobody fails: a heavy shard is moved.
 func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
 	t.Parallel()
 	for name, lease := range map[string]time.Duration{"the default lease": holder.DefaultLease, "a long lease": 30 * time.Second} {
@@ -86,8 +85,8 @@ func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
 	}
 }
 
-// cycleInAFrozenShard has two transactions close a cycle in a shard just after it has been frozen for a move of 6 s. No client fails.
-func cycleInAFrozenShard(lease time.Duration) time.Duration {
+// cycleInAMovingShard has two transactions close a cycle in a shard just after a heavy move of it has begun. No client fails.
+func cycleInAMovingShard(lease time.Duration) time.Duration {
 	d := newBed(1, time.Millisecond)
 	client := d.AddClient(lease)
 	d.run(time.Second)
@@ -110,14 +109,14 @@ func cycleInAFrozenShard(lease time.Duration) time.Duration {
 func TestALongLeaseLengthensNoCycleWhileItsClientIsWell(t *testing.T) {
 	t.Parallel()
 	for _, lease := range []time.Duration{wire.DefaultLease, time.Minute} {
-		stood := cycleInAFrozenShard(lease)
+		stood := cycleInAMovingShard(lease)
 		if t.Logf("with a lease of %v, the cycle stood for %v", lease, stood); stood > wire.CycleBound {
 			t.Fail()
 		}
 	}
 }
 
-// The dead client has the default lease. An owner that has never heard from it allows for a longer one, and every move adds to that.
+// The later owners have never heard from the dead client.
 func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -147,7 +146,6 @@ func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 	}
 }
 
-// Rule 14 passes a member over only if its client has a longer lease than the default.
 func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -174,86 +172,51 @@ func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.
 	}
 }
 
-// weakerDiesAndShardsMove closes a cycle as its weaker member dies, moves both its shards so many times after a while, and returns the outcome of the stronger's call.
-func weakerDiesAndShardsMove(after time.Duration, moves int, heavy bool) error {
-	return newBed(1, time.Millisecond).weakerDiesAndShardsMove(after, moves, heavy)
-}
+// The cycle closes as its weaker member dies, and after a while both its shards move.
+func TestADeadWeakerMemberIsTheVictimWheneverItsShardsMove(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		moves    int
+		underWay time.Duration
+	}{"an ordinary move": {1, 0}, "seven in a row": {7, 0}, "a heavy move": {1, time.Millisecond}, "a move with late messages": {1, time.Second}} {
+		for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
+			d := newBed(1, time.Millisecond)
+			dead := d.AddClient(holder.DefaultLease)
+			d.run(time.Second)
+			tables, weaker, stronger := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
+			stronger.Priority = 1
+			d.take(weaker, tables[0], 1)
+			d.take(stronger, tables[1], 1)
+			weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
+			d.run(50 * time.Millisecond)
 
-func (d *bed) weakerDiesAndShardsMove(after time.Duration, moves int, heavy bool) error {
-	dead := d.AddClient(holder.DefaultLease)
-	d.run(time.Second)
-	tables, weaker, stronger := d.apart(2), d.begin(dead), d.begin(d.Clients[1])
-	stronger.Priority = 1
-	d.take(weaker, tables[0], 1)
-	d.take(stronger, tables[1], 1)
-	weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
-	d.run(50 * time.Millisecond)
-
-	d.Crash(&dead.Process, false)
-	closed, outcome := d.Now, errors.New("it has not returned")
-	stronger.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
-	d.run(after)
-	for i := range moves {
-		for _, shard := range tables {
-			if heavy {
-				d.MoveHeavy(time.Millisecond, shard, d.Nodes[4+i%2], func(_, _ *Node) {})
-			} else {
-				d.Move(shard, d.Nodes[4+i%2], func(_, _ *Node) {})
+			d.Crash(&dead.Process, false)
+			closed, outcome := d.Now, stronger.outcomeOf(tables[0], 1)
+			d.run(after)
+			for i := range c.moves {
+				for _, shard := range tables {
+					d.MoveHeavy(c.underWay, shard, d.Nodes[4+i%2], func(_, _ *Node) {})
+				}
+				d.run(20 * time.Millisecond)
+			}
+			if d.run(closed + wire.CycleBound - d.Now); *outcome != nil {
+				t.Errorf("with %s after %v, the stronger's call: %v", name, after, *outcome)
 			}
 		}
-		d.run(20 * time.Millisecond)
 	}
-	d.run(closed + wire.CycleBound - d.Now)
+}
+
+var errStillOut = errors.New("it has not returned")
+
+// outcomeOf starts a call for one key, and returns where its outcome will be.
+func (t *txn) outcomeOf(table, key int) *error {
+	outcome := new(errStillOut)
+	t.lock(table, keyspace.Exclusive, key, func(err error) { *outcome = err })
 	return outcome
-}
-
-func TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent(t *testing.T) {
-	t.Parallel()
-	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
-		if err := weakerDiesAndShardsMove(after, 1, false); err != nil {
-			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
-		}
-	}
-}
-
-func TestNorDoesAHeavyMoveLongAfterItsDeath(t *testing.T) {
-	t.Parallel()
-	if err := weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
-		t.Errorf("the stronger's call: %v", err)
-	}
-}
-
-// Each move adds 2% to what is left of a lease, for the drift of clocks. Those must not add up.
-func TestNorDoSevenOrdinaryMovesInARow(t *testing.T) {
-	t.Parallel()
-	if err := weakerDiesAndShardsMove(0, 7, false); err != nil {
-		t.Errorf("the stronger's call: %v", err)
-	}
-}
-
-func TestNorDoesAHeavyMoveAtAnyOtherTime(t *testing.T) {
-	t.Parallel()
-	for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
-		if err := weakerDiesAndShardsMove(after, 1, true); err != nil {
-			t.Errorf("with a move after %v, the stronger's call: %v", after, err)
-		}
-	}
-}
-
-// The next owner opens the shard with only the snapshot to go by.
-func TestNorDoesAHeavyMoveWhoseLastMessageIsLate(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.LastLeasesLate = time.Second
-	if err := d.weakerDiesAndShardsMove(time.Second, 1, true); err != nil {
-		t.Errorf("the stronger's call: %v", err)
-	}
 }
 
 // Rule 12 for a dead client. Its last renewals are held up on their way, and arrive a second after its death.
 func TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead := d.AddClient(holder.DefaultLease)
@@ -309,20 +272,12 @@ func cyclesEndThoughRequestsArriveLate(t *testing.T, lease time.Duration) {
 }
 
 func TestNoStallOfADeadClientsRequestsLengthensACycle(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	cyclesEndThoughRequestsArriveLate(t, holder.DefaultLease)
-}
-
-func TestNorDoesOneIfThatClientHasALongerLease(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
 	cyclesEndThoughRequestsArriveLate(t, 30*time.Second)
 }
 
-// The choice that rule 14 makes for a silent member, seen from the side that loses by it.
-func TestTheWeakerIsTheVictimThoughItsClientIsSilent(t *testing.T) {
-	suite.KnownIssue(t)
+func TestTheWeakerIsTheVictimThoughItsClientIsPaused(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
@@ -340,8 +295,8 @@ func TestTheWeakerIsTheVictimThoughItsClientIsSilent(t *testing.T) {
 	}
 }
 
-// Rule 14: the victim is a member that can be told. The silent one is the weaker, keeps its locks, and is granted when it is back.
-func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
+// Rules 12.2 and 14.1. It hears the verdict when it is back.
+func TestAWeakerMemberThatCannotBeToldIsTheVictimWhereverItWaits(t *testing.T) {
 	t.Parallel()
 	for _, scene := range []string{"two shards", "one shard", "a key of a LockAll", "a node is down", "cut off where it waits"} {
 		t.Run(scene, func(t *testing.T) {
@@ -374,26 +329,19 @@ func TestASilentMemberIsPassedOverWhereverItWaits(t *testing.T) {
 			if scene == "a node is down" {
 				d.Crash(&d.etcd.shards[tables[3]].owner.node.Process, true)
 			}
-			var told error
-			b.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
-				told = err
-				b.release()
-			})
-			if d.run(wire.LongestBreak); told != nil {
-				t.Fatalf("during a break that must cost nothing, the stronger is told: %v", told)
+			stronger := b.outcomeOf(tables[0], 1)
+			if d.run(wire.CycleBound); *stronger != nil {
+				t.Fatalf("after 2 s, the stronger's call: %v", *stronger)
 			}
-			if d.run(wire.CycleBound - wire.LongestBreak); !errors.Is(told, deadlock.Err) {
-				t.Fatalf("after 2 s, the stronger has been told: %v", told)
-			}
-			if d.run(6 * time.Second); outcome != nil {
-				t.Errorf("the silent one's call: %v", outcome)
+			if d.run(6 * time.Second); !errors.Is(outcome, deadlock.Err) {
+				t.Errorf("the weaker's call: %v", outcome)
 			}
 		})
 	}
 }
 
 // The weaker has two calls on the cycle, and is paused while the verdict on one is under way.
-func TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim(t *testing.T) {
+func TestAVerdictThatAPausedMemberReadsLateMakesNoSecondVictim(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
@@ -409,14 +357,14 @@ func TestAVerdictThatASilentMemberReadsLateMakesNoSecondVictim(t *testing.T) {
 	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
 	a.lock(tables[2], keyspace.Exclusive, 1, ignore)
 	d.run(50 * time.Millisecond)
-	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { b.release() })
+	stronger := b.outcomeOf(tables[0], 1)
 	d.run(7 * time.Second)
-	if a.Cause() != nil || !errors.Is(b.Cause(), deadlock.Err) {
-		t.Errorf("the silent member has ended with %v, and the other with %v", a.Cause(), b.Cause())
+	if !errors.Is(a.Cause(), deadlock.Err) || *stronger != nil || b.Cause() != nil {
+		t.Errorf("the paused member has ended with %v, and the other's call with %v", a.Cause(), *stronger)
 	}
 }
 
-// Over this route every verdict is older than the default lease when it arrives, though its client is never silent.
+// Over this route every verdict is older than the default lease when it arrives, though its client is well.
 func TestAVerdictIsAcceptedOverARouteThatMakesEveryOneLate(t *testing.T) {
 	t.Parallel()
 	const table = 3
@@ -437,115 +385,44 @@ func TestAVerdictIsAcceptedOverARouteThatMakesEveryOneLate(t *testing.T) {
 	}
 }
 
-// A passing is a cycle whose weaker member is paused for long enough to be passed over. More can close on the same call.
-type passing struct {
-	*bed
-	tables  []int // where the silent one holds a key, and where it waits; neither is at the node that leads sweeps
-	silent  *txn
-	readers []*txn
-	back    time.Duration // when its pause ends
-}
-
-func newPassing() *passing {
-	d := newBed(1, time.Millisecond)
-	patient := d.AddClient(30 * time.Second)
-	d.slowFailovers() // so that no other node takes over the sweeps
-	s := &passing{bed: d, silent: d.begin(patient)}
-	s.tables = slices.DeleteFunc(d.apart(4), func(table int) bool { return d.etcd.shards[table].owner.node == d.Nodes[0] })
-	d.take(s.silent, s.tables[0], 1)
-	for range 20 {
-		reader := d.begin(d.Clients[1])
-		reader.Priority, s.readers = 1, append(s.readers, reader)
-		reader.lock(s.tables[1], keyspace.Shared, 1, ignore)
-	}
-	d.run(50 * time.Millisecond)
-	s.silent.lock(s.tables[1], keyspace.Exclusive, 1, ignore)
-	d.run(50 * time.Millisecond)
-	s.back = d.Now + 1700*time.Millisecond
-	d.Pause(&patient.Process, s.back-d.Now)
-	s.closeCycle(0)
-	return s
-}
-
-func (s *passing) closeCycle(i int) {
-	s.readers[i].lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.readers[i].release() })
-}
-
-// Each sweep that passes a member over protects it for a while longer, which must not be why the next one passes it over.
-func TestAMemberThatIsBackIsSoonRankedAsItIs(t *testing.T) {
+// The weaker member is paused. So is the first searcher, just before it would send its verdict, and then the cycle's shards may move.
+func TestASearcherThatIsHeldUpMakesNoSecondVictimAndNoLongerCycle(t *testing.T) {
 	t.Parallel()
-	s := newPassing()
-	s.Nodes[0].sweepEagerly()
-	s.run(s.back - s.Now)
-	for i := 1; i < len(s.readers) && s.silent.Cause() == nil; i++ {
-		s.closeCycle(i)
-		closed := s.Now - s.back
-		if s.run(300 * time.Millisecond); closed > time.Second && s.readers[i].Cause() != nil {
-			t.Fatalf("%v after the weaker came back, the stronger is told: %v", closed, s.readers[i].Cause())
-		}
-	}
-	if !errors.Is(s.silent.Cause(), deadlock.Err) {
-		t.Errorf("the weaker has ended with: %v", s.silent.Cause())
-	}
-}
+	for moves := range 3 {
+		for delay := 300 * time.Millisecond; delay <= 2100*time.Millisecond; delay += 200 * time.Millisecond {
+			d := newBed(1, time.Millisecond)
+			patient := d.AddClient(30 * time.Second)
+			d.slowFailovers()
+			tables, weaker, stronger := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+			stronger.Priority = 1
+			d.take(weaker, tables[0], 1)
+			d.take(stronger, tables[1], 1)
+			weaker.lock(tables[1], keyspace.Exclusive, 1, func(error) { weaker.release() })
+			d.run(50 * time.Millisecond)
 
-// Rule 14. The second cycle closes when the weaker can be told again, and could wait out its protection within rule 12.
-func TestAMemberThatIsBackIsTheVictimOfACycleThatClosesAfterwards(t *testing.T) {
-	t.Parallel()
-	s := newPassing()
-	s.Nodes[0].sweepEagerly()
-	s.run(s.back + 100*time.Millisecond - s.Now)
-	s.closeCycle(1)
-	s.run(wire.CycleBound)
-	if stronger := s.readers[1].Cause(); errors.Is(stronger, deadlock.Err) || !errors.Is(s.silent.Cause(), deadlock.Err) {
-		t.Errorf("the weaker has ended with %v, and the stronger with %v", s.silent.Cause(), stronger)
-	}
-}
-
-// The next owner knows too in which cycle the weaker was passed over.
-func TestAMemberThatIsBackIsTheVictimOfANewCycleThoughItsShardHasMoved(t *testing.T) {
-	t.Parallel()
-	s := newPassing()
-	s.Nodes[0].sweepEagerly()
-	s.run(s.back + 50*time.Millisecond - s.Now)
-	s.MoveHeavy(time.Millisecond, s.tables[1], s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
-	s.run(50 * time.Millisecond)
-	s.closeCycle(1)
-	s.run(wire.CycleBound)
-	if stronger := s.readers[1].Cause(); errors.Is(stronger, deadlock.Err) || !errors.Is(s.silent.Cause(), deadlock.Err) {
-		t.Errorf("the weaker has ended with %v, and the stronger with %v", s.silent.Cause(), stronger)
-	}
-}
-
-// The node that leads the sweep is paused just before it sends its verdict, and meanwhile the silent member comes back.
-func TestASweepThatIsHeldUpMakesNoSecondVictim(t *testing.T) {
-	t.Parallel()
-	rehearsal, verdict := newPassing(), time.Duration(0)
-	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
-	rehearsal.run(wire.CycleBound)
-	for _, moves := range []bool{false, true} {
-		for delay := 300 * time.Millisecond; delay < 2*time.Second; delay += 200 * time.Millisecond {
-			s := newPassing()
-			for s.Now < verdict-1200*time.Microsecond {
-				s.Step()
+			d.Pause(&patient.Process, 1700*time.Millisecond)
+			closed, outcome, confirmed := d.Now, stronger.outcomeOf(tables[0], 1), false
+			for d.OnOrder = func(_ *Node, o *wire.Order) { confirmed = confirmed || o.Step == wire.Order_CONFIRM }; !confirmed; {
+				d.Step()
 			}
-			s.Pause(&s.Nodes[0].Process, delay)
-			if s.run(10 * time.Millisecond); s.readers[0].Cause() != nil {
+			d.Pause(&d.Nodes[0].first.coordinator.Process, delay)
+			if d.run(10 * time.Millisecond); d.deadlocks() != 0 {
 				t.Fatal("the verdict has got through")
 			}
-			if moves {
-				s.MoveHeavy(time.Millisecond, s.tables[1], s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
+			for _, table := range tables[:moves] {
+				d.MoveHeavy(time.Millisecond, table, d.etcd.shards[tables[2]].owner.node, func(_, _ *Node) {})
 			}
-			s.run(4 * time.Second)
-			if errors.Is(s.silent.Cause(), deadlock.Err) == errors.Is(s.readers[0].Cause(), deadlock.Err) {
-				t.Errorf("with a delay of %v and a move: %t, one member has ended with %v, and the other with %v", delay, moves, s.silent.Cause(), s.readers[0].Cause())
+			d.run(closed + wire.CycleBound - d.Now)
+			inTime := *outcome
+			if d.run(4 * time.Second); inTime != nil || stronger.Cause() != nil || !errors.Is(weaker.Cause(), deadlock.Err) || d.deadlocks() != 1 {
+				t.Errorf("with a delay of %v and %d moves, the stronger's call: %v; it has ended with %v, and the weaker with %v", delay, moves, inTime, stronger.Cause(), weaker.Cause())
 			}
 		}
 	}
 }
 
-// Two transactions of a silent client wait for each other. A third is on a cycle with one of them, whichever that is.
-func TestACycleOfSilentMembersHidesNoOther(t *testing.T) {
+// Two transactions of a dead client wait for each other. A third is on a cycle with one of them, whichever that is.
+func TestACycleOfDeadMembersHidesNoOther(t *testing.T) {
 	t.Parallel()
 	for shared := range 2 {
 		d := newBed(1, time.Millisecond)
@@ -563,15 +440,15 @@ func TestACycleOfSilentMembersHidesNoOther(t *testing.T) {
 		}
 		d.run(750 * time.Microsecond)
 		d.Crash(&patient.Process, true)
-		third.lock(tables[shared], keyspace.Exclusive, 2, ignore)
-		if d.run(wire.CycleBound); !errors.Is(third.Cause(), deadlock.Err) {
-			t.Errorf("on a cycle with member %d, the one that can be told has ended with: %v", shared, third.Cause())
+		outcome := third.outcomeOf(tables[shared], 2)
+		if d.run(wire.CycleBound); *outcome != nil && !errors.Is(*outcome, deadlock.Err) {
+			t.Errorf("on a cycle with member %d, the live one's call: %v", shared, *outcome)
 		}
 	}
 }
 
-// The weaker is still heard, but has stopped hearing before the cycle closes. A verdict would only withdraw its call.
-func TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear(t *testing.T) {
+// The weaker is still heard, but has stopped hearing before the cycle closes.
+func TestAVictimThatCannotHearLosesItsLockOnlyAfterItsTrust(t *testing.T) {
 	t.Parallel()
 	for _, gap := range []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond} {
 		d := newBed(1, time.Millisecond)
@@ -587,20 +464,18 @@ func TestASweepSendsNoVerdictToAMemberWithALongLeaseThatCannotHear(t *testing.T)
 			d.Deafen(n.Host, patient.Host, 5*time.Second)
 		}
 		d.run(gap)
-		b.lock(tables[0], keyspace.Exclusive, 1, func(error) { b.release() })
-		d.Nodes[0].sweepEagerly()
-		if d.run(wire.CycleBound); !errors.Is(b.Cause(), deadlock.Err) {
-			t.Errorf("the cycle closed %v after the cut, and 2 s later the one that can be told has ended with: %v", gap, b.Cause())
+		granted := false
+		b.lock(tables[0], keyspace.Exclusive, 1, func(err error) { granted = err == nil && !a.Trusted(patient.Clock()) })
+		if d.run(wire.CycleBound); !granted {
+			t.Errorf("the cycle closed %v after the cut, and 2 s later the stronger has no key, or one that the weaker still trusted", gap)
 		}
-		if d.run(6 * time.Second); a.Cause() != nil {
+		if d.run(6 * time.Second); !errors.Is(a.Cause(), deadlock.Err) {
 			t.Errorf("the cycle closed %v after the cut, and the one that is back has ended with: %v", gap, a.Cause())
 		}
 	}
 }
 
-// The verdict has withdrawn the victim's call, but only its lease frees its locks.
 func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
@@ -616,14 +491,13 @@ func TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold(t *testing.T) {
 	d.run(50 * time.Millisecond)
 	ended := false
 	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
-	if d.run(wire.CycleBound + time.Second); !ended {
+	if d.run(wire.CycleBound); !ended {
 		t.Error("no member has been told, and the other still waits")
 	}
 }
 
-// The same choice from its other side. The weaker has accepted the verdict on one call, and is cut off before it can withdraw another.
+// The weaker has accepted the verdict on one call, and is cut off before it can withdraw another.
 func TestACycleHasOneVictimThoughThatFallsSilentOnceItIsTold(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
@@ -655,12 +529,12 @@ type strandedPart struct {
 	outcome       error
 }
 
-// newStrandedPart returns before the client has heard of either.
+// newStrandedPart returns as soon as the second part waits.
 func newStrandedPart(t *testing.T) *strandedPart {
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
-	s := &strandedPart{bed: d, tables: d.apart(2), silent: d.begin(patient), other: d.begin(d.Clients[1]), outcome: errors.New("it has not returned")}
+	s := &strandedPart{bed: d, tables: d.apart(2), silent: d.begin(patient), other: d.begin(d.Clients[1]), outcome: errStillOut}
 	earlier := d.begin(patient) // so that it has its links, and both parts leave at once
 	for _, table := range s.tables {
 		d.take(earlier, table, 9)
@@ -671,32 +545,41 @@ func newStrandedPart(t *testing.T) *strandedPart {
 	s.silent.start(all, all.SetLockAll(64, []holder.Request{
 		{Table: keyspace.Table(s.tables[0]), Mode: keyspace.Exclusive, Keys: key}, {Table: keyspace.Table(s.tables[1]), Mode: keyspace.Exclusive, Keys: key},
 	}), func(err error) { s.outcome = err })
-	d.run(750 * time.Microsecond)
-	if n := d.etcd.shards[s.tables[1]].owner.node; n.Owner.Stats(n.Clock()).Waiters != 1 {
-		t.Fatal("the second part does not wait")
+	if d.run(1750 * time.Microsecond); d.waiters() != 1 || d.entries(s.silent, s.tables[0]) != 1 {
+		t.Fatal("the first part is not held, or the second does not wait")
 	}
 	return s
 }
 
-// The other asks for the part, which a live client would give back.
-func TestACycleThroughASilentClientsPartEndsInTime(t *testing.T) {
+// waiters returns how many calls wait at all the owners.
+func (d *bed) waiters() (n int) {
+	for _, node := range d.Nodes {
+		n += int(node.Owner.Stats(node.Clock()).Waiters)
+	}
+	return n
+}
+
+// Rule 2.4. The other asks for the part, which a live client would give back. The LockAll holds nothing else, so it is the weaker.
+func TestACycleThroughAFailedClientsPartEndsInTime(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"dead", "paused"} {
-		t.Run(fault, func(t *testing.T) {
-			s := newStrandedPart(t)
-			if fault == "dead" {
-				s.Crash(&s.silent.client.Process, true)
-			} else {
-				s.Pause(&s.silent.client.Process, 2500*time.Millisecond)
-			}
-			s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.other.release() })
-			if s.run(wire.CycleBound); !errors.Is(s.other.Cause(), deadlock.Err) {
-				t.Fatalf("after 2 s the other has ended with: %v", s.other.Cause())
-			}
-			if s.run(3 * time.Second); fault != "dead" && s.outcome != nil {
-				t.Errorf("the call of the one that is back: %v", s.outcome)
-			}
-		})
+	for name, c := range map[string]struct {
+		pause time.Duration
+		want  error // of the LockAll
+	}{"dead": {Forever, errStillOut}, "paused": {2500 * time.Millisecond, deadlock.Err}, "back before its part counts as held": {wire.Patience - 20*time.Millisecond, nil}} {
+		s := newStrandedPart(t)
+		if c.pause == Forever {
+			s.Crash(&s.silent.client.Process, true)
+		} else {
+			s.Pause(&s.silent.client.Process, c.pause)
+		}
+		outcome := s.other.outcomeOf(s.tables[0], 1)
+		if s.run(wire.CycleBound); *outcome != nil {
+			t.Errorf("%s: after 2 s, the other's call: %v", name, *outcome)
+		}
+		s.other.release()
+		if s.run(3 * time.Second); !errors.Is(s.outcome, c.want) {
+			t.Errorf("%s: the LockAll: %v", name, s.outcome)
+		}
 	}
 }
 
@@ -710,25 +593,14 @@ func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t 
 	tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
 	d.take(b, tables[1], 1)
 	lockBoth(a, tables[0], tables[1], 1, ignore)
-	d.run(750 * time.Microsecond)
+	for d.entries(a, tables[0]) == 0 {
+		d.Step()
+	}
 	d.Crash(&patient.Process, true)
 	ended := false
 	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
 	if d.run(wire.CycleBound); !ended {
 		t.Error("the cycle still stands")
-	}
-}
-
-// A waiting call holds none of its keys (rule 2), so the other waits for no holder. It should get the key, and be no victim.
-func TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	s := newStrandedPart(t)
-	s.Pause(&s.silent.client.Process, 2500*time.Millisecond)
-	outcome := errors.New("it has not returned")
-	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
-	if s.run(wire.CycleBound); outcome != nil {
-		t.Errorf("the other's call: %v", outcome)
 	}
 }
 
@@ -756,44 +628,16 @@ func TestACycleThroughAPartThatIsKeptUnheardEndsInTime(t *testing.T) {
 	}
 }
 
-// Rule 2. Until its client is silent, the cycle is left for that to end.
-func TestACycleThroughAPartHasNoVictimIfItsClientIsBackInTime(t *testing.T) {
-	t.Parallel()
-	s := newStrandedPart(t)
-	s.Pause(&s.silent.client.Process, 1400*time.Millisecond)
-	outcome := errors.New("it has not returned")
-	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(err error) {
-		outcome = err
-		s.other.release()
-	})
-	if s.run(wire.CycleBound); outcome != nil || s.outcome != nil {
-		t.Errorf("the paused one's call: %v; the other's: %v", s.outcome, outcome)
-	}
-}
-
-// Rule 2. It is heard where it waits and could be told, but it has made just one call.
-func TestATransactionThatHasOnlyAStrandedPartIsNoVictim(t *testing.T) {
-	t.Parallel()
-	s := newStrandedPart(t)
-	s.Partition(s.silent.client.Host, s.etcd.shards[s.tables[0]].owner.node.Host, 2500*time.Millisecond)
-	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { s.other.release() })
-	if s.run(5 * time.Second); s.outcome != nil {
-		t.Errorf("its call: %v", s.outcome)
-	}
-}
-
-// Its client has the grant, and so keeps its place at the other owner after it has lost its way to the first.
+// Its client keeps its place at the other owner after it has lost its way to the first.
 func TestACycleThroughAStrandedPartEndsInTimeThoughItsClientIsHeardWhereItWaits(t *testing.T) {
 	t.Parallel()
-	s := newStrandedPart(t)
-	s.run(time.Millisecond)
-	s.Deafen(s.etcd.shards[s.tables[0]].owner.node.Host, s.silent.client.Host, 5*time.Second)
-	ended := false
-	s.other.lock(s.tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
-	s.run(wire.CycleBound)
-	n := s.etcd.shards[s.tables[1]].owner.node
-	if stands := !ended && n.Owner.Stats(n.Clock()).Waiters > 0; stands || s.silent.Cause() != nil {
-		t.Errorf("after 2 s the cycle stands: %t; the one with the part has ended with: %v", stands, s.silent.Cause())
+	for name, cut := range map[string]func(w *World, owner, client Hosts, d time.Duration){"both ways": (*World).Partition, "one way": (*World).Deafen} {
+		s := newStrandedPart(t)
+		cut(s.World, s.etcd.shards[s.tables[0]].owner.node.Host, s.silent.client.Host, 5*time.Second)
+		outcome := s.other.outcomeOf(s.tables[0], 1)
+		if s.run(wire.CycleBound); *outcome != nil {
+			t.Errorf("cut %s: after 2 s, the stronger's call: %v", name, *outcome)
+		}
 	}
 }
 
@@ -807,9 +651,13 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAnotherKeyInTheWay(t *testing.
 	s.silent.lock(s.tables[0], keyspace.Exclusive, 2, ignore)
 	s.run(10 * time.Millisecond)
 	both := new(holder.Call)
-	s.other.start(both, both.SetLock(64, keyspace.Table(s.tables[0]), keyspace.Exclusive, false, consecutive(1, 2)), ignore)
-	if s.run(wire.CycleBound); s.other.lost() || !s.silent.lost() {
-		t.Errorf("the stronger has ended with %v, and the weaker with %v", s.other.Cause(), s.silent.Cause())
+	outcome := errStillOut
+	s.other.start(both, both.SetLock(64, keyspace.Table(s.tables[0]), keyspace.Exclusive, false, consecutive(1, 2)), func(err error) { outcome = err })
+	if s.run(wire.CycleBound); outcome != nil {
+		t.Errorf("after 2 s, the stronger's call: %v", outcome)
+	}
+	if s.run(8 * time.Second); !s.silent.lost() {
+		t.Errorf("once it can be told, the weaker has ended with %v", s.silent.Cause())
 	}
 }
 
@@ -825,9 +673,18 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
 	d.take(b, tables[1], 1)
 	strand(d, tables[0], tables[2], a)
 	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
-	b.lock(tables[0], keyspace.Exclusive, 7, ignore)
-	if d.run(wire.CycleBound); b.Cause() != nil || !errors.Is(a.Cause(), deadlock.Err) {
-		t.Errorf("the stronger has ended with %v, and the weaker with %v", b.Cause(), a.Cause())
+	d.wantStrandedVictim(t, a, b, tables[0])
+}
+
+// wantStrandedVictim has the stronger ask for the weaker's stranded key. The verdict falls there, so the weaker hears it only when the cut has healed.
+func (d *bed) wantStrandedVictim(t *testing.T, weaker, stronger *txn, table int) {
+	t.Helper()
+	outcome := stronger.outcomeOf(table, 7)
+	if d.run(wire.CycleBound); *outcome != nil {
+		t.Errorf("after 2 s, the stronger's call: %v", *outcome)
+	}
+	if d.run(12 * time.Second); stronger.Cause() != nil || !errors.Is(weaker.Cause(), deadlock.Err) {
+		t.Errorf("the stronger has ended with %v, and the weaker with %v", stronger.Cause(), weaker.Cause())
 	}
 }
 
@@ -835,11 +692,6 @@ func TestAStrandedPartDoesNotSpareAMemberThatHoldsAKeyElsewhere(t *testing.T) {
 func TestTheWeakerIsTheVictimThoughItHasOnlyAStrandedPart(t *testing.T) {
 	t.Parallel()
 	closeCycleThroughAStrandedPart(t, func(*bed, *txn, int) {})
-}
-
-// Rule 14 spares only a member that has not yet been granted a key.
-func TestSoItIsIfItWasGrantedAKeyWhileItWaited(t *testing.T) {
-	t.Parallel()
 	closeCycleThroughAStrandedPart(t, func(d *bed, weaker *txn, table int) { d.take(weaker, table, 1) })
 }
 
@@ -855,10 +707,7 @@ func closeCycleThroughAStrandedPart(t *testing.T, meanwhile func(d *bed, weaker 
 	weaker.lock(tables[1], keyspace.Exclusive, 1, ignore)
 	d.run(10 * time.Millisecond)
 	meanwhile(d, weaker, tables[2])
-	stronger.lock(tables[0], keyspace.Exclusive, 7, ignore)
-	if d.run(wire.CycleBound); stronger.Cause() != nil || !errors.Is(weaker.Cause(), deadlock.Err) {
-		t.Errorf("the stronger has ended with %v, and the weaker with %v", stronger.Cause(), weaker.Cause())
-	}
+	d.wantStrandedVictim(t, weaker, stronger, tables[0])
 }
 
 // lockBoth starts a LockAll of one key in each of two tables.
@@ -905,12 +754,11 @@ func TestACycleOfTwoStrandedPartsEndsInTime(t *testing.T) {
 
 // Each makes one call, for the same two keys, and is granted the one that is nearer. It is then cut off from that owner.
 func TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	clients := []*Client{d.AddClient(30 * time.Second), d.AddClient(30 * time.Second)}
 	d.run(time.Second)
-	tables, ended := d.apart(2), false
+	tables := d.apart(2)
 	nodes := []*Node{d.etcd.shards[tables[0]].owner.node, d.etcd.shards[tables[1]].owner.node}
 	for _, c := range clients {
 		earlier := d.begin(c) // so that it has its links, and both parts leave at once
@@ -920,14 +768,15 @@ func TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall(t *testing.T
 	}
 	for i, c := range clients {
 		d.Deafen(c.Host, nodes[1-i].Host, 20*time.Millisecond)
-		lockBoth(d.begin(c), tables[0], tables[1], 1, func(error) { ended = true })
+		lockBoth(d.begin(c), tables[0], tables[1], 1, ignore)
 	}
 	d.run(10 * time.Millisecond)
 	for i, c := range clients {
 		d.Partition(c.Host, nodes[i].Host, 10*time.Second)
 	}
-	if d.run(wire.CycleBound); !ended {
-		t.Error("after 2 s both still wait")
+	// Neither call can return, since each needs an owner that it cannot reach.
+	if d.run(wire.CycleBound); d.deadlocks() != 1 || d.waiters() > 1 {
+		t.Errorf("after 2 s there have been %d victims, and %d still wait", d.deadlocks(), d.waiters())
 	}
 }
 
@@ -970,7 +819,7 @@ func TestAReleaseOverARouteThatIsTooSlowEndsWithinTheLease(t *testing.T) {
 	}
 }
 
-// Rule 15: a victim keeps its locks for at most 1 s after it is told, also if its release is waiting for the end of a doubt.
+// Rule 15: a victim keeps its locks for at most 0.8 s, also if its release is waiting for the end of a doubt.
 func TestAVictimsReleaseInDoubtLeavesWithinItsSecond(t *testing.T) {
 	t.Parallel()
 	const table, roundTrip = 3, 1600 * time.Millisecond
@@ -993,55 +842,6 @@ func TestAVictimsReleaseInDoubtLeavesWithinItsSecond(t *testing.T) {
 	}
 }
 
-// The first sweep passes the silent member over, but its leader is paused before the verdict leaves, and the victim's shard moves.
-// Then the silent one is back, and cannot be a victim yet.
-func TestACycleEndsInTimeThoughTheVerdictInASilentMembersPlaceIsLost(t *testing.T) {
-	t.Parallel()
-	rehearsal, verdict := newPassing(), time.Duration(0)
-	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
-	rehearsal.run(wire.CycleBound)
-	for moves := 1; moves <= 2; moves++ { // the second is of the shard where the silent one waits
-		s := newPassing()
-		closed := s.Now
-		for s.Now < verdict-1200*time.Microsecond {
-			s.Step()
-		}
-		s.Pause(&s.Nodes[0].Process, s.back-s.Now)
-		for _, table := range s.tables[:moves] {
-			s.MoveHeavy(time.Millisecond, table, s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
-		}
-		for s.silent.Cause() == nil && s.readers[0].Cause() == nil && s.Now < closed+time.Minute {
-			s.Step()
-		}
-		if stood := s.Now - closed; stood > wire.CycleBound {
-			t.Errorf("with %d moves, the cycle stood for %v", moves, stood.Round(time.Millisecond))
-		}
-	}
-}
-
-// As above, but the leader stays paused.
-func TestACycleEndsInTimeThoughItsShardsMoveAndItsSweepsLeaderStaysPaused(t *testing.T) {
-	t.Parallel()
-	rehearsal, verdict := newPassing(), time.Duration(0)
-	rehearsal.onVerdict = func(*Node, *Client) { verdict = rehearsal.Now }
-	rehearsal.run(wire.CycleBound)
-	s := newPassing()
-	closed := s.Now
-	for s.Now < verdict-1200*time.Microsecond {
-		s.Step()
-	}
-	s.Pause(&s.Nodes[0].Process, 2*time.Second)
-	for _, table := range s.tables[:2] {
-		s.MoveHeavy(time.Millisecond, table, s.etcd.shards[s.tables[2]].owner.node, func(_, _ *Node) {})
-	}
-	for s.silent.Cause() == nil && s.readers[0].Cause() == nil && s.Now < closed+time.Minute {
-		s.Step()
-	}
-	if stood := s.Now - closed; stood > wire.CycleBound {
-		t.Errorf("the cycle stood for %v", stood.Round(time.Millisecond))
-	}
-}
-
 // No answer comes in time to be believed, and each renews the client's lease.
 func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
 	t.Parallel()
@@ -1059,7 +859,7 @@ func TestACallInDoubtOverARouteThatIsTooSlowEnds(t *testing.T) {
 	}
 }
 
-// In each ring of two the weaker stops hearing as it closes. Sweeps find the younger rings too, and get no answer from those.
+// In each ring of two the weaker stops hearing as it closes.
 func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
@@ -1074,16 +874,17 @@ func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testin
 			d.take(b, tables[1], 10*i, 10*i+1, 10*i+2)
 			a.lock(tables[1], keyspace.Exclusive, 10*i, ignore)
 		}
-		d.Nodes[0].sweepEagerly()
-		var slowest time.Duration
+		slowest, granted := time.Duration(0), 0
 		for i, ring := range rings {
 			d.run(d.Between(0, 400*time.Millisecond))
 			for _, n := range d.Nodes {
 				d.Deafen(n.Host, ring[0].client.Host, 20*time.Second)
 			}
 			closed := d.Now
-			ring[1].lock(tables[0], keyspace.Exclusive, 10*i, func(error) {
-				slowest = max(slowest, d.Now-closed)
+			ring[1].lock(tables[0], keyspace.Exclusive, 10*i, func(err error) {
+				if slowest = max(slowest, d.Now-closed); err == nil {
+					granted++
+				}
 				ring[1].release()
 			})
 		}
@@ -1091,8 +892,8 @@ func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testin
 		if t.Logf("seed %d: the slowest stood for %v", 1+seed, slowest); slowest > wire.CycleBound {
 			t.Fail()
 		}
-		if i := slices.IndexFunc(rings, func(ring [2]*txn) bool { return !errors.Is(ring[1].Cause(), deadlock.Err) }); i >= 0 {
-			t.Errorf("seed %d: in ring %d the one that can be told has ended with: %v", 1+seed, i, rings[i][1].Cause())
+		if granted != len(rings) {
+			t.Errorf("seed %d: only %d of the stronger members have their keys", 1+seed, granted)
 		}
 	}
 }

@@ -1,45 +1,44 @@
 package world
 
 import (
-	"iter"
 	"time"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/sim/meter"
 )
 
-// movePatience is how long a frozen shard waits for its receiver before it is taken back.
-const movePatience = 500 * time.Millisecond
+// As in package shards: how long a sender waits for the answer to a batch once it has frozen the shard, and before.
+const movePatience, copyPatience = 500 * time.Millisecond, 2 * time.Second
 
 // A move is one planned hand-over, as its sender sees it.
 type move struct {
 	shard    int
 	was      assignment
 	from, to *Node
-	underWay time.Duration // 0 unless the shard is heavy
+	underWay time.Duration // of each batch before the freeze, beside the network's time
 	between  func(from, to *Node)
+	answered int // batches
+	frozen   bool
 	decided  bool
 }
 
-// Move hands a shard to a node with its holders and waiters, if its owner is in a state to do so.
+// Move hands a shard to a node with its holders, if its owner is in a state to do so.
 // between is called after each step, and may do harm.
 func (w *World) Move(shard int, to *Node, between func(from, to *Node)) {
 	w.MoveHeavy(0, shard, to, between)
 }
 
-// MoveHeavy is Move for a shard whose snapshot takes so much longer to get across.
+// MoveHeavy is Move for a shard that takes so much longer to copy.
 func (w *World) MoveHeavy(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
 	if m := w.planMove(underWay, shard, to, between); m != nil {
-		w.Post(&w.etcd.Process, &m.from.Process, m.freeze)
+		w.Post(&w.etcd.Process, &m.from.Process, m.begin)
 	}
 }
 
-// MoveAtOnce is MoveHeavy with the order already at the owner, which freezes the shard in its next step.
+// MoveAtOnce is MoveHeavy with the order already at the owner, which begins in its next step.
 func (w *World) MoveAtOnce(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
 	if m := w.planMove(underWay, shard, to, between); m != nil {
-		m.from.After(0, m.freeze)
+		m.from.After(0, m.begin)
 	}
 }
 
@@ -51,97 +50,118 @@ func (w *World) planMove(underWay time.Duration, shard int, to *Node, between fu
 	return &move{shard: shard, was: was, from: was.owner.node, to: to, underWay: underWay, between: between}
 }
 
-func (m *move) freeze() {
+// Leaving reports whether n has begun to move a shard, and so has a stream of it.
+func (n *Node) Leaving(shard int) bool { return n.leaving[shard] != nil }
+
+func (m *move) begin() {
 	n, w := m.from, m.from.world
-	if !m.isOn() || w.etcd.latest[m.shard] != m.was.epoch || w.etcd.moves[m.shard] != nil || n.busyWith[m.shard] != nil {
+	if !m.isOn() || w.etcd.latest[m.shard] != m.was.epoch || n.Leaving(m.shard) || n.busyWith[m.shard] != nil {
 		return
 	}
-	freeze := (*owner.Owner).Freeze
-	if m.underWay > 0 {
-		freeze = (*owner.Owner).FreezeVouching
+	if n.Owner.BeginStream(m.shard, n.Clock()) == nil {
+		w.Logf("%s begins to copy shard %d to %s, %v away", n.Name, m.shard, m.to.Name, m.underWay)
+		n.leaving[m.shard] = m
+		m.sendBatch()
 	}
-	w.Logf("%s freezes shard %d for %s, %v away", n.Name, m.shard, m.to.Name, m.underWay)
-	w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
-	w.etcd.moves[m.shard].Heavy = m.underWay > 0
-	var snapshot []byte
-	n.inSlices(m.shard, func() {
-		snapshot = must(must(freeze(n.Owner.Of(m.shard), m.shard, n.Clock())).MarshalVT())
-		if m.underWay == 0 {
-			n.grantee.Forget(m.shard)
-		}
-	}, func() {
-		n.After(m.underWay, func() { w.Post(&n.Process, &m.to.Process, func() { m.stage(snapshot) }) })
-		n.After(m.underWay+movePatience, func() { m.decide(m.was.owner) })
-		m.between(m.from, m.to)
-	})
 }
 
 // isOn reports whether the sender still has the shard in the epoch that is to end.
 func (m *move) isOn() bool {
-	return m.from.incarnation == m.was.owner && m.from.epochs[m.shard] == m.was.epoch
+	return m.from.incarnation == m.was.owner && m.from.epochs[m.shard] == m.was.epoch && !m.decided
 }
 
-func (m *move) stage(encoded []byte) {
-	n, w := m.to, m.to.world
-	var snapshot wire.Snapshot
-	must(0, snapshot.UnmarshalVT(encoded))
-	if n.incarnation == nil || n.epochs[m.shard] > snapshot.Epoch || n.busyWith[m.shard] != nil {
-		return
-	}
+func (m *move) sendBatch() {
+	n, w := m.from, m.from.world
+	var batch *wire.Changes
+	var lag owner.Lag
 	var err error
-	n.inSlices(m.shard, func() { err = n.Owner.assign(m.shard).Stage(&snapshot, n.Clock()) }, func() {
-		w.Logf("%s stages shard %d: %v", n.Name, m.shard, err)
+	n.inSlices(m.shard, func() { batch, lag, err = n.Owner.NextChanges(m.shard, n.Clock()) }, func() {
 		if err != nil {
+			m.fail()
 			return
 		}
-		n.epochs[m.shard] = snapshot.Epoch
-		in := n.incarnation
-		w.Post(&n.Process, &m.from.Process, func() { m.decide(in) })
+		encoded, sent, underWay, patience := must(batch.MarshalVT()), m.answered, m.underWay, m.underWay+copyPatience
+		if m.frozen {
+			underWay, patience = 0, movePatience
+		}
+		n.After(underWay, func() { w.Post(&n.Process, &m.to.Process, func() { m.takeBatch(encoded, lag) }) })
+		n.After(patience, func() {
+			if m.answered == sent {
+				m.fail()
+			}
+		})
 		m.between(m.from, m.to)
 	})
 }
 
-// inSlices runs long, and lets other events in between its slices. As in a real node, nothing else is done about the shard
-// until it has ended. Then follows then, unless the node has dropped the shard.
-func (n *Node) inSlices(shard int, long, then func()) {
-	var yield func(struct{}) bool
-	next, finish := iter.Pull(func(y func(struct{}) bool) {
-		yield = y
-		long()
+func (m *move) takeBatch(encoded []byte, lag owner.Lag) {
+	n, w := m.to, m.to.world
+	var batch wire.Changes
+	must(0, batch.UnmarshalVT(encoded))
+	if n.incarnation == nil || n.epochs[m.shard] > batch.Epoch || n.busyWith[m.shard] != nil {
+		return
+	}
+	if n.arriving[m.shard] == nil {
+		n.drop(m.shard)
+	}
+	var err error
+	n.inSlices(m.shard, func() { _, err = n.Owner.TakeChanges(&batch, n.Clock()) }, func() {
+		w.Logf("%s takes batch %d of shard %d: %v", n.Name, batch.Position, m.shard, err)
+		in := n.incarnation
+		if err == nil {
+			n.epochs[m.shard], n.arriving[m.shard] = batch.Epoch, m
+		}
+		w.Post(&n.Process, &m.from.Process, func() { m.takeAnswer(err, lag, in) })
+		m.between(m.from, m.to)
 	})
-	dropped := false
-	n.busyWith[shard] = func() {
-		delete(n.busyWith, shard)
-		dropped = true
-		finish()
-	}
-	var resume func()
-	resume = func() {
-		if dropped {
-			return
-		}
-		n.suspend = func() { yield(struct{}{}) }
-		_, more := next()
-		n.suspend = nil
-		if more {
-			n.After(n.world.Between(0, 100*time.Microsecond), resume)
-			return
-		}
-		delete(n.busyWith, shard)
-		then()
-		n.follow(n.placement) // the shard may have gone elsewhere
-	}
-	resume()
 }
 
-// concurrently is owner.Config.Concurrently. The work is no part of any step, for a real node does it on another thread.
-func (n *Node) concurrently(work func()) clock.Time {
-	meter.End()
-	meter.Exempt(work)
-	if n.suspend != nil {
-		n.suspend()
+func (m *move) takeAnswer(err error, lag owner.Lag, receiver *incarnation) {
+	m.answered++
+	switch {
+	case err != nil || !m.isOn():
+		m.fail()
+	case lag == owner.Complete:
+		m.decide(receiver)
+	case lag == owner.CaughtUp:
+		m.freeze()
+	default:
+		m.sendBatch()
 	}
-	return n.Clock()
+}
+
+func (m *move) freeze() {
+	n, w := m.from, m.from.world
+	w.Logf("%s freezes shard %d for %s", n.Name, m.shard, m.to.Name)
+	if m.frozen = true; w.etcd.latest[m.shard] == m.was.epoch {
+		w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
+	}
+	n.inSlices(m.shard, func() {
+		must(0, n.Owner.Freeze(m.shard, n.Clock()))
+		n.grantee.Forget(m.shard)
+	}, m.sendBatch)
+}
+
+// fail keeps the shard where it is: in the next epoch if it has been frozen, and otherwise in this one.
+func (m *move) fail() {
+	if m.frozen {
+		m.decide(m.was.owner)
+		return
+	}
+	m.decided = true
+	m.endStream()
+	m.from.world.Post(&m.from.Process, &m.to.Process, func() {
+		if m.to.arriving[m.shard] == m && m.to.busyWith[m.shard] == nil {
+			m.to.drop(m.shard)
+		}
+	})
+}
+
+func (m *move) endStream() {
+	if n := m.from; n.leaving[m.shard] == m {
+		delete(n.leaving, m.shard)
+		n.Owner.EndStream(m.shard, n.Clock())
+	}
 }
 
 // decide names the next owner, and keeps asking etcd until it has answered.
@@ -150,13 +170,7 @@ func (m *move) decide(next *incarnation) {
 		return
 	}
 	m.decided = true
-	if m.isOn() {
-		m.from.Owner.Of(m.shard).StopVouching(m.shard, m.from.Clock())
-		m.from.grantee.Forget(m.shard)
-		if next != m.was.owner {
-			m.sendLastLeases(next)
-		}
-	}
+	m.endStream()
 	n, e, answered := m.from, &m.from.world.etcd, false
 	var ask func()
 	ask = func() {
@@ -170,20 +184,4 @@ func (m *move) decide(next *incarnation) {
 		}
 	}
 	ask()
-}
-
-// sendLastLeases races with the swap, as in a real node.
-func (m *move) sendLastLeases(next *incarnation) {
-	last := m.from.Owner.Of(m.shard).LastLeases(m.shard, m.from.Clock())
-	if last == nil {
-		return
-	}
-	w := m.from.world
-	w.Post(&m.from.Process, &m.to.Process, func() {
-		m.to.After(w.LastLeasesLate, func() {
-			if m.to.incarnation == next {
-				m.to.Owner.Of(m.shard).StageLeases(last, m.to.Clock())
-			}
-		})
-	})
 }

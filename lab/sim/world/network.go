@@ -4,8 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"rowlock/internal/clock"
-	"rowlock/internal/core/dispatch"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
@@ -19,16 +17,17 @@ var (
 
 // A pipe is one direction of a connection. Like TCP it keeps order, and loses nothing unless it breaks.
 type pipe struct {
-	from, to *Process
-	packets  []packet
-	held     time.Duration // nothing arrives before then
-	arrived  time.Duration // when the latest packet that has been read first could be
-	receive  func([]byte)
-	ended    func()
-	stalled  func() bool // its reader leaves it unread
-	closed   bool
-	inTurn   bool // its reader has set time aside for the first packet
-	pumpOnce func()
+	from, to  *Process
+	packets   []packet
+	held      time.Duration // nothing arrives before then
+	arrived   time.Duration // when the latest packet that has been read first could be
+	receive   func([]byte)
+	ended     func()
+	stalled   func() bool // its reader leaves it unread
+	closed    bool
+	inTurn    bool // its reader has set time aside for the first packet
+	ownReader bool // it takes no turns with the clients' links, as a feed does not in a real node
+	pumpOnce  func()
 }
 
 // A packet with no bytes is the end of the stream.
@@ -63,8 +62,9 @@ func (p *pipe) pump() {
 		p.to.After(time.Millisecond, p.pumpOnce)
 		return
 	}
-	p.inTurn = !p.inTurn && p.to.Cost > 0
-	if p.inTurn {
+	if p.ownReader {
+		p.to.work()
+	} else if p.inTurn = !p.inTurn && p.to.Cost > 0; p.inTurn {
 		p.to.After(p.to.work(), p.pumpOnce)
 		return
 	}
@@ -98,7 +98,7 @@ type conn struct {
 	node     *Node
 	up, down pipe
 	near     *holder.Link
-	far      *dispatch.Link
+	far      *owner.Session
 	death    *death // if it has died without a word
 }
 
@@ -119,22 +119,11 @@ func (c *clientEnd) Close() {
 	c.up.write(nil)
 }
 
-func (c *nodeEnd) Owner(i int) (*owner.Owner, clock.Time) {
-	return c.node.Owner.all[i], c.node.Clock()
-}
-
-func (c *nodeEnd) Conn(int) owner.Conn { return c }
-
 func (c *nodeEnd) Send(r *wire.Reply) {
 	c.node.world.observer.Replied(c.node, c.client, r)
 	c.node.work()
 	c.down.write(must(r.MarshalVT()))
 }
-
-func (c *nodeEnd) Congested() bool { return len(c.down.packets) > congestedPackets }
-
-// congestedPackets is about the 64 KiB at which a real link is sent no more probes.
-const congestedPackets = 1000
 
 func (c *nodeEnd) Close() { c.down.write(nil) }
 
@@ -148,13 +137,14 @@ func must[T any](v T, err error) T {
 func (w *World) connect(c *Client, addr string, n *Node, took time.Duration) {
 	w.dialled++
 	k := &conn{number: w.dialled, addr: addr, client: c, node: n}
-	k.far = dispatch.NewLink((*nodeEnd)(k), n.Owner.shards, c.mostCredit)
+	k.far = owner.NewSession((*nodeEnd)(k))
+	k.far.MostCredit = c.mostCredit
 	k.up = pipe{from: &c.Process, to: &n.Process, receive: k.request, pumpOnce: k.up.pump}
 	k.down = pipe{from: &n.Process, to: &c.Process, receive: k.reply, pumpOnce: k.down.pump}
-	k.up.stalled = func() bool { return n.Owner.stalled(n.Clock()) }
+	k.up.stalled = func() bool { return n.Owner.Stalled(n.Clock()) }
 	k.up.ended = func() {
 		w.Logf("%s sees #%d end", n.Name, k.number)
-		k.far.Disconnect()
+		n.Owner.Disconnect(k.far)
 	}
 	k.down.ended = func() {
 		w.Logf("%s sees #%d end", c.Name, k.number)
@@ -179,9 +169,12 @@ func (k *conn) request(b []byte) {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
 	k.far.NoteWait(n.world.Now - k.up.arrived + n.world.Lateness)
-	k.far.Receive(r, n.Clock())
+	if r.Epoch != 0 {
+		n.touch(int(r.Shard))
+	}
+	n.Owner.Receive(k.far, r, n.Clock())
 	if !k.down.closed {
-		k.client.Spoke[n] = max(k.client.Spoke[n], n.world.Now-time.Duration(r.UnheardNs))
+		k.client.Spoke[n] = n.world.Now
 	}
 	clear(b) // the owner only borrows it
 	*r = wire.Request{}
@@ -196,7 +189,7 @@ func (k *conn) reply(b []byte) {
 	}
 	c.Heard[k.node.Host] = c.world.Now
 	c.Holder.Receive(k.near, (*clientEnd)(k), r, c.Clock())
-	if r.Status == wire.Status_DEADLOCK {
+	if r.Kind == wire.Kind_VICTIM {
 		c.world.observer.ClientStepped(c) // while it can still see which verdict that was
 	}
 	*r = wire.Reply{}

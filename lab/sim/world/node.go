@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/lease"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/meter"
@@ -16,9 +16,8 @@ import (
 // A Node is a process that runs an owner, as packages server and node do.
 type Node struct {
 	Process
-	Owner    *Owners
-	Request  wire.Request // the one being handled, if any
-	Sweeping bool         // it is taking a step of a sweep
+	Owner   *owner.Owner
+	Request wire.Request // the one being handled, if any
 
 	incarnation *incarnation // nil until it has joined
 	joining     bool
@@ -27,45 +26,37 @@ type Node struct {
 	askAt       clock.Time           // when it next asks, or 0
 	placement   placement            // as it last heard
 	epochs      []uint64             // by shard: of the state that it has, or 0
-	memory      *locktable.Memory
-	busyWith    map[int]func() // the shards that are being frozen or staged, and how to finish that at once
-	suspend     func()         // set while that runs
+	inherited   []bool               // by shard: it was last opened with the branches of the epoch before
+	touched     uint64               // the shards that the present step may have changed, modulo 64
+	memory      *held.Memory
+	busyWith    map[int]func() // the shards that are being frozen, copied or opened, and how to finish that at once
+	leaving     map[int]*move
+	arriving    map[int]*move // the move of which it has a copy
+	suspend     func()        // set while that runs
 
-	alarm        clock.Time // when it next ticks, or 0
-	working      bool
+	alarm        clock.Time // when it next works, or 0
 	surveying    bool
 	refusesUntil time.Duration // dials
-	sweeper      sweeper
+	first        *feed
 }
 
 func (w *World) startNode(machine int) {
-	n := &Node{epochs: make([]uint64, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}}
+	n := &Node{epochs: make([]uint64, w.Shards), inherited: make([]bool, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, leaving: map[int]*move{}, arriving: map[int]*move{}}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
-	n.memory = locktable.NewMemory(w.Memory)
-	n.Owner = newOwners(n, max(w.Owners, 1), owner.Config{
-		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Secret: []byte("sim"), Seed: w.Rand.Uint64(),
-		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Concurrently: n.concurrently,
-	}, w.Limits)
+	n.memory = held.NewMemory(w.Memory)
+	n.Owner = owner.New(owner.Config{
+		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
+		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Between: n.between,
+	})
+	n.Owner.SetLimits(w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.check)
-	if w.EagerSweeps {
-		n.sweepEagerly()
-	}
 }
 
-// step follows each event. Deferred work is put off a little, so that requests can come in between.
+// step follows each event.
 func (n *Node) step() {
 	n.world.observer.NodeStepped(n)
-	if n.Owner.any((*owner.Owner).WantsSweep) {
-		n.askForSweep()
-	}
-	if n.Owner.busy() && !n.working {
-		n.working = true
-		n.After(n.world.Between(0, 100*time.Microsecond), func() {
-			n.working = false
-			n.Owner.work(n.Clock())
-		})
-	}
+	n.touched = 0
 	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
 		n.askAt = due
 		n.After(n.until(due), func() {
@@ -75,16 +66,24 @@ func (n *Node) step() {
 			}
 		})
 	}
-	if due := max(n.Owner.due(), 1); n.alarm == 0 || due < n.alarm {
-		n.alarm = due
-		n.After(n.until(due), func() {
-			if n.alarm == due {
-				n.alarm = 0
-				n.Owner.tick(n.Clock())
-			}
-		})
-	}
+	n.workAt(&n.alarm, n.Owner.Due(), n.doWork)
 }
+
+func (n *Node) doWork(now clock.Time) {
+	n.Touch()
+	n.Owner.Work(now)
+}
+
+func (n *Node) touch(shard int) { n.touched |= 1 << (shard % 64) }
+
+// Touched is false if the step that has just ended cannot have changed the shard. Whoever calls the Owner from outside must say so by Touch.
+func (n *Node) Touched(shard int) bool { return n.touched>>(shard%64)&1 != 0 }
+
+// Touch says that the present step may have changed any shard.
+func (n *Node) Touch() { n.touched = ^uint64(0) }
+
+// Inherited reports whether n last opened the shard with the branches of the epoch before.
+func (n *Node) Inherited(shard int) bool { return n.inherited[shard] }
 
 // Leased reports whether n runs, and may grant.
 func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.grantee.Until() }
@@ -139,7 +138,7 @@ func (n *Node) ask() {
 	if in == nil {
 		return
 	}
-	long := n.Owner.any(func(o *owner.Owner) bool { return o.WantsLongLease(n.Clock()) })
+	long := n.Owner.WantsLongLease(n.Clock())
 	r := n.grantee.Ask(long, n.Clock())
 	// A real coordinator dials the nodes, so it hears one that has yet to learn of it.
 	names := slices.Clone(n.placement.coordinators)
@@ -164,7 +163,7 @@ func (n *Node) ask() {
 				if n.grantee.Returns() > returns {
 					n.checkOnce()
 				}
-				n.Owner.setLease(n.grantee.Until(), n.Clock())
+				n.Owner.SetLease(n.grantee.Until(), n.Clock())
 				n.open()
 			})
 		})
@@ -187,7 +186,7 @@ func (n *Node) follow(p placement) {
 			routes = append(routes, &wire.Route{Shard: uint32(shard), Epoch: s.epoch, Addr: s.owner.node.Name})
 		}
 	}
-	n.Owner.setRoutes(routes, n.Clock())
+	n.Owner.SetRoutes(routes)
 	for shard, s := range p.shards {
 		meter.End() // a real node takes a step for each shard
 		switch {
@@ -208,9 +207,11 @@ func (n *Node) open() {
 	for shard, s := range n.placement.shards {
 		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) && n.busyWith[shard] == nil {
 			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
-			must(0, n.Owner.assign(shard).Open(shard, s.epoch, s.inherit, n.Clock()))
-			n.epochs[shard] = s.epoch
-			n.world.etcd.opened(n, shard, s.epoch)
+			n.inSlices(shard, func() { must(0, n.Owner.Open(shard, s.epoch, s.inherit, n.Clock())) }, func() {
+				delete(n.arriving, shard)
+				n.epochs[shard], n.inherited[shard] = s.epoch, s.inherit
+				n.world.etcd.opened(n, shard, s.epoch)
+			})
 		}
 	}
 }
@@ -219,7 +220,10 @@ func (n *Node) drop(shard int) {
 	if finish := n.busyWith[shard]; finish != nil {
 		finish()
 	}
-	n.Owner.Of(shard).Drop(shard, n.Clock())
+	delete(n.leaving, shard)
+	delete(n.arriving, shard)
+	n.touch(shard)
+	n.Owner.Drop(shard, n.Clock())
 	n.grantee.Forget(shard)
 	n.epochs[shard] = 0
 }

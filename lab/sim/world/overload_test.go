@@ -166,42 +166,8 @@ func TestAnOverloadedOwnerKeepsItsLeasesAndBreaksCycles(t *testing.T) {
 	}
 }
 
-// Rule 13. A's withdrawal is held up for 0.4 s, which leaves time to ask its client within rule 12.
-func TestASweepAtAnOverloadedOwnerChoosesNoVictimForACallThatHasReturned(t *testing.T) {
-	t.Parallel()
-	o := newCrowd(4)
-	a, b := o.begin(o.Clients[0]), o.begin(o.Clients[1])
-	o.take(a, o.other, -1)
-	o.take(b, o.slow, -1)
-	rollback, returned := new(holder.Call), false
-	rollback.SetRollback(a.Savepoint())
-	a.lock(o.slow, keyspace.Exclusive, -1, func(error) { returned = true })
-	o.run(50 * time.Millisecond)
-	o.Nodes[1].Cost = 100 * time.Microsecond
-	for range 3 * 2500 * 2 {
-		o.After(o.Between(0, 2*time.Second), func() { o.transact(o.anyClient(), false) })
-	}
-	if o.run(time.Second); returned {
-		t.Fatal("the overload has failed A's call")
-	}
-
-	o.Deafen(a.client.Host, o.Nodes[1].Host, 400*time.Millisecond)
-	for a.start(rollback, nil, ignore); !returned; {
-		o.Step()
-	}
-	outcome := errors.New("it has not returned")
-	b.lock(o.other, keyspace.Exclusive, -1, func(err error) { outcome = err })
-	o.Nodes[0].sweepEagerly()
-	o.run(2 * time.Second)
-	a.release()
-	if o.run(2 * time.Second); outcome != nil {
-		t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
-	}
-}
-
-// The weaker's link is overloaded, so a sweep does not wait for its answer. It stops hearing just as the cycle closes.
-func TestNoVerdictGoesToAMemberThatHasJustStoppedHearingOnAnOverloadedLink(t *testing.T) {
-	suite.KnownIssue(t)
+// The weaker's link is overloaded, and its lease is long. It stops hearing just as the cycle closes.
+func TestACycleEndsThoughItsVictimHasJustStoppedHearingOnAnOverloadedLink(t *testing.T) {
 	t.Parallel()
 	o := newCrowd(4)
 	patient := o.AddClient(30 * time.Second)
@@ -222,8 +188,46 @@ func TestNoVerdictGoesToAMemberThatHasJustStoppedHearingOnAnOverloadedLink(t *te
 	o.Deafen(o.Nodes[1].Host, patient.Host, 10*time.Second)
 	ended := false
 	b.lock(o.other, keyspace.Exclusive, -1, func(error) { ended = true })
-	o.Nodes[0].sweepEagerly()
 	if o.run(wire.CycleBound + time.Second); !ended && a.Cause() == nil {
 		t.Error("no member has been told, and the other still waits")
+	}
+}
+
+// Rule 13. A's call returns at once, but its withdrawal is held up for 0.4 s. Until the owner has heard it, the call counts as waiting.
+func TestAnOverloadedOwnerCountsAWithdrawnCallOnlyUntilItHasHeard(t *testing.T) {
+	t.Parallel()
+	for name, heard := range map[string]bool{"before": false, "after": true} {
+		t.Run(name, func(t *testing.T) {
+			o := newCrowd(4)
+			a, b := o.begin(o.Clients[0]), o.begin(o.Clients[1])
+			o.take(a, o.other, -1)
+			o.take(b, o.slow, -1)
+			rollback, returned := new(holder.Call), false
+			rollback.SetRollback(a.Savepoint())
+			a.lock(o.slow, keyspace.Exclusive, -1, func(error) { returned = true })
+			o.run(50 * time.Millisecond)
+			o.Nodes[1].Cost = 100 * time.Microsecond
+			for range 3 * 2500 * 2 {
+				o.After(o.Between(0, 2*time.Second), func() { o.transact(o.anyClient(), false) })
+			}
+			if o.run(time.Second); returned {
+				t.Fatal("the overload has failed A's call")
+			}
+
+			o.Deafen(a.client.Host, o.Nodes[1].Host, 400*time.Millisecond)
+			for a.start(rollback, nil, ignore); !returned; {
+				o.Step()
+			}
+			if heard {
+				o.run(900 * time.Millisecond) // TCP may take as long again to recover
+			}
+			outcome := errors.New("it has not returned")
+			b.lock(o.other, keyspace.Exclusive, -1, func(err error) { outcome = err })
+			o.run(2 * time.Second)
+			a.release()
+			if o.run(2 * time.Second); outcome != nil && (heard || !errors.Is(outcome, deadlock.Err)) {
+				t.Errorf("A's call returned before B's began, yet B is told: %v", outcome)
+			}
+		})
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 )
 
 // The client is paused just after it has sent a rollback or an unlock, for longer than 2 s but well within its lease.
@@ -32,7 +32,7 @@ func TestKeysFreedDuringAPauseNoLongerCount(t *testing.T) {
 			d := new(bed)
 			d.World = New(Config{
 				Nodes: 2, Shards: 64, Latency: 500 * time.Microsecond, Memory: 2 << 30,
-				Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: limit, ExactLimit: limit} },
+				Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: limit, ExactLimit: limit} },
 			}, rand.New(rand.NewPCG(1, 0)), d)
 			defer d.Close()
 			d.run(time.Second)
@@ -102,7 +102,7 @@ func newPair(seed uint64) *bed {
 	d := new(bed)
 	d.World = New(Config{
 		Nodes: 2, Shards: 64, Latency: 500 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(seed, 0)), d)
 	d.run(time.Second)
 	d.AddClient(holder.DefaultLease)

@@ -162,7 +162,7 @@ func TestABreakOfASecondLosesNothingAfterOtherTrouble(t *testing.T) {
 	}
 }
 
-// A grant that is heard of late is asked for again. Until then its owner says that the key is wanted, which must not make
+// A grant that is heard of late is not yet trusted. Meanwhile another wants the key, which must not make
 // the call yield: it waits for nobody, and its transaction holds nothing else.
 func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
 	t.Parallel()
@@ -182,7 +182,7 @@ func TestACallDoesNotYieldForItsOwnGrant(t *testing.T) {
 	}
 }
 
-// The same, if the call was stuck before it was granted: that obstacle has gone.
+// The call was stuck before it was granted, but that obstacle has gone.
 func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(60) {
@@ -211,8 +211,8 @@ func TestACallThatWasStuckDoesNotYieldForItsOwnGrant(t *testing.T) {
 	}
 }
 
-// A holder waits in the backlog of a shard that is away, and then makes a second call. Neither may be started twice.
-func TestAHolderLeavesTheBacklogForItsSecondCall(t *testing.T) {
+// A holder waits for a shard that is away, as a newcomer does in its backlog, and then makes a second call.
+func TestAHolderThatWaitsForAnAbsentShardCanMakeASecondCall(t *testing.T) {
 	t.Parallel()
 	o := &overload{bed: newBed(1, time.Millisecond)}
 	client, here, away := o.Clients[0], o.tableAt(o.Nodes[1]), o.tableAt(o.Nodes[2])
@@ -293,7 +293,7 @@ func stoodAfterAMove(waiters int) time.Duration {
 	return (d.Now - closed).Round(10 * time.Millisecond)
 }
 
-func TestACycleThroughAProvisionalGrantEndsInTimeAfterAMove(t *testing.T) {
+func TestACycleThroughAGrantedPartEndsInTimeAfterAMove(t *testing.T) {
 	t.Parallel()
 	for _, waiters := range []int{0, 2000, 10_000} {
 		stood := stoodAfterAMove(waiters)
@@ -325,10 +325,10 @@ func (d *breakingBed) Requested(c *Client, r *wire.Request) {
 	})
 }
 
-// A's LockAll waits for an idle holder in one shard, and needs a key of B's in another, where its part is passive. B waits for A.
-// The connection breaks as that part is sent, and is back at once. A's client has 30,000 other calls that wait at that owner
+// A's LockAll waits for an idle holder in one shard, and needs a key of B's in another, where it leaves a shadow. B waits for A.
+// The connection breaks as that is sent, and is back at once. A's client has 30,000 other calls that wait at that owner
 // behind a settlement, and the owner takes 100 µs for a message.
-func TestAPassivePartThatABreakLostHidesNoCycle(t *testing.T) {
+func TestAShadowThatABreakLostHidesNoCycle(t *testing.T) {
 	t.Parallel()
 	d := &breakingBed{bed: newBed(1, time.Millisecond)}
 	d.observer = d
@@ -354,10 +354,10 @@ func TestAPassivePartThatABreakLostHidesNoCycle(t *testing.T) {
 			a.release()
 		}
 	})
-	d.matches = func(r *wire.Request) bool { return r.Txn == a.Seq && r.Passive }
+	d.matches = func(r *wire.Request) bool { return r.Txn == a.Seq && r.Manner == wire.Manner_SHADOW }
 	d.run(100 * time.Millisecond)
 	if d.matches != nil {
-		t.Fatal("no part turned passive")
+		t.Fatal("the call has left no shadow")
 	}
 
 	closed, ended := d.Now, false

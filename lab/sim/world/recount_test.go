@@ -137,6 +137,14 @@ func TestARecountHidesNoCycle(t *testing.T) {
 // Calls share a count only if all of them fit. The one that does not must cost neither the earlier nor the later ones anything.
 func TestOfCallsThatAreCountedTogetherOnlyTheOneThatDoesNotFitIsRefused(t *testing.T) {
 	t.Parallel()
+	t.Run("in all shards", func(t *testing.T) { countTogether(t, consecutive(100_000, 1001)) })
+	t.Run("in one", func(t *testing.T) {
+		elsewhere := func(k keyspace.Key) bool { return spread.ShardOf(k, 64) != 0 }
+		countTogether(t, slices.DeleteFunc(consecutive(100_000, 1_000_000), elsewhere)[:10_001])
+	})
+}
+
+func countTogether(t *testing.T, ofMisfit []keyspace.Key) {
 	const calls, perCall, tooMany = 30, 300, 17
 	d := newBed(1, 2*time.Millisecond)
 	x, outcomes := d.begin(d.Clients[0]), map[int]error{}
@@ -145,7 +153,7 @@ func TestOfCallsThatAreCountedTogetherOnlyTheOneThatDoesNotFitIsRefused(t *testi
 	for i := range calls {
 		keys := consecutive(i*perCall, perCall)
 		if i == tooMany {
-			keys = consecutive(100_000, 1001)
+			keys = ofMisfit
 		}
 		x.lockSpread(keyspace.Exclusive, func(err error) { outcomes[i] = err }, append(keys, keyspace.Int(-1))...)
 	}

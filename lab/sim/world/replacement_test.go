@@ -9,17 +9,10 @@ import (
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 )
-
-func consecutive(from, n int) (keys []keyspace.Key) {
-	for row := range n {
-		keys = append(keys, keyspace.Int(int64(from+row)))
-	}
-	return keys
-}
 
 // waitingJob makes a settlement, and a LockAll that waits for it, since its covering range overlaps. The LockAll reads so many rows
 // from 1 on, which lie in no range, and updates so many. It returns the settlement, and whether the LockAll has been granted.
@@ -49,17 +42,12 @@ func (d *bed) waitingJob(t *testing.T, table keyspace.Table, reads, updates int)
 func TestALockAllThatWaitsForARangeBlocksNothingOutsideIt(t *testing.T) {
 	t.Parallel()
 	const table = 3
-	for name, c := range map[string]struct {
-		reads, updates int
-		oldOwner       bool
-	}{
-		"one request passes the budget":     {1, 10_001, false},
-		"two pass it only together":         {6000, 6000, false},
-		"and the owner is of version 0.1.0": {6000, 6000, true},
+	for name, c := range map[string]struct{ reads, updates int }{
+		"one request passes the budget": {1, 10_001},
+		"two pass it only together":     {6000, 6000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
-			d.ignoresLeads = c.oldOwner
 			settlement, jobGranted := d.waitingJob(t, table, c.reads, c.updates)
 			for range 20 {
 				bystander, granted := d.begin(d.Clients[2]), false
@@ -87,26 +75,25 @@ func TestALockAllThatWaitsForARangeBlocksNothingOutsideIt(t *testing.T) {
 
 func TestALockAllThatWaitsForARangeFailsNoTryLockOutsideIt(t *testing.T) {
 	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.waitingJob(t, 3, 1, 10_001)
-	if !d.canTake(3, keyspace.Int(1)) {
-		t.Error("key 1 is in no range, held or awaited, and no call for it has returned, yet it is not available")
-	}
-}
-
-func TestNorDoesOneWhoseRequestsPassTheBudgetOnlyTogether(t *testing.T) {
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.waitingJob(t, 3, 6000, 6000)
-	for _, key := range []int64{1, 90_000} {
-		if !d.canTake(3, keyspace.Int(key)) {
-			t.Errorf("key %d is in no range that is held, and no call for it has returned, yet it is not available", key)
+	for name, c := range map[string]struct {
+		reads, updates int
+		keys           []int64
+	}{
+		"one request passes the budget": {1, 10_001, []int64{1}},
+		"two pass it only together":     {6000, 6000, []int64{1, 90_000}},
+	} {
+		d := newBed(1, time.Millisecond)
+		d.waitingJob(t, 3, c.reads, c.updates)
+		for _, key := range c.keys {
+			if !d.canTake(3, keyspace.Int(key)) {
+				t.Errorf("%s: key %d is in no range that is held, and no call for it has returned, yet it is not available", name, key)
+			}
 		}
 	}
 }
 
 // No request reaches over the settlement by itself, or passes the budget with just one other.
-func TestNorDoesItInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
+func TestALockAllThatWaitsForARangeHoldsNothingInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
 	t.Parallel()
 	const table, k, s, n, x = 3, keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
 	starts := []int{1, 200_000, 300_000}
@@ -150,23 +137,13 @@ func TestNorDoesItInAnyModesOrAfterAMoveOrABreak(t *testing.T) {
 	}
 }
 
-// The settlement comes to need keys of both requests. Whichever the LockAll gives back, it then holds the other.
+// The settlement comes to need keys of both requests.
 func TestACycleThroughRequestsThatPassTheBudgetTogetherEndsInTime(t *testing.T) {
 	t.Parallel()
-	withEitherOwner(t, cycleThroughRequestsThatPassTogether)
-}
-
-func withEitherOwner(t *testing.T, test func(t *testing.T, old bool)) {
-	t.Run("this version", func(t *testing.T) { test(t, false) })
-	t.Run("version 0.1.0", func(t *testing.T) { test(t, true) })
-}
-
-func cycleThroughRequestsThatPassTogether(t *testing.T, oldOwner bool) {
 	const table = 3
 	for _, roundTrip := range []time.Duration{time.Millisecond / 5, time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond} {
 		for _, keys := range [][]keyspace.Key{{keyspace.Int(1), keyspace.Int(90_000)}, append(consecutive(1, 10_001), keyspace.Int(140_000))} {
 			d := newBed(1, roundTrip)
-			d.ignoresLeads = oldOwner
 			settlement, _ := d.waitingJob(t, table, 6000, 6000)
 			call, granted := new(holder.Call), false
 			settlement.start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { granted = err == nil })
@@ -214,7 +191,7 @@ func (d *bed) scanningJob(step func(*txn, int, func(error)), length time.Duratio
 	return job, settlement
 }
 
-func TestACycleThroughSuchRequestsEndsInTimeWhileTheirTransactionScans(t *testing.T) {
+func TestACycleThroughAWaitingReplacementEndsInTimeWhileItsTransactionScans(t *testing.T) {
 	t.Parallel()
 	for name, step := range scans {
 		for _, after := range []time.Duration{50 * time.Millisecond, 1980 * time.Millisecond} {
@@ -236,7 +213,7 @@ func TestACycleThroughSuchRequestsEndsInTimeWhileTheirTransactionScans(t *testin
 	}
 }
 
-func TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain(t *testing.T) {
+func TestAWaitingReplacementHoldsNothingAfterItsTransactionHasScanned(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.scanningJob(scans["rollbacks"], 100*time.Millisecond)
@@ -245,27 +222,25 @@ func TestAfterSuchAScanTheWaitingLockAllHoldsNothingAgain(t *testing.T) {
 	}
 }
 
-// No other call changes the job's locks. But each time that its replacement comes free, another idle holder takes a key in the gap.
-func TestALockAllThatWaitsForOneHolderOfAGapAfterAnotherHoldsNothing(t *testing.T) {
+// Its requests in one table are one part, which keeps its turn. So the next who wants a key in the gap cannot take over from the idle holder.
+func TestALockAllThatWaitsForTheHolderOfAGapHoldsNothingAndIsServedNext(t *testing.T) {
 	t.Parallel()
-	d := newBed(1, time.Millisecond)
+	d, granted := newBed(1, time.Millisecond), false
 	job, idle, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
 	d.take(idle, 3, 100_000)
 	job.start(all, all.SetLockAll(64, []holder.Request{
 		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(1, 6000)},
 		{Table: 3, Mode: keyspace.Exclusive, Keys: consecutive(130_000, 6000)},
-	}), func(err error) { t.Fatalf("the scene has gone wrong: %v", err) })
+	}), func(err error) { granted = must(true, err) })
 	d.run(200 * time.Millisecond)
-	for range 2 {
-		next := d.begin(d.Clients[1])
-		next.lock(3, keyspace.Exclusive, 100_000, ignore)
-		d.run(10 * time.Millisecond)
-		idle.release()
-		idle = next
-		d.run(200 * time.Millisecond)
-	}
+	d.begin(d.Clients[1]).lock(3, keyspace.Exclusive, 100_000, ignore)
+	d.run(10 * time.Millisecond)
 	if !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
-		t.Error("it keeps a part")
+		t.Error("it keeps a request's keys")
+	}
+	idle.release()
+	if d.run(200 * time.Millisecond); !granted {
+		t.Error("a later call has passed it")
 	}
 }
 
@@ -273,7 +248,7 @@ func TestALockAllThatWaitsForOneHolderOfAGapAfterAnotherHoldsNothing(t *testing.
 // It returns the first of those too. The job holds key 1 of table 4.
 func (d *bed) threeParts() (job, inGap *txn) {
 	job, inGap = d.begin(d.Clients[0]), d.begin(d.Clients[1])
-	d.etcd.shards[3].owner.node.Owner.Of(3).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10} })
+	d.etcd.shards[3].owner.node.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 10} })
 	d.take(job, 4, 1)
 	for i, settlement := range []*txn{inGap, d.begin(d.Clients[2])} {
 		call := new(holder.Call)
@@ -307,25 +282,20 @@ func TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing(t 
 	}
 }
 
-// An owner that is short of memory forgets the parts that were given back, though it has said that it heeds the lead.
-func TestACycleThroughSuchALockAllEndsInTime(t *testing.T) {
+func TestACycleThroughALockAllWhoseRequestsPassTheBudgetInPairsEndsInTime(t *testing.T) {
 	t.Parallel()
-	for _, forgets := range []bool{false, true} {
-		d := newBed(1, time.Millisecond)
-		d.forgetsParts = forgets
-		job, inGap := d.threeParts()
-		d.slowRoute(inGap.client, 4, 30*time.Millisecond, time.Minute)
-		inGap.lock(4, keyspace.Exclusive, 1, ignore)
-		for closed := d.Now; !job.lost() && !inGap.lost(); d.run(10 * time.Millisecond) {
-			if d.Now-closed > 1900*time.Millisecond {
-				t.Errorf("with an owner that forgets (%v), the cycle still stands", forgets)
-				break
-			}
+	d := newBed(1, time.Millisecond)
+	job, inGap := d.threeParts()
+	d.slowRoute(inGap.client, 4, 30*time.Millisecond, time.Minute)
+	inGap.lock(4, keyspace.Exclusive, 1, ignore)
+	for closed := d.Now; !job.lost() && !inGap.lost(); d.run(10 * time.Millisecond) {
+		if d.Now-closed > 1900*time.Millisecond {
+			t.Fatal("the cycle still stands")
 		}
 	}
 }
 
-func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
+func TestAWaitingReplacementHoldsUpNoCallWhileItsTransactionScans(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.scanningJob(scans["rollbacks"], time.Minute)
@@ -340,7 +310,7 @@ func TestDuringSuchAScanItHoldsUpNoCallThatWaits(t *testing.T) {
 	}
 }
 
-func TestDuringSuchAScanItFailsNoTryLock(t *testing.T) {
+func TestAWaitingReplacementFailsNoTryLockWhileItsTransactionScans(t *testing.T) {
 	t.Parallel()
 	for name, step := range scans {
 		d := newBed(1, time.Millisecond)
@@ -351,17 +321,12 @@ func TestDuringSuchAScanItFailsNoTryLock(t *testing.T) {
 	}
 }
 
-// The job's LockAll swaps its parts for one bystander after another, faster than a probe goes round the cycle that its other call is on.
-func TestACycleBesideALockAllThatSwapsItsPartsEndsInTime(t *testing.T) {
+// One bystander after another takes a key of the job's waiting LockAll, while the job's other call is on a cycle.
+func TestACycleBesideALockAllThatBystandersKeepPassingEndsInTime(t *testing.T) {
 	t.Parallel()
-	withEitherOwner(t, cycleBesideSwaps)
-}
-
-func cycleBesideSwaps(t *testing.T, oldOwner bool) {
 	const table, other = 3, 3 + 64
 	d, broken := newBed(1, time.Millisecond), false
-	d.ignoresLeads = oldOwner
-	d.etcd.shards[table].owner.node.Owner.Of(table).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 4} })
+	d.etcd.shards[table].owner.node.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 4} })
 	ring := make([]*txn, 2)
 	for i := range ring {
 		ring[i] = d.begin(d.Clients[i])
@@ -400,7 +365,7 @@ func TestACycleEndsInTimeThoughAReplacementKeepsChangingItsGaps(t *testing.T) {
 	t.Parallel()
 	for _, visited := range []bool{false, true} {
 		d := newBed(1, time.Millisecond)
-		d.etcd.shards[3].owner.node.Owner.Of(3).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 6, KeepGaps: true} })
+		d.etcd.shards[3].owner.node.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 6, KeepGaps: true} })
 		job, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 		d.take(job, 4, 1)
 		d.take(other, 3, 35, 55)
@@ -443,7 +408,7 @@ func TestTheHolderOfAGapThatWouldBeLeftOpenIsOnNoCycle(t *testing.T) {
 	const table = 3
 	for _, elsewhere := range []int{table, 4} {
 		d := newBed(1, time.Millisecond)
-		d.etcd.shards[table].owner.node.Owner.Of(table).SetLimits(func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 20, KeepGaps: true} })
+		d.etcd.shards[table].owner.node.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 20, KeepGaps: true} })
 		job, first, second := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
 		d.take(job, elsewhere, 0)
 		d.take(job, table, 10, 20, 30, 40, 50, 60, 70, 80, 90)

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
@@ -27,7 +27,7 @@ func TestAClientIsStillServedOnceItsRouteHasBecomeSlow(t *testing.T) {
 	d := new(bed)
 	d.World = New(Config{
 		Nodes: 2, Shards: 64, Latency: 500 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(1, 0)), d)
 	defer d.Close()
 	d.run(time.Second)
@@ -60,14 +60,6 @@ func TestAClientIsStillServedOnceItsRouteHasBecomeSlow(t *testing.T) {
 		if outcome != nil {
 			t.Fail()
 		}
-	}
-}
-
-// slowRoute makes the round trip between a client and a table's owner steadily so long. Nothing is lost.
-// It is the sum of many small delays, since one large one would now and then be short.
-func (d *bed) slowRoute(c *Client, table int, roundTrip, lasts time.Duration) {
-	for range 20 {
-		d.Slow(c.Host, d.etcd.shards[table].owner.node.Host, roundTrip/20, lasts)
 	}
 }
 
@@ -113,49 +105,50 @@ func TestEveryRoundTripThatTheLeasesAllowIsServed(t *testing.T) {
 	}
 }
 
-// Every grant is older than its lease when it arrives, and to ask again would never end.
-func TestACallFailsIfNoLeaseCoversItsRoundTrip(t *testing.T) {
+// A grant that is older than its trust when it arrives is of no use, and the next would be no better. Trust counts from when the
+// owner read the request, so on a connection that was made while the route was fast it need cover only the way back.
+func TestACallFailsIfNoTrustCoversTheWayBack(t *testing.T) {
 	t.Parallel()
 	const table = 3
-	for _, c := range []struct{ lease, roundTrip time.Duration }{
-		{500 * time.Millisecond, 650 * time.Millisecond}, {holder.DefaultLease, 1400 * time.Millisecond}, {time.Minute, 2500 * time.Millisecond},
-	} {
-		d := newBed(1, time.Millisecond)
-		client := d.AddClient(c.lease)
-		d.run(time.Second)
-		d.take(d.begin(client), table, 0)
-		d.slowRoute(client, table, c.roundTrip, Forever)
-		d.run(10 * time.Second)
-		outcome := errors.New("it has not returned")
-		d.begin(client).lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
-		d.run(30 * time.Second)
-		if !errors.Is(outcome, holder.ErrUnavailable) || !strings.Contains(outcome.Error(), "round trip") {
-			t.Errorf("with a lease of %v and round trips of %v: %v", c.lease, c.roundTrip, outcome)
-		}
+	slowDowns := map[string]func(*bed, *Client, time.Duration){
+		"at once": func(d *bed, client *Client, roundTrip time.Duration) {
+			d.slowRoute(client, table, roundTrip, Forever)
+			d.run(10 * time.Second)
+		},
+		// The replies never cease for long enough to seem a silence.
+		"by degrees": func(d *bed, client *Client, roundTrip time.Duration) {
+			d.begin(client).lock(table, keyspace.Exclusive, 0, ignore) // which keeps the link in use
+			for range 20 {
+				d.Reroute(client.Host, d.etcd.shards[table].owner.node.Host, roundTrip/20)
+				d.run(100 * time.Millisecond)
+			}
+		},
 	}
-}
-
-// The replies never cease for long enough to seem a silence, so the client never measures the route.
-func TestSoDoesOneWhoseRouteHasGrownSlowByDegrees(t *testing.T) {
-	t.Parallel()
-	const table = 3
-	for _, c := range []struct{ lease, roundTrip time.Duration }{
-		{500 * time.Millisecond, 650 * time.Millisecond}, {holder.DefaultLease, 1400 * time.Millisecond}, {time.Minute, 2500 * time.Millisecond},
-	} {
-		d := newBed(1, time.Millisecond)
-		client := d.AddClient(c.lease)
-		d.run(time.Second)
-		d.take(d.begin(client), table, 0)
-		d.begin(client).lock(table, keyspace.Exclusive, 0, func(error) {}) // which keeps the link in use
-		for range 20 {
-			d.Reroute(client.Host, d.etcd.shards[table].owner.node.Host, c.roundTrip/20)
-			d.run(100 * time.Millisecond)
-		}
-		outcome := errors.New("it has not returned")
-		d.begin(client).lock(table, keyspace.Exclusive, 1, func(err error) { outcome = err })
-		d.run(time.Minute)
-		if !errors.Is(outcome, holder.ErrUnavailable) || !strings.Contains(outcome.Error(), "round trip") {
-			t.Errorf("with a lease of %v and round trips of %v: %v", c.lease, c.roundTrip, outcome)
+	for name, slowDown := range slowDowns {
+		for _, c := range []struct {
+			lease, roundTrip time.Duration
+			covered          bool
+		}{
+			{500 * time.Millisecond, 650 * time.Millisecond, true},
+			{500 * time.Millisecond, 1300 * time.Millisecond, false},
+			{holder.DefaultLease, 1400 * time.Millisecond, true},
+			{holder.DefaultLease, 2500 * time.Millisecond, false},
+			{time.Minute, 2500 * time.Millisecond, false},
+		} {
+			t.Run(fmt.Sprintf("%s/lease=%v/%v", name, c.lease, c.roundTrip), func(t *testing.T) {
+				d := newBed(1, time.Millisecond)
+				client := d.AddClient(c.lease)
+				d.run(time.Second)
+				d.take(d.begin(client), table, 0)
+				slowDown(d, client, c.roundTrip)
+				x, outcome, trusted := d.begin(client), errors.New("it has not returned"), false
+				x.lock(table, keyspace.Exclusive, 1, func(err error) { outcome, trusted = err, err == nil && x.Trusted(client.Clock()) })
+				d.run(30 * time.Second)
+				tooFar := errors.Is(outcome, holder.ErrUnavailable) && strings.Contains(outcome.Error(), "round trip")
+				if !tooFar && !(c.covered && trusted) {
+					t.Errorf("the call ended with %v; its grant was trusted: %t", outcome, trusted)
+				}
+			})
 		}
 	}
 }
@@ -188,7 +181,7 @@ func TestALinkThatWakesOverASlowRouteKeepsItsLease(t *testing.T) {
 }
 
 // A link that is in use has renewals under way, so it needs no round trip to tell that it is deaf. Its client is granted a key
-// and never hears of it, so only its lease can end the cycle.
+// and never hears of it, so only its deadline as a victim, or its lease, can end the cycle.
 func TestACycleThroughADeafClientEndsInTimeOverASlowRoute(t *testing.T) {
 	t.Parallel()
 	const table = 3
@@ -464,43 +457,36 @@ func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
 	const table = 3
-	d := newBed(1, time.Millisecond)
-	x := d.begin(d.Clients[0])
-	d.take(x, table, 1)
-	d.slowRoute(x.client, table, 200*time.Millisecond, Forever)
-	if d.run(5 * time.Second); x.Cause() != nil {
-		t.Fatalf("the scene has gone wrong: %v", x.Cause())
-	}
-	d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 900*time.Millisecond)
-	if d.run(5 * time.Second); x.Cause() != nil {
-		t.Error(x.Cause())
+	for seed := uint64(1); seed <= 8; seed++ {
+		d := newBed(seed, time.Millisecond)
+		x := d.begin(d.Clients[0])
+		d.take(x, table, 1)
+		d.slowRoute(x.client, table, 200*time.Millisecond, Forever)
+		if d.run(5 * time.Second); x.Cause() != nil {
+			t.Fatalf("the scene has gone wrong: %v", x.Cause())
+		}
+		d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 900*time.Millisecond)
+		if d.run(5 * time.Second); x.Cause() != nil {
+			t.Errorf("seed %d: %v", seed, x.Cause())
+		}
 	}
 }
 
-// The client knows the shard's next owner only once the present one names it.
+// The client knows the shard's next owner only once the present one names it. The last two routes are the longest that are served.
 func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
-	moveFromFarClient(t, 400*time.Millisecond, false)
-	moveFromFarClient(t, 500*time.Millisecond, false)
-}
-
-func TestNorOneThatFirstUsesTheShardJustBeforeItMoves(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	moveFromFarClient(t, 400*time.Millisecond, true)
-	moveFromFarClient(t, 500*time.Millisecond, true)
-}
-
-func TestNorOneOnTheLongestRouteThatIsServed(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	moveFromFarClient(t, 700*time.Millisecond, false)
-	moveFromFarClient(t, 750*time.Millisecond, false)
+	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) { moveFromFarClient(t, roundTrip, false) })
+		t.Run(roundTrip.String()+", just after its first lock", func(t *testing.T) { moveFromFarClient(t, roundTrip, true) })
+	}
+	for _, roundTrip := range []time.Duration{700 * time.Millisecond, 750 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) { moveFromFarClient(t, roundTrip, false) })
+	}
 }
 
 // The client has used the next owner, and its connection there is open but idle.
-func TestNorOneThatHasConnectedToTheNextOwnerBeforehand(t *testing.T) {
+func TestAPlannedMoveAbortsNoFarClientThatIsConnectedToTheNextOwner(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
 	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)

@@ -59,48 +59,68 @@ func (l *line) add(applies bool, format string, args ...any) {
 
 func (w *World) showRequest(c *Client, r *wire.Request) string {
 	l := line{r.Op.String()}
-	l.add(r.Txn != 0, "%s.%d shard %d@%d", c.Name, r.Txn, r.Shard, r.Epoch)
+	l.add(r.Txn != 0, "%s.%d", c.Name, r.Txn)
+	l.add(r.Epoch != 0, "shard %d@%d", r.Shard, r.Epoch)
 	l.add(r.Id != 0, "id %d", r.Id)
-	l.add(len(r.Keys) > 0, "table %s %s %v", keyspace.Table(r.Table), keyspace.Mode(r.Mode), showKeys(r.Keys))
-	l.add(r.Level != 0, "level %d", r.Level)
-	l.add(r.NoWait, "nowait")
-	l.add(r.Part > 0 || r.More, "part %d more=%t", r.Part, r.More)
-	l.add(r.Provisional, "provisional")
-	l.add(r.Revocable && r.Op == wire.Op_WITHDRAW, "and revoke")
-	l.add(r.Passive, "passive")
-	l.add(r.InPlaceOf != 0, "in place of %d", r.InPlaceOf)
-	l.add(len(r.Kept) > 0, "kept %v", r.Kept)
-	w.showProbe(&l, r.Probe)
+	l.add(r.Op == wire.Op_LOCK, "call %d floor %d %s %s weight %d", r.Call, r.Floor, r.Manner, r.Shape, r.Weight)
+	l.add(r.Op == wire.Op_UNDO, "calls %d to %d", r.Call, r.LastCall)
+	l.add(r.Op == wire.Op_PROGRESS, "%s call %d", r.Progress, r.Call)
+	l.add(len(r.Keys) > 0 || r.InTable, "table %s", keyspace.Table(r.Table))
+	l.add(len(r.Keys) > 0, "%s %v", keyspace.Mode(r.Mode), showKeys(r.Keys))
+	l.add(r.Frame > 0 || r.More, "frame %d more=%t", r.Frame, r.More)
+	l.add(r.Holder, "holder")
+	l.add(r.EmptyHanded, "empty-handed")
+	l.add(r.ExactOnly, "exact only")
+	l.add(r.Retreats > 0, "retreats %d", r.Retreats)
+	l.add(r.Passes, "passes")
+	l.add(r.OnlyWaits, "only waits")
+	l.add(len(r.Txns) > 0, "%v", r.Txns)
 	return strings.Join(l, " ")
 }
 
 func (w *World) showReply(c *Client, r *wire.Reply) string {
 	l := line{r.Kind.String()}
 	l.add(r.Txn != 0, "%s.%d", c.Name, r.Txn)
-	l.add(r.Id != 0, "id %d %s", r.Id, r.Status)
+	l.add(r.Id != 0, "id %d", r.Id)
+	l.add(r.Kind == wire.Kind_ANSWER, "%s weight %d", r.Status, r.Weight)
+	l.add(r.Kind == wire.Kind_LEFT, "%d@%d", r.Shard, r.Epoch)
+	l.add(r.Call != 0, "call %d", r.Call)
 	l.add(len(r.Ranges) > 0, "ranges %v", showKeys(r.Ranges))
 	l.add(len(r.Picked) > 0, "picked %v", r.Picked)
-	l.add(r.Fresh, "fresh")
-	l.add(r.Obstacle != nil, "stuck")
-	l.add(r.Confined, "confined")
-	l.add(r.Insists, "insists")
-	for _, s := range r.Serving {
-		l.add(true, "%d@%d", s.Shard, s.Epoch)
+	l.add(len(r.Lost) > 0, "lost %v", r.Lost)
+	l.add(r.Deep, "deep")
+	l.add(r.Long, "long")
+	l.add(r.Aside, "aside")
+	if wait := r.Blocker.GetWait(); wait != nil {
+		l.add(true, "%s>%s", w.showTxn(wait.Waiter), w.showTxn(wait.Holder))
+	}
+	for _, wait := range r.Cycle.GetWaits() {
+		l.add(true, "%s>%s", w.showTxn(wait.Waiter), w.showTxn(wait.Holder))
 	}
 	for _, s := range r.Routes {
 		l.add(true, "%d@%d=%s", s.Shard, s.Epoch, s.Addr)
+		l.add(s.ServedHere, "(here)")
 	}
 	l.add(r.Text != "", "%q", r.Text)
-	w.showProbe(&l, r.Probe)
-	l.add(r.Txn == 0 && r.Echo != 0, "(trust %v)", time.Duration(r.Echo+r.QueuedNs+r.LeaseNs-int64(c.Clock())).Round(time.Millisecond))
+	l.add(r.Trust != 0, "(trust %v)", time.Duration(r.Trust-int64(c.Clock())).Round(time.Millisecond))
 	return strings.Join(l, " ")
 }
 
-func (w *World) showProbe(l *line, p *wire.Probe) {
-	if p != nil {
-		l.add(true, "origin %s/%d target %s length %d", w.showTxn(p.Origin), p.Round, w.showTxn(p.Target.GetId()), p.Length)
-		l.add(p.Fresh, "fresh")
-		l.add(p.Soft, "soft")
-		l.add(p.Confirmation != nil, "confirming")
+func (w *World) showReport(r *wire.Report) string {
+	l := line{fmt.Sprintf("shard %d@%d", r.Shard, r.Epoch)}
+	l.add(r.Closed, "closed")
+	l.add(len(r.Gone) > 0, "gone %v", r.Gone)
+	for _, e := range r.Edges {
+		l.add(true, "[%d %s %s wait %d claim %d ahead %d]", e.Id, e.Kind, w.showTxn(&wire.TxnID{Client: e.Client, Seq: e.Seq}), e.Wait, e.Claim, e.Ahead)
 	}
+	l.add(r.Finding != nil, "finding %d %v", r.Finding.GetId(), r.Finding.GetHops())
+	return strings.Join(l, " ")
+}
+
+func (w *World) showOrder(o *wire.Order) string {
+	l := line{fmt.Sprintf("%s %d shard %d@%d", o.Step, o.Id, o.Shard, o.Epoch)}
+	for _, h := range o.Hops {
+		l.add(true, "wait %d>%s", h.Wait, w.showTxn(&wire.TxnID{Client: h.Client, Seq: h.Seq}))
+	}
+	return strings.Join(l, " ")
 }

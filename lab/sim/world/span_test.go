@@ -13,15 +13,6 @@ import (
 	"rowlock/lab/suite"
 )
 
-var spread = keyspace.Sharded(1)
-
-// keyIn returns a key of the sharded table in that shard, from the given one on.
-func keyIn(shard int, from int64) keyspace.Key {
-	for ; spread.ShardOf(keyspace.Int(from), 64) != shard; from++ {
-	}
-	return keyspace.Int(from)
-}
-
 func keysInEveryShard() (keys []keyspace.Key) {
 	for shard := range 64 {
 		keys = append(keys, keyIn(shard, 0))
@@ -32,11 +23,6 @@ func keysInEveryShard() (keys []keyspace.Key) {
 // keysOfOneOwner returns a key in the first shard, and one in each shard of the last shard's owner.
 func keysOfOneOwner() []keyspace.Key {
 	return []keyspace.Key{keyIn(0, 0), keyIn(15, 0), keyIn(31, 0), keyIn(47, 0), keyIn(63, 0)}
-}
-
-func (t *txn) lockSpread(mode keyspace.Mode, then func(error), keys ...keyspace.Key) {
-	c := new(holder.Call)
-	t.start(c, c.SetLock(64, spread, mode, false, keys), then)
 }
 
 // newJam has that many transactions, which hold a lock, wait in shard 0 to read a key in every shard.
@@ -67,7 +53,7 @@ func (o *overload) jam(keys []keyspace.Key, calls int) {
 	}
 }
 
-func TestPassivePartsDoNotBuryTheOwners(t *testing.T) {
+func TestShadowsDoNotBuryTheOwners(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	for _, clients := range []int{1, 16} {
@@ -96,20 +82,19 @@ func TestWideCallsThatAllMoveOnAtOnceCostNoLease(t *testing.T) {
 	}
 }
 
-func TestAJamOfOneClientHidesNoCycle(t *testing.T) {
+func TestAJamOfWideCallsHidesNoCycle(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	o, _ := newJam(1, 3000)
-	o.wantCycleAheadBroken(t)
-}
-
-func TestNorDoesOneOfManyClients(t *testing.T) {
-	suite.Long(t)
-	t.Parallel()
-	o, _ := newJam(200, 3000)
-	o.makeOwnersFast()
-	o.run(4 * time.Second)
-	o.wantCycleAheadBroken(t)
+	t.Run("of one client", func(t *testing.T) {
+		o, _ := newJam(1, 3000)
+		o.wantCycleAheadBroken(t)
+	})
+	t.Run("of many", func(t *testing.T) {
+		o, _ := newJam(200, 3000)
+		o.makeOwnersFast()
+		o.run(4 * time.Second)
+		o.wantCycleAheadBroken(t)
+	})
 }
 
 func (o *overload) wantCycleAheadBroken(t *testing.T) {
@@ -225,7 +210,7 @@ func (o *overload) makeOwnersFast() {
 	}
 }
 
-func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
+func TestABurstOfWideCallsHidesNoCycleThatComesJustAfterIt(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	for _, burst := range []struct{ calls, shardsBetween int }{{1000, 62}, {10_000, 0}} {
@@ -244,7 +229,7 @@ func TestNorDoesABurstThatCameJustBeforeIt(t *testing.T) {
 }
 
 // All of the jam block a writer. Their later parts find free keys, or else a holder.
-func TestNorDoTensOfThousandsOfParts(t *testing.T) {
+func TestTensOfThousandsOfShadowsHideNoCycle(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	for _, held := range []bool{false, true} {
@@ -314,8 +299,8 @@ func TestCallsThatMoveOnDoNotBuryTheirOwner(t *testing.T) {
 	}
 }
 
-// B has long been waiting for A, so only the periodic blocking notices tell A that it blocks someone. Each part of the jam waits for a holder too.
-func TestBlockingNoticesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
+// B has long been waiting for A. Each part of the jam waits for a holder too.
+func TestAJamAtALoneOwnerHidesNoCycleThroughAnOlderWait(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	o, keys, _ := newLoneOwner(1)
@@ -335,26 +320,33 @@ func TestBlockingNoticesForAJamLeaveThePeriodicOnesTheirTime(t *testing.T) {
 
 func TestAnOverloadedOwnerHidesNoCycleAhead(t *testing.T) {
 	t.Parallel()
-	for _, clients := range []int{4, 200} {
-		o := newCrowd(clients)
-		a, b := o.prepareCycleAhead()
-		last := o.Nodes[63%len(o.Nodes)]
-		o.slow, last.Cost = o.tableAt(last), 100*time.Microsecond
-		for range 2 * 2500 * 4 {
-			o.After(o.Between(0, 4*time.Second), func() { o.transact(o.anyClient(), false) })
-		}
-		o.run(2 * time.Second)
-		a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
-		b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
-		o.run(time.Second)
-		if a.lost() || !b.lost() || o.aborted > 0 {
-			t.Errorf("with %d clients, A lost: %t, B lost: %t; %v", clients, a.lost(), b.lost(), o)
-		}
+	cycleAheadInAnOverload(t, 4)
+}
+
+func TestAnOwnerOverloadedByHundredsOfNewClientsHidesNoCycleAhead(t *testing.T) {
+	t.Parallel()
+	cycleAheadInAnOverload(t, 200)
+}
+
+func cycleAheadInAnOverload(t *testing.T, clients int) {
+	o := newCrowd(clients)
+	a, b := o.prepareCycleAhead()
+	last := o.Nodes[63%len(o.Nodes)]
+	o.slow, last.Cost = o.tableAt(last), 100*time.Microsecond
+	for range 2 * 2500 * 4 {
+		o.After(o.Between(0, 4*time.Second), func() { o.transact(o.anyClient(), false) })
+	}
+	o.run(2 * time.Second)
+	a.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 1e6), keyIn(63, 2e6))
+	b.lockSpread(keyspace.Exclusive, func(error) {}, keyIn(0, 2e6), keyIn(63, 1e6))
+	o.run(time.Second)
+	if a.lost() || !b.lost() || o.aborted > 0 {
+		t.Errorf("with %d clients, A lost: %t, B lost: %t; %v", clients, a.lost(), b.lost(), o)
 	}
 }
 
-// Passive parts all go again on a new connection. Thousands of them must not cost an idle holder of that client its lease.
-func TestPassivePartsAreSentAgainWithinALease(t *testing.T) {
+// Shadows all go again on a new connection. Thousands of them must not cost an idle holder of that client its lease.
+func TestShadowsAreSentAgainWithinALease(t *testing.T) {
 	t.Parallel()
 	keys := keysOfOneOwner()
 	o, bystander := newJamOn(keys, 1, 6000)
@@ -368,13 +360,6 @@ func TestPassivePartsAreSentAgainWithinALease(t *testing.T) {
 	if err := bystander.client.Holder.Err(&bystander.Txn, bystander.client.Clock()); err != nil || o.aborted+o.refused > 0 {
 		t.Errorf("%v; the idle holder: %v", o, err)
 	}
-}
-
-func integers(n int) (keys []keyspace.Key) {
-	for k := range int64(n) {
-		keys = append(keys, keyspace.Int(k))
-	}
-	return keys
 }
 
 // roundTrips returns how many a call takes, to the nearest.
@@ -400,7 +385,7 @@ func TestHowManyRoundTripsACallThatSpansTakes(t *testing.T) {
 		}
 	}
 	const x = keyspace.Exclusive
-	keys := integers(1000)
+	keys := consecutive(0, 1000)
 	want("15 keys", 1, c.SetLock(64, spread, x, false, keys[:15]))
 	want("three tables", 1, c.SetLockAll(64, []holder.Request{{Table: 1, Mode: x, Keys: keys[:2]}, {Table: spread, Mode: x, Keys: keys}, {Table: 2, Mode: x, Keys: keys}}))
 	want("the whole table", 1, c.SetTable(64, spread, x))
@@ -415,10 +400,9 @@ func TestHowManyRoundTripsACallThatSpansTakes(t *testing.T) {
 }
 
 func TestAnUncontendedCallOfManyKeysTakesOneRoundTrip(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d, c := newBed(1, 10*time.Millisecond), new(holder.Call)
-	if got := d.roundTrips(t, c, c.SetLock(64, 1, keyspace.Exclusive, false, integers(10_000))); got != 1 {
+	if got := d.roundTrips(t, c, c.SetLock(64, 1, keyspace.Exclusive, false, consecutive(0, 10_000))); got != 1 {
 		t.Errorf("it took %d round trips", got)
 	}
 }
@@ -472,28 +456,7 @@ func TestACallThatIsHeldUpOnlyByDoubtDoesNotYield(t *testing.T) {
 	}
 }
 
-// A keepLoser breaks a client's connections just as it first says that some parts are kept, so that the word is lost.
-type keepLoser struct {
-	*bed
-	lost bool
-}
-
-func (d *keepLoser) Requested(c *Client, r *wire.Request) {
-	if d.lost || len(r.Kept) == 0 {
-		return
-	}
-	d.lost = true
-	d.After(0, func() {
-		for _, k := range d.conns {
-			if k.client == c {
-				k.up.sever(0)
-				k.down.sever(0)
-			}
-		}
-	})
-}
-
-// A reads a key through LockAll, beside many readers who stay, and its owner never hears that the call has returned.
+// A reads a key through LockAll, beside many readers who stay, and its connections then break.
 // Later A waits for B, and B wants to write that key.
 func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
 	t.Parallel()
@@ -501,8 +464,7 @@ func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
 		before, after int
 		mode          keyspace.Mode // A's
 	}{{4000, 0, keyspace.Shared}, {4100, 0, keyspace.Shared}, {6000, 6000, keyspace.KeyShare}} {
-		d := &keepLoser{bed: newBed(1, time.Millisecond)}
-		d.observer = d
+		d := newBed(1, time.Millisecond)
 		tables, key := d.apart(3), []keyspace.Key{keyspace.Int(1)}
 		read := func(n int) {
 			for range n {
@@ -517,10 +479,8 @@ func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
 			{Table: keyspace.Table(tables[1]), Mode: readers.mode, Keys: key},
 		}), func(error) {})
 		d.run(10 * time.Millisecond)
+		d.sever(a.client)
 		d.take(a, tables[0], 2)
-		if !d.lost {
-			t.Fatal("nothing was said to be kept")
-		}
 		d.take(b, tables[2], 1)
 		read(readers.after)
 
@@ -535,7 +495,6 @@ func TestACycleThroughAPartIsBrokenBehindAnyNumberOfHolders(t *testing.T) {
 
 // The call has found every shard taken twice, and has given all those places up but the first. Then all of them come free at once.
 func TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	const roundTrip = time.Millisecond
 	d := newBed(1, roundTrip)

@@ -11,10 +11,10 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
+	"rowlock/internal/net/wire"
 )
 
-// overload keeps the owner of a table short of time for probes: every 2 ms, a call begins to wait there for 100 readers.
+// overload keeps the owner of a table busy: every 2 ms, a call begins to wait there for 100 readers.
 func (d *bed) overload(table int) {
 	for range 100 {
 		d.begin(d.anyClient()).lock(table, keyspace.Shared, 0, func(error) {})
@@ -164,17 +164,22 @@ func (d *bed) starvedLockAll(t *testing.T) (inTheWay *txn) {
 	return nil
 }
 
-func TestAStarvedLockAllHoldsNothingWhileItWaitsForSomethingLong(t *testing.T) {
+// Rules 4 and 10: it has stepped aside often enough, and must be served in the end.
+func TestAStarvedLockAllKeepsItsPartWhileItWaitsForALongRange(t *testing.T) {
 	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.starvedLockAll(t)
-	if d.run(500 * time.Millisecond); !d.canTake(3, keyspace.Int(105)) {
-		t.Error("it keeps a key while it waits for an idle holder")
+	d, key := newBed(1, time.Millisecond), keyspace.Int(105)
+	inTheWay := d.starvedLockAll(t)
+	if d.run(500 * time.Millisecond); d.canTake(3, key) || !d.canTake(3, keyspace.Int(106)) {
+		t.Error("it should keep its own key from others, and no more")
+	}
+	inTheWay.release()
+	if d.run(10 * time.Millisecond); d.canTake(4, key) {
+		t.Error("it has not been granted")
 	}
 }
 
-// Rules 2 and 10: the part that it keeps is only reserved. The holder of the range in its way asks for that key.
-func TestAStarvedLockAllGivesItsPartBackToEndACycle(t *testing.T) {
+// Rules 2 and 12: the part that it keeps counts as held. The holder of the range in its way asks for that key.
+func TestACycleThroughThePartOfAStarvedLockAllHasOneVictim(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	inTheWay, try := d.starvedLockAll(t), new(holder.Call)
@@ -182,10 +187,12 @@ func TestAStarvedLockAllGivesItsPartBackToEndACycle(t *testing.T) {
 	if d.run(5 * time.Millisecond); !errors.Is(try.Err, holder.ErrConflict) {
 		t.Fatalf("it does not keep the part: TryLock returns %v", try.Err)
 	}
-	outcome := errors.New("it has not returned")
-	inTheWay.lock(3, keyspace.Exclusive, 105, func(err error) { outcome = err })
-	if d.run(30 * time.Millisecond); outcome != nil { // before the wait is long, which would free the key too
-		t.Errorf("the holder of the range is told: %v", outcome)
+	inTheWay.lock(3, keyspace.Exclusive, 105, func(error) { inTheWay.release() })
+	if d.run(30 * time.Millisecond); !inTheWay.lost() { // they weigh the same, and it is the younger
+		t.Errorf("the holder of the range has ended with: %v", inTheWay.Cause())
+	}
+	if d.canTake(3, keyspace.Int(105)) || d.canTake(4, keyspace.Int(105)) {
+		t.Error("the LockAll has not been granted")
 	}
 }
 
@@ -278,7 +285,8 @@ func TestATransactionGoesFirstOnlyWhileItHoldsLocks(t *testing.T) {
 }
 
 // Twelve readers each scan one of four places for 10 ms, again and again. A writer wants one key in each place.
-func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
+// By rule 10 it steps aside for only so many ranges, and each reader can pass it once meanwhile.
+func TestAWriterIsPassedByBoundedlyManyShortRanges(t *testing.T) {
 	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
@@ -303,7 +311,7 @@ func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
 	d.begin(d.Clients[0]).start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { written = must(true, err) })
 	d.After(5*time.Millisecond, func() { writing = true }) // it has queued by then
 	d.run(5 * time.Second)
-	if !written || passed > 64 {
+	if !written || passed > 12*wire.RetreatsForRanges {
 		t.Errorf("the writer was passed %d times, and granted: %t", passed, written)
 	}
 }
@@ -395,12 +403,14 @@ func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *te
 		twoSteps
 		asks
 	}{
-		"LockTable":                 {scattered, asks{lockSharded}},
-		"two of them":               {scattered, asks{lockSharded, lockSharded}},
-		"two that share":            {scattered, asks{readSharded, readSharded}},
-		"with queues in all shards": {twoSteps{workers: 150, rows: 100_000, keys: 1, table: inSharded}, asks{lockSharded}},
-		"forty hot keys":            {twoSteps{workers: 16, rows: 40, keys: 1, table: inSharded}, asks{fortyKeys}},
-		"LockAll in two tables":     {twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}, asks{lockInTwoTables(0)}},
+		"LockTable":                        {scattered, asks{lockSharded}},
+		"two of them":                      {scattered, asks{lockSharded, lockSharded}},
+		"two that share":                   {scattered, asks{readSharded, readSharded}},
+		"with queues in all shards":        {twoSteps{workers: 150, rows: 100_000, keys: 1, table: inSharded}, asks{lockSharded}},
+		"forty hot keys":                   {twoSteps{workers: 16, rows: 40, keys: 1, table: inSharded}, asks{fortyKeys}},
+		"LockAll in two tables":            {twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}, asks{lockInTwoTables(0)}},
+		"their statements span shards too": {twoSteps{workers: 100, rows: 100_000, keys: 3, table: inSharded}, asks{lockSharded}},
+		"a part has thousands of keys":     {twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}, asks{lockInTwoTables(2000)}},
 	} {
 		if err := c.among(newBed(1, time.Millisecond), c.asks...); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -408,23 +418,7 @@ func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *te
 	}
 }
 
-func TestNorDoesItIfTheirStatementsSpanShardsToo(t *testing.T) {
-	t.Parallel()
-	if err := (twoSteps{workers: 100, rows: 100_000, keys: 3, table: inSharded}).among(newBed(1, time.Millisecond), lockSharded); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestNorDoesItIfAPartHasThousandsOfKeys(t *testing.T) {
-	t.Parallel()
-	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: 200 * time.Millisecond}
-	if err := w.among(newBed(1, time.Millisecond), lockInTwoTables(2000)); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestNorDoesItIfThoseKeysTakeLongToSend(t *testing.T) {
-	suite.KnownIssue(t)
+func TestALargeLockAllOnASlowRouteDoesNotStarveAmongTransactionsOfTwoStatements(t *testing.T) {
 	t.Parallel()
 	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: time.Second}
 	if err := w.among(newBed(1, 50*time.Millisecond), lockInTwoTables(9500)); err != nil {
@@ -434,7 +428,6 @@ func TestNorDoesItIfThoseKeysTakeLongToSend(t *testing.T) {
 
 // steppingAside has a job ask for so many keys of table 3 and one of table 4. The holder of that one then asks for the job's first key, and releases.
 func (d *bed) steppingAside(keys int, then func(error)) (job *txn, call *holder.Call) {
-	d.StepsAsideAtOnce = true
 	client := d.AddClient(holder.DefaultLease)
 	d.run(100 * time.Millisecond)
 	job, call, worker := d.begin(client), new(holder.Call), d.begin(d.Clients[1])
@@ -456,7 +449,7 @@ func TestAPartOfThousandsOfKeysThatStepsAsideCountsOnce(t *testing.T) {
 	}
 }
 
-func TestItLeavesNothingWheneverItsCallIsWithdrawnOrItsConnectionBreaks(t *testing.T) {
+func TestARecalledPartLeavesNothingWheneverItsCallIsWithdrawnOrItsConnectionBreaks(t *testing.T) {
 	t.Parallel()
 	for after := time.Duration(0); after < 25*time.Millisecond; after += 1400 * time.Microsecond {
 		for _, breaks := range []bool{false, true} {
@@ -475,8 +468,8 @@ func TestItLeavesNothingWheneverItsCallIsWithdrawnOrItsConnectionBreaks(t *testi
 	}
 }
 
-// A passive part has no edge to the provisional grants of one that steps aside. It must have one when they have been kept.
-func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.T) {
+// The job's call has returned, so a shadow at its key is on a real cycle, whether or not that owner has heard from the job since.
+func TestACycleThroughAShadowEndsThoughItsHolderHasSteppedAside(t *testing.T) {
 	t.Parallel()
 	for _, wordIsLost := range []bool{false, true} {
 		d := newBed(1, time.Millisecond)
@@ -497,9 +490,8 @@ func TestACycleThroughAPassivePartEndsThoughItsHolderHasSteppedAside(t *testing.
 	}
 }
 
-// Rule 12. The job has been granted one part, and cannot tell whether to give it back while the keys of another are on their way.
-// Each pass of the worker's call meanwhile has its owner go through all its keys, and the job's chunks queue behind that.
-func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
+// Rule 12. The job has been granted one part, and the keys of another are on their way. Each pass has the owner go through all the worker's keys.
+func TestACycleThroughALargeCallEndsWithFewPasses(t *testing.T) {
 	t.Parallel()
 	const keys = 10_000
 	d := newBed(1, time.Millisecond)
@@ -514,7 +506,7 @@ func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
 	worker.start(large, large.SetLock(64, near, keyspace.Exclusive, false, consecutive(0, keys)), ignore)
 	d.run(500 * time.Millisecond)
 	node := d.etcd.shards[near].owner.node
-	if passes := node.Owner.Stats(node.Clock()).Passes; passes == 0 || passes > 200 {
+	if passes := node.Owner.Stats(node.Clock()).Passes; passes > 200 {
 		t.Errorf("it has passed %d times in half a second", passes)
 	}
 	if d.run(1500 * time.Millisecond); job.lost() == worker.lost() {
@@ -522,7 +514,7 @@ func TestALargeCallIsNotMadeToPassForEveryProbe(t *testing.T) {
 	}
 }
 
-// No sweep sees a ring whose owners cannot reach each other, so probes must.
+// The owners of the rings cannot reach each other.
 func TestPassesOfLargeCallsHoldUpNoOtherCycle(t *testing.T) {
 	t.Parallel()
 	const keys = 10_000
@@ -553,7 +545,6 @@ func TestPassesOfLargeCallsHoldUpNoOtherCycle(t *testing.T) {
 }
 
 func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, 50*time.Millisecond)
 	job, worker := d.begin(d.Clients[0]), d.begin(d.Clients[1])

@@ -55,7 +55,6 @@ func TestATangleAndARingBesideItAreBrokenInTime(t *testing.T) {
 	}
 }
 
-// Sixteen owners can send probes far faster than two such clients read them.
 func TestATangleCostsSlowClientsNoLease(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -69,7 +68,6 @@ func TestATangleCostsSlowClientsNoLease(t *testing.T) {
 }
 
 func TestATangleIsBrokenInTimeWhereCPUIsShort(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.Clients = d.Clients[:2]
@@ -83,7 +81,6 @@ func TestATangleIsBrokenInTimeWhereCPUIsShort(t *testing.T) {
 
 // The closing call is held up for 0.9 s, then the other member's answers, and then the first's again. No stall costs a lease.
 func TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	const stall = 900 * time.Millisecond
 	d := newBed(1, time.Millisecond)
@@ -105,7 +102,7 @@ func TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother(t *testing.T) {
 	}
 }
 
-// separateNodes cuts every node off from the others, so that no sweep sees a whole cycle. Leases and links go on.
+// separateNodes cuts every node off from the others, but not from the coordinators. Leases and links go on.
 func (d *bed) separateNodes() {
 	const nodes = Etcd<<17 - 2
 	for _, n := range d.Nodes {
@@ -113,8 +110,7 @@ func (d *bed) separateNodes() {
 	}
 }
 
-// This is what the order of postponed probes, the overdraft and the shortcut in package owner are for.
-func TestATangleAndARingBesideItAreBrokenWithoutSweeps(t *testing.T) {
+func TestATangleAndARingBesideItAreBrokenThoughNodesAreSeparated(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -124,22 +120,6 @@ func TestATangleAndARingBesideItAreBrokenWithoutSweeps(t *testing.T) {
 	}
 	if len(d.broken) != 1 || d.broken[0] > 50*time.Millisecond {
 		t.Errorf("the ring's victims came after %v", d.broken)
-	}
-}
-
-func BenchmarkTangleWithoutSweeps(b *testing.B) {
-	for _, members := range []int{100, 500, 1000, 2000} {
-		for seed := range uint64(3) {
-			b.Run(fmt.Sprintf("%d/seed=%d", members, seed), func(b *testing.B) {
-				d := newBed(seed, time.Millisecond)
-				d.separateNodes()
-				_, left, last := d.tangle(members)
-				b.ReportMetric(float64(left), "left")
-				b.ReportMetric(last.Seconds()*1000, "last-victim-ms")
-				b.ReportMetric(float64(d.messages), "msgs")
-				report(b, d.broken, 1) // of the ring beside it
-			})
-		}
 	}
 }
 
@@ -214,15 +194,11 @@ func TestAStandingChainIsCheap(t *testing.T) {
 	}
 }
 
-// With the nodes cut off from each other no sweep sees a whole ring, and probes must do.
-func TestALongRingBehindALongChainIsBrokenWithoutSweeps(t *testing.T) {
+func TestALongRingBehindALongChainIsBrokenThoughNodesAreSeparated(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {
 		d := newBed(seed, time.Millisecond)
-		nodes := Etcd<<17 - 2
-		for _, n := range d.Nodes {
-			d.Partition(n.Host, nodes&^n.Host, Forever)
-		}
+		d.separateNodes()
 		last, _ := d.chain(400)
 		d.run(time.Second + d.Between(0, time.Second))
 		d.ring(100, func(_ []*txn, tables []int) { last.lock(tables[0], keyspace.Exclusive, 0, func(error) {}) })

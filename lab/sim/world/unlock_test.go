@@ -89,29 +89,17 @@ func scanOnACycle(rollBack, hot bool) (broken bool) {
 func TestACycleThroughAScanThatGivesRowsBackEndsInTime(t *testing.T) {
 	t.Parallel()
 	for _, rollBack := range []bool{false, true} {
-		if !scanOnACycle(rollBack, false) {
-			t.Errorf("with rollbacks: %t, the cycle still stands", rollBack)
+		for _, hot := range []bool{false, true} {
+			if !scanOnACycle(rollBack, hot) {
+				t.Errorf("with rollbacks: %t, and others who wait for its rows: %t, the cycle still stands", rollBack, hot)
+			}
 		}
 	}
 }
 
-func TestSoDoesOneThroughAScanWhoseRowsOthersWaitFor(t *testing.T) {
-	t.Parallel()
-	if !scanOnACycle(false, true) {
-		t.Error("the cycle still stands")
-	}
-}
-
-func TestAndOneThroughAScanThatRollsSuchRowsBack(t *testing.T) {
-	t.Parallel()
-	if !scanOnACycle(true, true) {
-		t.Error("the cycle still stands")
-	}
-}
-
-// The job gives back rows that others want, in so many tables of one shard that no confirmation fits between two of those.
+// The job gives back rows that others want, in so many tables of one shard that it never stands still.
 // It also makes one LockAll after another with a part in that shard.
-func TestAndOneThroughSuchScansBesideOneLockAllAfterAnother(t *testing.T) {
+func TestACycleEndsInTimeThroughScansOfHotRowsBesideOneLockAllAfterAnother(t *testing.T) {
 	t.Parallel()
 	d, broken := newBed(1, time.Millisecond), false
 	tables, job, rival := d.apart(3), d.begin(d.Clients[0]), d.begin(d.Clients[1])

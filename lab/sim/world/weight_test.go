@@ -10,45 +10,30 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// Rule 14: the victim has locked the fewest keys. A has all of its keys well before the second cycle closes.
-func TestASettlementOutranksAShortTransactionAfterItHasRefusedAVerdict(t *testing.T) {
+// Rule 14: A weighs what it held when its call on the cycle began. C has 6 keys.
+func TestTheVictimIsWhoHeldTheFewestKeysWhenItsWaitBegan(t *testing.T) {
 	t.Parallel()
-	t.Run("a settlement", func(t *testing.T) { outrankAfterARefusal(t, 20_000) })
-	t.Run("one that has not doubled", func(t *testing.T) { outrankAfterARefusal(t, 3) })
-}
-
-func outrankAfterARefusal(t *testing.T, gained int) {
-	d := newBed(1, time.Millisecond)
-	a, b, c, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.apart(2)
-	d.take(a, tables[0], 1)
-	d.take(b, tables[1], 1, 2)
-	d.take(c, tables[1], 3, 4, 5, 6, 7, 8)
-
-	// A waits for B and C. It is chosen from its cycle with B, but has outgrown B when it hears.
-	d.onVerdict = func(n *Node, c *Client) {
-		d.Deafen(n.Host, c.Host, 20*time.Millisecond)
-		d.onVerdict = nil
-	}
-	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { b.release() })
-	wait := new(holder.Call)
-	a.start(wait, wait.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(1), keyspace.Int(3)}), func(error) {})
-	for end := d.Now + 2*time.Second; d.onVerdict != nil && d.Now < end; {
-		d.Step()
-	}
-	d.take(a, tables[0], 2, 3, 4)
-	d.run(450 * time.Millisecond)
-	if a.lost() {
-		t.Fatal("A has not outgrown its verdict")
-	}
-
-	rows, batch := consecutive(100, gained), new(holder.Call)
-	a.start(batch, batch.SetLock(64, keyspace.Table(tables[0]), keyspace.Exclusive, false, rows), func(err error) { must(0, err) })
-	d.run(500 * time.Millisecond)
-
-	c.lock(tables[0], keyspace.Exclusive, 100, func(error) {})
-	d.run(2 * time.Second)
-	if a.lost() || !c.lost() {
-		t.Errorf("A, with %d keys, lost: %t; C, with 6, lost: %t", 4+len(rows), a.lost(), c.lost())
+	for name, c := range map[string]struct {
+		before, after int // how many keys A gains beside its first 4
+		survives      bool
+	}{
+		"a settlement":                 {before: 20_000, survives: true},
+		"one key more":                 {before: 3, survives: true},
+		"it gains them while it waits": {after: 20_000},
+	} {
+		d := newBed(1, time.Millisecond)
+		a, rival, tables := d.begin(d.Clients[0]), d.begin(d.Clients[2]), d.apart(2)
+		d.take(a, tables[0], 1, 2, 3, 4)
+		d.take(rival, tables[1], 3, 4, 5, 6, 7, 8)
+		gain := func(n int) { d.do(a, lockAllOf(exclusively(keyspace.Table(tables[0]), consecutive(100, n)))) }
+		gain(c.before)
+		a.lock(tables[1], keyspace.Exclusive, 3, ignore)
+		d.run(450 * time.Millisecond)
+		gain(c.after)
+		rival.lock(tables[0], keyspace.Exclusive, 100, ignore)
+		if d.run(2 * time.Second); a.lost() == c.survives || rival.lost() != c.survives {
+			t.Errorf("%s: A lost: %t; C lost: %t", name, a.lost(), rival.lost())
+		}
 	}
 }
 

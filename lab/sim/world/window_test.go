@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
@@ -33,7 +33,7 @@ func newBurst() *burst {
 	s := &burst{bed: new(bed)}
 	s.World = New(Config{
 		Nodes: 2, Shards: 64, Latency: 200 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(1, 0)), s.bed)
 	s.run(time.Second)
 	s.client = s.AddClient(holder.DefaultLease)
@@ -76,7 +76,7 @@ func TestManyCallsAtOnceCostTheirClientNoLease(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	for name, play := range map[string]func(*burst){
-		// The refusal withdraws a part in each branch, and each withdrawal takes along all that waits for credit there.
+		// A refusal withdraws a part in each branch.
 		"one call is refused": func(s *burst) {
 			s.slowDown()
 			for i := range 50 {
@@ -108,7 +108,6 @@ func TestManyCallsAtOnceCostTheirClientNoLease(t *testing.T) {
 				s.giveUp(c)
 			}
 		},
-		// These never wait for credit.
 		"plain calls": func(s *burst) {
 			s.slowDown()
 			for key := range 20_000 {
@@ -144,7 +143,7 @@ func TestWideCallsCostTheirClientNoLease(t *testing.T) {
 			d := new(bed)
 			d.World = New(Config{
 				Nodes: 2, Shards: 64, Latency: 100 * time.Microsecond, Memory: 2 << 30,
-				Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+				Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 			}, rand.New(rand.NewPCG(1, 0)), d)
 			d.run(time.Second)
 			client := d.AddClient(holder.DefaultLease)
@@ -188,7 +187,7 @@ func TestALargeTransactionIsNotRefusedForItsOwnBurst(t *testing.T) {
 	d := new(bed)
 	d.World = New(Config{
 		Nodes: 2, Shards: 64, Latency: 200 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(1, 0)), d)
 	defer d.Close()
 	d.run(time.Second)
@@ -251,14 +250,14 @@ func TestALargeTransactionIsNotRefusedForItsOwnBurst(t *testing.T) {
 	t.Errorf("all of %d attempts failed, the last with: %v", attempts, failure)
 }
 
-// The same for one call that rule 11 allows: 128 requests, each with a key in all 64 shards.
+// It is a call that rule 11 allows: 128 requests, each with a key in all 64 shards.
 func TestALoneCallIsNotRefusedForItsOwnParts(t *testing.T) {
 	t.Parallel()
 	const attempts = 10
 	d := new(bed)
 	d.World = New(Config{
 		Nodes: 2, Shards: 64, Latency: 200 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(1, 0)), d)
 	defer d.Close()
 	d.run(time.Second)
@@ -302,27 +301,13 @@ func TestALoneCallIsNotRefusedForItsOwnParts(t *testing.T) {
 	t.Errorf("all of %d attempts failed, the last with: %v", attempts, failure)
 }
 
-// A probeCount counts a client's requests.
-type probeCount struct {
-	*bed
-	probes, others int
-}
-
-func (d *probeCount) Requested(_ *Client, r *wire.Request) {
-	if r.Op == wire.Op_PROBE {
-		d.probes++
-	} else {
-		d.others++
-	}
-}
-
 // So many transactions of one client each hold a key of a sharded table, and then all call LockTable. There is no fault.
 // Another of that client's holds a key elsewhere, and does nothing. An owner takes cost for each message.
 func deadlockWideCalls(t *testing.T, members, nodes, shards int, cost time.Duration) {
-	d := &probeCount{bed: new(bed)}
+	d := new(bed)
 	d.World = New(Config{
 		Nodes: nodes, Shards: shards, Latency: 500 * time.Microsecond, Memory: 2 << 30,
-		Limits: func(keyspace.Table) locktable.Limits { return locktable.Limits{Budget: 10_000} },
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
 	}, rand.New(rand.NewPCG(1, 0)), d)
 	d.run(time.Second)
 	client, table := d.AddClient(holder.DefaultLease), keyspace.Sharded(1)
@@ -355,8 +340,8 @@ func deadlockWideCalls(t *testing.T, members, nodes, shards int, cost time.Durat
 		d.Step()
 	}
 	if err := client.Holder.Err(&idle.Txn, client.Clock()); errors.Is(err, holder.ErrAborted) || aborted+left > 0 {
-		t.Errorf("%d members, %d shards, %v a message: %d lost their lease and %d still wait, after %d probes and %d other requests; the idle holder: %v",
-			members, shards, cost, aborted, left, d.probes, d.others, err)
+		t.Errorf("%d members, %d shards, %v a message: %d lost their lease and %d still wait; the idle holder: %v",
+			members, shards, cost, aborted, left, err)
 	}
 }
 
@@ -395,7 +380,7 @@ func (s *burst) deadlockBeside(x *txn) time.Duration {
 	return stood
 }
 
-// The cycle's probes, and its victim's release, go over the link that the calls fill.
+// The cycle's verdict, and its victim's release, go over the link that the calls fill.
 func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirClientsOtherTransactions(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
@@ -420,7 +405,7 @@ func TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction(t *testing.T) {
 }
 
 // Its release passes the calls that have yet to leave, and none of them takes a lock afterwards.
-func TestNorDoTheyIfItIsTheVictim(t *testing.T) {
+func TestAVictimsReleasePassesItsOwnBurstOfCalls(t *testing.T) {
 	t.Parallel()
 	s := newBurst()
 	defer s.Close()
@@ -440,8 +425,8 @@ func (s *burst) canTakeAll(table keyspace.Table, keys int64) (granted bool) {
 	return granted
 }
 
-// Here the call on the cycle goes over the link that the burst fills, and comes after it.
-func TestNorDoTheyIfItsCallOnTheCycleComesAfterThem(t *testing.T) {
+// The call on the cycle goes over the link that the burst fills, and comes after it.
+func TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
 	s := newBurst()
@@ -469,21 +454,10 @@ func (s *burst) burstOfGrants() {
 	}
 }
 
-// The burst makes it heavier all the time, so it refuses the first verdict, and must ask again over the link that the burst fills.
-func TestNorDoTheyIfItOutgrowsAVerdictMeanwhile(t *testing.T) {
+// The burst makes it heavier all the time, but its weight is what it was when its waiting call began.
+func TestAVictimDoesNotOutgrowItsVerdictInABurst(t *testing.T) {
 	t.Parallel()
-	outgrowAVerdict(t, map[string]int{"one key": 1, "a call in two requests": wire.MaxKeyBytes / 8})
-}
-
-// Each request of the call that is asked again waits for a window of the burst to be read.
-func TestNorDoTheyIfItMustAskAgainForThousandsOfKeys(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	outgrowAVerdict(t, map[string]int{"a call in six requests": 9000})
-}
-
-func outgrowAVerdict(t *testing.T, calls map[string]int) {
-	for name, keys := range calls {
+	for name, keys := range map[string]int{"one key": 1, "a call in two frames": wire.MaxKeyBytes / 8, "a call in six frames": 9000} {
 		s := newBurst()
 		y, c, verdicts := s.begin(s.Clients[1]), new(holder.Call), 0
 		s.wide.Priority, s.onVerdict = -1, func(*Node, *Client) { verdicts++ }
@@ -494,7 +468,7 @@ func outgrowAVerdict(t *testing.T, calls map[string]int) {
 		s.burstOfGrants()
 		s.run(10 * time.Millisecond)
 		y.lock(1001, keyspace.Exclusive, -2, ignore)
-		if s.run(wire.CycleBound); !errors.Is(s.wide.Cause(), deadlock.Err) || y.Cause() != nil || verdicts < 2 {
+		if s.run(wire.CycleBound); !errors.Is(s.wide.Cause(), deadlock.Err) || y.Cause() != nil || verdicts != 1 {
 			t.Errorf("%s: after %d verdicts, the weaker has ended with %v, and the other with %v", name, verdicts, s.wide.Cause(), y.Cause())
 		}
 		s.Close()
@@ -503,7 +477,7 @@ func outgrowAVerdict(t *testing.T, calls map[string]int) {
 
 // Y queues behind an upgrade by the wide transaction, and holds what another of its calls wants elsewhere.
 // The first owner lets Y pass once it hears of that other call.
-func TestNorOneThatOnlyTheOrderOfAQueueHasMade(t *testing.T) {
+func TestABurstOfCallsHoldsUpNoCycleOfQueueOrder(t *testing.T) {
 	t.Parallel()
 	s := newBurst()
 	defer s.Close()

@@ -1,4 +1,4 @@
-// Package world runs the production owners, holders and leases in one goroutine, in virtual time. It supplies what their
+// Package world runs the production owners, holders, searchers and leases in one goroutine, in virtual time. It supplies what their
 // shells and etcd supply in a real cluster: clocks, connections and placement, and the faults of each.
 //
 //  1. All chance comes from one seed, so a run can be repeated exactly.
@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/agenda"
 	"rowlock/lab/sim/meter"
@@ -27,19 +27,16 @@ import (
 
 // Config describes a cluster.
 type Config struct {
-	Nodes, Shards    int
-	Latency, Jitter  time.Duration // one way
-	Memory           int64
-	Limits           func(keyspace.Table) locktable.Limits
-	EagerSweeps      bool          // every node sweeps all the time, and not just when probes are slow
-	Lateness         time.Duration // owners are told that each request has waited so much longer than it has
-	MostCredit       int           // unless 0, the most credit that a client gets from one owner
-	Owners           int           // of each node; 0 for one
-	Aliases          bool          // clients know nodes by other addresses than the routes give
-	Slice            int           // as in owner.Config and holder.Config
-	StepsAsideAtOnce bool          // as in holder.Config
-	Bounds           locktable.Bounds
-	Trace            io.Writer // nil for none
+	Nodes, Shards   int
+	Latency, Jitter time.Duration // one way
+	Memory          int64
+	Limits          func(keyspace.Table) held.Limits
+	Lateness        time.Duration // owners are told that each request has waited so much longer than it has
+	MostCredit      int           // unless 0, the most bytes of credit that a client gets from one owner
+	Aliases         bool          // clients know nodes by other addresses than the routes give
+	Slice           int           // as in the Config of owners, holders and searchers
+	Bounds          locktable.Bounds
+	Trace           io.Writer // nil for none
 
 	IdleLimit time.Duration // as in owner.Config
 }
@@ -66,12 +63,15 @@ type World struct {
 	Clients []*Client
 	Faults  []*Fault
 
-	LastLeasesLate time.Duration // how much longer the last message of a heavy move is under way
+	// OnOrder and OnReport, unless nil, are shown what passes between searchers and owners, as it is sent.
+	OnOrder  func(to *Node, o *wire.Order)
+	OnReport func(from *Node, r *wire.Report)
 
 	observer Observer
 	events   agenda.Agenda[time.Duration, event]
 	etcd     etcd
 	conns    []*conn
+	feeds    []*feed
 	dialled  int
 	started  []*Node
 }
@@ -86,14 +86,11 @@ func New(config Config, random *rand.Rand, observer Observer) *World {
 	return w
 }
 
-// Close empties every node, the dead ones too. Lock tables share pools, through which one world would keep the next alive.
+// Close empties every node, the dead ones too. That ends the coroutines of their moves.
 func (w *World) Close() {
 	for _, n := range w.started {
 		for shard := range w.Shards {
 			n.drop(shard)
-		}
-		for _, o := range n.Owner.all {
-			*o = owner.Owner{}
 		}
 	}
 }
@@ -174,6 +171,25 @@ func (p *Process) Paused() bool { return p.world.Now < p.resumes }
 // After calls f as a step of the process, in d or as soon after that as it runs.
 func (p *Process) After(d time.Duration, f func()) {
 	p.world.events.Add(p.world.Now+d, event{on: p, do: f})
+}
+
+// workAt has work called when due, unless that is 0 or the alarm is set for earlier. What is due already is put off a little,
+// so that other events can come in between.
+func (p *Process) workAt(alarm *clock.Time, due clock.Time, work func(clock.Time)) {
+	if due == 0 || *alarm != 0 && *alarm <= max(due, p.Clock()) {
+		return
+	}
+	*alarm = due
+	wait := p.until(due)
+	if due <= p.Clock() {
+		wait = p.world.Between(0, 100*time.Microsecond)
+	}
+	p.After(wait, func() {
+		if *alarm == due {
+			*alarm = 0
+			work(p.Clock())
+		}
+	})
 }
 
 // work sets time aside for one message, and returns how long it is until that begins.

@@ -8,28 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
-
-func (t *txn) lockRange(table int, mode keyspace.Mode, lo, hi int64, then func(error)) {
-	c := new(holder.Call)
-	t.start(c, c.SetRange(64, keyspace.Table(table), mode, keyspace.Int(lo), keyspace.Int(hi)), then)
-}
-
-func ignore(error) {}
-
-// connection returns the one that is open between a client and a node.
-func (d *bed) connection(c *Client, n *Node) *conn {
-	for _, k := range d.conns {
-		if k.client == c && k.node == n && !k.up.closed {
-			return k
-		}
-	}
-	panic("they are not connected")
-}
 
 // The range that x queues behind waits for a holder that waits for x. That queue would seem to move for as long as idle stays.
 func TestACallBehindAnAwaitedRangeYieldsToAnIdleHolderOfItsKey(t *testing.T) {
@@ -113,7 +97,7 @@ func TestNobodyYieldsToAShardThatOnlyHasToBeDialledAgain(t *testing.T) {
 	}
 }
 
-// Nor if its own client pauses meanwhile, for too short a time to matter to a lease.
+// The client pauses for too short a time to matter to a lease.
 func TestNobodyYieldsToAShardForAPauseDuringItsFirstDial(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
@@ -169,7 +153,7 @@ func TestCallsOnASilentConnectionCostNoDetectionMessage(t *testing.T) {
 	}
 }
 
-// The grant wins the race with the withdrawal, but is too old to be believed when the client reads it. Whoever wants that key
+// The grant wins the race with the withdrawal, but its trust has run out when the client reads it. Whoever wants that key
 // is then waiting for the call itself, which is no longer behind anything.
 func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
 	t.Parallel()
@@ -188,10 +172,11 @@ func TestACallThatIsWithdrawnDoesNotYieldForItsOwnGrant(t *testing.T) {
 	d.Deafen(client.Host, d.Nodes[0].Host, 200*time.Millisecond)
 	d.After(time.Millisecond, func() { d.Pause(&client.Process, 600*time.Millisecond) })
 	idle.release()
-	d.After(10*time.Millisecond, func() { d.begin(d.Clients[2]).lock(0, keyspace.Exclusive, 0, ignore) })
+	passedOn := false
+	d.After(10*time.Millisecond, func() { d.begin(d.Clients[2]).lock(0, keyspace.Exclusive, 0, func(error) { passedOn = true }) })
 	d.run(2 * time.Second)
-	if !errors.Is(outcome, holder.ErrWithdrawn) {
-		t.Errorf("the call returned %v", outcome)
+	if kept := outcome == nil && x.Trusted(client.Clock()); kept == passedOn || !kept && !errors.Is(outcome, holder.ErrWithdrawn) {
+		t.Errorf("the call returned %v, and the next has the key: %t", outcome, passedOn)
 	}
 }
 
@@ -202,7 +187,7 @@ func TestAnUnlockIsAnsweredWhileManyYieldersReturn(t *testing.T) {
 	const n = 70
 	d := newBed(1, time.Millisecond)
 	tables, holders, yielded := d.apart(2), make([]*txn, n), 0
-	var savepoint uint32
+	var savepoint holder.Savepoint
 	for i := range holders {
 		holders[i] = d.begin(d.Clients[0])
 		savepoint = holders[i].Savepoint()
@@ -402,28 +387,6 @@ func TestARetryComesBackOnceItsObstacleHasGone(t *testing.T) {
 	}
 }
 
-// yieldAt has a transaction yield to the holder of a key, and returns what begins its retry. That sets *back once it has taken its first lock.
-func (d *bed) yieldAt(t *testing.T, tables []int, key int) (retry func(back *bool)) {
-	first, other := d.begin(d.Clients[1]), d.begin(d.Clients[2])
-	first.MayYield = true
-	d.take(first, tables[1], key)
-	var outcome error
-	first.lock(tables[0], keyspace.Exclusive, key, func(err error) {
-		outcome = err
-		first.release()
-	})
-	other.lock(tables[1], keyspace.Exclusive, key, func(error) { other.release() })
-	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
-		t.Fatalf("it did not yield: %v", outcome)
-	}
-	return func(back *bool) {
-		x := d.begin(first.client)
-		x.Retry(&first.Txn)
-		x.lock(tables[1], keyspace.Exclusive, key, func(error) { *back = true })
-		d.run(100 * time.Millisecond)
-	}
-}
-
 func TestOnlyTheRetriesWhoseKeyIsFreedComeBack(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -519,7 +482,7 @@ func TestNobodyYieldsForAWaiterThatLeftBeforeTheCallBegan(t *testing.T) {
 	d.run(time.Second)
 }
 
-// As above, but an earlier call of the holder is out all the while, in a queue that is not stuck.
+// The news of a waiter that has left comes late. An earlier call of the holder is out all the while, in a queue that is not stuck.
 func TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -546,7 +509,7 @@ func TestAnEarlierCallMakesNoLaterOneYieldForAWaiterThatHasLeft(t *testing.T) {
 	d.run(time.Second)
 }
 
-// A first call is told nothing of what it waits for, as its transaction holds nothing. Here a second fails at once, and leaves a range that it coarsened.
+// A first call is told nothing of what it waits for, as its transaction holds nothing. Here a second fails at once, and leaves the first of two ranges that it needed.
 func TestAFirstCallYieldsForARangeThatAFailedCallHasLeft(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) { // ticks fall differently
@@ -555,7 +518,7 @@ func TestAFirstCallYieldsForARangeThatAFailedCallHasLeft(t *testing.T) {
 }
 
 // The word to the first call's owner is lost with the connection, and what that call waits for turns long only afterwards.
-func TestAFirstCallYieldsForSuchARangeAfterABreak(t *testing.T) {
+func TestAFirstCallYieldsAfterABreakForARangeThatAFailedCallHasLeft(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		wantYieldForRangeLeft(t, seed, 5*time.Millisecond, func(d *bed, x *txn) {
@@ -568,8 +531,11 @@ func TestAFirstCallYieldsForSuchARangeAfterABreak(t *testing.T) {
 
 func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, afterFailure func(*bed, *txn)) {
 	t.Helper()
-	const ms = time.Millisecond
+	const ms, budget = time.Millisecond, 10 // a range of more keys would make X too large to yield (rule 24.2)
 	d := newBed(seed, ms)
+	for _, n := range d.Nodes {
+		n.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: budget} })
+	}
 	idle, x, second := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
 	x.MayYield = true
 	idle.lock(1, keyspace.Exclusive, 0, ignore)
@@ -578,11 +544,8 @@ func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, 
 	x.lock(1, keyspace.Exclusive, 0, func(err error) { outcome = err })
 	d.begin(d.Clients[3]).lock(4, keyspace.Exclusive, 0, ignore)
 	d.run(50 * ms)
-	var keys []keyspace.Key
-	for k := range int64(keyspace.DefaultBudget + 1) {
-		keys = append(keys, keyspace.Int(k))
-	}
-	x.start(second, second.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: keys}, {Table: 4, Mode: keyspace.Exclusive, Keys: keys[:1]}}), ignore)
+	keys := consecutive(0, budget+1)
+	x.start(second, second.SetLockAll(64, []holder.Request{{Table: 3, Mode: keyspace.Exclusive, Keys: keys}, {Table: 4, Mode: keyspace.Exclusive, Keys: keys}}), ignore)
 	for i := 0; i < 1000 && d.entries(x, 3) == 0; i++ {
 		d.run(ms / 10)
 	}
@@ -599,97 +562,80 @@ func wantYieldForRangeLeft(t *testing.T, seed uint64, idleBefore time.Duration, 
 	}
 }
 
-// The waiter's call has failed before x makes its own, so x holds nobody up. But the owner has yet to read the rollback that failed it.
-func TestNobodyYieldsForAWaiterWhoseCallHasFailed(t *testing.T) {
+// Rule 24.1. A rollback fails the waiter's call, over a link that is held up. X makes its own call once their owner has heard.
+func TestNobodyYieldsForAWaiterWhoseWithdrawalHasArrived(t *testing.T) {
 	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		for _, delay := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
-			d := newBed(1, time.Millisecond)
-			tables := d.apart(2)
-			idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
-			x.MayYield = true
-			d.take(idle, tables[0], 1)
-			d.run(200 * time.Millisecond)
-			d.take(x, tables[1], 1)
-			savepoint, left := waiter.Savepoint(), time.Duration(0)
-			waiter.lock(tables[1], keyspace.Exclusive, 1, func(error) { left = d.Now })
-			d.run(10 * time.Millisecond)
-
-			d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, delay)
-			rollback := new(holder.Call)
-			rollback.SetRollback(savepoint)
-			waiter.start(rollback, nil, ignore)
-			if d.run(delay / 2); left == 0 {
-				t.Fatal("the rollback has not failed the waiter's call")
-			}
-			x.lock(tables[0], keyspace.Exclusive, 1, func(err error) {
-				t.Errorf("with a link delayed by %v, %v after the waiter's call had failed: %v", delay, d.Now-left, err)
-			})
-			d.run(2 * time.Second)
-		}
-	})
-}
-
-// Here the holder is stuck first, and the waiter's request is so long on its way that its call has failed before the holder's began.
-// The owner has asked that client before, so it can tell when the request left.
-func TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed(t *testing.T) {
-	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
+	for name, c := range map[string]struct{ beforeRequest, beforeRollback time.Duration }{
+		"the rollback is late": {0, 10 * time.Millisecond}, "the rollback is very late": {0, 900 * time.Millisecond}, "the request is late too": {30 * time.Millisecond, 0},
+	} {
 		d := newBed(1, time.Millisecond)
 		tables := d.apart(2)
 		idle, x, waiter := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
 		x.MayYield = true
-		d.take(idle, tables[0], 1, 2)
-		d.yieldAt(t, tables, 2)
+		d.take(idle, tables[0], 1)
+		d.run(200 * time.Millisecond)
 		d.take(x, tables[1], 1)
-
-		d.Deafen(waiter.client.Host, d.etcd.shards[tables[1]].owner.node.Host, 30*time.Millisecond)
-		savepoint, rollback := waiter.Savepoint(), new(holder.Call)
+		owner, savepoint, rollback, heard := d.etcd.shards[tables[1]].owner.node, waiter.Savepoint(), new(holder.Call), false
+		d.Deafen(waiter.client.Host, owner.Host, c.beforeRequest)
 		waiter.lock(tables[1], keyspace.Exclusive, 1, ignore)
-		d.run(5 * time.Millisecond)
+		d.run(10 * time.Millisecond)
+
+		d.Deafen(waiter.client.Host, owner.Host, c.beforeRollback)
 		rollback.SetRollback(savepoint)
-		waiter.start(rollback, nil, ignore)
-		d.run(5 * time.Millisecond)
-		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { t.Errorf("it held nobody up, but: %v", err) })
+		for waiter.start(rollback, nil, func(err error) { heard = must(true, err) }); !heard; {
+			d.Step()
+		}
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { t.Errorf("%s: it held nobody up, but: %v", name, err) })
 		d.run(2 * time.Second)
-	})
+	}
 }
 
-// The owner asks the first waiter's client whether it still waits, and gets no answer. The second wants another key.
+// Rule 23.2. Another holder takes the key at once, and sits on it. The retry has yielded to the first, and waits for no other.
+func TestARetryComesBackThoughALongHolderFollowsItsObstacle(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	tables, obstacle, back := d.apart(2), d.begin(d.Clients[0]), false
+	d.take(obstacle, tables[0], 1)
+	retry := d.yieldAt(t, tables, 1)
+	d.begin(d.Clients[3]).lock(tables[0], keyspace.Exclusive, 1, ignore)
+	obstacle.release()
+	d.run(time.Second)
+	if retry(&back); !back {
+		t.Error("it still waits")
+	}
+}
+
+// The first waiters' client is paused. The second wants another key.
 func TestAWaiterThatIsPausedDelaysNoYieldForAnother(t *testing.T) {
 	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		d := newBed(1, time.Millisecond)
-		tables, client := d.apart(2), d.AddClient(time.Minute)
-		d.run(time.Second)
-		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-		x.MayYield = true
-		d.take(idle, tables[0], 1)
-		d.take(x, tables[1], 1, 2)
-		for range 1000 {
-			d.begin(client).lock(tables[1], keyspace.Shared, 1, ignore)
-		}
-		d.run(200 * time.Millisecond)
-		d.Pause(&client.Process, 10*time.Second)
-		d.begin(d.Clients[2]).lock(tables[1], keyspace.Exclusive, 2, ignore)
-		d.run(10 * time.Millisecond)
-		var outcome error
-		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
-		if d.run(wire.LongAfter + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-			t.Errorf("the call has not yielded: %v", outcome)
-		}
-	})
+	d := newBed(1, time.Millisecond)
+	tables, client := d.apart(2), d.AddClient(time.Minute)
+	d.run(time.Second)
+	idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[0], 1)
+	d.take(x, tables[1], 1, 2)
+	for range 1000 {
+		d.begin(client).lock(tables[1], keyspace.Shared, 1, ignore)
+	}
+	d.run(200 * time.Millisecond)
+	d.Pause(&client.Process, 10*time.Second)
+	d.begin(d.Clients[2]).lock(tables[1], keyspace.Exclusive, 2, ignore)
+	d.run(10 * time.Millisecond)
+	var outcome error
+	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	if d.run(wire.LongAfter + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("the call has not yielded: %v", outcome)
+	}
 }
 
-// Rule 22. The owner meets the newest waiters first, and those are all of one client, which is paused.
+// Rule 22. All the other waiters are of one client, which is paused.
 func TestTheCallsOfAPausedClientHideNoWaiterForTheSameKey(t *testing.T) {
 	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		for _, behind := range []int{8, 20, 1000} {
-			wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Exclusive, 0, behind)
-			wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Shared, behind, behind)
-		}
-	})
+	for _, behind := range []int{8, 20, 1000} {
+		wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Exclusive, 0, behind)
+		wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.Shared, behind, behind)
+	}
 }
 
 func TestNoNumberOfPausedCallsHidesTheFrontOfAQueue(t *testing.T) {
@@ -703,7 +649,7 @@ func TestNoNumberOfPausedCallsHidesAReaderAmongThem(t *testing.T) {
 	wantYieldAmongPausedCalls(t, newBed(1, time.Millisecond), keyspace.KeyShare, 1, 70_000)
 }
 
-// Together they use up the looks that their owner has for the waiters of all holders, and the reader is far from both ends of each queue.
+// The reader is far from both ends of each queue.
 func TestPausedCallsHideNoReaderFromManyStuckHolders(t *testing.T) {
 	t.Parallel()
 	const holders, paused = 200, 600
@@ -772,41 +718,8 @@ func wantYieldAmongPausedCalls(t *testing.T, d *bed, mode keyspace.Mode, ahead, 
 // Rule 22. The waiter wants a hot key, and one that X holds while it waits for an idle holder.
 func TestAHolderYieldsForACallAtTheBackOfALongQueue(t *testing.T) {
 	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		const hot, cold = 1, 2
-		for _, ahead := range []int{20, 100} {
-			d := newBed(1, time.Millisecond)
-			tables := d.apart(2)
-			idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-			x.MayYield = true
-			d.take(idle, tables[0], 1)
-			d.take(x, tables[1], cold)
-			var outcome error
-			var yielded time.Duration
-			x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome, yielded = err, d.Now })
-			for range ahead {
-				queued := d.begin(d.Clients[2])
-				queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
-			}
-			d.run(10 * time.Millisecond)
-
-			both, asked := new(holder.Call), d.Now
-			d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
-			if d.run(10 * time.Second); !errors.Is(outcome, holder.ErrYield) {
-				t.Fatalf("with %d calls ahead of the waiter, X's call has ended with: %v", ahead, outcome)
-			}
-			if took := yielded - asked; took > 500*time.Millisecond {
-				t.Errorf("with %d calls ahead of the waiter, X yielded after %v", ahead, took.Round(time.Millisecond))
-			}
-		}
-	})
-}
-
-// Here X has long been stuck when the waiter comes.
-func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
-	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		const hot, cold = 1, 2
+	const hot, cold = 1, 2
+	for _, ahead := range []int{20, 100} {
 		d := newBed(1, time.Millisecond)
 		tables := d.apart(2)
 		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -814,113 +727,136 @@ func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
 		d.take(idle, tables[0], 1)
 		d.take(x, tables[1], cold)
 		var outcome error
-		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+		var yielded time.Duration
+		x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome, yielded = err, d.Now })
+		for range ahead {
+			queued := d.begin(d.Clients[2])
+			queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+		}
+		d.run(10 * time.Millisecond)
+
+		both, asked := new(holder.Call), d.Now
+		d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+		if d.run(10 * time.Second); !errors.Is(outcome, holder.ErrYield) {
+			t.Fatalf("with %d calls ahead of the waiter, X's call has ended with: %v", ahead, outcome)
+		}
+		if took := yielded - asked; took > 500*time.Millisecond {
+			t.Errorf("with %d calls ahead of the waiter, X yielded after %v", ahead, took.Round(time.Millisecond))
+		}
+	}
+}
+
+// X has long been stuck when the waiter comes.
+func TestAHolderThatIsStuckYieldsForACallThatJoinsATail(t *testing.T) {
+	t.Parallel()
+	const hot, cold = 1, 2
+	d := newBed(1, time.Millisecond)
+	tables := d.apart(2)
+	idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[0], 1)
+	d.take(x, tables[1], cold)
+	var outcome error
+	x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	for range 100 {
+		queued := d.begin(d.Clients[2])
+		queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
+	}
+	d.run(500 * time.Millisecond)
+	both := new(holder.Call)
+	d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
+	if d.run(270 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("X's call has not yielded: %v", outcome)
+	}
+}
+
+// X takes the key, or a range around it, only when the waiter already stands in the tail.
+func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
+	t.Parallel()
+	const hot, cold = 1, 2
+	for _, ranged := range []bool{false, true} {
+		d := newBed(1, time.Millisecond)
+		tables := d.apart(2)
+		idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		x.MayYield = true
+		d.take(idle, tables[0], 1)
 		for range 100 {
 			queued := d.begin(d.Clients[2])
 			queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
 		}
-		d.run(500 * time.Millisecond)
+		d.run(10 * time.Millisecond)
 		both := new(holder.Call)
 		d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
-		if d.run(wire.Round + 20*time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-			t.Errorf("X's call has not yielded: %v", outcome)
-		}
-	})
-}
+		d.run(200 * time.Millisecond)
 
-// Here X takes the key, or a range around it, only when the waiter already stands in the tail.
-func TestAHolderYieldsForACallInATailThatWantedItsKeyFirst(t *testing.T) {
-	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		const hot, cold = 1, 2
-		for _, ranged := range []bool{false, true} {
-			d := newBed(1, time.Millisecond)
-			tables := d.apart(2)
-			idle, x := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-			x.MayYield = true
-			d.take(idle, tables[0], 1)
-			for range 100 {
-				queued := d.begin(d.Clients[2])
-				queued.lock(tables[1], keyspace.Exclusive, hot, func(error) { d.After(30*time.Millisecond, queued.release) })
-			}
-			d.run(10 * time.Millisecond)
-			both := new(holder.Call)
-			d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[1]), keyspace.Exclusive, false, consecutive(hot, 2)), ignore)
-			d.run(200 * time.Millisecond)
-
-			var outcome error
-			next := func(error) { x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err }) }
-			if ranged {
-				x.lockRange(tables[1], keyspace.Exclusive, cold, cold+5, next)
-			} else {
-				x.lock(tables[1], keyspace.Exclusive, cold, next)
-			}
-			if d.run(20 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-				t.Errorf("with a range: %t, X's call has not yielded: %v", ranged, outcome)
-			}
+		var outcome error
+		next := func(error) { x.lock(tables[0], keyspace.Exclusive, 1, func(err error) { outcome = err }) }
+		if ranged {
+			x.lockRange(tables[1], keyspace.Exclusive, cold, cold+5, next)
+		} else {
+			x.lock(tables[1], keyspace.Exclusive, cold, next)
 		}
-	})
+		if d.run(20 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+			t.Errorf("with a range: %t, X's call has not yielded: %v", ranged, outcome)
+		}
+	}
 }
 
 // The owner reads and answers all the time, but gives little credit, and other calls of the client are ahead in the line for it.
 func TestACallThatWaitsForCreditDoesNotYieldToAnOwnerThatIsWell(t *testing.T) {
 	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
-		d := newBed(1, roundTrip)
-		d.MostCredit = 1
-		client := d.AddClient(holder.DefaultLease)
-		d.run(time.Second)
-		var txns []*txn
-		for key := range 50 {
-			txns = append(txns, d.begin(client))
-			txns[key].MayYield = true
-			txns[key].lock(held, keyspace.Exclusive, key, ignore)
-		}
-		d.begin(client).lock(asked, keyspace.Exclusive, -1, ignore)
-		d.run(2 * time.Second)
-		for key, x := range txns {
-			x.lock(asked, keyspace.Exclusive, key, func(err error) {
-				if err != nil {
-					t.Errorf("nobody has key %d, and its call ends with: %v", key, err)
-				}
-			})
-		}
-		d.run(200 * time.Millisecond)
-		d.begin(d.Clients[0]).lock(held, keyspace.Exclusive, len(txns)-1, ignore)
-		d.run(2 * time.Second)
-	})
+	const held, asked, roundTrip = 2, 3, 8 * time.Millisecond
+	d := newBed(1, roundTrip)
+	d.MostCredit = 1
+	client := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	var txns []*txn
+	for key := range 50 {
+		txns = append(txns, d.begin(client))
+		txns[key].MayYield = true
+		txns[key].lock(held, keyspace.Exclusive, key, ignore)
+	}
+	d.begin(client).lock(asked, keyspace.Exclusive, -1, ignore)
+	d.run(2 * time.Second)
+	for key, x := range txns {
+		x.lock(asked, keyspace.Exclusive, key, func(err error) {
+			if err != nil {
+				t.Errorf("nobody has key %d, and its call ends with: %v", key, err)
+			}
+		})
+	}
+	d.run(200 * time.Millisecond)
+	d.begin(d.Clients[0]).lock(held, keyspace.Exclusive, len(txns)-1, ignore)
+	d.run(2 * time.Second)
 }
 
 // The wait for credit excuses an owner only for as long as it answers.
 func TestACallThatWaitsForCreditYieldsToAnOwnerThatHasStopped(t *testing.T) {
 	t.Parallel()
-	withOneOwnerAndSeveral(t, func(t *testing.T, newBed func(uint64, time.Duration) *bed) {
-		d := newBed(1, 8*time.Millisecond)
-		d.MostCredit = 1
-		tables, client := d.apart(2), d.AddClient(holder.DefaultLease)
-		d.run(time.Second)
-		var txns []*txn
-		for key := range 50 {
-			txns = append(txns, d.begin(client))
-			txns[key].MayYield = true
-			txns[key].lock(tables[0], keyspace.Exclusive, key, ignore)
-		}
-		d.begin(client).lock(tables[1], keyspace.Exclusive, -1, ignore)
-		d.run(2 * time.Second)
-		var outcome error // of the last in the line
-		for key, x := range txns {
-			x.lock(tables[1], keyspace.Exclusive, key, func(err error) {
-				if key == len(txns)-1 {
-					outcome = err
-				}
-			})
-		}
-		d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, len(txns)-1, ignore)
-		d.run(50 * time.Millisecond)
-		d.Deafen(client.Host, d.etcd.shards[tables[1]].owner.node.Host, 900*time.Millisecond)
-		if d.run(600 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
-			t.Errorf("the call has not yielded: %v", outcome)
-		}
-	})
+	d := newBed(1, 8*time.Millisecond)
+	d.MostCredit = 1
+	tables, client := d.apart(2), d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	var txns []*txn
+	for key := range 50 {
+		txns = append(txns, d.begin(client))
+		txns[key].MayYield = true
+		txns[key].lock(tables[0], keyspace.Exclusive, key, ignore)
+	}
+	d.begin(client).lock(tables[1], keyspace.Exclusive, -1, ignore)
+	d.run(2 * time.Second)
+	var outcome error // of the last in the line
+	for key, x := range txns {
+		x.lock(tables[1], keyspace.Exclusive, key, func(err error) {
+			if key == len(txns)-1 {
+				outcome = err
+			}
+		})
+	}
+	d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, len(txns)-1, ignore)
+	d.run(50 * time.Millisecond)
+	d.Deafen(client.Host, d.etcd.shards[tables[1]].owner.node.Host, 900*time.Millisecond)
+	if d.run(600 * time.Millisecond); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("the call has not yielded: %v", outcome)
+	}
 }

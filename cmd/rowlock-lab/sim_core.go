@@ -1,7 +1,0 @@
-//go:build !next
-
-package main
-
-import "rowlock/lab/sim"
-
-var runSeed, sweepSeeds = sim.Run, sim.Sweep

@@ -1,0 +1,16 @@
+package driver
+
+import (
+	"crypto/tls"
+
+	"rowlock/internal/core/holder"
+)
+
+// Unwrap returns what is inside a *rowlock.Txn. That package sets it, so that the gateway can do what is no part of the client's API.
+var Unwrap func(txn any) (*Driver, *holder.Txn)
+
+// UnwrapClient is Unwrap for a *rowlock.Client.
+var UnwrapClient func(client any) *Pool
+
+// TLSOption returns a rowlock.Option by which each connection gets a configuration of its own. That package sets it too.
+var TLSOption func(config func() *tls.Config) any

@@ -1,0 +1,247 @@
+package edges
+
+import (
+	"maps"
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// shownKeyLen is how much of a key a victim is shown.
+const shownKeyLen = 64
+
+// A check is the hops of one order.
+type check struct {
+	id       uint64
+	feed     *Feed
+	at       clock.Time
+	pins     []pin
+	inChecks list.Link[check]
+}
+
+// A pin is one hop. It is in the lists of its wait and both branches for as long as it has stood, and has none of them otherwise.
+type pin struct {
+	standing                   wire.Finding_Standing
+	wait                       *wait
+	waiter, holder             *holder
+	part                       uint64
+	at                         clock.Time
+	inWait, inWaiter, inHolder list.Link[pin]
+}
+
+// Obey carries out an order, and returns the answer if there is one. Its caller must have the node's lease.
+func (f *Feed) Obey(o *wire.Order, now clock.Time) *wire.Finding {
+	r, finding := f.r, &wire.Finding{Id: o.Id}
+	switch o.Step {
+	case wire.Order_PASS:
+		for _, hop := range o.Hops {
+			if w := r.waits[hop.GetWait()]; w != nil && w.Ahead() != nil {
+				r.cfg.Pass(w.Wait)
+			}
+		}
+		return nil
+	case wire.Order_CHECK:
+		f.check(o, finding, now)
+	case wire.Order_CONFIRM, wire.Order_CUT:
+		if c := f.checks[o.Id]; c != nil && now.Sub(c.at) < wire.PinLife {
+			r.confirm(c, finding)
+			r.conclude(c, o.Step == wire.Order_CUT, finding, o.Cycle)
+		}
+	case wire.Order_CUT_WHOLE, wire.Order_RECALL:
+		c := f.check(o, finding, now)
+		cycle := &wire.Cycle{Waits: finding.Shown, Length: uint32(len(o.Hops))}
+		finding.Shown = nil
+		r.recall(c, now)
+		r.conclude(c, o.Step == wire.Order_CUT_WHOLE, finding, cycle)
+	}
+	return finding
+}
+
+// check is rule 6.
+func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *check {
+	r, c := f.r, &check{id: o.Id, feed: f, at: now, pins: make([]pin, len(o.Hops))}
+	if f.checks == nil {
+		f.checks = map[uint64]*check{}
+	}
+	f.checks[c.id] = c
+	r.checks.Push(c, &c.inChecks)
+	for i, hop := range o.Hops {
+		p := &c.pins[i]
+		if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
+			finding.Shown = append(finding.Shown, p.show(met))
+		}
+		finding.Hops = append(finding.Hops, p.standing)
+	}
+	return c
+}
+
+func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
+	w, b := r.waits[hop.GetWait()], r.cfg.Branch(deadlock.TxnID{Client: hop.GetClient(), Seq: hop.GetSeq()})
+	if w == nil {
+		p.standing = wire.Finding_ENDED
+		return met
+	}
+	if b == nil || b.Doomed() || b == w.Branch {
+		return met
+	}
+	h := r.holderOf(b)
+	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, at: now}
+	w.pins.Push(p, &p.inWait)
+	p.waiter.waiting.Push(p, &p.inWaiter)
+	h.pins.Push(p, &p.inHolder)
+	if p.standing, met = p.look(); p.standing == wire.Finding_LAPSED {
+		r.breakPin(p, p.standing)
+		for i := range w.needs { // rule 4
+			r.testHold(r.holds[holdKey{w.needs[i].claim, h}])
+		}
+		r.lookSoon(w)
+	}
+	return met
+}
+
+// A meeting is where a wait runs into a lock.
+type meeting struct {
+	mode keyspace.Mode // the wait's
+	keys keyspace.Range
+	gap  bool
+}
+
+// look reads off the lock table whether the holder is in the way of the wait.
+func (p *pin) look() (standing wire.Finding_Standing, met meeting) {
+	holding := p.holder.branch.Held.Holding(p.wait.Holding.Table.ID)
+	if holding == nil {
+		return wire.Finding_LAPSED, met
+	}
+	p.wait.Replan()
+	holding.InTheWay(p.wait.Need(), func(in *held.Claim, l held.Lock) bool {
+		if p.isPart(l) {
+			standing = wire.Finding_PART
+			return true
+		}
+		standing, met = wire.Finding_HELD, meeting{in.Mode, overlap(in, l.Keys), in.Form == held.Coarsened || l.Form == held.Coarsened}
+		return false
+	})
+	return standing, met
+}
+
+// isPart is rule 8. A part that has been granted again since its recall has not been recalled.
+func (p *pin) isPart(l held.Lock) bool {
+	if p.part == 0 || l.Call != p.part {
+		return false
+	}
+	recalled, is := p.holder.recalls[p.part]
+	if is && recalled < l.Since {
+		delete(p.holder.recalls, p.part)
+		return true
+	}
+	return !is || p.at.Sub(recalled) < wire.Patience
+}
+
+// overlap returns the first key of c that lies in r, or if c is a range, all that they have in common.
+func overlap(c *held.Claim, r keyspace.Range) keyspace.Range {
+	if c.Form == held.Keys {
+		i, _ := slices.BinarySearchFunc(c.Keys, r.Lo, keyspace.Key.Compare)
+		return keyspace.Range{Lo: c.Keys[i], Hi: c.Keys[i]}
+	}
+	if r.Lo.Less(c.Range.Lo) {
+		r.Lo = c.Range.Lo
+	}
+	if c.Range.Hi.Less(r.Hi) {
+		r.Hi = c.Range.Hi
+	}
+	return r
+}
+
+func (p *pin) show(met meeting) *wire.Wait {
+	b := p.wait.Branch
+	shown := deadlock.Wait{Waiter: b.ID, Holder: p.holder.id, Label: b.Label, Table: p.wait.Holding.Table.ID, Mode: met.mode, Keys: met.keys}.Wire()
+	shown.Lo, shown.Hi, shown.Gap = shown.Lo[:min(len(shown.Lo), shownKeyLen)], shown.Hi[:min(len(shown.Hi), shownKeyLen)], met.gap
+	return shown
+}
+
+func (r *Reporter) testPins(pins *list.List[pin]) {
+	for p := range pins.All {
+		r.testPin(p)
+	}
+}
+
+func (r *Reporter) testPin(p *pin) {
+	if standing, _ := p.look(); standing != p.standing {
+		r.breakPin(p, wire.Finding_LAPSED)
+	}
+}
+
+func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
+	p.wait.pins.Remove(&p.inWait)
+	p.holder.pins.Remove(&p.inHolder)
+	p.waiter.waiting.Remove(&p.inWaiter)
+	r.tidy(p.waiter)
+	r.tidy(p.holder)
+	*p = pin{standing: standing}
+}
+
+// confirm is rule 7. It looks once more, since a table's limits can change a wait's need with no step of the shard.
+func (r *Reporter) confirm(c *check, finding *wire.Finding) {
+	for i := range c.pins {
+		p := &c.pins[i]
+		if p.wait != nil {
+			r.testPin(p)
+		}
+		finding.Hops = append(finding.Hops, p.standing)
+	}
+}
+
+// recall asks for the parts among the hops of c, if they all stand.
+func (r *Reporter) recall(c *check, now clock.Time) {
+	if slices.ContainsFunc(c.pins, func(p pin) bool { return p.wait == nil }) {
+		return
+	}
+	for i := range c.pins {
+		p := &c.pins[i]
+		if _, recalled := p.holder.recalls[p.part]; p.standing == wire.Finding_PART && !recalled {
+			p.holder.noteRecall(p.part, now)
+			r.cfg.Recall(p.holder.branch, p.part)
+		}
+	}
+}
+
+// maxRecalls bounds what is remembered of a transaction that is recalled in call after call.
+const maxRecalls = 64
+
+func (h *holder) noteRecall(call uint64, now clock.Time) {
+	if h.recalls == nil {
+		h.recalls = map[uint64]clock.Time{}
+	}
+	if len(h.recalls)%maxRecalls == maxRecalls-1 {
+		maps.DeleteFunc(h.recalls, func(_ uint64, at clock.Time) bool { return now.Sub(at) > wire.CycleBound })
+	}
+	h.recalls[call] = now
+}
+
+// conclude ends c. If it is to cut, and all its hops are held, the last one's holder becomes a victim.
+func (r *Reporter) conclude(c *check, cut bool, finding *wire.Finding, cycle *wire.Cycle) {
+	if !cut || len(c.pins) == 0 || slices.ContainsFunc(finding.Hops, func(s wire.Finding_Standing) bool { return s != wire.Finding_HELD }) {
+		r.unpin(c)
+		return
+	}
+	victim := c.pins[len(c.pins)-1].holder.branch
+	r.unpin(c)
+	r.cfg.Condemn(victim, cycle)
+}
+
+func (r *Reporter) unpin(c *check) {
+	for i := range c.pins {
+		if p := &c.pins[i]; p.wait != nil {
+			r.breakPin(p, wire.Finding_LAPSED)
+		}
+	}
+	r.checks.Remove(&c.inChecks)
+	if c.feed.checks[c.id] == c {
+		delete(c.feed.checks, c.id)
+	}
+}

@@ -1,0 +1,301 @@
+package holder
+
+import (
+	"cmp"
+	"math"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// locking is the state of a call for locks.
+type locking struct {
+	first, number uint64 // they differ only in the later rounds of LockAvailable
+	weight        int64  // of its transaction when it began
+	count         [partStates]int32
+	refused       *part // the first in order that the latest try did not get
+	coarsened     bool  // a grant has left a range, which it cannot give back
+	awaited       *part // while it is awaiting
+	reports       int   // how many of its requests are for one
+	miscounted    *ask  // whose guess at a sharded table's sum has been refused
+	queuing
+
+	retreats uint32
+	passes   bool
+}
+
+// queuing is what is known of the wait of a call's waiting part.
+type queuing struct {
+	progress wire.Progress // RUNNING until its owner has said more
+	stuckOn  *Blocker
+	stance   stance
+}
+
+// A stance says what a waiting call does with its other parts.
+type stance uint8
+
+const (
+	keeping  stance = iota
+	aside           // it has given them back for something long, which the owner counts as a retreat
+	recalled        // it has given them back to end a cycle
+)
+
+func (h *Holder) startLock(c *Call) {
+	t := c.txn
+	c.first, c.number, c.savepoint, c.weight = t.lastCall+1, t.lastCall+1, t.savepoint, t.Locked()
+	t.began = cmp.Or(t.began, h.now)
+	t.lastCall += 1 + uint64(len(c.candidates))
+	if t.locking.push(&c.place, c); t.awaits == nil || !h.await(c) {
+		h.begin(c)
+	}
+}
+
+// begin is where c first asks for its keys.
+func (h *Holder) begin(c *Call) {
+	t := c.txn
+	if c.state = asking; t.lockCalls > 0 {
+		h.askForReports(c)
+	}
+	if len(c.parts) > 0 {
+		t.lockCalls++
+	}
+	h.placeParts(c)
+	if first := t.locking.oldest(); t.locking.len == 2 && first != c {
+		h.promote(first)
+	}
+	h.step(c)
+}
+
+func (h *Holder) placeParts(c *Call) {
+	for i := range c.parts {
+		c.parts[i].branch = h.branch(c.txn, c.parts[i].shard)
+	}
+	c.count = [partStates]int32{idle: int32(len(c.parts))}
+	c.admit()
+}
+
+// busy reports whether c waits for an answer.
+func (c *Call) busy() bool {
+	return c.count[trying]+c.count[waiting]+c.count[peeking] > 0 || c.requests.len > c.reports
+}
+
+// firstIn returns the first part in order for which is holds, or nil.
+func (c *Call) firstIn(is func(*part) bool) (first *part) {
+	for i := range c.parts {
+		if p := &c.parts[i]; is(p) && (first == nil || p.before(first)) {
+			first = p
+		}
+	}
+	return first
+}
+
+func (c *Call) waitingPart() *part {
+	if c.count[waiting] == 0 {
+		return nil
+	}
+	return c.firstIn(func(p *part) bool { return p.state == waiting })
+}
+
+// stepLock is the whole protocol of a call for locks.
+func (h *Holder) stepLock(c *Call) {
+	t := c.txn
+	if !c.busy() {
+		if h.nextRound(c); c.txn == nil || c.state != asking {
+			return
+		}
+	}
+	absent := h.absentAt(c)
+	if absent != nil && h.giveUp(c, absent.branch) {
+		return
+	}
+	if absent != nil || c.stance != keeping && c.count[waiting] > 0 {
+		h.giveBackRounds(c)
+		h.giveBackHeld(c, func(*part) bool { return true })
+	}
+	h.castShadows(c)
+	if absent != nil || c.progress != wire.Progress_RUNNING || t.progress.state != wire.Progress_RUNNING {
+		h.report(t)
+	}
+}
+
+// nextRound tries all the parts that c lacks at once. After a refusal it gives back those that come later, and only then waits.
+func (h *Holder) nextRound(c *Call) {
+	if c.miscounted != nil && !h.recount(c) || c.op == pickOp && h.nextPick(c) {
+		return
+	}
+	next := c.firstIn((*part).isIdle)
+	switch p := c.refused; {
+	case next == nil:
+		h.succeed(c)
+	case p != nil:
+		if next.coarsens {
+			p = next
+		}
+		if h.giveBackHeld(c, p.before); !c.busy() {
+			c.refused = nil
+			h.ask(c, p, wire.Manner_WAIT)
+		}
+	case c.op == lockOp && c.firstIn(next.before) == nil:
+		h.ask(c, next, wire.Manner_WAIT)
+	default:
+		manner := wire.Manner_NO_WAIT
+		if c.op == lockOp {
+			manner = wire.Manner_TRY
+		}
+		for i := range c.parts {
+			if p := &c.parts[i]; p.isIdle() && p.coarsens == next.coarsens {
+				h.ask(c, p, manner)
+			}
+		}
+	}
+}
+
+// queued handles an owner's word that a part waits.
+func (h *Holder) queued(reply *wire.Reply) {
+	q := h.out[reply.Id]
+	if q == nil || q.op != wire.Op_LOCK || q.manner != wire.Manner_WAIT {
+		return
+	}
+	c := q.call
+	c.progress, c.stuckOn = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply)
+	if reply.Aside && c.stance == keeping {
+		c.stance = aside
+	}
+	h.step(c)
+}
+
+// recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it at its next wait, since it is sent only once.
+func (h *Holder) recalled(reply *wire.Reply) {
+	t := h.txns[reply.Txn]
+	if t == nil {
+		return
+	}
+	for c := range t.locking.all {
+		if c.number == reply.Call {
+			if c.stance == keeping {
+				c.stance = recalled
+				h.step(c)
+			}
+			return
+		}
+	}
+}
+
+func (c *Call) waitEnded(reply *wire.Reply) {
+	wasFirm := c.isFirm()
+	c.retreats, c.passes = max(c.retreats, reply.Retreats), c.passes || reply.Passes
+	if c.stance == recalled {
+		c.retreats++
+	}
+	c.queuing = queuing{}
+	// Its parts now count as held, and so towards its weight, or it would be the victim of each cycle through them.
+	for i := 0; c.isFirm() && !wasFirm && i < len(c.parts); i++ {
+		c.weight += int64(max(c.parts[i].keys, 1))
+	}
+}
+
+func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
+
+// castShadows shows the owners what else a slow call needs, since it can be deadlocked there too.
+// A transaction's only call cannot be, unless it has left a range or its client fails. The default lease ends such a cycle in time.
+// Under a longer one every call that waits casts them at once, while its client still can.
+func (h *Holder) castShadows(c *Call) {
+	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
+	if c.count[idle] == 0 || c.op != lockOp || c.miscounted != nil || t.lockCalls == 1 && !c.coarsened && !atOnce {
+		return
+	}
+	if !atOnce && h.now.Sub(c.since) < wire.LongAfter {
+		h.watch(t)
+		return
+	}
+	for i := range c.parts {
+		if p := &c.parts[i]; p.state == idle {
+			h.ask(c, p, wire.Manner_SHADOW)
+		}
+	}
+}
+
+// promote is for a call that has been the only one out, now that its transaction begins another.
+func (h *Holder) promote(c *Call) {
+	if p := c.waitingPart(); p != nil && p.request.frame > 0 && p.branch.told == (progress{}) {
+		h.sendProgress(p.branch, progress{}, nil)
+	}
+	h.step(c)
+}
+
+// interrupted follows when a LOCK of c has to be sent again. Its owner will say everything again too.
+func (h *Holder) interrupted(c *Call) {
+	switch p := c.waitingPart(); {
+	case c.txn == nil:
+	case c.state == cancelling:
+		h.fail(c, ErrWithdrawn) // a repeat could wait anew, behind its withdrawal
+	case p != nil && p.request.frame == 0:
+		c.progress, c.stuckOn = wire.Progress_RUNNING, nil
+		h.step(c)
+	}
+}
+
+// granters yields the branches in which c has been granted something, once it has all.
+func (c *Call) granters(yield func(*branch) bool) {
+	for _, br := range c.taken {
+		if !yield(br) {
+			return
+		}
+	}
+	for i := range c.parts {
+		if !yield(c.parts[i].branch) {
+			return
+		}
+	}
+}
+
+// succeed hands c back as soon as nothing is in doubt. Until then it is open, so it can still fail and leave nothing.
+func (h *Holder) succeed(c *Call) {
+	t := c.txn
+	if c.reports > 0 || !h.vouched(t) {
+		return
+	}
+	safe := clock.Time(math.MaxInt64)
+	if t.holds > 0 {
+		safe = clock.Time(t.safeUntil.Load())
+	}
+	for br := range c.granters {
+		if safe = min(safe, br.route.trustedUntil()); h.now >= safe {
+			h.doubtPart(c, br)
+			return
+		}
+	}
+	for br := range c.granters {
+		br.become(holding)
+	}
+	if t.holds > 0 {
+		t.safeUntil.Store(int64(safe))
+	}
+	for i := range c.asks {
+		a := &c.asks[i]
+		if a.Fence != 0 {
+			a.Cluster = h.cluster
+		}
+		if a.tally != nil {
+			c.reportSharded(a)
+		}
+	}
+	h.finish(c, nil)
+	h.report(t)
+}
+
+// untrustedPatience is how long a call waits to trust its own grant. That outlasts a passing delay, and the node's change to
+// a longer lease. The client's lease would not do: it can be an hour, and others wait for the key meanwhile.
+const untrustedPatience = 2 * wire.CycleBound
+
+// doubtPart is for a grant that is not trusted. If its shard is away, the call waits for that like any other.
+func (h *Holder) doubtPart(c *Call, br *branch) {
+	switch r := br.route; {
+	case r.isAway(h.now):
+		h.giveBackIn(c, br)
+		h.step(c)
+	case h.holdUp(br, untrustedPatience):
+		c.txn.heldUp = nil
+		h.refuse(c, r, r.link.tooFar())
+	}
+}

@@ -1,0 +1,291 @@
+package holder
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// A Request is some keys of one table, in one mode.
+type Request struct {
+	Table keyspace.Table
+	Mode  keyspace.Mode
+	Keys  []keyspace.Key
+}
+
+// packing is a call's keys as they will be sent. Its space is used again.
+type packing struct {
+	asks   []ask
+	askOf  []int // by request, if there are several
+	parts  []part
+	frames []frame
+	packed []byte
+	keys   []keyspace.Key // scratch space for sorting
+}
+
+// An ask is all that a call wants in one table.
+type ask struct {
+	Grant
+	table keyspace.Table
+	mode  keyspace.Mode // of one of its requests
+	shape wire.Shape
+	sum
+}
+
+// A frame is as many of a part's keys in one mode as fit a request.
+type frame struct {
+	shard  int
+	mode   keyspace.Mode
+	keys   int
+	packed []byte
+}
+
+// keysPerFrame is about how many integers fit one. Work on so many keys is a short step, and a Call that is used again keeps room for no more.
+const keysPerFrame = wire.MaxKeyBytes / 8
+
+// One step goes through all the requests and parts of a call, and while the Holder works it renews no lease.
+const maxRequests, maxParts = 1024, 2 * keyspace.MaxShards
+
+// empty leaves no pointer to a branch. That leads to some transaction, and the Call goes on to serve others.
+func (p *packing) empty() {
+	p.emptyParts()
+	clear(p.asks)
+	p.asks, p.askOf = p.asks[:0], p.askOf[:0]
+}
+
+func (p *packing) emptyParts() {
+	clear(p.parts)
+	clear(p.frames)
+	p.parts, p.frames, p.packed = p.parts[:0], p.frames[:0], p.packed[:0]
+}
+
+func (p *packing) isBig() bool {
+	return cap(p.keys) > keysPerFrame || cap(p.packed) > 2*wire.MaxKeyBytes || cap(p.frames)+cap(p.asks) > 4*keyspace.DefaultShards
+}
+
+func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
+	if !mode.Valid() {
+		return fmt.Errorf("%w: %s is none of KeyShare, Shared, NoKeyUpdate and Exclusive", ErrInvalid, mode)
+	}
+	for _, k := range keys {
+		if k.Len() > keyspace.MaxKeyLen {
+			return fmt.Errorf("%w: a key has %d bytes, and the most is %d", ErrInvalid, k.Len(), keyspace.MaxKeyLen)
+		}
+	}
+	return nil
+}
+
+// SetLock makes c lock keys, which may come in any order and are not kept.
+func (c *Call) SetLock(shards int, table keyspace.Table, mode keyspace.Mode, noWait bool, keys []keyspace.Key) error {
+	if c.reset(lockOp); noWait {
+		c.op = tryOp
+	}
+	if err := checkKeys(mode, keys...); err != nil {
+		return err
+	}
+	c.asks = append(c.asks, ask{table: table, mode: mode})
+	c.packKeys(shards, table, mode, keys)
+	c.divide(&c.asks[0], 0)
+	return nil
+}
+
+// SetLockAll makes c lock the keys of all the requests.
+func (c *Call) SetLockAll(shards int, requests []Request) error {
+	c.reset(lockOp)
+	if len(requests) > maxRequests {
+		return fmt.Errorf("%w: a call may have %d requests, and this has %d; put a table's keys into one request, or make several calls",
+			ErrLimit, maxRequests, len(requests))
+	}
+	var few [8]int
+	order := few[:0]
+	for i, r := range requests {
+		if err := checkKeys(r.Mode, r.Keys...); err != nil {
+			return err
+		}
+		order, c.askOf = append(order, i), append(c.askOf, 0)
+	}
+	slices.SortFunc(order, func(i, j int) int { // the strongest mode first, which lets an owner drop the keys that it covers as they come
+		return cmp.Or(cmp.Compare(requests[i].Table, requests[j].Table), requests[j].Mode.Index()-requests[i].Mode.Index())
+	})
+	c.asks = slices.Grow(c.asks, len(requests)) // parts point into it
+	for len(order) > 0 {
+		order = c.packTable(shards, requests, order)
+		if len(c.parts) > maxParts {
+			return fmt.Errorf("%w: a call may have %d parts, one for each table and shard, and this has more; make several calls", ErrLimit, maxParts)
+		}
+	}
+	return nil
+}
+
+// packTable makes an ask of the first requests in order, which are those of one table, and returns the rest.
+func (c *Call) packTable(shards int, requests []Request, order []int) []int {
+	table, from := requests[order[0]].Table, len(c.frames)
+	c.asks = append(c.asks, ask{table: table, mode: requests[order[0]].Mode})
+	for len(order) > 0 && requests[order[0]].Table == table {
+		first, n := requests[order[0]], 0
+		for ; n < len(order) && requests[order[n]].Table == table && requests[order[n]].Mode == first.Mode; n++ {
+			c.askOf[order[n]] = len(c.asks) - 1
+		}
+		if n > 1 {
+			first.Keys = distinctKeys(requests, order[:n])
+		}
+		c.packKeys(shards, table, first.Mode, first.Keys)
+		order = order[n:]
+	}
+	slices.SortStableFunc(c.frames[from:], func(a, b frame) int { return a.shard - b.shard })
+	c.divide(&c.asks[len(c.asks)-1], from)
+	return order
+}
+
+// distinctKeys returns the keys of some of the requests, in order.
+func distinctKeys(requests []Request, some []int) (keys []keyspace.Key) {
+	distinct := 0
+	for n, i := range some {
+		keys = appendInPieces(keys, requests[i].Keys)
+		if len(keys) > 4*distinct+keysPerFrame || n == len(some)-1 { // so that the repetitions are never all kept at once
+			keyspace.Sort(keys)
+			keys = slices.Compact(keys)
+			distinct = len(keys)
+		}
+	}
+	return keys
+}
+
+// divide makes the parts of a, whose frames are the last ones, by shard.
+func (c *Call) divide(a *ask, from int) {
+	for frames := c.frames[from:]; len(frames) > 0; {
+		p, n := part{ask: a, shard: frames[0].shard}, 0
+		for ; n < len(frames) && frames[n].shard == p.shard; n++ {
+			p.keys += frames[n].keys
+		}
+		p.frames, frames = frames[:n], frames[n:]
+		c.parts = append(c.parts, p)
+	}
+}
+
+// SetRange makes c lock a range.
+func (c *Call) SetRange(shards int, table keyspace.Table, mode keyspace.Mode, lo, hi keyspace.Key) error {
+	c.reset(lockOp)
+	switch err := checkKeys(mode, lo, hi); {
+	case err != nil:
+		return err
+	case table.IsSharded():
+		return fmt.Errorf("%w: sharded table %s takes no ranges; lock its keys, or all of it by LockTable", ErrInvalid, table)
+	case hi.Less(lo):
+		return fmt.Errorf("%w: the range from %s to %s is inverted", ErrInvalid, lo, hi)
+	}
+	c.packRange(table, mode, keyspace.Range{Lo: lo, Hi: hi}, table.Shard(shards), 1)
+	return nil
+}
+
+// SetTable makes c lock every key of a table.
+func (c *Call) SetTable(shards int, table keyspace.Table, mode keyspace.Mode) error {
+	all := keyspace.AllKeys
+	if !table.IsSharded() {
+		return c.SetRange(shards, table, mode, all.Lo, all.Hi)
+	}
+	c.reset(lockOp)
+	c.packRange(table, mode, all, 0, shards)
+	return checkKeys(mode)
+}
+
+// packRange asks for r in so many shards from the first on.
+func (c *Call) packRange(table keyspace.Table, mode keyspace.Mode, r keyspace.Range, first, shards int) {
+	c.asks = append(c.asks, ask{table: table, mode: mode, shape: wire.Shape_RANGE})
+	c.packed = keyspace.Pack(c.packed, []keyspace.Key{r.Lo, r.Hi})
+	for n := range shards {
+		c.frames = append(c.frames, frame{shard: first + n, mode: mode, packed: c.packed})
+	}
+	c.divide(&c.asks[0], 0)
+}
+
+// packKeys packs keys by shard and then in order, each once.
+func (c *Call) packKeys(shards int, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) {
+	switch c.makeRoom(keys); {
+	case table.IsSharded():
+		c.packByShard(shards, table, mode, keys)
+	case keyspace.Ascending(keys):
+		c.packFor(table.Shard(shards), mode, keys)
+	default:
+		c.keys = appendInPieces(c.keys[:0], keys)
+		keyspace.Sort(c.keys)
+		c.packFor(table.Shard(shards), mode, slices.Compact(c.keys))
+	}
+}
+
+// packByShard hashes each key just once, which for a long one costs far more than comparing it.
+func (c *Call) packByShard(shards int, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) {
+	type position struct{ shard, index int }
+	var few [32]position
+	positions := grow(few[:0], len(keys))
+	for i, k := range keys {
+		positions = append(positions, position{table.ShardOf(k, shards), i})
+	}
+	slices.SortFunc(positions, func(a, b position) int {
+		if a.shard != b.shard {
+			return a.shard - b.shard
+		}
+		return keys[a.index].Compare(keys[b.index])
+	})
+	c.keys = grow(c.keys[:0], len(keys))
+	for i, p := range positions {
+		c.keys = append(c.keys, keys[p.index])
+		if i+1 == len(positions) || positions[i+1].shard != p.shard {
+			c.packFor(p.shard, mode, slices.Compact(c.keys))
+			c.keys = c.keys[:0]
+		}
+	}
+}
+
+func (c *Call) makeRoom(keys []keyspace.Key) {
+	most := 0
+	for _, k := range keys {
+		most += k.Len() + 2 + k.Len()/128 // with its length, and perhaps the first byte of a frame
+	}
+	c.packed = grow(c.packed, most)
+}
+
+// packFor packs keys that all lie in one shard.
+func (c *Call) packFor(shard int, mode keyspace.Mode, keys []keyspace.Key) {
+	for len(keys) > 0 {
+		n, start := fitInAFrame(keys), len(c.packed)
+		c.packed = keyspace.Pack(c.packed, keys[:n])
+		c.frames = append(c.frames, frame{shard: shard, mode: mode, keys: n, packed: c.packed[start:]})
+		keys = keys[n:]
+	}
+}
+
+// fitInAFrame returns how many of the first keys do.
+func fitInAFrame(keys []keyspace.Key) int {
+	size := 1
+	for n, k := range keys {
+		if size += k.Len() + 2; size > wire.MaxKeyBytes {
+			return n
+		}
+	}
+	return len(keys)
+}
+
+// The collector cannot interrupt append while it copies, or slices.Grow while it clears, and while it waits for one goroutine it
+// holds up the others. With millions of keys, every transaction in the process would stand still for longer than a lease.
+
+// appendInPieces is append for a call of any size.
+func appendInPieces(to, keys []keyspace.Key) []keyspace.Key {
+	for to = grow(to, len(keys)); len(keys) > keysPerFrame; keys = keys[keysPerFrame:] {
+		to = append(to, keys[:keysPerFrame]...)
+		runtime.Gosched()
+	}
+	return append(to, keys...)
+}
+
+// grow is slices.Grow for a call of any size. It at least doubles, since a LockAll grows its bytes for each of a thousand requests.
+func grow[T any](s []T, n int) []T {
+	if len(s)+n <= cap(s) {
+		return s
+	}
+	return append(make([]T, 0, len(s)+max(n, len(s))), s...)
+}

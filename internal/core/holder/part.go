@@ -1,0 +1,189 @@
+package holder
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"rowlock/internal/net/wire"
+)
+
+// A part is all that a call wants in one table of one shard. Its owner grants it in one step.
+type part struct {
+	ask    *ask
+	shard  int
+	frames []frame
+	keys   int
+
+	branch   *branch
+	state    partState
+	request  *request // nil while it is idle or held
+	coarsens bool     // so it is asked for after all the others: a coarsened range cannot be given back
+	picked   []uint32
+}
+
+// The states of a part. Each leads back to idle when the part is refused or given back.
+//
+//	idle ──┬──► shadowed ──┐
+//	       ├───────────────┴──► trying or waiting ──► held
+//	       └──► peeking
+type partState uint8
+
+const (
+	idle     partState = iota
+	shadowed           // likewise, but its owner knows that the call will need it
+	trying
+	waiting
+	peeking
+	held
+	partStates
+)
+
+func (p *part) isIdle() bool { return p.state <= shadowed }
+
+// before is the order in which every call waits, so that calls never deadlock over their parts alone.
+func (p *part) before(o *part) bool {
+	if p.coarsens != o.coarsens {
+		return o.coarsens
+	}
+	return cmp.Or(cmp.Compare(p.ask.table, o.ask.table), p.shard-o.shard) < 0
+}
+
+func (c *Call) set(p *part, state partState) {
+	p.reserve(-1)
+	c.count[p.state]--
+	p.state = state
+	c.count[p.state]++
+	p.reserve(+1)
+}
+
+// ask sends a LOCK for p, in place of its shadow if it has one.
+func (h *Holder) ask(c *Call, p *part, manner wire.Manner) {
+	switch manner {
+	case wire.Manner_WAIT:
+		c.set(p, waiting)
+	case wire.Manner_TRY, wire.Manner_NO_WAIT:
+		c.set(p, trying)
+	case wire.Manner_SHADOW:
+		c.set(p, shadowed)
+	case wire.Manner_PEEK:
+		c.set(p, peeking)
+	}
+	if p.request != nil {
+		h.forget(p.request)
+	}
+	q := h.request(p.branch, wire.Op_LOCK)
+	q.call, q.part, q.manner, p.request = c, p, manner, q
+	p.branch.lastCall = max(p.branch.lastCall, c.number)
+	h.send(q)
+	h.mindAbsence(q)
+}
+
+// describeLock fills in the next frame of q. It is read off the transaction as it is when the frame leaves.
+func (h *Holder) describeLock(m *wire.Request, q *request) {
+	c, p, t := q.call, q.part, q.branch.txn
+	f := &p.frames[q.frame]
+	m.Table, m.Shape, m.Manner, m.Mode, m.Keys = uint64(p.ask.table), p.ask.shape, q.manner, uint32(f.mode), f.packed
+	m.Frame, m.More = uint32(q.frame), q.frame+1 < len(p.frames)
+	m.Call, m.Floor, m.Savepoint, m.AgeNs = c.number, t.locking.oldest().first, c.savepoint, int64(h.now.Sub(c.since))
+	m.Born, m.Weight, m.Label, m.Priority = t.Born, c.weight, t.Label, t.Priority
+	m.Retreats, m.Passes, m.Traced = c.retreats, c.passes, c.Traced
+	m.ExactOnly = len(c.parts) > 1 && !p.coarsens
+	// A call's own parts do not make it go first, or calls that span shards would not be served in the order of their ages.
+	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
+	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1
+	m.EmptyHanded = m.Holder && !goesFirst
+	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
+		m.Total = uint32(p.ask.total)
+	}
+	if q.manner == wire.Manner_AWAIT {
+		m.Blocker = &wire.Blocker{Wait: &wire.Wait{Holder: c.Blocker.Holder.Wire()}}
+	}
+	if p.ask.shape == wire.Shape_PICK {
+		m.Limit = uint32(c.mostToTake(p))
+	}
+}
+
+// giveBack makes p idle, and leaves its owner nothing of it.
+func (h *Holder) giveBack(c *Call, p *part) {
+	if p.state == idle {
+		return
+	}
+	u := undo{first: c.number, last: c.number, scope: oneTable, table: p.ask.table, ofRange: p.ask.shape == wire.Shape_RANGE}
+	if p.ask.tally != nil && (p.state == trying || p.state == waiting) {
+		u.reserved = p.keys
+	}
+	if p.request != nil {
+		h.forget(p.request)
+	}
+	c.set(p, idle)
+	h.sendUndo(c, p.branch, u)
+}
+
+// giveBackHeld reports whether there were any such parts.
+func (h *Holder) giveBackHeld(c *Call, which func(*part) bool) (some bool) {
+	for i := 0; c.count[held] > 0 && i < len(c.parts); i++ {
+		if p := &c.parts[i]; p.state == held && which(p) {
+			h.giveBack(c, p)
+			some = true
+		}
+	}
+	return some
+}
+
+// giveBackIn is for a shard on whose grants c cannot rely. It reports whether there were any.
+func (h *Holder) giveBackIn(c *Call, br *branch) bool {
+	inRounds := c.hasTaken(br)
+	if inRounds {
+		h.giveBackRounds(c)
+	}
+	return h.giveBackHeld(c, func(p *part) bool { return p.branch == br }) || inRounds
+}
+
+func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
+	if c.state == awaiting {
+		return
+	}
+	was := p.state
+	if c.set(p, idle); was == waiting {
+		c.waitEnded(reply)
+		p.ask.Waited += time.Duration(reply.WaitedNs)
+	}
+	switch {
+	case reply.Status == wire.Status_OK && was == peeking:
+		c.peeked(p, reply)
+	case reply.Status == wire.Status_OK:
+		c.set(p, held)
+		h.granted(c, p, reply)
+	case reply.Status == wire.Status_WOULD_COARSEN:
+		p.coarsens = true
+	case reply.Status == wire.Status_CONFLICT && c.op == lockOp:
+		if c.refused == nil || p.before(c.refused) {
+			c.refused = p
+		}
+	case was == peeking && c.miscounted != nil && c.miscounted.tally.sharers > 0:
+		c.miscounted.tally.total = math.MaxInt32 // they do not even fit in one shard, which may be the others' doing
+	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
+		h.fail(c, refusal(p.ask.table, reply))
+	}
+}
+
+func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
+	a := p.ask
+	c.coarsened = c.coarsened || reply.Coarsened
+	p.branch.retain(a.tally, int(reply.Entries))
+	if a.tally == nil {
+		h.takeReport(c, a, p.branch, reply)
+	}
+	if p.picked = append(p.picked[:0], reply.Picked...); a.shape == wire.Shape_PICK && len(p.picked) == 0 {
+		return
+	}
+	if !a.table.IsSharded() {
+		a.Fence = reply.Fence
+		return
+	}
+	if a.Fences == nil {
+		a.Fences, a.Fence = map[int]int64{}, reply.Fence
+	}
+	a.Fences[p.shard], a.Fence = reply.Fence, min(a.Fence, reply.Fence)
+}

@@ -1,0 +1,210 @@
+package holder
+
+import (
+	"fmt"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// A client knows two instants of each shard. Until the first it is trusted: the owner has promised that nobody else is granted
+// the client's locks. At the second, the client's own lease ends, and it gives the locks up.
+//
+// In between a transaction is in doubt. That is no state, only a reading of the clock. A session that speaks again has kept its locks,
+// and a new one is trusted only after RESUME has named the lost, so any later trust vouches for the time in between.
+
+// renewal is the lease of a session.
+type renewal struct {
+	trusted, leased clock.Time
+	renewed         clock.Time    // when the node last read a request, or one left that it must answer
+	promise         time.Duration // how long after its echo the latest reply was good for
+	short           bool          // it came with less than half of that left, which the node has yet to be told
+}
+
+func (r *route) trustedUntil() clock.Time {
+	if r.state == open {
+		return r.link.trusted
+	}
+	return r.trusted
+}
+
+func (r *route) leasedUntil() clock.Time {
+	if r.state == open {
+		return r.link.leased
+	}
+	return r.leased
+}
+
+// extendTrust reports whether the reply has ended a doubt.
+func (h *Holder) extendTrust(l *Link, r *wire.Reply) (regained bool) {
+	echo, trust := clock.Time(r.Echo), clock.Time(r.Trust)
+	regained = l.trusted <= h.now && h.now < trust
+	read := min(echo+clock.Time(r.LateNs), h.now)
+	l.renewed, l.trusted = max(l.renewed, read), max(l.trusted, trust)
+	if trust > echo {
+		l.leased, l.promise = max(l.leased, trust, read.Add(clock.Discount(h.config.Lease))), trust.Sub(echo)
+		asked := r.Kind == wire.Kind_PONG || r.Kind == wire.Kind_ANSWER && r.WaitedNs == 0
+		l.short = l.short || asked && h.now.Sub(echo) > l.promise/2
+	}
+	return regained
+}
+
+// renew sends nothing on a link whose replies keep the lease fresh by themselves.
+func (h *Holder) renew(l *Link) {
+	if h.now.Sub(l.renewed) >= l.renewAfter(h.now) {
+		l.renewed = h.now
+		h.write(l, h.message(wire.Op_PING))
+	}
+}
+
+// renewAfter leaves time for a renewal to be late before anyone is in doubt, also when the node's own lease is short or the way is long.
+// While an answer is overdue, more renewals would only queue behind it.
+func (l *Link) renewAfter(now clock.Time) time.Duration {
+	const longest = wire.RenewEvery - TickEvery
+	if l.promise == 0 || l.owes(0, now) {
+		return longest
+	}
+	return min(max((l.promise-l.roundTrip)/4, 2*TickEvery), longest)
+}
+
+// checkLease aborts the transactions with locks in r once the client's lease there has ended.
+func (h *Holder) checkLease(r *route) {
+	if r.holders == 0 || h.now < r.leasedUntil() {
+		return
+	}
+	for _, br := range r.branches.snapshot() {
+		if br.route == r && br.state == holding {
+			h.lose(br, fmt.Errorf("its lease on shard %d ran out", r.shard))
+		}
+	}
+}
+
+// Safe reports that Err would return nil, without the Holder and from any goroutine. False says nothing.
+func (t *Txn) Safe(now clock.Time) bool { return now < clock.Time(t.safeUntil.Load()) }
+
+// leastTrusted returns the branch with locks whose trust ends first, or nil.
+func (t *Txn) leastTrusted() (least *branch) {
+	for _, br := range t.branches {
+		if br.state == holding && (least == nil || br.route.trustedUntil() < least.route.trustedUntil()) {
+			least = br
+		}
+	}
+	return least
+}
+
+// Trusted reports whether Err would return nil. Unlike Err it changes nothing, so it suits an observer.
+func (t *Txn) Trusted(now clock.Time) bool {
+	br := t.leastTrusted()
+	return t.state == active && (br == nil || now < br.route.trustedUntil() || t.Safe(now))
+}
+
+// doubt returns a branch of an active transaction whose locks are in doubt, or nil.
+func (h *Holder) doubt(t *Txn) *branch {
+	if t.holds == 0 || t.Safe(h.now) {
+		return nil
+	}
+	br := t.leastTrusted()
+	if t.safeUntil.Store(int64(br.route.trustedUntil())); t.Safe(h.now) {
+		return nil
+	}
+	return br
+}
+
+// ended returns why t can make no more calls. It reads the time itself, because a pause can come anywhere.
+func (h *Holder) ended(t *Txn) error {
+	for i := 0; t.holds > 0 && !t.Safe(h.now) && i < len(t.branches); i++ {
+		h.checkLease(t.branches[i].route)
+	}
+	if h.closed {
+		h.abort(t, ErrClosed)
+	}
+	h.endGrace(t)
+	return t.err
+}
+
+// Err returns nil only if every lock that t was granted is still safe to rely on.
+func (h *Holder) Err(t *Txn, now clock.Time) error {
+	h.now = now
+	if err := h.ended(t); err != nil {
+		return err
+	}
+	if br := h.doubt(t); br != nil {
+		return fmt.Errorf("%w: shard %d has not yet said whether it kept the transaction's locks", ErrUnavailable, br.route.shard)
+	}
+	return nil
+}
+
+// HeldUntil returns how long the locks of t are certain to last unless it gives them up, or what Err returns.
+// The Holder keeps them until then even if t is aborted.
+func (h *Holder) HeldUntil(t *Txn, now clock.Time) (clock.Time, error) {
+	if err := h.Err(t, now); err != nil {
+		return 0, err
+	}
+	until := now.Add(undoGrace)
+	if br := t.leastTrusted(); br != nil {
+		until = min(until, max(br.route.trustedUntil(), clock.Time(t.safeUntil.Load())))
+	}
+	t.promised = max(t.promised, until)
+	return until, nil
+}
+
+// holdUp notes that a call or a release waits for the end of a doubt about br, and reports whether it has waited too long.
+// Over a slow route every reply renews the lease and is too old to be trusted, so a shard gets only a lease. Its doubts add up, since owners
+// that are each trusted for a moment may never all be at once. Those of different shards do not, or short breaks in turn would cost the locks.
+func (h *Holder) holdUp(br *branch, patience time.Duration) (tooLong bool) {
+	t := br.txn
+	if t.heldUp == nil {
+		t.heldUp = map[*route]doubts{}
+	}
+	d := t.heldUp[br.route]
+	if d.ticked != h.ticked {
+		d = doubts{d.lasted + TickEvery, h.ticked} // and not the time since the last tick, which may have been the client's own pause
+		t.heldUp[br.route] = d
+	}
+	h.watch(t)
+	return d.lasted > patience
+}
+
+// holdUpLocks is holdUp for a branch that is holding.
+func (h *Holder) holdUpLocks(br *branch) {
+	if h.holdUp(br, h.config.Lease) {
+		h.lose(br, fmt.Errorf("shard %d did not say in time whether it kept its locks", br.route.shard))
+	}
+}
+
+// vouched reports whether a call may succeed as far as the transaction's earlier locks go. If not, it has failed or is held up.
+func (h *Holder) vouched(t *Txn) bool {
+	if h.ended(t) != nil {
+		return false
+	}
+	br := h.doubt(t)
+	if br != nil {
+		h.holdUpLocks(br)
+	}
+	return br == nil
+}
+
+func (l *Link) tooFar() error {
+	return fmt.Errorf("%w: a round trip to the node at %s takes %v, and its answers are older than their lease; lengthen the cluster's lease and the client's",
+		ErrUnavailable, l.addr, max(l.roundTrip, l.advanced.Sub(l.echo)).Round(time.Millisecond))
+}
+
+// doubts is for how long one shard has held up the calls of a transaction, as of a tick.
+type doubts struct {
+	lasted time.Duration
+	ticked clock.Time
+}
+
+// endDoubts follows when some shard is trusted again.
+func (h *Holder) endDoubts() {
+	var txns []*Txn
+	for t := range h.watched.all {
+		if t.heldUp != nil {
+			txns = append(txns, t)
+		}
+	}
+	for _, t := range txns {
+		h.stepCalls(t)
+	}
+}

@@ -1,0 +1,123 @@
+package locktable
+
+import (
+	"slices"
+
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+)
+
+// A Block is one reason why a call waits.
+type Block struct {
+	Waiter, Blocker *Branch // there is no Blocker if a gate keeps the call out
+	Table           keyspace.Table
+	Mode            keyspace.Mode  // the call's
+	Keys            keyspace.Range // where the call meets the blocker
+	Claim           keyspace.Range // the blocker's range there, or else the key
+	Gap             bool           // they meet in a coarsened range: the blocker's, held or awaited, or the one that the call needs
+	Queued          bool           // the blocker holds nothing in its way, but has a call ahead of it, or stops one
+}
+
+// A Queuing is what a waiting call's client needs to know of it. The first four are as in wire.Reply.
+type Queuing struct {
+	Deep, Long, Moving, Aside bool
+	Outside                   bool // a gate keeps it out
+}
+
+// Queuing describes w as of its last look.
+func (w *Wait) Queuing() Queuing {
+	aside := w.scope.extent != everywhere && w.place != inTail && w.place != outside
+	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Outside: w.place == outside}
+}
+
+func (w *Wait) blockByLock(in *held.Claim, l *held.Lock) Block {
+	return Block{
+		Waiter: w.Branch, Blocker: BranchOf(l.Holding), Table: w.holding.table.id, Mode: in.Mode,
+		Keys: meetingLock(in, l), Claim: l.Keys, Gap: l.Form == held.Coarsened || in.Form == held.Coarsened,
+	}
+}
+
+func (w *Wait) blockAt(o *obstacle) Block {
+	if o.entry == nil {
+		return w.blockByLock(o.in, &o.lock)
+	}
+	b := Block{Waiter: w.Branch, Blocker: o.ahead().Branch, Table: w.holding.table.id, Mode: o.in.Mode, Keys: o.at, Claim: o.at, Queued: true}
+	if theirs := o.entry.claim; theirs.Form != held.Keys {
+		b.Claim = theirs.Range
+	}
+	b.Gap = o.entry.claim.Form == held.Coarsened || o.in.Form == held.Coarsened
+	return b
+}
+
+func (w *Wait) blockAtGate() Block {
+	b := Block{Waiter: w.Branch, Table: w.holding.table.id}
+	if len(w.ask.Claims) > 0 {
+		c := &w.ask.Claims[0]
+		b.Mode, b.Keys = c.Mode, only(bounds(c).Lo)
+	}
+	return b
+}
+
+// Blocks appends why w waits, for at most so many blockers. If the wait is long, the first is what makes it so.
+func (w *Wait) Blocks(buf []Block, most int) []Block {
+	if most <= 0 {
+		return buf
+	}
+	if w.place == outside {
+		return append(buf, w.blockAtGate())
+	}
+	start, need := len(buf), w.Need()
+	add := func(b Block) {
+		if len(buf)-start < most && !slices.ContainsFunc(buf[start:], func(o Block) bool { return o.Blocker == b.Blocker }) {
+			buf = append(buf, b)
+		}
+	}
+	if b, long := w.blockByCause(need); long {
+		add(b)
+	}
+	seen := 0
+	w.Branch.shard.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
+		add(w.blockByLock(in, &l))
+		seen++
+		return len(buf)-start < most && seen < most+keyspace.ManyKeys
+	})
+	if o := (obstacle{}); len(buf) == start && w.place != shadow && w.anyObstacle(need, &o) {
+		add(w.blockAt(&o))
+	}
+	return buf
+}
+
+// blockByCause names the long holder that w is stuck behind, if that is still there. Through a queue they meet where w is stopped,
+// and that can be its own transaction.
+func (w *Wait) blockByCause(need []held.Claim) (b Block, long bool) {
+	id := w.holding.table.id
+	if !w.cause.long() || w.cause.branch == w.Branch || w.cause.branch.serial != w.cause.serial || w.cause.branch.Held.Holding(id) == nil {
+		return b, false
+	}
+	b = Block{Waiter: w.Branch, Blocker: w.cause.branch, Table: id, Mode: w.mode, Keys: only(w.key), Claim: only(w.key), Queued: true}
+	b.Gap = w.scope.coarse
+	w.cause.branch.Held.Holding(id).InTheWay(need, func(in *held.Claim, l held.Lock) bool {
+		b = w.blockByLock(in, &l)
+		return !b.Keys.Contains(w.key)
+	})
+	return b, true
+}
+
+// Blocking returns a call that waits for a lock of b, if it can find one in a short time. It always does for a call that is parked on b.
+func (b *Branch) Blocking() (block Block, found bool) {
+	for _, locks := range b.Held.Holdings() {
+		holdingOf(locks).eachLine(func(q *line[Wait]) {
+			if w := q.first(); w != nil && !found {
+				locks.InTheWay(w.Need(), func(in *held.Claim, l held.Lock) bool {
+					block, found = w.blockByLock(in, &l), true
+					return false
+				})
+			}
+		})
+	}
+	b.meetWaiters(func(l *held.Lock, e *entry) step {
+		block, found = e.wait.blockByLock(e.claim, l), true
+		return stop
+	}, func() bool { return found })
+	return block, found
+}

@@ -1,0 +1,183 @@
+package locktable
+
+import (
+	"slices"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+)
+
+// meetsClosedGate reports whether an arrival must stay outside.
+func (w *Wait) meetsClosedGate() bool {
+	h := w.holding
+	switch {
+	case w.standing != newcomer:
+		return false
+	case h.permit == noPermit && h.table.standsBy(0):
+		h.permit = exempt
+	}
+	return h.permit != exempt && h.gate.closed()
+}
+
+// keepOut makes w wait outside its table.
+func (s *Shard) keepOut(w *Wait) {
+	s.standAside(w)
+	w.unindex()
+	if w.place != outside {
+		w.place = outside
+		s.countOutside(w, +1)
+	}
+	g := w.holding.gate
+	w.join(&g.outside)
+	s.show(w, blocked)
+	s.letIn(g) // it may have been closed only for the sake of calls that are on their way in
+}
+
+func (s *Shard) countOutside(w *Wait, n int) {
+	g := w.holding.gate
+	if s.outside == 0 {
+		s.nextTick = max(s.nextTick, s.now.Add(gateTick))
+	}
+	if g.keptOut == 0 {
+		g.closedAt, g.closedFor, g.closedTicks = s.now, w.holding.table.id, 0
+		s.closed.push(&g.link, g)
+		s.closedGates++
+	}
+	if s.outside, g.keptOut = s.outside+n, g.keptOut+n; g.keptOut == 0 {
+		g.link.leave()
+		g.closedTicks = 0
+		s.closedGates--
+	}
+}
+
+// letInTo must follow when the holders of tb have changed.
+func (s *Shard) letInTo(tb *table) {
+	s.letIn(tb.gate)
+	if tb.hotspot != nil {
+		s.letIn(&tb.hotspot.gate)
+	}
+}
+
+// letIn wakes the first outside, if it may come in. They come one by one, since only those that are granted take a permit.
+func (s *Shard) letIn(g *gate) {
+	if g.jammed() {
+		g.limitPermits(jammedPermits)
+	}
+	if w := g.outside.first(); w != nil && g.entering == nil && g.admits() {
+		g.entering, g.shut = w, 0
+		s.wake(w)
+	}
+}
+
+// entered must follow when w has been looked at or withdrawn.
+func (s *Shard) entered(g *gate, w *Wait) {
+	if g.entering == w {
+		g.entering = nil
+		s.letIn(g)
+	}
+}
+
+// noteParked must come before w is parked inside. A wait for a range is no conflict to the gate, and costs it no permits.
+// Otherwise the calls that run into a settlement would slow those that want only keys outside its range.
+func (s *Shard) noteParked(w *Wait, o *obstacle) {
+	g, queued := w.holding.gate, w.queuesInside()
+	if w.place == outside {
+		s.countOutside(w, -1)
+	}
+	if o.scope.extent != everywhere {
+		return
+	}
+	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {
+		g.limitPermits(max(g.permits*3/4, 2*g.few))
+	}
+}
+
+// queuesInside reports whether w stood in a moving queue after its last look.
+func (w *Wait) queuesInside() bool { return w.place >= follower && !w.cause.standsStill() }
+
+// goesBackOut reports whether w, which has just found o, must pass the gate again. Newcomers pile up behind
+// something long without taking permits, and all of them together would jam the table when it has gone.
+func (w *Wait) goesBackOut(o *obstacle) bool {
+	h, g := w.holding, w.holding.gate
+	if w.standing != newcomer || w.overdue() || w.outOfPatience() {
+		return false
+	}
+	freed := w.cause.standsStill() && !o.cause.standsStill()
+	itsTurn := !o.found() && w.queuesInside()
+	return freed && g.closed() || itsTurn && g.sharded && h.permit != exempt && !g.admits()
+}
+
+// countPassOutside counts the grant of need to w against the oldest newcomer outside.
+func (s *Shard) countPassOutside(w *Wait, need []held.Claim) {
+	v := w.holding.gate.outside.first()
+	if v == nil {
+		return
+	}
+	// A call reserves nothing there. So one that is sent out whenever its key is free, and finds it taken when it is let in, would never be overdue.
+	if v.holding.table == w.holding.table && v.olderThan(w) && conflict(v.need, need) {
+		s.countPass(v, s.nextSerial())
+	}
+	// Holders, and calls that cannot wait, are never kept out, and could keep the gate jammed for good.
+	if w.standing != newcomer || w.place == arriving {
+		if v.passedOutside++; v.passedOutside >= s.config.Bounds.Passes {
+			v.passedOutside = 0
+			s.wake(v)
+		}
+	}
+}
+
+func conflict(a, b []held.Claim) bool {
+	return slices.ContainsFunc(a, func(c held.Claim) bool {
+		return slices.ContainsFunc(b, func(d held.Claim) bool {
+			_, meet := meeting(&c, &d)
+			return meet && c.Mode.Conflicts(d.Mode)
+		})
+	})
+}
+
+// mostTicked is how many gates, or calls outside, one tick sees to.
+const mostTicked = 256
+
+// tickGates is the clock of the gates that keep calls outside.
+func (s *Shard) tickGates() {
+	if s.outside == 0 || s.now < s.nextTick {
+		return
+	}
+	s.nextTick = s.now.Add(gateTick)
+	for range min(s.closedGates, mostTicked) {
+		g := s.closed.first()
+		s.closed.push(&g.link, g)
+		g.tick()
+		s.letIn(g)
+		if w := g.outside.first(); w != nil && g.shut > longestRest {
+			g.shut = 0
+			s.wake(w)
+		}
+	}
+	s.letBystandersIn()
+}
+
+// A ClosedGate is one that keeps calls outside.
+type ClosedGate struct {
+	Table   keyspace.Table // if it is sharded, it stands for all such tables in the shard
+	Since   clock.Time     // it has had calls outside ever since
+	Outside int
+	First   *Wait // nil if all of them are on their way in
+	// The holders that are neither idle nor large, and those of them that wait, in any shard.
+	Holders, Waiting int
+}
+
+// ClosedGates yields at most 64.
+func (s *Shard) ClosedGates(yield func(ClosedGate) bool) {
+	for at, n := s.closed.last(), 0; at.of != nil && n < 64; at, n = at.prev, n+1 {
+		g := at.of
+		c := ClosedGate{Table: g.closedFor, Since: g.closedAt, Outside: g.keptOut, First: g.outside.first()}
+		for _, holders := range g.holders {
+			c.Holders += holders
+		}
+		if c.Waiting = c.Holders - g.holders[running]; !yield(c) {
+			return
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package locktable
+
+import (
+	"slices"
+	"unsafe"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// A Wait is a request in a queue.
+type Wait struct {
+	Edges any // the Observer's, and left as it was when the wait is used again
+
+	Branch  *Branch
+	Holding *held.Holding
+	ID      uint64
+	Call    uint64
+	Manner  wire.Manner
+	Weight  int64
+	Began   clock.Time // its call
+	Since   clock.Time // this request
+
+	holding   *holding
+	serial    uint64
+	ask       held.Ask
+	claim     [1]held.Claim // the room for an ask of one frame
+	standing  standing
+	exactOnly bool
+	passes    bool // it ignores reservations
+	retreats  int
+	passed    uint8 // see countPasses
+	place     place
+	awaits    cause // with AWAIT
+
+	// These are made anew when its need changes, and their room is used again.
+	need    []held.Claim // as of the last look
+	clipped []held.Claim // for each range or run in that, as much as is reserved
+	entries []entry
+
+	queued
+}
+
+// queued is all that an arrival does not touch, unless it has to wait.
+type queued struct {
+	frames  uint32 // how many have been staged
+	charged int64
+
+	link       link[Wait]
+	followers  line[Wait] // the waits that are parked on it
+	companions line[Wait] // see parkOnHolder
+	tail       line[Wait] // see tail.go
+
+	// These are as of its last look.
+	looked       uint64 // Shard.upsets then, or 0 since it was woken
+	behind       *Wait  // the wait that it is parked on
+	behindSerial uint64
+	key          keyspace.Key // where it is stopped
+	mode         keyspace.Mode
+	cause        cause
+	deep         bool
+	shows        activity
+	scope        scope
+	band         class
+	stops        uint64 // unless 0, it reserves only the entries with these bits: see dueStops
+
+	wasStuck      bool
+	retreatedAt   clock.Time
+	passedBy      uint64 // the last grant that was counted in passed
+	passedOutside uint8  // see countPassOutside
+	inquiry       uint64 // see isBlockedBy
+	isBlocked     bool
+
+	timer     int // its position in Shard.timers, plus one
+	timerEnds clock.Time
+	told      Queuing
+	notice    link[Wait]
+}
+
+// A place is where a wait stood after its last look. If it has been woken since, it stands in a line of Work's instead.
+type place uint8
+
+const (
+	arriving place = iota // it has not had to wait yet
+	staged                // more frames are to come
+	shadow                // in no line
+	outside               // at a gate
+	inTail
+	follower  // parked on another wait
+	onHolder  // parked on a holding
+	leader    // likewise, and it can have companions
+	companion // with a leader
+	leaving   // an AWAIT that nothing stops any more, in the wake queue
+)
+
+// A standing says how a wait is treated by gates and queues.
+type standing uint8
+
+const (
+	newcomer    standing = iota
+	emptyHanded          // it passes gates, but keeps its turn
+	holder
+)
+
+// Holder reports whether the transaction of w is no newcomer.
+func (w *Wait) Holder() bool { return w.standing != newcomer }
+
+// Upgrades reports whether w is stopped at a key that its transaction holds in another mode.
+func (w *Wait) Upgrades() bool { return w.Manner == wire.Manner_WAIT && w.Holding.Holds(w.key) }
+
+// Passes reports whether w ignores the reservations of other calls.
+func (w *Wait) Passes() bool { return w.passes }
+
+// Retreats returns how often its call has stepped aside.
+func (w *Wait) Retreats() int { return w.retreats }
+
+// Need returns what w would need now. It is good until the next step, or the next call of Need.
+func (w *Wait) Need() []held.Claim {
+	s := w.Branch.shard
+	// A replacement that keeps gaps goes round what others hold. Planned afresh, it might go round the very holder that w is parked on.
+	if w.looked != 0 && w.keepsGaps() {
+		return w.need
+	}
+	if w.Manner != wire.Manner_AWAIT {
+		if s.store.Plan(w.Holding, &w.ask, &s.need); s.need.Status == held.Fits || s.need.Status == held.OverMemory {
+			return s.need.Need
+		}
+	}
+	return w.ask.Claims
+}
+
+func (w *Wait) keepsGaps() bool {
+	return hasForm(w.need, held.Coarsened) && w.Branch.shard.config.Held.Limits(w.holding.table.id).KeepGaps
+}
+
+// Replan must come before anyone is made a victim for standing in the way of w. A replacement that keeps gaps is not looked at when
+// another takes a key in one, and would now go round that.
+func (w *Wait) Replan() {
+	if w.keepsGaps() {
+		w.Branch.shard.wake(w)
+	}
+}
+
+// Ahead returns the wait whose reservation w is parked on, or nil. A later wait that has since fallen behind another
+// no longer counts: it has woken w. So a walk along Ahead always ends.
+func (w *Wait) Ahead() *Wait {
+	if v := w.behind; v != nil && v.serial == w.behindSerial && (v.olderThan(w) || v.behind == nil) {
+		return v
+	}
+	return nil
+}
+
+// Pass lets a wait ignore the reservations of other calls from now on.
+func (s *Shard) Pass(w *Wait) {
+	if w.passes = true; w.Manner == wire.Manner_WAIT {
+		s.wake(w)
+	}
+}
+
+func (w *Wait) olderThan(v *Wait) bool {
+	return w.Began < v.Began || w.Began == v.Began && w.serial < v.serial
+}
+
+func (w *Wait) hasEdges() bool { return w.Manner != wire.Manner_AWAIT && w.place != staged }
+
+const (
+	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 // with its places in two lists, and its Edges
+	entryBytes = int64(unsafe.Sizeof(entry{})) + 40      // with its place in tree.tops
+	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
+	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
+
+	mostSpares = 4 // a hand-over needs two, and they are not charged
+)
+
+// charge makes sure that w has paid for itself and so many bytes more. It gets nothing back until it ends,
+// so a wait that has been let in is not refused for moving from one place to another.
+func (s *Shard) charge(w *Wait, bytes int64) bool {
+	more := waitBytes + bytes - w.charged
+	if more > 0 && !s.store.Charge(w.Branch.Held, more) {
+		return false
+	}
+	w.charged += max(more, 0)
+	return true
+}
+
+// arrival returns a wait for r that is in no list yet. Its ask has no claims.
+func (s *Shard) arrival(h *holding, r *Request) *Wait {
+	var w *Wait
+	if n := len(s.spares); n > 0 {
+		w, s.spares = s.spares[n-1], s.spares[:n-1]
+	} else {
+		w = new(Wait)
+	}
+	w.Branch, w.Holding, w.ID, w.Call, w.Manner, w.Weight = h.branch, h.held, r.ID, r.Call, r.Manner, r.Weight
+	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
+	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
+	w.ask.Call, w.ask.Floor, w.ask.Savepoint, w.ask.Total = r.Call, r.Floor, r.Savepoint, r.Total
+	if w.awaits = (cause{}); r.Awaits != nil {
+		w.awaits = cause{branch: r.Awaits, serial: r.Awaits.serial}
+	}
+	return w
+}
+
+// enlist adds w to its holding's waits.
+func (w *Wait) enlist() {
+	h := w.holding
+	i, _ := h.find(w.Call)
+	h.waits = slices.Insert(h.waits, i, w)
+	h.branch.waits++
+}
+
+// delist is the inverse.
+func (w *Wait) delist() {
+	h := w.holding
+	i, _ := h.find(w.Call)
+	h.waits = fifo.Trim(fifo.Delete(h.waits, i))
+	h.branch.waits--
+}
+
+// recycle ends a wait that is in no list. Whatever has kept a copy of its ask has been charged.
+func (s *Shard) recycle(w *Wait) {
+	if w.charged > 0 {
+		s.store.Discard(&w.ask)
+		s.store.Refund(w.charged)
+		clear(w.need)
+		clear(w.clipped)
+		clear(w.entries)
+		w.need, w.clipped, w.entries, w.queued = w.need[:0], w.clipped[:0], w.entries[:0], queued{}
+	}
+	w.ask.Claims, w.claim[0].Keys, w.place, w.serial = nil, nil, arriving, 0
+	if len(s.spares) < mostSpares && cap(w.entries) <= fewKeys/2 && cap(w.need) <= keyspace.NumModes {
+		s.spares = append(s.spares, w)
+	}
+}

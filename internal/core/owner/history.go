@@ -1,0 +1,106 @@
+package owner
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+)
+
+// A history remembers what is too short for a survey to meet. A call that does not wait never touches it.
+type history struct {
+	mu        sync.Mutex
+	deadlocks []Deadlock
+	yields    []Yield
+
+	samples []WaitSample // a ring
+	taken   int          // samples, ever
+	window  clock.Time   // when the present window ends
+	waits   int          // in the present window
+}
+
+// recent is how many deadlocks, and how many yields, are kept: more than operators would read at once.
+const recent = 64
+
+// A Deadlock is one that this node broke.
+type Deadlock struct {
+	At clock.Time
+	*deadlock.Error
+}
+
+func (h *history) addDeadlock(d Deadlock) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.deadlocks = append(h.deadlocks[max(0, len(h.deadlocks)+1-recent):], d)
+}
+
+func (h *history) addYield(y Yield) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.yields = append(h.yields[max(0, len(h.yields)+1-recent):], y)
+}
+
+// Deadlocks returns the most recent ones, oldest first.
+func (o *Owner) Deadlocks() []Deadlock {
+	o.history.mu.Lock()
+	defer o.history.mu.Unlock()
+	return slices.Clone(o.history.deadlocks)
+}
+
+// Yields returns the most recent ones, oldest first.
+func (o *Owner) Yields() []Yield {
+	o.history.mu.Lock()
+	defer o.history.mu.Unlock()
+	return slices.Clone(o.history.yields)
+}
+
+// A WaitSample stands for some calls that began to wait.
+type WaitSample struct {
+	At      clock.Time
+	Table   keyspace.Table
+	Blocker deadlock.TxnID
+	Claim   keyspace.Range // the key, or the blocker's range
+	Calls   int
+}
+
+// Finding what a call waits for costs a search, so only the first few of each window pay, and stand for the rest.
+const (
+	// That is 320 searches a second at most, and still enough to rank the hottest keys.
+	sampleWindow     = 100 * time.Millisecond
+	samplesPerWindow = 32
+	// SampledFor is how far back the samples are sure to reach.
+	SampledFor = 10 * time.Second
+	// MaxWaitSamples is how many are kept.
+	MaxWaitSamples = samplesPerWindow * int(SampledFor/sampleWindow)
+)
+
+func (s *shard) sampleWait(w *locktable.Wait) {
+	h := &s.o.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.now >= h.window {
+		h.window, h.waits = s.now.Add(sampleWindow), 0
+	}
+	if h.waits >= samplesPerWindow {
+		h.samples[(h.taken-1-h.waits%samplesPerWindow)%MaxWaitSamples].Calls++
+		h.waits++
+	} else if b := s.firstBlock(w); b != nil && b.Blocker != nil {
+		if len(h.samples) < MaxWaitSamples {
+			h.samples = append(h.samples, WaitSample{})
+		}
+		h.samples[h.taken%MaxWaitSamples] = WaitSample{s.now, b.Table, b.Blocker.ID, b.Claim, 1}
+		h.taken++
+		h.waits++
+	}
+}
+
+// WaitSamples appends the latest to buf, in no order.
+func (o *Owner) WaitSamples(buf []WaitSample) []WaitSample {
+	o.history.mu.Lock()
+	defer o.history.mu.Unlock()
+	return append(buf, o.history.samples...)
+}

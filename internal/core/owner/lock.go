@@ -1,0 +1,288 @@
+package owner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet.
+func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
+	if b == nil && r.Frame > 0 || b != nil && b.verdict != nil || s.spent() {
+		s.o.pong(ss, 0) // or its client would take the node for silent
+		return
+	}
+	if b != nil && !r.Holder && r.Manner == wire.Manner_WAIT && b.locks.Held.Weight() > 0 {
+		// Its client has missed a grant, whose coarsened range stays. As a newcomer's, this wait would have no edges.
+		r.Holder, r.EmptyHanded = true, true
+	}
+	req, problem := s.parse(r)
+	if problem != "" {
+		s.refuseLock(ss, b, r, wire.Status_INVALID, problem)
+		return
+	}
+	if r.Frame == 0 && r.Manner != wire.Manner_SHADOW {
+		s.counts.Calls++
+	}
+	if s.o.config.Memory.Scarce() {
+		defer s.ration(ss, r.Txn)()
+	}
+	if b == nil {
+		if b = s.beginFor(ss, r); b == nil {
+			return
+		}
+	}
+	b.lastCall = s.now
+	switch result := s.locks.Lock(b.locks, req, s.now); {
+	case result.Outcome == locktable.Staged || result.Outcome == locktable.Waiting && r.Manner == wire.Manner_SHADOW:
+	case result.Outcome == locktable.Waiting:
+		s.beganToWait(b, &result, r)
+	default:
+		s.tell(b, s.answer(b, r.Id, req.Table, r.Manner, &result))
+	}
+}
+
+// beginFor returns the branch for a transaction's first LOCK here, or refuses that.
+func (s *shard) beginFor(ss *Session, r *wire.Request) *branch {
+	if most := s.o.config.MaxTxns; ss.client.branches.Load() >= int64(most) {
+		s.counts.Refused++
+		s.refuseLock(ss, nil, r, wire.Status_OVER_MEMORY,
+			fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", most))
+		return nil
+	}
+	b := s.begin(head{id: deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}, label: r.Label, priority: r.Priority, born: r.Born})
+	if b == nil {
+		s.counts.Refused++
+		s.refuseLock(ss, nil, r, wire.Status_OVER_MEMORY, "")
+	} else if !s.o.bind(b, ss) {
+		s.release(b)
+		return nil
+	}
+	return b
+}
+
+// refuseLock answers a LOCK that has not reached the lock table.
+func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.Status, why string) {
+	reply := s.newAnswer(r.Id, status)
+	reply.Text = why
+	if b != nil {
+		reply.Weight = s.weigh(b)
+	}
+	s.o.send(ss, reply)
+}
+
+// oldestCall bounds the age that a client can claim for a call, and so keeps times from overflowing.
+const oldestCall = 24 * time.Hour
+
+// parse checks what the lock table cannot know, or says what is wrong.
+func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
+	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
+	keys, err := s.unpack(r.Keys)
+	switch {
+	case err != nil:
+		return nil, err.Error()
+	case len(keys) == 0 && r.Manner != wire.Manner_PEEK:
+		return nil, "no keys"
+	case !mode.Valid() || uint32(mode) != r.Mode:
+		return nil, fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
+	case len(r.Label) > wire.MaxLabel:
+		return nil, "the label is too long"
+	case r.Shape == wire.Shape_RANGE && table.IsSharded():
+		if len(keys) != 2 || (keyspace.Range{Lo: keys[0], Hi: keys[1]}) != keyspace.AllKeys {
+			return nil, "a range on a sharded table must have every key"
+		}
+	case !s.contains(table, keys):
+		return nil, "the keys belong to another shard"
+	}
+	s.request = locktable.Request{
+		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
+		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-min(max(time.Duration(r.AgeNs), 0), oldestCall)),
+		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
+		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight,
+	}
+	if r.Manner == wire.Manner_AWAIT {
+		if holder := s.branches[deadlock.IDOf(r.Blocker.GetWait().GetHolder())]; holder != nil {
+			s.request.Awaits = holder.locks
+		}
+	}
+	return &s.request, ""
+}
+
+// unpack returns scratch space.
+func (s *shard) unpack(packed []byte) (_ []keyspace.Key, err error) {
+	if len(packed) == 0 {
+		return nil, nil
+	}
+	s.keys, err = keyspace.Unpack(s.keys[:0], packed)
+	return s.keys, err
+}
+
+func (s *shard) contains(table keyspace.Table, keys []keyspace.Key) bool {
+	shards := len(s.o.shards)
+	if !table.IsSharded() {
+		return table.Shard(shards) == s.number
+	}
+	return !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return table.ShardOf(k, shards) != s.number })
+}
+
+func (s *shard) beganToWait(b *branch, result *locktable.Result, r *wire.Request) {
+	w := result.Wait
+	if w.Manner == wire.Manner_WAIT {
+		s.counts.Waits++
+		if result.Block.Gap {
+			s.counts.GapWaits++
+		}
+		s.sampleWait(w)
+	}
+	s.watchIdle()
+	if r.Holder || r.Traced {
+		// A traced call is told now, and not with its answer: one that times out or loses its owner gets none, and those waits matter most.
+		s.tell(b, s.queued(w, r.Traced))
+	}
+}
+
+// silent is locktable.Config.Silent.
+func (s *shard) silent(locks *locktable.Branch) bool {
+	ss := branchOf(locks).session
+	if ss == nil {
+		return true
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return s.now.Sub(ss.heard) > wire.RenewEvery+wire.LongAfter
+}
+
+// queuingChanged is locktable.Config.Queuing.
+func (s *shard) queuingChanged(w *locktable.Wait) {
+	if w.Manner != wire.Manner_SHADOW {
+		s.tell(branchOf(w.Branch), s.queued(w, false))
+	}
+}
+
+func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
+	q, reply := w.Queuing(), s.newNotice(wire.Kind_QUEUED, branchOf(w.Branch))
+	reply.Id, reply.Deep, reply.Long, reply.Moving, reply.Aside = w.ID, q.Deep, q.Long, q.Moving, q.Aside
+	reply.Retreats, reply.Passes = uint32(w.Retreats()), w.Passes()
+	if q.Long || traced {
+		reply.Blocker = s.blockerOf(w)
+	}
+	return reply
+}
+
+// waitDone is locktable.Config.Done.
+func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
+	if s.state != serving {
+		return
+	}
+	b := branchOf(w.Branch)
+	b.lastCall = s.now
+	s.noteWaited(w)
+	reply := s.answer(b, w.ID, w.Holding.Table.ID, w.Manner, &result)
+	reply.WaitedNs = int64(s.now.Sub(w.Since))
+	s.tell(b, reply)
+}
+
+// answer words a lock table's result for the client.
+func (s *shard) answer(b *branch, id uint64, table keyspace.Table, manner wire.Manner, result *locktable.Result) *wire.Reply {
+	reply := s.newAnswer(id, wire.Status_OK)
+	reply.Weight, reply.Entries = s.weigh(b), uint64(result.Entries)
+	reply.Retreats, reply.Passes = uint32(result.Retreats), result.Passes
+	switch result.Outcome {
+	case locktable.Granted:
+		reply.Picked = result.Picked
+		if manner != wire.Manner_PEEK && manner != wire.Manner_AWAIT {
+			reply.Fence = s.nextFence()
+		}
+		if h := result.Holding; h != nil {
+			s.describeRanges(h, reply)
+		}
+		if result.Coarsened {
+			s.counts.Coarsenings++
+		}
+	case locktable.Conflict:
+		reply.Status = wire.Status_CONFLICT
+		if manner == wire.Manner_NO_WAIT && result.Block.Waiter != nil {
+			reply.Blocker = s.blocker(&result.Block)
+		}
+	case locktable.WouldCoarsen:
+		reply.Status = wire.Status_WOULD_COARSEN
+	default:
+		s.explainRefusal(table, result, reply)
+	}
+	return reply
+}
+
+func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, reply *wire.Reply) {
+	reply.Status = wire.Status_OVER_MEMORY
+	switch {
+	case result.Outcome == locktable.TooManyWaits:
+		reply.Text = fmt.Sprintf("a transaction may have %d calls waiting in one shard, and this would be one more in shard %d; "+
+			"put more keys into each call", wire.MaxWaiting, s.number)
+	case result.Why == held.OverTables:
+		reply.Text = fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
+			"split the work, or put several tables' keys into one", wire.MaxTables, table, s.number)
+	case result.Why == held.OverRecords:
+		reply.Text = fmt.Sprintf("a transaction may have %d records of keys in table %s, and each call that has not returned "+
+			"makes one for each of its keys; name a key in fewer calls", result.Limit, table)
+	case result.Why == held.OverLimit:
+		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
+	case result.Why == held.Invalid:
+		reply.Status, reply.Text = wire.Status_INVALID, "the call is malformed, or its keys or frames are out of order"
+		return
+	}
+	s.counts.Refused++
+}
+
+func (s *shard) describeRanges(h *held.Holding, reply *wire.Reply) {
+	if s.ranges = h.Ranges(s.ranges[:0]); len(s.ranges) == 0 {
+		return
+	}
+	s.ends, s.packed, s.calls = s.ends[:0], s.packed[:0], s.calls[:0]
+	for _, r := range s.ranges {
+		s.ends, s.packed = append(s.ends, r.Range.Lo, r.Range.Hi), append(s.packed, byte(r.Mode))
+		s.calls = append(s.calls, r.Call)
+	}
+	reply.RangeCalls = s.calls
+	s.packed = keyspace.Pack(s.packed, s.ends)
+	reply.Ranges, reply.RangeModes, reply.Coarsened = s.packed[len(s.ranges):], s.packed[:len(s.ranges)], h.Coarsened()
+}
+
+// firstBlock returns why w waits, or nil if nothing is in its way any more. It is scratch space.
+func (s *shard) firstBlock(w *locktable.Wait) *locktable.Block {
+	if s.blocks = w.Blocks(s.blocks[:0], 1); len(s.blocks) == 0 {
+		return nil
+	}
+	return &s.blocks[0]
+}
+
+func (s *shard) blockerOf(w *locktable.Wait) *wire.Blocker {
+	if block := s.firstBlock(w); block != nil {
+		return s.blocker(block)
+	}
+	return nil
+}
+
+func (s *shard) blocker(block *locktable.Block) *wire.Blocker {
+	blocker := &wire.Blocker{Wait: waitOf(block).Wire(), Shard: uint32(s.number)}
+	blocker.Wait.Gap = block.Gap
+	if block.Blocker == nil {
+		blocker.Wait.Holder = nil
+	} else {
+		blocker.HolderLabel = block.Blocker.Label
+	}
+	return blocker
+}
+
+func waitOf(block *locktable.Block) deadlock.Wait {
+	wait := deadlock.Wait{Waiter: block.Waiter.ID, Label: block.Waiter.Label, Table: block.Table, Mode: block.Mode, Keys: block.Keys}
+	if block.Blocker != nil {
+		wait.Holder = block.Blocker.ID
+	}
+	return wait
+}

@@ -1,0 +1,69 @@
+package owner
+
+import (
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
+	keys, err := s.unpack(r.Keys)
+	if err != nil || len(r.Keys) > 0 && (len(keys) == 0 || !keyspace.Ascending(keys)) {
+		s.o.refuse(ss, "an UNDO has malformed keys") // any answer would be taken to say that they are free
+		return
+	}
+	if b == nil || b.locks == nil {
+		s.o.send(ss, s.newAnswer(r.Id, wire.Status_OK))
+		return
+	}
+	var only *held.Holding
+	holdings := b.locks.Held.Holdings()
+	if r.InTable {
+		holdings = nil
+		if only = b.locks.Held.Holding(keyspace.Table(r.Table)); only != nil {
+			holdings = []*held.Holding{only}
+		}
+	}
+	var withdrawn withdrawal
+	if len(holdings) > 0 && len(keys) == 0 { // beside an unlock, a call on another table can AWAIT something in this one
+		withdrawn = s.withdraw(b, only, r)
+	}
+	var retained []*wire.Retained
+	for _, h := range holdings {
+		if !r.OnlyWaits {
+			s.locks.Undo(h, r.Call, r.LastCall, keys, s.now)
+		}
+		if h.Table.ID.IsSharded() { // changed or not: this may be a repeat
+			retained = append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Retained())})
+		}
+	}
+	reply := s.newAnswer(r.Id, wire.Status_OK)
+	reply.Weight, reply.Retained = s.weigh(b), retained
+	reply.Blocker, reply.WaitedNs = withdrawn.blocker, withdrawn.waitedNs
+	reply.Retreats, reply.Passes = withdrawn.retreats, withdrawn.passes
+	s.tell(b, reply)
+}
+
+// A withdrawal is what the client is told of the first wait that an UNDO has ended.
+type withdrawal struct {
+	blocker  *wire.Blocker
+	retreats uint32
+	passes   bool
+	waitedNs int64
+}
+
+func (s *shard) withdraw(b *branch, only *held.Holding, r *wire.Request) withdrawal {
+	var first *withdrawal
+	s.locks.Withdraw(b.locks, only, r.Call, r.LastCall, s.now, func(w *locktable.Wait) {
+		s.noteWaited(w)
+		if first == nil && w.Manner != wire.Manner_SHADOW {
+			first = &withdrawal{s.blockerOf(w), uint32(w.Retreats()), w.Passes(), int64(s.now.Sub(w.Since))}
+		}
+	})
+	if first == nil {
+		return withdrawal{}
+	}
+	b.lastCall = s.now
+	return *first
+}

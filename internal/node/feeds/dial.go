@@ -1,0 +1,79 @@
+package feeds
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+const (
+	// redialAfter is the least time between two attempts by one route, and the head start of each route over the next.
+	redialAfter = wire.Patience / 4
+	// dialLimit is for a handshake with a starved owner. The other routes do not wait for it.
+	dialLimit = time.Second
+)
+
+// connect is rule 3. It returns nil if ctx ends first.
+func (s *Searcher) connect(ctx context.Context, owner string) Link {
+	for ctx.Err() == nil {
+		_, searchers, _ := s.cfg.Peers()
+		routes := append([]string{""}, slices.DeleteFunc(slices.Clone(searchers), func(addr string) bool { return addr == owner })...)
+		if link := s.race(ctx, owner, routes); link != nil {
+			return link
+		}
+		_ = clock.Sleep(ctx, redialAfter)
+	}
+	return nil
+}
+
+// race returns the first link that is made by any of the routes, or nil.
+func (s *Searcher) race(ctx context.Context, owner string, routes []string) (won Link) {
+	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	defer cancel()
+	var dials sync.WaitGroup
+	var first sync.Once
+	for i, via := range routes {
+		dials.Go(func() {
+			if clock.Sleep(ctx, time.Duration(i)*redialAfter) != nil {
+				return
+			}
+			link, err := s.cfg.Dial(ctx, owner, via)
+			if err != nil {
+				return
+			}
+			if first.Do(func() { won = link; cancel() }); won != link {
+				link.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return won
+}
+
+// Relay passes messages between two links, until one fails or ctx ends. It closes both.
+func Relay(ctx context.Context, a, b Link) {
+	ctx, hangUp := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { a.Close(); b.Close() })
+	pass := func(from, to Link) {
+		for m := new(unparsed); from.Receive(m) == nil && to.Queue(m) == nil && to.Flush() == nil; {
+		}
+		hangUp()
+	}
+	var back sync.WaitGroup
+	back.Go(func() { pass(b, a) })
+	pass(a, b)
+	back.Wait()
+}
+
+type unparsed []byte
+
+func (m *unparsed) MarshalVT() ([]byte, error) { return *m, nil }
+
+func (m *unparsed) UnmarshalVT(b []byte) error {
+	*m = b
+	return nil
+}

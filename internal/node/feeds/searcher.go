@@ -1,0 +1,198 @@
+package feeds
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock/search"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/notify"
+)
+
+const (
+	// maxUnread is how many reports wait for the searcher. The rest wait at their owners, as edges that are yet to be sent.
+	maxUnread = 1024
+	// maxUnsent is more orders than a searcher can have on trial. Only an owner that reads nothing leaves so many.
+	maxUnsent = 1 << 17
+)
+
+// Config is what a Searcher needs from its node.
+type Config struct {
+	// Peers returns the addresses of the owners and of the other searchers, and a channel that is closed when the map changes.
+	// It returns no owners while the node is no searcher.
+	Peers func() (owners, searchers []string, changed <-chan struct{})
+	// Dial connects to an owner, through a searcher unless via is empty. The link outlives ctx.
+	Dial func(ctx context.Context, owner, via string) (Link, error)
+}
+
+// A Searcher runs a search.Searcher over feeds from all owners.
+type Searcher struct {
+	cfg    Config
+	search *search.Searcher // work alone touches it
+	steps  chan func()
+}
+
+// NewSearcher starts nothing.
+func NewSearcher(cfg Config) *Searcher {
+	return &Searcher{cfg: cfg, search: search.New(search.Config{}), steps: make(chan func(), maxUnread)}
+}
+
+// Run searches whenever there are owners, until ctx ends. It is called once.
+func (s *Searcher) Run(ctx context.Context) {
+	var worker, tasks sync.WaitGroup
+	worker.Go(s.work)
+	defer worker.Wait()
+	defer close(s.steps)
+	defer tasks.Wait()
+	followed := map[string]context.CancelFunc{}
+	for ctx.Err() == nil {
+		owners, _, changed := s.cfg.Peers()
+		for addr, stop := range followed {
+			if !slices.Contains(owners, addr) {
+				stop()
+				delete(followed, addr)
+			}
+		}
+		for _, addr := range owners {
+			if followed[addr] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				followed[addr] = stop
+				tasks.Go(func() { s.follow(ctx, addr) })
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(lateAfter): // the node may have joined again, with another map
+		case <-ctx.Done():
+		}
+	}
+}
+
+// work takes all reports that have come before it searches on. If they only took turns with the search, as under a mutex,
+// the answers in a tangle would be read too late to count.
+func (s *Searcher) work() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case step, open := <-s.steps:
+			if !open {
+				return
+			}
+			step()
+		case <-timer.C:
+		}
+		for range len(s.steps) {
+			(<-s.steps)()
+		}
+		s.search.Work(clock.Now())
+		now := clock.Now()
+		switch due := s.search.Due(); {
+		case due == 0:
+			timer.Stop()
+		case due <= now:
+			transport.YieldToNetwork() // on one core, leases and answers take turns with a long search
+			fallthrough
+		default:
+			timer.Reset(due.Sub(now))
+		}
+	}
+}
+
+// follow keeps a feed from one owner. One that has gone silent stays until the next is there, since its owner may only be slow.
+func (s *Searcher) follow(ctx context.Context, addr string) {
+	var feeds sync.WaitGroup
+	defer feeds.Wait()
+	hangUp := func() {}
+	for link := s.connect(ctx, addr); link != nil; link = s.connect(ctx, addr) {
+		hangUp()
+		f := &incoming{link: link, wake: notify.New()}
+		f.heard.Store(int64(clock.Now()))
+		f.ctx, f.hangUp = context.WithCancel(ctx)
+		hangUp = f.hangUp
+		feeds.Go(func() { s.read(f) })
+		_ = clock.Sleep(ctx, redialAfter) // however soon it fails
+		f.awaitTrouble()
+	}
+}
+
+// An incoming is one connection from an owner.
+type incoming struct {
+	ctx    context.Context
+	hangUp context.CancelFunc
+	link   Link
+	heard  atomic.Int64 // a clock.Time
+	wake   notify.Signal
+
+	mu     sync.Mutex
+	unsent []*wire.Order
+}
+
+// awaitTrouble returns when f has ended or is silent. It looks twice, since it may be this process that was paused.
+func (f *incoming) awaitTrouble() {
+	for looks := 0; looks < 2 && f.ctx.Err() == nil; {
+		left := clock.Time(f.heard.Load()).Add(silentAfter).Sub(clock.Now())
+		if looks++; left > 0 {
+			looks = 0
+		}
+		_ = clock.Sleep(f.ctx, max(left, wire.Tick))
+	}
+}
+
+func (s *Searcher) read(f *incoming) {
+	context.AfterFunc(f.ctx, func() { f.link.Close() })
+	var writer sync.WaitGroup
+	writer.Go(func() { f.write(); f.hangUp() })
+	var feed *search.Feed
+	s.steps <- func() { feed = s.search.Open(f.send) }
+	for {
+		report := new(wire.Report)
+		if f.link.Receive(report) != nil {
+			break
+		}
+		f.heard.Store(int64(clock.Now()))
+		s.steps <- func() {
+			if feed.Receive(report, clock.Now()) != nil {
+				f.hangUp()
+			}
+		}
+	}
+	f.hangUp()
+	s.steps <- func() { feed.Close() }
+	writer.Wait()
+}
+
+func (f *incoming) send(o *wire.Order) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.unsent) == maxUnsent {
+		f.hangUp()
+		return
+	}
+	f.unsent = append(f.unsent, o)
+	f.wake.Send()
+}
+
+func (f *incoming) write() {
+	for f.link.Flush() == nil {
+		select {
+		case <-f.wake:
+		case <-f.ctx.Done():
+			return
+		}
+		f.mu.Lock()
+		orders := f.unsent
+		f.unsent = nil
+		f.mu.Unlock()
+		for _, o := range orders {
+			if f.link.Queue(o) != nil {
+				return
+			}
+		}
+	}
+}

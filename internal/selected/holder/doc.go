@@ -1,2 +1,0 @@
-// Package holder is internal/core/holder, or with the build tag next internal/next/holder.
-package holder

@@ -1,2 +1,0 @@
-// Package owner is internal/core/owner, or with the build tag next internal/next/owner.
-package owner

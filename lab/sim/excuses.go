@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/lab/sim/world"
+)
+
+// aftermath is how long a fault may still be felt once it is over, while connections are made again.
+const aftermath = 300 * time.Millisecond
+
+// delay returns how many faults have come between the given hosts since then, and how long they kept them apart.
+func (r *run) delay(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
+	for _, f := range r.Faults {
+		if felt(f, since, among) {
+			faults, total = faults+1, total+min(f.To, r.Now)-f.From+4*f.Extra
+		}
+	}
+	return faults, total
+}
+
+// disturbance is delay for what has to be kept. A crash loses state however short it is.
+func (r *run) disturbance(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
+	faults, total = r.delay(since, among)
+	loses := func(f *world.Fault) bool {
+		return (f.Kind == world.Crash || f.Kind == world.Failover) && felt(f, since, among)
+	}
+	if slices.ContainsFunc(r.Faults, loses) {
+		total += world.Forever
+	}
+	return faults, total
+}
+
+// only reports whether all that has come between the given hosts since then was of one kind.
+func (r *run) only(kind world.Kind, since time.Duration, among world.Hosts) bool {
+	return !slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind != kind && felt(f, since, among) })
+}
+
+func felt(f *world.Fault, since time.Duration, among world.Hosts) bool {
+	return f.Among(among) && f.To+4*f.Extra+aftermath >= since
+}
+
+func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
+	faults, _ := r.disturbance(since, among)
+	return faults > 0
+}
+
+// excused reports whether faults among the given hosts could rightly have cost t what it began at since.
+// At the default lease or a longer one, a fault that is over within a second cannot, nor can a planned move.
+func (r *run) excused(t *txn, since time.Duration, among world.Hosts) bool {
+	return r.outlasted(since, among, min(t.client.Lease, holder.DefaultLease))
+}
+
+// troubleSince is when c began, unless a failover was still held up then. If no node was left to take a shard, the one that was
+// replaced can get a lease for it until it hears of that, seconds later. Faults then count from when the transaction began.
+func (r *run) troubleSince(c *call) time.Duration {
+	if slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Promised > f.To && f.Promised+aftermath >= c.began }) {
+		return c.txn.began
+	}
+	return c.began
+}
+
+// mayBeAborted reports whether faults could rightly have cost t its locks. Its lease rides out those that touch
+// only its client, however long that lease is. The others can cost an owner its shard.
+func (r *run) mayBeAborted(t *txn) bool {
+	return r.outlasted(t.began, t.hosts, t.client.Lease) || r.excused(t, t.began, t.hosts&^t.client.Host)
+}
+
+// outlasted reports whether faults among the given hosts left less than half a second of a lease.
+// Several add up, each with its aftermath.
+func (r *run) outlasted(since time.Duration, among world.Hosts, lease time.Duration) bool {
+	since -= max(lease, holder.DefaultLease)
+	faults, total := r.disturbance(since, among)
+	return faults > 0 && !r.servedSlowly(since, among, lease) && total+time.Duration(faults-1)*aftermath > lease-500*time.Millisecond
+}
+
+func (r *run) nodeHosts() (hosts world.Hosts) {
+	for _, n := range r.Nodes {
+		hosts |= n.Host
+	}
+	return hosts
+}
+
+// calm reports whether nothing has come between c and any owner since then. The faults of other clients do not.
+func (r *run) calm(c *world.Client, since time.Duration) bool {
+	return !c.Dead && !r.disturbed(since, c.Host|r.nodeHosts()|world.Etcd) && !r.stalled(c, since)
+}
+
+// stalled reports whether a connection of c has been held up lately. If it was idle, that can be long after its fault began.
+func (r *run) stalled(c *world.Client, since time.Duration) bool {
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.A == c.Host && f.Held > max(0, since-aftermath) })
+}
+
+// cutOff reports whether c, or its way to some node, has had a fault since then. A node's own fault is none.
+func (r *run) cutOff(c *world.Client, since time.Duration) bool {
+	nodes := r.nodeHosts()
+	return c.Dead || r.stalled(c, since) || slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {
+		between := f.A&c.Host != 0 && f.B&nodes != 0 || f.B != world.Everyone && f.B&c.Host != 0 && f.A&nodes != 0
+		return between && felt(f, since, world.Everyone)
+	})
+}

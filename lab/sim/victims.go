@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/world"
+)
+
+// The contract's figures, written out apart from those that the system reads.
+const (
+	oldestCycle    = 500 * ms // when its verdict is given
+	recallPatience = 200 * ms
+	victimGrace    = 800 * ms
+	leastGrace     = 550 * ms // after its client has learnt of it, which may have last renewed its lease some time before
+)
+
+// slow and fast return the longest and the shortest that d can be on any clock.
+func slow(d time.Duration) time.Duration { return d * 102 / 100 }
+func fast(d time.Duration) time.Duration { return d * 98 / 100 }
+
+type recall struct {
+	shard int
+	at    time.Duration
+}
+
+// ordered is for world.World.OnOrder. An owner cannot send RECALL to a client that has no connection, so the order counts.
+func (r *run) ordered(n *world.Node, o *wire.Order) {
+	r.ambushOrder(n, o)
+	for _, hop := range o.Hops {
+		if hop.Part != 0 && (o.Step == wire.Order_RECALL || o.Step == wire.Order_CUT_WHOLE) {
+			c := r.txn(hop.Seq).callOf(hop.Part)
+			c.recalls = append(c.recalls, recall{int(o.Shard), r.Now})
+		}
+	}
+}
+
+type verdict struct {
+	txn   *txn
+	shard int
+	at    time.Duration
+}
+
+// judgeVerdict follows when an owner makes t a victim. Some edges must have made the cycle that it names, all at one instant.
+func (r *run) judgeVerdict(t *txn, shard int) {
+	r.verdicts, t.condemned = append(r.verdicts, verdict{t, shard, r.Now}), true
+	if t == r.killing {
+		return
+	}
+	history := r.views[shard].node.Owner.Deadlocks()
+	if len(history) == 0 {
+		r.fail(RealCycle, "%s is doomed in shard %d", t, shard)
+	}
+	report := history[len(history)-1].Error
+	r.checkReport(t, report)
+	var cycles [][]*edge
+	r.findCycles(report.Cycle, nil, 0, stands, func(c []*edge) { cycles = append(cycles, slices.Clone(c)) })
+	if len(cycles) == 0 {
+		r.fail(RealCycle, "%s is told: %v", t, report)
+	}
+	first := cycles[0]
+	if cycles = slices.DeleteFunc(cycles, r.runsThroughPart); len(cycles) == 0 {
+		r.fail(Parts, "%s is the victim of %v", t, first)
+	}
+	first = cycles[0]
+	if cycles = slices.DeleteFunc(cycles, hasWeaker); len(cycles) == 0 {
+		r.fail(RightVictim, "%s is the victim of %v", t, first)
+	}
+	name := nameOf(cycles[0])
+	if slices.ContainsFunc(cycles, func(c []*edge) bool { return nameOf(c) != name }) {
+		return // a member has several calls out, and each makes another cycle
+	}
+	if other := r.victims[name]; other != nil && other != t {
+		r.fail(OneVictim, "%s follows %s, for %v", t, other, cycles[0])
+	}
+	r.victims[name] = t
+}
+
+func (r *run) checkReport(t *txn, report *deadlock.Error) {
+	waits := report.Cycle
+	whole := report.Length >= 2 && len(waits) == report.Length && waits[0].Waiter.Seq == t.Seq
+	for i := 0; whole && i < len(waits); i++ {
+		whole = waits[i].Holder == waits[(i+1)%len(waits)].Waiter
+	}
+	if !whole {
+		r.fail(RealCycle, "%s is told: %v", t, report)
+	}
+}
+
+// findCycles calls found with each way to go on from the edges so far, which all stood in the versions from begin until end.
+func (r *run) findCycles(waits []deadlock.Wait, sofar []*edge, begin, end int, found func([]*edge)) {
+	if len(sofar) == len(waits) {
+		found(sofar)
+		return
+	}
+	w := waits[len(sofar)]
+	for _, e := range r.txn(w.Waiter.Seq).waited {
+		if e.holder.Seq == w.Holder.Seq && e.table == placeOf(w.Table) && e.stoodSince(r.Now-oldestCycle) && max(begin, e.begin) < min(end, e.end) {
+			r.findCycles(waits, append(sofar, e), max(begin, e.begin), min(end, e.end), found)
+		}
+	}
+}
+
+// runsThroughPart reports whether the cycle could have been ended by giving back a part of a call that waits on it.
+func (r *run) runsThroughPart(cycle []*edge) bool {
+	for i, in := range cycle {
+		out := cycle[(i+1)%len(cycle)]
+		unheeded := func(c recall) bool {
+			return c.shard == in.shard && r.Now-c.at >= fast(recallPatience) && !r.calm(out.txn.client, c.at)
+		}
+		if in.part == out.call && !r.mayReplan(in) && !out.firm && !slices.ContainsFunc(out.recalls, unheeded) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayReplan reports whether the wait of e may need a replacement that keeps gaps. That is planned again in the step of a verdict,
+// and can then go round the part and meet another lock of the same holder.
+func (r *run) mayReplan(e *edge) bool {
+	limits, holder := r.tables[e.table].limits, e.holder
+	another := func(q *request) bool { return q.call != e.part && q.table == e.table }
+	return limits.KeepGaps && e.txn.entries[e.table] > limits.Budget && slices.ContainsFunc(holder.made, another)
+}
+
+// hasWeaker reports whether some member is weaker than the first.
+func hasWeaker(cycle []*edge) bool {
+	v := cycle[0]
+	return slices.ContainsFunc(cycle, func(e *edge) bool {
+		return cmp.Or(cmp.Compare(e.txn.Priority, v.txn.Priority), cmp.Compare(e.weight, v.weight), cmp.Compare(v.txn.Born, e.txn.Born)) < 0
+	})
+}
+
+// nameOf names a cycle by its calls.
+func nameOf(cycle []*edge) string {
+	var calls []uint64
+	for _, e := range cycle {
+		calls = append(calls, e.txn.Seq<<32|e.Number())
+	}
+	slices.Sort(calls)
+	return fmt.Sprint(calls)
+}
+
+// judgeVictim follows a client's learning that t is one.
+func (r *run) judgeVictim(t *txn) {
+	r.counts.Victims++
+	report, told := errors.AsType[*deadlock.Error](t.cause)
+	if !told || !t.condemned {
+		r.fail(RealCycle, "%s is told: %v", t, t.cause)
+	}
+	r.checkReport(t, report)
+}
+
+// checkGrace follows the loss of a lock.
+func (r *run) checkGrace(t *txn) {
+	if errors.Is(t.cause, deadlock.Err) && !t.killed && r.Now-t.endedAt < leastGrace && r.calm(t.client, t.began) && !r.closing[t.client] {
+		r.fail(Undo, "%s has lost %+v after %v", t, *t.lost, r.Now-t.endedAt)
+	}
+}
+
+// auditVictims requires that the owner of a verdict frees the victim's locks whatever its client does, and that a client which hears frees the rest.
+func (r *run) auditVictims() {
+	r.verdicts = slices.DeleteFunc(r.verdicts, func(v verdict) bool {
+		return !slices.Contains(r.views[v.shard].doomed, v.txn)
+	})
+	for _, v := range r.verdicts {
+		if unserved, _ := r.outageSince(v.at, 1<<v.shard); r.Now-v.at > slow(victimGrace)+auditEvery+unserved {
+			r.fail(Undo, "%s still has its locks in shard %d after %v", v.txn, v.shard, r.Now-v.at)
+		}
+	}
+	for _, t := range r.open {
+		if t.present && t.condemned && t.cause != nil && r.Now-t.endedAt > time.Second && r.calm(t.client, t.began) {
+			r.fail(Undo, "%s still has its locks after %v", t, r.Now-t.endedAt)
+		}
+	}
+}
