@@ -164,8 +164,13 @@ func (w *Wait) noteRetreat(o *obstacle) bool {
 
 // dueScope returns where w, which has just been parked on o, may reserve.
 func (w *Wait) dueScope(o *obstacle) scope {
-	if o.cause.long() && o.scope.extent == everywhere && !w.outOfPatience() {
-		return scope{span: only(o.at.Lo), extent: atKey, coarse: o.scope.coarse}
+	due := o.scope
+	switch {
+	case !o.cause.long() || w.outOfPatience():
+	case due.extent == everywhere:
+		due = scope{span: only(o.at.Lo), extent: atKey, coarse: due.coarse}
+	case o.entry != nil && o.entry.claim.Form == held.Keys && !due.sealed() && due.covers(o.at.Lo):
+		due.span = only(o.at.Lo) // the range that confines the call ahead need not block w, nor those whom w would hold up in it
 	}
-	return o.scope
+	return due
 }

@@ -21,17 +21,11 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 	if w.Manner != wire.Manner_PEEK {
 		w.Manner = wire.Manner_NO_WAIT
 	}
-	picked, hurried := s.picks.at[:0], 0
-	for i := 0; i < len(r.Keys) && len(picked) < r.Limit; i++ {
-		var o obstacle
-		switch {
-		case !w.anyObstacle(s.picks.one(w, r, i), &o) || s.hasAlready(w, r, i):
-			picked = append(picked, uint32(i))
-		case hurried < mostHurried && s.makeWay(&o):
-			hurried, i = hurried+1, i-1
-		}
+	picked, hurried := s.findFree(w, r, mostHurried)
+	if hurried > 0 { // a look at another wait can grant it a key that has been picked
+		picked, _ = s.findFree(w, r, 0)
 	}
-	if s.picks.at = picked; w.Manner == wire.Manner_PEEK { // it sees far more than it will take, so no limit applies
+	if w.Manner == wire.Manner_PEEK { // it sees far more than it will take, so no limit applies
 		res.Outcome, res.Picked = Granted, picked
 		return
 	}
@@ -39,7 +33,6 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 		res.refuse(held.Invalid, 0)
 		return
 	}
-	// A look at another wait can grant it a key that has been picked.
 	if s.try(w, res); res.Outcome == Conflict {
 		picked = s.pickExact(w, r, picked)
 		s.picks.all(w, r, picked)
@@ -48,6 +41,22 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 	if res.Outcome == Granted {
 		res.Picked = picked
 	}
+}
+
+// findFree returns the first candidates that nothing is in the way of, and at how many waits that were due it has looked first.
+func (s *Shard) findFree(w *Wait, r *Request, mostLooks int) (picked []uint32, looks int) {
+	picked = s.picks.at[:0]
+	for i := 0; i < len(r.Keys) && len(picked) < r.Limit; i++ {
+		var o obstacle
+		switch {
+		case !w.anyObstacle(s.picks.one(w, r, i), &o) || s.hasAlready(w, r, i):
+			picked = append(picked, uint32(i))
+		case looks < mostLooks && s.makeWay(&o):
+			looks, i = looks+1, i-1
+		}
+	}
+	s.picks.at = picked
+	return picked, looks
 }
 
 // pickExact returns those of picked that are still free, and fit without a replacement.

@@ -277,3 +277,14 @@ func TestAShadowThatIsRefusedIsAnswered(t *testing.T) {
 	p.ok(lockOf(1, 1, 5))
 	p.gets(wire.Status_OVER_MEMORY, inManner(wire.Manner_SHADOW, lockOf(2, 1, 6)))
 }
+
+func TestAPeekSeesMoreFreeKeysThanTheLimitWouldLetItTake(t *testing.T) {
+	r := newRig(t, Config{})
+	r.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 1} })
+	peek := with(inManner(wire.Manner_PEEK, lockOf(1, 1, 5, 6, 7)), func(q *wire.Request) {
+		q.Shape, q.Mode, q.Limit = wire.Shape_PICK, uint32(keyspace.Shared), 3
+	})
+	if free := r.connect(1).ok(peek).Picked; len(free) != 3 {
+		t.Errorf("it has found %v", free)
+	}
+}
