@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"rowlock/lab/sim/world"
 )
 
 const (
@@ -54,6 +56,9 @@ func (r *run) auditCycles() {
 			since, shards = max(since, n.since), shards|1<<n.shard
 		}
 		_, lost := r.outageSince(since, shards)
+		if r.oneFailoverSince(since, shards) {
+			lost = 0
+		}
 		if age := r.Now - since; age > cycleBound+max(0, lost-oneFailover) {
 			r.fail(Broken, "after %v, and %v without an owner or a searcher: %v", age, lost, needs)
 		} else if lost <= oneFailover {
@@ -61,6 +66,26 @@ func (r *run) auditCycles() {
 		}
 		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })
 	}
+}
+
+// oneFailoverSince reports whether all that has befallen the owners of the shards and the coordinators is one owner's failure and its replacement.
+func (r *run) oneFailoverSince(since time.Duration, shards uint64) bool {
+	hosts, failovers, others := world.Etcd, 0, 0
+	for shard := range r.views {
+		if shards>>shard&1 != 0 {
+			hosts |= r.views[shard].owners
+		}
+	}
+	for _, f := range r.Faults {
+		switch {
+		case !felt(f, since, hosts):
+		case f.Kind == world.Failover:
+			failovers++
+		default:
+			others++
+		}
+	}
+	return failovers == 1 && others == 1
 }
 
 // onCycles drops the needs that lie on none.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -319,6 +320,9 @@ func (r *run) checkBound(h *hold) {
 // sumUp brings each transaction's standing in line with the views, and checks it.
 func (r *run) sumUp() {
 	for _, t := range r.open {
+		if t.present {
+			t.heldUntil = r.Now
+		}
 		t.has, t.coarse, t.exact, t.present = [maxTables]claim{}, [maxTables]claim{}, [maxTables]keySet{}, false
 	}
 	for shard := range r.views {
@@ -327,7 +331,7 @@ func (r *run) sumUp() {
 			l := &v.records[i]
 			r.appear(l.txn)
 			l.txn.add(l, r.tables[l.table].in[shard])
-			l.txn.noteHolds(r.Now)
+			l.txn.heldFrom = cmp.Or(l.txn.heldFrom, r.Now)
 		}
 		for _, w := range v.waits {
 			r.appear(w.txn)

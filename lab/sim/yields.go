@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -51,16 +50,12 @@ func (t *txn) inherit(last *txn) {
 	}
 }
 
-func (c *conduct) noteHolds(now time.Duration) {
-	c.heldFrom, c.heldUntil = cmp.Or(c.heldFrom, now), now
-}
-
 // mayBeLong reports whether t has coarsened, has been stuck, or has held a lock for long.
 func (r *run) mayBeLong(t *txn) bool {
 	if t.present {
 		t.heldUntil = r.Now
 	}
-	return t.heldUntil-t.heldFrom >= fast(longAfter) || t.hadRange || t.wasStuck || !r.calm(t.client, t.began)
+	return t.heldFrom != 0 && t.heldUntil-t.heldFrom >= fast(longAfter) || t.hadRange || t.wasStuck || !r.calm(t.client, t.began)
 }
 
 // judgeYield follows a call that has failed with ErrYield.
