@@ -112,7 +112,7 @@ type Grant struct {
 	RangeModes []Mode
 	// Entries is what it retains in the table: one for a key, and two for a range.
 	Entries int
-	// Waited is how long the call stood in a queue.
+	// Waited is how long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	Waited time.Duration
 
 	table  Table

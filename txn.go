@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,10 @@ func (t *Txn) LockAll(ctx context.Context, requests ...Request) ([]Grant, error)
 	grants := make([]Grant, len(requests))
 	for i, r := range requests {
 		grants[i] = t.grant(r.Table, call.Grant(i))
+		// The requests of one table share a wait.
+		if waited := grants[i].Waited; waited > 0 && !slices.ContainsFunc(requests[:i], func(o Request) bool { return o.Table == r.Table }) {
+			t.waited.Add(int64(waited))
+		}
 	}
 	return grants, nil
 }
@@ -105,7 +110,11 @@ func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid 
 	if err := t.await(ctx, call, invalid); err != nil {
 		return Grant{}, err
 	}
-	return t.grant(table, call.Grant(0)), nil
+	grant := t.grant(table, call.Grant(0))
+	if grant.Waited > 0 {
+		t.waited.Add(int64(grant.Waited))
+	}
+	return grant, nil
 }
 
 func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error {
@@ -131,9 +140,6 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 }
 
 func (t *Txn) grant(table Table, g *holder.Grant) Grant {
-	if g.Waited > 0 {
-		t.waited.Add(int64(g.Waited))
-	}
 	return Grant{
 		Fence: g.Fence, Cluster: g.Cluster, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
 		table: table, shards: t.driver.Shards(), fences: g.Fences,

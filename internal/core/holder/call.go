@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -85,13 +84,7 @@ func (c *Call) Grant(i int) *Grant {
 	if len(c.askOf) == 0 {
 		return &c.asks[0].Grant
 	}
-	a := &c.asks[c.askOf[i]]
-	if a.Waited > 0 && slices.Contains(c.askOf[:i], c.askOf[i]) {
-		g := a.Grant
-		g.Waited = 0 // a transaction's waits are added up
-		return &g
-	}
-	return &a.Grant
+	return &c.asks[c.askOf[i]].Grant
 }
 
 // Asked returns the table and the mode of a call for locks, or of one of its requests.
