@@ -203,7 +203,7 @@ func (r *claim) mayHaveGrownOver(o *claim) bool {
 }
 
 func (k *call) blockedOnlyBehind(r *claim, end clock.Time) bool {
-	for b := range k.blockers {
+	for b := range k.partBlockers {
 		if b.kind != exact || b.span.Overlaps(r.span) || !r.answer.At.Before(b.ask.At) || !b.call.certainlyWants(r) {
 			return false
 		}

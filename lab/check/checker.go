@@ -68,9 +68,10 @@ type Checker struct {
 	fences fenceCache
 	stalls stalls
 	pulses pulses
-	bulk   bulk
 	gates  gates
 	causes causes // only of a strict history
+
+	withdrawals withdrawals
 
 	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
 	retired                []*txn                            // those whose waits are still remembered, oldest first
@@ -101,6 +102,8 @@ func New(config Config) *Checker {
 		gates:  newGates(config.Shards),
 		txns:   map[history.TxnID]*txn{},
 		tables: map[keyspace.Table]*table{},
+
+		withdrawals: withdrawals{},
 	}
 }
 
@@ -149,6 +152,9 @@ func (c *Checker) addOf(t *txn, e *history.Event) {
 	case e.Kind == history.Released:
 		c.released(t, e)
 	}
+	if e.Outcome == history.Deadlock && e.Kind != history.Unlocked { // which does not record the cycle
+		c.judgeVictim(t, e)
+	}
 }
 
 // Finish makes the judgements that were still open, and returns the verdicts. Nothing may be added after it.
@@ -176,6 +182,7 @@ func (c *Checker) advance(now clock.Time) {
 		c.findStranded()
 		c.findLateYields()
 		c.forgetWaits()
+		c.withdrawals.forget(now)
 	}
 }
 

@@ -39,7 +39,6 @@ type holding struct {
 	count    int        // of both kinds of claim
 	ranges   []*claim   // coarsened, as of its newest grant
 	former   []*claim   // those that a rollback may have undone
-	absorbed []*claim   // those that have gone into a range that was asked for
 	writes   [2]writing // NoKeyUpdate and Exclusive
 
 	unsure       bool       // it may hold more than it was told

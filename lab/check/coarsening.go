@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -110,26 +109,18 @@ func (c *Checker) replaceRanges(k *call) {
 		c.holdRange(cl)
 	}
 	for _, cl := range fresh {
-		c.checkSmallest(cl, slices.Concat(old, h.former, k.notYetAbsorbed()))
+		c.checkSmallest(cl, slices.Concat(old, h.former))
 	}
 	for _, cl := range old {
-		if !h.covers(cl.span, cl.mode) && len(h.ranges) < reportedRanges {
-			c.violate(Smallest, fmt.Sprintf("the range %v is no longer covered", cl.span), cl.answer, k.answer)
+		// A grant leaves out the range of another call that is still open.
+		open := func(r *claim) bool {
+			return r.span == cl.span && r.call != k && (r.answer == nil || !r.answer.At.Before(k.ask.At))
 		}
-		if slices.ContainsFunc(h.explicit, cl.liesIn) {
-			h.absorbed = append(h.absorbed, cl)
+		if !h.covers(cl.span, cl.mode) && len(h.ranges) < reportedRanges && !slices.ContainsFunc(h.explicit, open) {
+			c.violate(Smallest, fmt.Sprintf("the range %v is no longer covered", cl.span), cl.answer, k.answer)
 		}
 		cl.drop()
 	}
-}
-
-func (cl *claim) liesIn(r *claim) bool { return r.mode >= cl.mode && r.span.Covers(cl.span) }
-
-// notYetAbsorbed returns the ranges that the replacement of which k tells may have widened, as it left out the range that absorbs them.
-func (k *call) notYetAbsorbed() []*claim {
-	return slices.DeleteFunc(slices.Clone(k.absorbed), func(cl *claim) bool {
-		return !slices.ContainsFunc(k.explicit, func(r *claim) bool { return cl.liesIn(r) && (r.answer == nil || r.mayHaveBeenOutBeside(k)) })
-	})
 }
 
 // checkSmallest requires a new range to end at keys that were asked for in its mode, and to leave none of them out.
@@ -154,7 +145,7 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	}
 	for cl := range h.claims {
 		// Beside other calls, k may have been granted after the one that coarsened.
-		if cl.mode != r.mode || !cl.held() || r.span.Covers(cl.span) || cl.call == k && k.overlapped || cl.mayHaveBeenOutBeside(k) {
+		if cl.mode != r.mode || !cl.held() || r.span.Covers(cl.span) || cl.call == k && k.overlapped || c.mayPostdate(&cl, k) {
 			continue
 		}
 		// A key that is held exclusive needs no weaker record.
@@ -165,45 +156,16 @@ func (c *Checker) checkSmallest(r *claim, old []*claim) {
 	}
 }
 
-// mayHaveBeenOutBeside reports whether the call of cl may not have returned when another began that can have made the replacement
-// of which k tells. That leaves out its keys, since it might yet fail (rule 7). The requests of one LockAll are covered together,
-// and a call that has waited in one queue leaves out only those of a LockAll, or of a call that had not returned when that wait ended.
-func (cl *claim) mayHaveBeenOutBeside(k *call) bool {
-	beside := func(o *call) bool {
-		another := o != nil && o.holding == k.holding && o != cl.call && (!o.joined() || o.together != cl.together)
-		return another && o.asked <= cl.answer.At.Latest && (cl.joined() || o.joined() || !o.granted() || o.waitedUntil() <= cl.answer.At.Latest)
-	}
-	return beside(k) || beside(k.untold) || slices.ContainsFunc(k.txn.open, beside)
-}
-
-// waitedUntil is when the wait of k, which has been granted, ended at the earliest. It does not take the owner's word alone:
-// a call that has waited went on until the release of each key that another held between its own, and that its range now covers.
-func (k *call) waitedUntil() clock.Time {
-	until := k.asked.Add(k.waited())
-	if k.waited() == 0 || k.table.KeepsGaps {
-		return until
-	}
-	for b := range k.blockers {
-		t := b.txn
-		if b.kind != exact || !b.held() || !b.answer.At.Before(k.ask.At) || !conflict(b.mode, k.mode) {
-			continue
+// mayPostdate reports whether cl can have been granted after the replacement of which k tells. Otherwise that covers it (rule 7.2).
+// A fence says when a call was granted last, but it may have coarsened before: if it gave its part back, or its answer was lost.
+func (c *Checker) mayPostdate(cl *claim, k *call) bool {
+	earlier := func(o *call) bool {
+		if o == nil || o.holding != k.holding || o.sharesPart(cl.call) || o.asked > cl.answer.At.Latest {
+			return false
 		}
-		released := t.release != nil && t.release.At.Before(k.answer.At) && t.lost == nil && t.aborted == nil && !t.victim
-		if released && t.release.At.Earliest > until && k.surrounds(b.span.Lo) {
-			until = t.release.At.Earliest
-		}
+		return !o.granted() || o.answer.Fence < cl.answer.Fence || o.joined() || !c.wasPrompt(o.txn, period{o.asked, o.answer.At.Latest})
 	}
-	return until
-}
-
-// surrounds reports whether key lies between two that k has asked for, and in a range of its mode that its grant reports.
-func (k *call) surrounds(key keyspace.Key) bool {
-	for nth, r := range k.answer.Ranges {
-		if k.answer.RangeModes[nth] == k.mode && r.Contains(key) {
-			return slices.ContainsFunc(k.ask.Keys, key.Less) && slices.ContainsFunc(k.ask.Keys, func(own keyspace.Key) bool { return own.Less(key) })
-		}
-	}
-	return false
+	return earlier(k) || earlier(k.untold) || slices.ContainsFunc(k.txn.open, earlier)
 }
 
 // checkBound does not take the owner's word for it: it also counts the granted keys that no range covers.

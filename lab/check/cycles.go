@@ -197,12 +197,12 @@ func (c *Checker) findStandingCycles() {
 	}
 }
 
-// stoodUntil is until when a link's waiter certainly both waited and held its locks.
-func (c *Checker) stoodUntil(l link) clock.Time {
-	k, t := l.waiter, l.waiter.txn
+// stoodUntil is until when k certainly waited, while its transaction held what w waited for.
+func (c *Checker) stoodUntil(k, w *call) clock.Time {
+	t := k.txn
 	held := t.believedAt()
-	// A victim keeps its locks until it is told (rule 15), unless its lease ends first. Only a strict history shows that it did not.
-	if c.config.Strict && t.told != 0 && !c.outlastedLease(t, period{held, t.told}) {
+	// Only a strict history shows that a victim kept its locks until it was told.
+	if c.config.Strict && t.told != 0 && !c.mayHaveLostUntold(t, w) {
 		held = max(held, t.told)
 	}
 	if k.answer != nil {
@@ -213,8 +213,9 @@ func (c *Checker) stoodUntil(l link) clock.Time {
 
 func (c *Checker) judgeCycle(cycle []link) {
 	standing := period{0, never}
-	for _, l := range cycle {
-		standing = period{max(standing.from, l.since()), min(standing.to, c.stoodUntil(l))}
+	for i, l := range cycle {
+		next := cycle[(i+1)%len(cycle)]
+		standing = period{max(standing.from, l.since()), min(standing.to, c.stoodUntil(next.waiter, l.waiter))}
 	}
 	stood := standing.to.Sub(standing.from)
 	c.report.LongestCycle = max(c.report.LongestCycle, stood)

@@ -39,7 +39,7 @@ func (k *call) closings() []clock.Time {
 }
 
 func (c *Checker) seekClosedBy(k *call, closed clock.Time, member func(*txn) bool) {
-	// Those that need every member to be silent are left to judgeCycle.
+	// Those that need every member to have a longer lease are left to judgeCycle.
 	relevant := slices.DeleteFunc(c.delays(), func(o stall) bool { return o.among != nil }).excusing(closed, c.limit())
 	for touching, avoided := range relevant.choices {
 		due := closed.Add(c.limit() + touching.excusing(closed, c.limit()).extra(closed))

@@ -95,7 +95,7 @@ func (k *call) touches(span keyspace.Range) bool {
 }
 
 func (c *Checker) blockedOnlyBeside(k *call, idle *txn) bool {
-	for b := range k.blockers {
+	for b := range k.partBlockers {
 		if r := c.longWaitBeside(k, b.call); r == nil || r.txn != idle || b.kind == reach {
 			return false
 		}
@@ -113,9 +113,9 @@ func (c *Checker) countBesideLongWait(k *call) {
 	}
 }
 
-// firstInTheWay is firstBlocker, but for the calls that had failed and left nothing before k was asked.
+// firstInTheWay is the first blocker of k's part, but for the calls that had failed and left nothing before k was asked.
 func (c *Checker) firstInTheWay(k *call) *claim {
-	for b := range k.blockers {
+	for b := range k.partBlockers {
 		if !c.isGone(b, k.asked) {
 			return b
 		}

@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
 )
 
 const (
-	defaultLease  = 1500 * time.Millisecond
-	harmlessBreak = time.Second // rule 17
-	reapGrace     = 50 * time.Millisecond
+	defaultLease = 1500 * time.Millisecond
+	reapGrace    = 50 * time.Millisecond
 )
 
 // A pulse is how a client process was last known to run. Silence alone proves nothing, since a recorder may stall
@@ -46,67 +44,6 @@ func (c *Checker) leaseOf(p *pulse) time.Duration {
 		return p.lease
 	}
 	return cmp.Or(c.config.Lease, defaultLease)
-}
-
-// mayBeSilent reports whether an owner can have kept t's locks during p, and by a given time, though it had not heard its client for the
-// default lease (rule 14). That takes a longer lease, and a death or faults that have by then outlasted a harmless break.
-//
-// The move of a heavy shard stretches any lease. That is the known issue of TestNorDoesAHeavyMoveWhoseLastMessageIsLate.
-// A history does not show moves, and a node's fault can cause them. But the client itself must then have failed for that long.
-func (c *Checker) mayBeSilent(t *txn, p period, by clock.Time) bool {
-	pulse := c.pulses[t.source]
-	p = period{p.from.Add(-defaultLease), min(p.to, by)}
-	var own, nodes time.Duration
-	if pulse != nil && pulse.dead && pulse.ticked <= p.to {
-		own = p.to.Sub(pulse.ticked) + onset
-	}
-	for _, s := range c.stalls {
-		switch lasted := min(s.to, p.to, c.now).Sub(s.from) + onset; {
-		case !s.overlaps(p):
-		case s.host == 0:
-			nodes += lasted
-		case s.host == t.host:
-			own += lasted
-		}
-	}
-	outlasts := func(faults time.Duration) bool { return faults > 0 && faults+c.config.Stalls > harmlessBreak }
-	if c.leaseOf(pulse) > defaultLease {
-		return outlasts(own + nodes)
-	}
-	mayHaveMoved := nodes > 0 || c.config.Moves
-	return outlasts(own) && mayHaveMoved && c.bulk.mayBeHeavySince(p.from.Add(-linger))
-}
-
-// A bulk is an upper bound on the lock memory of any one shard: all that the running transactions have ever asked for.
-type bulk struct {
-	bytes      int
-	heavyUntil clock.Time // when it last fell from over heavyBytes
-}
-
-const (
-	// heavyBytes is the most lock memory that a shard can have and still move in the ordinary way.
-	heavyBytes = 2 << 20
-	// These are several times what an owner charges for a request, and for a key beside its bytes.
-	requestBytes, keyBytes = 4 << 10, 512
-)
-
-func (b *bulk) add(t *txn, ask *history.Event) {
-	bytes := requestBytes + len(ask.Ranges)*2*(keyBytes+2*keyspace.MaxKeyLen)
-	for _, key := range ask.Keys {
-		bytes += keyBytes + 2*key.Len()
-	}
-	b.bytes, t.bytes = b.bytes+bytes, t.bytes+bytes
-}
-
-func (b *bulk) remove(t *txn, at clock.Time) {
-	if b.bytes > heavyBytes {
-		b.heavyUntil = max(b.heavyUntil, at)
-	}
-	b.bytes -= t.bytes
-}
-
-func (b *bulk) mayBeHeavySince(from clock.Time) bool {
-	return b.bytes > heavyBytes || b.heavyUntil != 0 && b.heavyUntil >= from
 }
 
 // silentSince returns never unless the process may be paused or dead. If it still ticks, the time is yet to come.

@@ -21,7 +21,6 @@ type stall struct {
 	host    int32         // if it touches only that client
 	silence time.Duration // for so long it keeps that client from every node, if the history says
 	most    time.Duration // that it can add to a cycle
-	alone   bool          // it can do so without another stall: see extra
 	among   []int32       // unless nil, it delays only a cycle whose members are all of these clients
 	period
 }
@@ -49,22 +48,35 @@ func (c *Checker) faultNear(p period, before time.Duration) bool {
 	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.overlaps(p) })
 }
 
+// faultFeltBy is faultNear without the faults of other clients than t's.
+func (c *Checker) faultFeltBy(t *txn, p period, before time.Duration) bool {
+	p.from = p.from.Add(-before)
+	return slices.ContainsFunc(c.stalls, func(s stall) bool { return (s.host == 0 || t.host == 0 || s.host == t.host) && s.overlaps(p) })
+}
+
 // nodeFaultNear is faultNear for the faults that are not one client's.
 func (c *Checker) nodeFaultNear(p period, before time.Duration) bool {
 	p.from = p.from.Add(-before)
 	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host == 0 && s.overlaps(p) })
 }
 
-// outlastedLease reports whether a fault during p kept t's client from every node for longer than its lease.
-func (c *Checker) outlastedLease(t *txn, p period) bool {
-	lease := c.leaseOf(c.pulses[t.source])
-	return slices.ContainsFunc(c.stalls, func(s stall) bool { return s.host == t.host && s.silence > lease && s.overlaps(p) })
+// mayHaveLostUntold reports whether a victim's locks can have gone before its client heard the verdict, though w, which waited
+// for them, shows nothing of that. A fault must have kept that client from every node: for longer than its lease, or
+// else until it was told, while w was of the same client or had another reason to wait (rule 15.2).
+func (c *Checker) mayHaveLostUntold(t *txn, w *call) bool {
+	untold, lease := period{t.believedAt(), t.told}, c.leaseOf(c.pulses[t.source])
+	hidden := w.txn.host == t.host || w.joined()
+	for b := range w.blockers {
+		hidden = hidden || b.txn != t
+	}
+	return slices.ContainsFunc(c.stalls, func(s stall) bool {
+		untilTold := s.silence > 0 && s.to >= untold.to.Add(-c.inTransit())
+		return s.host == t.host && s.overlaps(untold) && (s.silence > lease || untilTold && hidden)
+	})
 }
 
-// delays returns the stalls as cycles feel them. A longer lease rides out a fault that would have ended the cycle, and then a member
-// that can be told is the victim (rule 14). Only if there is none may the fault add as much as that lease. So it is listed again,
-// for the cycles among the clients with longer leases that it touches.
-// One that is over within a second ends nothing under the default lease either, so a longer lease excuses no more of it.
+// delays returns the stalls as cycles feel them. One that would have cost a member its locks under the default lease may add as much as a
+// longer lease, so it is listed again, for the cycles among the clients that have one. One that is over within a second ends nothing either way.
 //
 // In a strict history faults come one at a time, and the 2 s have room for one. All that counts there is the silence of
 // a client with a longer lease that has all the members, for as much as that lease is longer.
@@ -79,7 +91,7 @@ func (c *Checker) delays() (all stalls) {
 		}
 		if c.config.Strict {
 			if among != nil && o.host != 0 && o.silence > 0 {
-				o.most, o.alone, o.among = lease-defaultLease, true, among
+				o.most, o.among = lease-defaultLease, among
 				all = append(all, o)
 			}
 			continue
@@ -92,10 +104,15 @@ func (c *Checker) delays() (all stalls) {
 	return all
 }
 
-// delaysCycle reports whether s can hold up a cycle.
+// delaysCycle reports whether s can hold up a cycle. The owners end one without its clients (rule 12.2),
+// so a client's longer lease counts only if its fault may have kept one of the calls from leaving.
 func (s stall) delaysCycle(cycle []link) bool {
-	canBeTold := func(l link) bool { return l.waiter.ask.Host != 0 && !slices.Contains(s.among, l.waiter.ask.Host) }
-	return slices.ContainsFunc(cycle, s.touches) && (s.among == nil || !slices.ContainsFunc(cycle, canBeTold))
+	if s.among == nil {
+		return slices.ContainsFunc(cycle, s.touches)
+	}
+	outsider := func(l link) bool { return l.waiter.ask.Host != 0 && !slices.Contains(s.among, l.waiter.ask.Host) }
+	heldBack := func(l link) bool { return s.host == 0 || s.from.Sub(l.waiter.ask.At.Latest) <= scanEvery }
+	return !slices.ContainsFunc(cycle, outsider) && slices.ContainsFunc(cycle, heldBack)
 }
 
 func (s stall) touches(l link) bool {
@@ -145,7 +162,7 @@ func (s stall) counted(closed clock.Time) period {
 // than its clients can tell. And rule 12 lets stalls that come one after another add up. One fault that comes later
 // is no excuse, since the 2 s have room for it. Time under several faults at once counts once.
 func (s stalls) extra(closed clock.Time) (extra time.Duration) {
-	if len(s) == 0 || len(s) == 1 && !s[0].alone && !s.heldUp(closed) {
+	if len(s) == 0 || len(s) == 1 && !s.heldUp(closed) {
 		return 0
 	}
 	until := closed
@@ -166,9 +183,7 @@ func (s stalls) why(closed clock.Time) string {
 	if extra == 0 {
 		return ""
 	}
-	if s[0].alone {
-		reason = "no member could be told"
-	} else if s.heldUp(closed) {
+	if s.heldUp(closed) {
 		reason = "its closing call may have been held up"
 	}
 	var notes []string

@@ -21,7 +21,7 @@ type txn struct {
 	holdsSince     clock.Time // and has rolled nothing back since; else never
 	shards         []int      // that it has asked; kept only for a strict history
 	victim         bool
-	judged         bool // as a victim, though several of its calls may fail
+	onCycle        bool // for certain, as its call failed
 	stuck          bool
 	doubtedTooLong bool       // and reported
 	doubted        clock.Time // when Err last said that it was in doubt
@@ -30,7 +30,6 @@ type txn struct {
 	terms         history.Terms
 	obstacle      *visitor // that it may wait for before its first lock, if that was still there as it began
 	calls         int
-	bytes         int        // its share of the bulk
 	began, active clock.Time // its first Ask, and its last Ask or Answer
 	yields        int        // at least, with those of earlier attempts
 	yielded       clock.Time // when the last of its own ended
@@ -41,7 +40,8 @@ type txn struct {
 	lost     *history.Event // when it was first told of its abort
 	aborted  *history.Event // its first ErrAborted from any call, unless that was as a victim
 	freeing  *history.Event // its last call to Release, Unlock or RollbackTo
-	told     clock.Time     // when it heard that it was a victim
+	verdict  *history.Event // its first ErrDeadlock, from any call
+	told     clock.Time     // when a call for locks first failed with that
 	overtake *overtake      // the earliest proof that it has lost a lock
 	suspects []suspect      // waits that were wrong, if it turns out to have held its range throughout
 
@@ -74,6 +74,7 @@ type call struct {
 	asked       clock.Time // at the earliest
 	busySince   clock.Time // when the oldest call was asked that its transaction had open then
 	dequeued    clock.Time // at the latest, if its owner's answer shows it
+	withdrawn   clock.Time // by when its owner had heard that it failed, if a later grant shows that
 	judged      clock.Time // when its wait is, or was
 	search      int        // the last search for a victim's cycle, or for a stranded call's queue, that came by
 	together    *[]*call   // the requests of its LockAll, if there are several
@@ -90,7 +91,7 @@ type call struct {
 	excused     bool   // as part of one that stood over 2 s
 	stranded    bool   // and reported
 	id          uint32 // in the keyIndex
-	ringVictim  *call  // of the lone ring that it waited in
+	ringVictim  *txn   // of the lone ring that it waited in
 
 	extent   extent                // of its keys
 	staked   int                   // how many of them are claims
@@ -118,6 +119,25 @@ func (k *call) requests() []*call {
 		return *k.together
 	}
 	return []*call{k}
+}
+
+// sharesPart reports whether k and o are the same call, or requests of one LockAll in one table. An owner grants those in one step (rule 2).
+func (k *call) sharesPart(o *call) bool {
+	return k == o || k.joined() && k.together == o.together && k.holding == o.holding
+}
+
+// partBlockers yields the blockers of all the requests that share k's part. They have one wait, which each of them reports.
+func (k *call) partBlockers(yield func(*claim) bool) {
+	for _, o := range k.requests() {
+		if !k.sharesPart(o) {
+			continue
+		}
+		for b := range o.blockers {
+			if !yield(b) {
+				return
+			}
+		}
+	}
 }
 
 // onlyWaitsHere reports whether nothing can have held up the other requests of k's LockAll, if it is part of one. Only then must k
@@ -179,12 +199,11 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 	t.calls, t.active = t.calls+1, e.At.Latest
 	h := c.holding(t, e.Table)
 	h.asked++
-	c.bulk.add(t, e)
 	k := &h.firstCall
 	if k.ask != nil {
 		k = new(call)
 	}
-	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first, opening: !t.holds}
+	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, withdrawn: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first, opening: !t.holds}
 	k.busySince = k.asked
 	for _, other := range t.open {
 		k.busySince = min(k.busySince, other.asked)
@@ -227,9 +246,11 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 		}
 		k.untoldUntil = max(k.untoldUntil, e.At.Latest)
 	}
+	c.noteWithdrawal(k)
 	c.judgeWait(k)
-	if e.Outcome == history.Deadlock {
-		c.judgeVictim(k)
+	if e.Outcome == history.Deadlock && t.told == 0 {
+		t.told = e.At.Earliest
+		t.onCycle = c.timeCycle(k)
 	}
 	if e.Outcome == history.Yield {
 		c.judgeYield(k)
@@ -290,7 +311,6 @@ func (c *Checker) retireAfter(t *txn, gone clock.Time) {
 			return
 		}
 		delete(c.txns, t.id)
-		c.bulk.remove(t, gone)
 		for _, h := range t.holdings {
 			c.dropHolding(h)
 		}

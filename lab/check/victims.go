@@ -10,59 +10,78 @@ import (
 	"rowlock/lab/history"
 )
 
-// judgeVictim is given each call that failed with ErrDeadlock. It looks for a cycle by itself, and then at the one that the error names.
-func (c *Checker) judgeVictim(k *call) {
-	t := k.txn
-	if t.judged {
+const (
+	// verdictAge is how long before its verdict a victim's cycle may have stood last (rule 13.1).
+	verdictAge = 500 * time.Millisecond
+	// A part counts as held once its recall is so old, or its call has stepped aside so often (rules 2.4 and 2.5).
+	recallPatience, mostRetreats = 200 * time.Millisecond, 16
+)
+
+// judgeVictim is given each ErrDeadlock. That need not come from a call for locks, since a verdict can follow the call's return.
+// It looks for a cycle by itself, and then at the one that the error names.
+func (c *Checker) judgeVictim(t *txn, e *history.Event) {
+	if t.verdict != nil {
 		return
 	}
-	t.told = k.answer.At.Earliest
-	certain := c.timeCycle(k)
-	t.victim, t.judged = true, true
-	waiting := append(slices.Clone(t.open), k)
-	wait := period{waiting[0].ask.At.Earliest, k.answer.At.Latest}
-	wait.from = min(wait.from, k.ask.At.Earliest)
-	// By then it is known which of the other members' calls were granted. A victim that was paused for long
-	// may have been on a cycle that is forgotten.
-	c.agenda.Add(wait.to.Add(time.Second), func() {
-		if c.isBlind(wait) || wait.to.Sub(max(wait.from, t.believedAt())) > linger-2*time.Second {
+	t.victim, t.verdict = true, e
+	// By then it is known which of the other members' calls were granted.
+	c.agenda.Add(e.At.Latest.Add(time.Second), func() {
+		stood, own := c.whenOnCycle(t)
+		// A victim that was paused for long may have been on a cycle that is forgotten.
+		if c.isBlind(stood) || stood.to.Sub(max(stood.from, t.believedAt())) > linger-2*time.Second {
 			c.report.Unjudged++
 			return
 		}
 		c.report.Verdicts[RealVictim].Evidence++
 		// A crowd can make millions of possible edges, and those to holders are usually enough to close the cycle.
-		if !certain {
-			certain, _ = c.explore(t, wait, false, (*call).likelyBlockers)
+		known := t.onCycle
+		if !known {
+			known, _ = c.explore(t, stood, false, (*call).likelyBlockers)
 		}
-		closes, ring := c.explore(t, wait, certain, (*call).blockers)
+		closes, ring := c.explore(t, stood, known, (*call).blockers)
+		proof := []*history.Event{e}
+		for _, k := range own[:min(len(own), 3)] {
+			b := k.firstBlocker()
+			proof = append(proof, k.ask, k.answer, b.ask, b.answer)
+		}
 		if !closes {
-			proof := []*history.Event{k.ask, k.answer}
-			for b := range k.blockers {
-				proof = append(proof, b.ask, b.answer)
-				if len(proof) >= 8 {
-					break
-				}
-			}
 			c.violate(RealVictim, fmt.Sprintf("%v was aborted, but was on no possible cycle of two or more", t.id), proof...)
-		} else if told := k.answer.More(); (told.Cycle != nil || c.config.Strict) && !c.isPossible(t, told.Cycle, told.Unlisted, wait.to) {
-			c.violate(RealVictim, fmt.Sprintf("the cycle that %v was told of cannot have stood", t.id), k.ask, k.answer)
+		} else if told := e.More(); (told.Cycle != nil || c.config.Strict) && !c.isPossible(t, told.Cycle, told.Unlisted, stood) {
+			c.violate(RealVictim, fmt.Sprintf("the cycle that %v was told of cannot have stood", t.id), proof...)
 		}
-		c.countVictim(k, ring)
+		c.countVictim(t, ring)
 	})
+}
+
+// whenOnCycle returns a time in which a victim's cycle must have stood, and the calls by which it can have been on that.
+func (c *Checker) whenOnCycle(t *txn) (stood period, own []*call) {
+	told := t.verdict.At.Latest
+	// The verdict had not arrived when it last counted on its locks.
+	recent := period{max(t.believedAt(), t.began).Add(-c.inTransit() - verdictAge), told}
+	if !c.wasPrompt(t, recent) || t.via != "" {
+		recent.from = t.began
+	}
+	stood = period{told, told}
+	for _, k := range t.waits {
+		if k.queues() && c.possiblyOut(k).overlaps(recent) && k.firstBlocker() != nil {
+			stood.from, own = min(stood.from, max(k.asked, recent.from)), append(own, k)
+		}
+	}
+	return stood, own
 }
 
 // leastListed is how many waits of a cycle an error must list before it may leave out the rest.
 const leastListed = 20
 
-// isPossible reports whether the waits that a victim was told of follow one another, and can all have stood at one instant by then.
-func (c *Checker) isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, by clock.Time) bool {
-	t, common := victim, period{0, by}
+// isPossible reports whether the waits that a victim was told of follow one another, and can all have stood at one instant of a period.
+func (c *Checker) isPossible(victim *txn, waits [][2]history.TxnID, unlisted int, common period) bool {
+	t := victim
 	for _, w := range waits {
 		if w[0] != t.id {
 			return false
 		}
 		var span period
-		t, span = c.waitFor(t, w[1], by)
+		t, span = c.waitFor(t, w[1])
 		if t == nil {
 			return false
 		}
@@ -73,27 +92,16 @@ func (c *Checker) isPossible(victim *txn, waits [][2]history.TxnID, unlisted int
 }
 
 // waitFor returns the transaction of that name if t may have waited for it, and from when to when.
-func (c *Checker) waitFor(t *txn, id history.TxnID, by clock.Time) (holder *txn, span period) {
+func (c *Checker) waitFor(t *txn, id history.TxnID) (holder *txn, span period) {
 	span = period{never, 0}
 	for _, k := range t.waits {
 		for b := range k.blockers {
 			if b.txn.id == id && k.queues() {
-				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(c.possiblyOut(k, by).to, b.txn.gone))}
+				holder, span = b.txn, period{min(span.from, max(k.asked, b.asked)), max(span.to, min(c.possiblyOut(k).to, b.txn.gone))}
 			}
 		}
 	}
 	return holder, span
-}
-
-// possiblyOut is when k may have been on the cycle of a victim that was told by a given time.
-// By rule 13 that ends when it returns, though its owner may hear of that later.
-// A silent client is not asked, and a caller of the public API is not its transaction's client.
-func (c *Checker) possiblyOut(k *call, by clock.Time) period {
-	p := k.possiblyWaiting()
-	if k.answer != nil && k.answer.At.Latest < p.to && k.txn.via == "" && !c.mayBeSilent(k.txn, p, by) {
-		p.to = k.answer.At.Latest
-	}
-	return p
 }
 
 // explore follows every possible edge from a victim during its wait. It reports whether one leads back, if that is not known,
@@ -103,7 +111,7 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	lone, search := true, c.newSearch()
 	visit := func(t *txn, holding *claim) {
 		for _, k := range t.waits {
-			if (holding == nil || c.possiblyHeldDuring(holding, k, wait) || c.mayBeStranded(holding, k, wait.to)) && k.search != search && c.possiblyOut(k, wait.to).overlaps(wait) && k.firstBlocker() != nil {
+			if k.search != search && c.possiblyOut(k).overlaps(wait) && k.firstBlocker() != nil && (holding == nil || c.possiblyHeldDuring(holding, k, wait.to)) {
 				k.search, ring = search, append(ring, k)
 			}
 		}
@@ -115,14 +123,12 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 		var first *txn
 		for b := range func(yield func(*claim) bool) { edges(k, yield) } {
 			switch {
-			case !wait.overlaps(period{b.asked, b.txn.gone}), c.isGone(b, wait.from):
+			case !wait.overlaps(period{b.asked, b.txn.gone}), c.isGone(b, max(wait.from, k.asked)):
 				continue
 			case b.txn != victim:
 				visit(b.txn, b)
 			default:
-				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool {
-					return c.possiblyHeldDuring(b, k, wait) || !k.isOnlyCall() && c.mayBeStranded(b, k, wait.to) // rule 2
-				})
+				closes = closes || slices.ContainsFunc(ring[:own], func(k *call) bool { return c.possiblyHeldDuring(b, k, wait.to) })
 			}
 			first = cmp.Or(first, b.txn)
 			lone = lone && b.txn == first
@@ -138,64 +144,48 @@ func (c *Checker) explore(victim *txn, wait period, known bool, edges func(*call
 	return true, ring
 }
 
-// possiblyHeldDuring reports whether cl may have been granted while k, a call of the same transaction, waited.
-// A call holds nothing while it waits, in any table or shard, so a cycle of queue order alone is no cycle here.
-// But a LockAll that coarsens can be a victim (rule 2), through one request in a table where another waits for the replacement
-// during the victim's wait.
-func (c *Checker) possiblyHeldDuring(cl *claim, k *call, wait period) bool {
+// possiblyHeldDuring reports whether cl may have counted as held while k, a call of the same transaction, waited, and by a given time.
+// A part holds nothing while it waits, so a cycle of queue order alone is no cycle here.
+func (c *Checker) possiblyHeldDuring(cl *claim, k *call, by clock.Time) bool {
 	switch {
 	case cl.kind == reach: // it stands for the reach of earlier calls too
 		return cl.call != k || k.overlapped
-	case cl.call == k:
+	case k.sharesPart(cl.call) && !k.table.id.IsSharded():
 		return false
-	case k.joined() && cl.together == k.together:
-		pins := func(o *call) bool {
-			return o != cl.call && o.holding == cl.holding && c.mayStillWait(o, wait)
-		}
-		return slices.ContainsFunc(*k.together, pins) && cl.holding.entries > cl.table.Budget && !cl.table.id.IsSharded()
+	case cl.call == k || k.joined() && cl.together == k.together:
+		return c.mayHaveKeptParts(k, by)
 	}
 	return cl.asked <= k.possiblyWaiting().to
 }
 
-// mayStillWait reports whether one request of a LockAll can itself have waited during p. Its answer does not show that, since all are answered together.
-// Once its way is clear it waits only for its owner, and for its client if that has made another call in the table.
-func (c *Checker) mayStillWait(k *call, p period) bool {
-	p.from = p.from.Add(-longAfter)
-	others := k.holding.asked
-	for _, o := range k.requests() {
-		if o.holding == k.holding {
-			others--
-		}
+// mayHaveKeptParts reports whether the other parts of a waiting call can have counted as held by a given time (rules 2.4 and 2.5).
+func (c *Checker) mayHaveKeptParts(k *call, by clock.Time) bool {
+	out := period{k.asked, min(c.possiblyOut(k).to, by)}
+	if out.length() >= recallPatience && (c.config.Stalls > 0 || !c.wasPrompt(k.txn, out)) {
+		return true
 	}
-	mayBeLate := others > 0 || c.faultNear(p, stallLimit) || c.causes.starved(p, 0)
-	for b := range k.blockers {
-		if mayBeLate || p.overlaps(period{b.asked, b.txn.gone}) {
-			return true
+	// Each time that it steps aside, it is for another lock.
+	met := map[*call]bool{}
+	for _, request := range k.requests() {
+		for b := range request.blockers {
+			if met[b.call] = true; len(met) >= mostRetreats {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// mayBeStranded reports whether cl may be a part of k's own call, which a silent client cannot give back.
-// That is the known issue of TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent.
-func (c *Checker) mayBeStranded(cl *claim, k *call, by clock.Time) bool {
-	isPart := cl.call == k && k.table.id.IsSharded() || cl.call != k && k.joined() && cl.together == k.together
-	return isPart && cl.kind != reach && c.mayBeSilent(k.txn, k.possiblyWaiting(), by)
-}
-
-// isOnlyCall reports whether k's transaction has made no other call.
-func (k *call) isOnlyCall() bool { return k.txn.calls == len(k.requests()) }
-
-func (c *Checker) countVictim(k *call, ring []*call) {
+func (c *Checker) countVictim(t *txn, ring []*call) {
 	if ring == nil {
 		return
 	}
 	if first := ring[0].ringVictim; first != nil && !slices.ContainsFunc(ring, func(o *call) bool { return o.ringVictim != first }) {
-		c.violate(OneVictim, fmt.Sprintf("a lone ring of %d had a second victim", len(ring)), first.ask, first.answer, k.ask, k.answer)
+		c.violate(OneVictim, fmt.Sprintf("a lone ring of %d had a second victim", len(ring)), first.verdict, ring[0].ask, t.verdict)
 		return
 	}
 	c.report.Verdicts[OneVictim].Evidence++
 	for _, o := range ring {
-		o.ringVictim = k
+		o.ringVictim = t
 	}
 }

@@ -74,13 +74,9 @@ func (c *Checker) judgeYield(k *call) {
 	})
 }
 
-// heldUp reports whether the one that k yielded for may have waited for a lock of k's transaction. The word of that may
-// have been under way as k began, but the other's call must not have returned.
+// heldUp reports whether the one that k yielded for may have waited for a lock of k's transaction. Its owner must not
+// have heard it withdrawn before that transaction's calls began (rule 24.1).
 func (c *Checker) heldUp(k *call, wait period) bool {
-	wait.from = wait.from.Add(-idleAfter - c.config.Stalls)
-	if c.faultNear(wait, stallLimit) {
-		wait.from = 0
-	}
 	waiter := c.txns[k.answer.Terms.HeldUp]
 	for i := len(c.retired) - 1; waiter == nil && i >= 0; i-- {
 		if c.retired[i].id == k.answer.Terms.HeldUp {
@@ -90,28 +86,17 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 	return waiter != nil && slices.ContainsFunc(waiter.waits, func(w *call) bool {
 		for b := range w.blockers {
 			if b.txn == k.txn && (b.call != k || k.overlapped || b.kind == reach) {
-				return w.possiblyWaiting().overlaps(wait) && !c.hadReturned(w, k.busySince)
+				return c.possiblyOut(w).overlaps(period{k.busySince, wait.to})
 			}
 		}
 		return false
 	})
 }
 
-// hadReturned reports whether an owner that asked could not have been told after some instant that w still waits.
-// Behind the public API in HTTP/1, which the traffic uses, a call that has failed for its caller can go on.
-func (c *Checker) hadReturned(w *call, by clock.Time) bool {
-	return w.txn.via == "" && w.answer != nil && w.answer.At.Latest < by
-}
-
 // wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.
 func (c *Checker) wasStuck(k *call, wait period) bool {
 	// A shard can be away for a client only through a move, a node's fault, or a fault of that client's own.
-	away := func(t *txn) bool {
-		felt := func(s stall) bool {
-			return (s.host == 0 || t.host == 0 || s.host == t.host) && s.overlaps(period{wait.from.Add(-outage), wait.to})
-		}
-		return c.config.Moves || slices.ContainsFunc(c.stalls, felt)
-	}
+	away := func(t *txn) bool { return c.config.Moves || c.faultFeltBy(t, wait, outage) }
 	named := k.answer.Terms.Obstacle
 	if named == (history.TxnID{}) {
 		return away(k.txn) || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked

@@ -121,10 +121,12 @@ type Details struct {
 	Via    string `json:",omitempty"` // the node whose public API it goes through. Of a scene, the node that took no connection
 
 	// Of an Answer.
-	Picked   []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
-	Fences   map[int]int64 `json:",omitempty"` // on a sharded table, by shard
-	Cycle    [][2]TxnID    `json:",omitempty"` // that a victim was told of: each waiter and its holder
-	Unlisted int           `json:",omitempty"` // how many more waits that cycle had
+	Picked []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
+	Fences map[int]int64 `json:",omitempty"` // on a sharded table, by shard
+
+	// Of any ErrDeadlock.
+	Cycle    [][2]TxnID `json:",omitempty"` // that a victim was told of: each waiter and its holder
+	Unlisted int        `json:",omitempty"` // how many more waits that cycle had
 
 	Error    string        `json:",omitempty"` // the text of ErrAborted, ErrUnavailable or an unknown error; or what went wrong in a scene
 	Killed   bool          `json:",omitempty"` // with ErrAborted: an operator had been asked to kill the transaction

@@ -121,12 +121,6 @@ func (t *Txn) noteAnswer(call int, c Call, g Grant, err error) {
 			e.Details.Picked = append(e.Details.Picked, slices.Index(c.Keys, key))
 		}
 	}
-	if d, ok := errors.AsType[*rowlock.DeadlockError](err); ok {
-		e.Details = &Details{Unlisted: d.Length - len(d.Cycle)}
-		for _, w := range d.Cycle {
-			e.Details.Cycle = append(e.Details.Cycle, [2]TxnID{TxnID(w.Waiter), TxnID(w.Holder)})
-		}
-	}
 	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
 		e.Terms = &Terms{Yielded: true, Obstacle: TxnID(y.Stuck.Holder), HeldUp: TxnID(y.HeldUp.Waiter)}
 		t.terms.Yielded, t.terms.Obstacle = true, e.Terms.Obstacle
@@ -149,6 +143,12 @@ func (t *Txn) outcome(kind Kind, err error) Event {
 	// A transaction in doubt is asked for its Err again and again, and the text is always the same.
 	if e.Outcome == Aborted || e.Outcome == Unknown || e.Outcome == Unavailable && kind != Checked {
 		e.Details = &Details{Error: err.Error(), Killed: t.killed}
+	}
+	if d, ok := errors.AsType[*rowlock.DeadlockError](err); ok {
+		e.Details = &Details{Unlisted: d.Length - len(d.Cycle)}
+		for _, w := range d.Cycle {
+			e.Details.Cycle = append(e.Details.Cycle, [2]TxnID{TxnID(w.Waiter), TxnID(w.Holder)})
+		}
 	}
 	return e
 }
