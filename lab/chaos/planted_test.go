@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,27 +15,20 @@ import (
 	"rowlock/lab/planted"
 )
 
-// lastWithAudit has lab/audit as it was last, with a recorder, a checker and a driver of its own.
-const lastWithAudit = "abb602b"
-
-var (
-	bugs        = flag.String("bugs", "testdata/planted/*", "the files of the bugs to plant")
-	besideAudit = flag.Bool("beside-audit", false, "also run lab/audit as it was, and want that it catches no bug which the present checker misses")
-)
+var bugs = flag.String("bugs", "testdata/planted/*", "the files of the bugs to plant")
 
 // TestPlantedBugsAreCaught runs a short audit of real processes with each bug in testdata/planted:
 //
-//	go test -tags planted -run Planted -parallel 4 -v ./lab/chaos -beside-audit
+//	go test -tags planted -run Planted -parallel 4 -v ./lab/chaos
 //
 // A file there is as package planted says, with these lines too:
 //
 //	flags FLAGS, for the audit, if it needs more than one node and no faults
 //	ledger, if it is in a call or a mode that only the traffic of plain `rowlock-lab chaos` has
 //	breaks what must be found: the start of a promise, "scene NAME", or "problem TEXT"
-//	was CHECK, of lab/audit, that must find it under -beside-audit, if any did
 //
-// The simulator's bugs will do too, with -bugs '../sim/testdata/planted/*' -beside-audit. They are given every fault for a minute,
-// and only need to be caught if lab/audit catches them.
+// The simulator's bugs will do too, with -bugs '../sim/testdata/planted/*'. They are given every fault for a minute,
+// and need not be caught.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	files, _ := filepath.Glob(*bugs)
 	if len(files) == 0 {
@@ -58,13 +50,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			found := runScript(t, dir, append([]string{"audit", "--tls=false"}, flags...))
 			wantFound(t, "the audit", found, bug.Lines["breaks"])
-			if *besideAudit {
-				was := runOldAudit(t, bug, dir, flags)
-				wantFound(t, "lab/audit", was, bug.Lines["was"])
-				if len(was) > 0 && len(found) == 0 {
-					t.Error("only lab/audit caught it")
-				}
-			}
 		})
 	}
 }
@@ -100,29 +85,6 @@ func runScript(t *testing.T, dir string, flags []string) (found []string) {
 	}
 	for _, problem := range r.Problems[:min(len(r.Problems), 3)] {
 		found = append(found, "problem "+problem)
-	}
-	return found
-}
-
-// runOldAudit builds lab/audit from its last commit against this tree, which it knows only by the public client and the command line.
-func runOldAudit(t *testing.T, bug planted.Bug, dir string, flags []string) (found []string) {
-	for file := range strings.FieldsSeq(string(output(t, tree, "git", "ls-tree", "--name-only", lastWithAudit, "lab/audit/"))) {
-		if path, _ := filepath.Abs(filepath.Join(tree, file)); strings.HasSuffix(file, ".go") {
-			source := string(output(t, tree, "git", "show", lastWithAudit+":"+file))
-			// "rowlock restore" has since come to need a word about fences.
-			bug.Sources[path] = strings.ReplaceAll(source, `"restore", c.backup(),`, `"restore", c.backup(), "--no-storage-keeps-fences",`)
-		}
-	}
-	output(t, tree, "go", "build", "-buildvcs=false", "-overlay", planted.Overlay(t, bug.Sources), "-o", dir, "./lab/audit")
-	old := strings.NewReplacer("--kinds none", "--faults ^$", "--kinds restore", "--restore --faults restore", "--kinds", "--faults").Replace(strings.Join(flags, " "))
-	cmd := exec.CommandContext(t.Context(), filepath.Join(dir, "audit"), append(strings.Fields(old), "--tls=false", "--binary", filepath.Join(dir, "rowlock"))...)
-	cmd.Env = append(cmd.Environ(), "TMPDIR="+dir)
-	out, err := cmd.CombinedOutput()
-	for _, match := range regexp.MustCompile(`broken: (.*)`).FindAllSubmatch(out, -1) {
-		found = append(found, string(match[1]))
-	}
-	if err != nil && found == nil {
-		found = []string{"failed: " + string(out[max(0, len(out)-300):])}
 	}
 	return found
 }

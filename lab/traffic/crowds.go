@@ -6,12 +6,16 @@ import (
 	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/history"
 )
 
 // crowdScenes are played only if asked for, because they more than double the load.
-var crowdScenes = []scene{{"backlog", backlog}, {"upgraders", upgraders}, {"retry", retry}, {"outgrow", outgrow}, {"sharded limit", shardedLimit}}
+var crowdScenes = []scene{
+	{"backlog", backlog}, {"upgraders", upgraders}, {"retry", retry}, {"outgrow", outgrow}, {"sharded limit", shardedLimit},
+	{"given back", givenBack}, {"recall", recall},
+}
 
 // Rules 5 and 16 for calls that their client holds back: a burst, then arrivals that go on through any outage.
 // Some give up or are released before they are sent. The others are granted, and nothing is left.
@@ -152,4 +156,39 @@ func shardedLimit(s *stage) {
 	s.want(always, ask(a, exclusive(s.table, span(7, 8))), history.Limit)
 	s.lock(a, span(0, 7))
 	s.probe(always, writer, of(0, 7), of(8))
+}
+
+// Rule 14.2: the older one has locked more keys, but has given most of them back.
+func givenBack(s *stage) {
+	older := s.enter()
+	s.lock(older, of(1))
+	sp := older.Savepoint()
+	s.lock(older, span(2, 6))
+	s.must(rollBack(older, sp))
+	younger := s.enter()
+	s.must(ask(younger, exclusive(s.table+1, of(1, 2))))
+	survivor := later(younger, exclusive(s.table, of(1)))
+	s.want(always, ask(older, exclusive(s.table+1, of(1))), history.Deadlock)
+	release(older)
+	s.must(<-survivor)
+}
+
+// Rules 2.3 and 2.4: a cycle through a part of a waiting call has no victim while its client runs.
+func recall(s *stage) {
+	spanning, other := s.enter(), s.enter()
+	s.must(ask(other, exclusive(s.table+1, of(1))))
+	both := make(chan result, 1)
+	go func() {
+		both <- timed(long, func(ctx context.Context) error {
+			request := func(table keyspace.Table) rowlock.Request {
+				return rowlock.Request{Table: table, Mode: writer, Keys: of(1).list()}
+			}
+			_, err := spanning.LockAll(ctx, []rowlock.Request{request(s.table), request(s.table + 1)})
+			return err
+		})
+	}()
+	time.Sleep(time.Duration(s.dice.IntN(20)) * ms)
+	s.want(timely, ask(other, exclusive(s.table, of(1))), history.OK)
+	s.must(release(other))
+	s.want(timely, <-both, history.OK)
 }

@@ -25,6 +25,9 @@ var scenes = []scene{
 const (
 	budget         = AuditBudget
 	reader, writer = keyspace.Shared, keyspace.Exclusive
+
+	// longestGrace is the 0.8 s of rule 15.2, and time for the next in line to hear of its grant.
+	longestGrace = 900 * ms
 )
 
 // Rules 6, 7 and 9.
@@ -205,7 +208,7 @@ func grace(s *stage) {
 	survivor := later(a, exclusive(s.table+1, of(1)))
 	told := s.want(timely, ask(b, exclusive(s.table, of(1))), history.Deadlock).ended
 	kept := s.want(timely, <-survivor, history.OK).ended.Sub(told)
-	s.expect(timely, kept > 500*ms && kept <= time.Second, "the victim kept its locks for %v", kept)
+	s.expect(timely, kept > 500*ms && kept <= longestGrace, "the victim kept its locks for %v", kept)
 }
 
 // An operator's kill: the client is told first and has time to undo, and the locks are gone when the command ends.
@@ -231,7 +234,7 @@ func kill(s *stage) {
 	s.want(timely, <-killed, history.OK)
 	s.expect(timely, last.err != nil && strings.Contains(last.err.Error(), reason), "it was not told the reason: %v", last)
 	kept := s.want(timely, <-next, history.OK).ended.Sub(last.ended)
-	s.expect(timely, kept > 400*ms && kept <= time.Second, "it kept its locks for %v", kept)
+	s.expect(timely, kept > 400*ms && kept <= longestGrace, "it kept its locks for %v", kept)
 	time.Sleep(2 * time.Second)
 }
 
