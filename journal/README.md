@@ -145,6 +145,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [what-the-fixes-cost](what-the-fixes-cost.md) | a tenth of the peak rate, a slower start, and a few new limits |
 | [simulator](simulator.md) | an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
+| [judging-the-third-design](judging-the-third-design.md) | a check changes only as far as its rule has |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins, many runs and starved cores: what two searches found, and what remains |
