@@ -36,12 +36,14 @@ What each part ends by itself, by the planted bugs that take it out again:
 | waiting for silent seeds | two clusters |
 | founders in the promise | two clusters, and two groups |
 
-There are 33 planted bugs. The schedules find 17 of them, and tests that spell out one sequence find the rest. So passing schedules are evidence, and no proof.
+There are 34 planted bugs. The schedules find 17 of them, and tests that spell out one sequence find the rest. So passing schedules are evidence, and no proof.
 
 ## What failed
 
 - **A party accepted any higher generation.** The design has a party accept only if its folder is unchanged. That fails too often, since idle nodes learn from one another all the time, so a party checks instead that the plan has all that it has. The first version left out the founders of its last promise.
   At seed 2317 an init with a stale survey took a higher generation from a third, failed init, and overwrote a promise that it had never seen. The first 200 schedules had passed.
+- **A new id emptied the folder, promise and all.** A node that was one recovery behind promised the next, then heard of the one between, and forgot its promise. Two forced recoveries then both served. It took 25,860 schedules to show, so run far more than the default after any change of the rules.
+- **A voter that had never accepted passed for alive.** A plan goes on with four of five. If two more then restarted, the last two waited for the fifth for ever, since its attempt was unchanged. Seed 57,370 showed that.
 - **Every keeper listened.** The wait for nodes that know better was asked of all parties, but only coordinators end it. No cluster with another keeper started again. The simulator missed it, since its nodes all listened.
 - **Seeds were left to the grantors and a few owners.** Rule 9 does not stop an init at an emptied node that has no seeds. Only a call from a node that has it as a seed does, and that may be any one node. So every node now calls, with a greeting that gets an empty answer.
   That is one request a second from each node to each seed that is no coordinator. Its cost in a large cluster was not measured.

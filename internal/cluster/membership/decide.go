@@ -253,8 +253,11 @@ func quorumIsDead(member State, states []State) bool {
 	dead := 0
 	for _, voter := range member.Voters {
 		named := slices.ContainsFunc(member.Disk.Coordinators.All(), func(n record.Node) bool { return n.Peer == voter.Peer })
-		restarted := slices.ContainsFunc(states, func(s State) bool { return s.Node.Peer == voter.Peer && s.Attempt != voter.Attempt })
-		if restarted || !named {
+		// One of five that is still idle in the same attempt was left behind by the plan.
+		hasNoMember := func(s State) bool {
+			return s.Node.Peer == voter.Peer && (s.Attempt != voter.Attempt || s.Phase == Idle)
+		}
+		if slices.ContainsFunc(states, hasNoMember) || !named {
 			dead++
 		}
 	}

@@ -149,6 +149,20 @@ func TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup(t *testing.T) {
 	}
 }
 
+// The party still had the cluster before the last recovery when it promised the next. The schedules take 25,000 seeds to find this.
+func TestAPromiseOutlivesTheNewsOfTheClusterThatItsPlanStartsFrom(t *testing.T) {
+	states := coordinators("g-- g")
+	latest := states[0].Disk.Successor([]record.Node{{Name: "b", Addr: "b"}})
+	p, err := PlanRecovery(Recovery{Coordinators: []record.Node{states[1].Node}, Stopped: []string{"b"}}, latest, states, "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	takeAll(p.Rounds()[0], states)
+	if d := states[1].Learn(latest).Disk; d.Cluster.ID != latest.Cluster.ID || d.Promised != p.Generation || d.Founding == nil {
+		t.Errorf("its folder has %+v", d)
+	}
+}
+
 func TestOnlyAReadThroughAQuorumFillsAnEmptyFolder(t *testing.T) {
 	c := coordinators("ggg")[0].Disk.Checkpoint
 	told := State{}.Learn(c)
@@ -392,6 +406,7 @@ func TestTheLastTwoMembersOfFiveStopWaitingForASilentThird(t *testing.T) {
 		"an election may yet end":   {[]State{b, c, e}, stuckAfter, Wait},
 		"it has not":                {[]State{b, c, e}, 2 * stuckAfter, Stop},
 		"too few answer for a plan": {[]State{b, e}, time.Hour, Wait},
+		"the third never started":   {[]State{b, states[2].Stop(states[2].Attempt), e, states[0].Stop("a again")}, 0, Stop},
 		"three voters answer":       {[]State{b, states[2], e}, time.Hour, Wait},
 	} {
 		if got := Decide(d, test.others, test.waited); got.Action != test.want {

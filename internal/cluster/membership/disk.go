@@ -34,12 +34,12 @@ func (d Disk) Learn(c record.Checkpoint) Disk {
 	case own == c.Cluster.ID:
 		d.Epoch = max(d.Epoch, c.Epoch) // once disks have gone back, the latest checkpoint need not have the highest epoch
 	case own != "" && !c.Cluster.Replaces(own):
-	case d.Founding != nil && d.Founding.ID == c.Cluster.ID:
-		return Disk{Checkpoint: c, Filled: true} // it has been there from the start, so there is nothing that it can have lost
-	case own == "":
-		d.Checkpoint = c
+	case d.Founding == nil || d.Founding.ID != c.Cluster.ID:
+		return Disk{Checkpoint: c, Promised: d.Promised, Founding: d.Founding} // it may have promised a plan that starts from c
+	case d.Promised > d.Founding.Generation:
+		return Disk{Checkpoint: c, Promised: d.Promised, Filled: true} // likewise
 	default:
-		return Disk{Checkpoint: c}
+		return Disk{Checkpoint: c, Filled: true} // it has been there from the start, so there is nothing that it can have lost
 	}
 	return d
 }
