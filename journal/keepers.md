@@ -37,6 +37,7 @@ What each part ends by itself, by the planted bugs that take it out again:
 | founders in the promise | two clusters, and two groups |
 
 There are 34 planted bugs. The schedules find 17 of them, and tests that spell out one sequence find the rest. So passing schedules are evidence, and no proof.
+After the last change of the rules, 80,000 schedules of all six kinds passed. They had 159,000 raft groups, 41,000 recoveries and 12,000 inits.
 
 ## What failed
 
