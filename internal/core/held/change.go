@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
@@ -19,6 +20,7 @@ type Change struct {
 	first, last uint64 // calls
 	savepoint   uint64
 	weight      int64
+	age         time.Duration  // of the record that an image adds, so that a long lock stays long
 	keys        []keyspace.Key // or the ends of ranges
 }
 
@@ -128,7 +130,7 @@ func (s *Store) Apply(h *Holding, c *Change, now clock.Time) Status {
 		return OverMemory
 	}
 	h.floor = 0
-	s.make(h, *c, now)
+	s.make(h, *c, now.Add(-c.age))
 	return Fits
 }
 
@@ -208,7 +210,7 @@ func (c *Change) Table() keyspace.Table { return c.table }
 // Append appends c to b, in the form that Read takes.
 func (c *Change) Append(b []byte) []byte {
 	b = append(b, byte(c.op), byte(c.form), byte(c.mode))
-	for _, n := range [...]uint64{uint64(c.table), c.first, c.last, c.savepoint, uint64(c.weight)} {
+	for _, n := range [...]uint64{uint64(c.table), c.first, c.last, c.savepoint, uint64(c.weight), uint64(c.age)} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return keyspace.Pack(b, c.keys)
@@ -222,7 +224,7 @@ func (c *Change) Read(b []byte) (err error) {
 		return errChange
 	}
 	c.op, c.form, c.mode, b = op(b[0]), Form(b[1]), keyspace.Mode(b[2]), b[3:]
-	var numbers [5]uint64
+	var numbers [6]uint64
 	for i := range numbers {
 		n, size := binary.Uvarint(b)
 		if size <= 0 {
@@ -231,11 +233,15 @@ func (c *Change) Read(b []byte) (err error) {
 		numbers[i], b = n, b[size:]
 	}
 	c.table, c.first, c.last, c.savepoint, c.weight = keyspace.Table(numbers[0]), numbers[1], numbers[2], numbers[3], int64(numbers[4])
+	c.age = time.Duration(min(numbers[5], uint64(oldestLock)))
 	if c.keys, err = keyspace.Unpack(c.keys[:0], b); err != nil || !c.valid() {
 		return errChange
 	}
 	return nil
 }
+
+// oldestLock bounds the age that a change can claim, and so keeps times from overflowing.
+const oldestLock = 365 * 24 * time.Hour
 
 // mostWeight is far more keys than a transaction can name, and keeps sums from overflowing.
 const mostWeight = 1 << 48

@@ -3,6 +3,7 @@ package held
 import (
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -10,6 +11,7 @@ import (
 // It shares the branch's records, and is charged nothing, so it is to be read soon. It may be read while the store is in use.
 type Image struct {
 	holdings []holdingImage
+	taken    clock.Time
 	change   Change
 }
 
@@ -20,8 +22,8 @@ type holdingImage struct {
 }
 
 // Image copies a pointer for each record of b, and no keys.
-func (b *Branch) Image() *Image {
-	m := new(Image)
+func (b *Branch) Image(now clock.Time) *Image {
+	m := &Image{taken: now}
 	for _, h := range b.holdings {
 		h.imaged = true
 		m.holdings = append(m.holdings, holdingImage{h.Table.ID, slices.Concat(h.coarse, h.records), h.tally.folded})
@@ -42,6 +44,7 @@ func (m *Image) Next() *Change {
 			r := h.records[0]
 			h.records[0], h.records = nil, h.records[1:]
 			*c = Change{op: opAdd, form: r.form, mode: r.mode, table: h.table, first: r.call, savepoint: r.savepoint, weight: r.absorbed, keys: r.keys.appendTo(c.keys[:0])}
+			c.age = max(m.taken.Sub(r.since), 0)
 			if r.form != Keys {
 				c.keys = append(c.keys, r.span.Lo, r.span.Hi)
 			}

@@ -367,7 +367,7 @@ func (m *model) other(*rapid.T) {
 		for table, n := range x.naive {
 			want[table] = n.clone()
 		}
-		m.images = append(m.images, modelImage{x.branch.Image(), want})
+		m.images = append(m.images, modelImage{x.branch.Image(0), want})
 	case "read":
 		m.readImages()
 	case "limits":

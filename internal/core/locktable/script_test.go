@@ -287,7 +287,7 @@ func (s *script) move() {
 			frames := a.open[w.Call].frames
 			repeats = append(repeats, func() { s.want(Waiting, s.send(a, frames)) })
 		}
-		b, image := moved.Begin(), a.Held.Image()
+		b, image := moved.Begin(), a.Held.Image(s.clock)
 		for c := image.Next(); c != nil; c = image.Next() {
 			if status := moved.Replay(b, c, s.clock); status != held.Fits {
 				s.Fatalf("replaying %s: status %d", a.Label, status)

@@ -147,7 +147,7 @@ func (s *shard) visit(b *branch) *wire.Entry {
 	}
 	if isNew && b.locks != nil {
 		b.locks.Held.Mirrored = true
-		st.image, st.imageOf = b.locks.Held.Image(), b.id
+		st.image, st.imageOf = b.locks.Held.Image(s.now), b.id
 	}
 	if heardLater {
 		st.heard[b.id.Client], e.Silence = b.heard, &wire.Silence{Ns: int64(s.frozenAt.Sub(b.heard))}

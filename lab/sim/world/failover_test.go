@@ -271,3 +271,22 @@ func TestARestartOfTheCoordinatorsLastsUntilLostShardsAreBack(t *testing.T) {
 		}
 	}
 }
+
+// Rules 4.7 and 22.2. The call that waits is sent again to the next owner, which must know that the lock in its way is long.
+func TestALongWaitHoldsUpNobodyOnItsOtherKeysJustAfterAMove(t *testing.T) {
+	t.Parallel()
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	both := new(holder.Call)
+	d.take(d.begin(d.Clients[0]), table, 1)
+	d.begin(d.Clients[1]).start(both, both.SetLock(64, table, keyspace.Exclusive, false, consecutive(1, 2)), ignore)
+	d.run(time.Second)
+	from := d.etcd.shards[table].owner.node
+	d.Move(table, d.Nodes[(slices.Index(d.Nodes, from)+1)%len(d.Nodes)], func(_, _ *Node) {})
+	for d.etcd.shards[table].owner.node == from {
+		d.Step()
+	}
+	if d.run(30 * time.Millisecond); !d.canTake(table, keyspace.Int(2)) {
+		t.Error("the waiting call has reserved its other key")
+	}
+}
