@@ -24,7 +24,7 @@ const sharedBudget = 3
 const (
 	// patience is how long something that should happen at once may take on a busy machine.
 	patience = 10 * time.Second
-	// settle is how long a call must stay out to count as waiting. It covers the periodic round of probes.
+	// settle is how long a call must stay out to count as waiting. By then every searcher has heard of it.
 	settle = 600 * time.Millisecond
 )
 

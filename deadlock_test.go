@@ -275,7 +275,7 @@ func TestRunRetriesUntilEveryTransferIsDone(t *testing.T) {
 	}
 }
 
-func TestThoseWhoNeitherWaitNorBlockCostNoProbe(t *testing.T) {
+func TestThoseWhoNeitherWaitNorBlockCostNoMessageToASearcher(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{})
 	c, table := dial(t, cluster), newTable()
@@ -286,11 +286,11 @@ func TestThoseWhoNeitherWaitNorBlockCostNoProbe(t *testing.T) {
 	}
 	time.Sleep(settle)
 	if probes := total(t, cluster, func(s api.Stats) int64 { return int64(s.Probes) }); probes != 0 {
-		t.Fatalf("%d probes", probes)
+		t.Fatalf("%d messages to searchers", probes)
 	}
 }
 
-// In a knot everyone waits for many others, and nearly all must go. Probes must not bury the renewals meanwhile.
+// In a knot everyone waits for many others, and nearly all must go. Their reports must not bury the renewals meanwhile.
 func TestAKnotIsUndone(t *testing.T) {
 	for name, knot := range map[string]struct{ members, tables int }{"upgraders of one key": {500, 1}, "readers of one key who write another": {100, 2}} {
 		t.Run(name, func(t *testing.T) {

@@ -26,7 +26,8 @@ type options struct {
 
 // WithLease sets how long owners keep the locks of a client that has gone silent: 1.5 s by default, and from
 // 0.5 s to an hour. A longer lease rides out the client's own pauses, and makes others wait longer when it dies.
-// Whatever the lease, no owner is trusted for longer than the cluster's own, 0.5 s by default. After that a transaction is in doubt: see Txn.Err.
+// Whatever the lease, no owner is trusted for longer than its own, 0.5 s by default, nor for more than 0.8 s.
+// After that a transaction is in doubt: see Txn.Err.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
 // WithCluster makes the client ignore any node that is not of this cluster. Without it, a wrong seed that answers first
@@ -68,7 +69,7 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 type TxnOption func(*Txn)
 
 // WithPriority makes a transaction less likely, or if negative more likely, to be a deadlock's victim.
-// The victim has the lowest priority, then has locked the fewest keys, then is the youngest.
+// The victim has the lowest priority, then held the fewest keys when its waiting call began, then is the youngest.
 func WithPriority(priority int) TxnOption {
 	return func(t *Txn) { t.state.Priority = int64(priority) }
 }
@@ -93,7 +94,7 @@ func WithLockTimeout(timeout time.Duration) TxnOption {
 // WithYield says whether a transaction's calls may fail with ErrYield. It is on under Client.Run, and off under Client.Begin.
 //
 // A transaction that may yield does not wait long while others wait for it. If a call is stuck behind something long
-// (a settlement, an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock
+// (a settlement, a lock held for 100 ms, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock
 // that the transaction holds, the call fails. Undo, release, and begin again WithRetryOf. A transaction never yields
 // if it has a priority above 0, has locked 1,000 keys, or has yielded three times, counting its earlier attempts.
 //

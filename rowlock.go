@@ -107,10 +107,12 @@ type Grant struct {
 	// each other's locks and fences, so storage should accept those of one id only.
 	Cluster string
 	// Ranges are those that the transaction now holds in the table in the writing modes: the lowest 16.
+	// That of another call which has yet to return is left out.
 	Ranges []Range
 	// RangeModes has the mode of each of Ranges: NoKeyUpdate or Exclusive.
 	RangeModes []Mode
-	// Entries is what it retains in the table: one for a key, and two for a range.
+	// Entries is what it retains in the table: one for a key, and two for a range. Keys inside a range that was asked for
+	// may count until the transaction's next call in that table.
 	Entries int
 	// Waited is how long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	Waited time.Duration
@@ -131,12 +133,12 @@ func (g Grant) FenceOf(k Key) int64 {
 // The kinds of failure, for errors.Is.
 var (
 	// ErrDeadlock fails the waiting calls of a deadlock's victim, as a *DeadlockError. The victim keeps its locks
-	// to undo its work, until Release but for at most a second. Its Err is both ErrDeadlock and ErrAborted.
+	// to undo its work, until Release but for at most 0.8 s. Its Err is both ErrDeadlock and ErrAborted.
 	ErrDeadlock = deadlock.Err
 	// ErrAborted means that the transaction has lost locks, or is about to. It must not commit.
 	ErrAborted = holder.ErrAborted
-	// ErrLimit means that a call would pass a table's exact limit, a node's lock memory, or the 4,096 tables that a
-	// transaction may use in one shard. It changed nothing.
+	// ErrLimit means that a call would pass a table's exact limit, a node's lock memory, or one of the fixed limits in rule 11 of
+	// docs/contract.md, such as the 4,096 tables that a transaction may use in one shard. It changed nothing.
 	ErrLimit = holder.ErrLimit
 	// ErrConflict means that TryLock would have had to wait.
 	ErrConflict = holder.ErrConflict

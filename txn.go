@@ -38,7 +38,7 @@ func init() {
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.
 func (t *Txn) ID() TxnID { return TxnID{Client: t.driver.ID(), Seq: t.state.Seq} }
 
-// Lock waits until it can have all the keys, and holds none of them until then. They may come in any order and
+// Lock waits until it can have all the keys, and is granted all of them or none. They may come in any order and
 // any number, with duplicates. Asking for a key in a stronger mode than it is held in upgrades it.
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	call := driver.NewCall()
@@ -48,7 +48,8 @@ func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Gr
 
 // LockAll is Lock for keys of several tables, or in several modes, and returns a grant for each request. It asks all their owners
 // at once, so uncontended it takes one round trip. It is granted whole or not at all: a call that fails leaves nothing,
-// except a range that it coarsened. Transactions that each make just one call, and do not coarsen, never deadlock.
+// except a range that it coarsened. Transactions that each make just one call, and do not coarsen,
+// are victims of one another only in the cases of rule 2.6 of docs/contract.md, as when a client is paused.
 func (t *Txn) LockAll(ctx context.Context, requests ...Request) ([]Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
@@ -154,8 +155,7 @@ type Savepoint struct {
 
 var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)
 
-// Savepoint marks the present, without any I/O. A transaction may have 4,294,967,295 of them.
-// RollbackTo and Unlock refuse any later one with ErrLimit, and free nothing.
+// Savepoint marks the present, without any I/O.
 func (t *Txn) Savepoint() Savepoint {
 	sp := Savepoint{txn: t}
 	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })
@@ -236,7 +236,8 @@ func (t *Txn) Err() error {
 
 // HeldUntil returns an instant before which nobody else can be granted the locks held so far, whatever fails and
 // even if the transaction is aborted meanwhile. Only Release, RollbackTo, Unlock and Client.Close end them sooner. It is no further
-// away than is left of the cluster's lease, 0.5 s by default, and moves on as that is renewed. It does no I/O, and its error is that of Err.
+// away than is left of the owners' leases, 0.5 s by default, nor than 0.8 s, and moves on as they are renewed.
+// It does no I/O, and its error is that of Err.
 func (t *Txn) HeldUntil() (time.Time, error) {
 	var left time.Duration
 	var err error

@@ -15,9 +15,8 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "kill TXN",
 		Short: "End a transaction, and wait until its locks are gone",
-		Long: `End a transaction. Its client is told first, and has a second to undo its work.
-A client that is paused or will not let go is cut off, and the locks go once it can no longer trust them,
-within 5 s. That can abort its other transactions too.
+		Long: `End a transaction. Its client is told first, and has at most 0.8 s to undo its work.
+Then the locks go, even if the client is paused or will not let go. Its other transactions carry on.
 If an owner fails meanwhile, the command waits until its shards are served again, since the client may trust its locks until then.`,
 		Args: cobra.ExactArgs(1),
 	}

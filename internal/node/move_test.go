@@ -158,7 +158,7 @@ func TestADrainMovesAShardWithMillionsOfExactKeys(t *testing.T) {
 	c := start(t, local.Config{Nodes: 2, Shards: 4, Budget: 10_000_000})
 	txn := c.holdMany(1, 2_500_000)
 	go c.admin.Drain(t.Context(), c.addr(1), api.Drain{})
-	c.eventually("the heavy shard has moved", func() bool { return c.owner(0, 1).Node == "n0" })
+	c.eventually("the large shard has moved", func() bool { return c.owner(0, 1).Node == "n0" })
 	c.must(txn.Validate(t.Context()))
 	c.must(txn.Release(t.Context()))
 }
@@ -182,7 +182,7 @@ func TestAShardOfThousandsOfSmallTransactionsIsDrained(t *testing.T) {
 	c.must(last.Validate(t.Context()))
 }
 
-func TestAStoppingNodeHandsOverAHeavyShard(t *testing.T) {
+func TestAStoppingNodeHandsOverALargeShard(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 6, Budget: 10_000_000})
 	check := c.occupy(6)
@@ -192,19 +192,13 @@ func TestAStoppingNodeHandsOverAHeavyShard(t *testing.T) {
 	check()
 }
 
-// A drain leaves a heavy shard behind, and the controller then proposes its move ever more seldom.
-func TestANodeThatWasDrainedFirstStillHandsOverAHeavyShard(t *testing.T) {
+func TestANodeThatWasDrainedFirstStillHandsOverALargeShard(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 6, Budget: 10_000_000})
 	txn := c.holdMany(7, 1_200_000)
 	owner := index(c.owner(0, 7).Node)
-	t.Log("the drain said:", c.admin.Drain(t.Context(), c.addr(owner), api.Drain{}))
-	for began := time.Now(); time.Since(began) < 25*time.Second; time.Sleep(50 * time.Millisecond) {
-		if log, _ := os.ReadFile(c.Nodes()[owner].Log); strings.Count(string(log), "would wait for too long") >= 7 {
-			break
-		}
-	}
+	c.must(c.admin.Drain(t.Context(), c.addr(owner), api.Drain{}))
 	c.must(txn.Validate(t.Context()))
 	c.term(owner)
 	c.must(txn.Validate(t.Context()))
@@ -240,7 +234,7 @@ func TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom(t *testing.T) {
 	if o := c.owner(0, 0); o.Node != "n0" {
 		t.Skipf("the shard is at %+v", o)
 	}
-	txn := c.holdMany(0, 180_000) // too many for the others, and too few to make the shard heavy
+	txn := c.holdMany(0, 180_000) // too many for the others
 	c.term(0)
 	c.must(txn.Validate(t.Context()))
 }

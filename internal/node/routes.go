@@ -19,7 +19,7 @@ import (
 
 const (
 	maxRequest = 64 << 10
-	// maxPeerRequest holds a checkpoint with far more settings than record.MaxTables, or a step of the largest sweep.
+	// maxPeerRequest holds a checkpoint with far more settings than record.MaxTables.
 	maxPeerRequest = 64 << 20
 )
 

@@ -288,10 +288,10 @@ func BenchmarkMove(b *testing.B) {
 	}
 }
 
-// BenchmarkHeavyStop stops the owner of a shard in which 540,000 transactions hold a lock each. Each of the other shards has
+// BenchmarkStopOfACrowdedShard stops the owner of a shard in which 540,000 transactions hold a lock each. Each of the other shards has
 // a holder, and a caller that is timed. GOMAXPROCS is passed on to the nodes.
-func BenchmarkHeavyStop(b *testing.B) {
-	const shards, heavy = 24, 1
+func BenchmarkStopOfACrowdedShard(b *testing.B) {
+	const shards, crowded = 24, 1
 	c := start(b, local.Config{Nodes: 3, Shards: shards})
 	dial := func() *rowlock.Client {
 		client, err := rowlock.Dial(b.Context(), []string{c.addr(0)}) // with the default lease
@@ -304,7 +304,7 @@ func BenchmarkHeavyStop(b *testing.B) {
 	for table := range rowlock.Table(60) {
 		callers.Go(func() {
 			for key := range int64(9000) {
-				if _, err := crowd.Begin().Lock(b.Context(), heavy+shards*(1+table), rowlock.Exclusive, rowlock.Int(key)); err != nil {
+				if _, err := crowd.Begin().Lock(b.Context(), crowded+shards*(1+table), rowlock.Exclusive, rowlock.Int(key)); err != nil {
 					b.Error(err)
 					return
 				}
@@ -325,14 +325,14 @@ func BenchmarkHeavyStop(b *testing.B) {
 			}
 		})
 	}
-	c.term(index(c.owner(0, heavy).Node))
+	c.term(index(c.owner(0, crowded).Node))
 	time.Sleep(2 * time.Second)
 	stop()
 	callers.Wait()
 	kept := slices.DeleteFunc(holders, func(txn *rowlock.Txn) bool { return txn.Validate(b.Context()) != nil })
 	b.ReportMetric(float64(shards-len(kept)), "aborted")
-	b.ReportMetric(longest[heavy].Seconds(), "heavy-shard-s")
-	b.ReportMetric(slices.Max(slices.Delete(longest, heavy, heavy+1)).Seconds(), "other-shards-s")
+	b.ReportMetric(longest[crowded].Seconds(), "crowded-shard-s")
+	b.ReportMetric(slices.Max(slices.Delete(longest, crowded, crowded+1)).Seconds(), "other-shards-s")
 }
 
 // BenchmarkSkew loads two shards that start on one node of three, and reports the moves that follow.

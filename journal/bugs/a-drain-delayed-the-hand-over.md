@@ -14,4 +14,4 @@ and every transaction in it was aborted. Without the drain, the same stop kept t
 **Cost.** A shard that cannot move may be frozen a few more times after such a change.
 
 **Test.** `TestMovesThatFailedEarlierDelayNeitherAStopNorANewDrain` in `internal/cluster/controller/controller_test.go`, and
-`TestANodeThatWasDrainedFirstStillHandsOverAHeavyShard` in `internal/node/move_test.go`.
+`TestANodeThatWasDrainedFirstStillHandsOverALargeShard` in `internal/node/move_test.go`.

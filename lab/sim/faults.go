@@ -169,7 +169,7 @@ func (r *run) move() {
 	if r.OneIn(8) {
 		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
 	}
-	r.MoveHeavy(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), r.harmMove)
+	r.MoveSlowly(underWay, r.Rand.IntN(r.Shards), oneOf(r.Rand, r.Nodes...), r.harmMove)
 }
 
 // moveSuddenly follows each step of a node.

@@ -44,7 +44,7 @@ func (c *callers) work(idle bool, dice *rand.Rand) {
 	p := &publicTxn{callers: c, node: c.Audit.API[dice.IntN(len(c.Audit.API))]}
 	var began reply
 	timed(long, func(ctx context.Context) (err error) {
-		began, err = p.post(ctx, "Begin", object{"leaseMs": c.lease() / ms, "acknowledges": true})
+		began, err = p.post(ctx, "Begin", object{"leaseMs": c.lease() / ms})
 		return err
 	})
 	id, err := deadlock.ParseTxnID(began.ID)
@@ -86,12 +86,9 @@ type reply struct {
 	Txn, ID, Code, Message string
 	Savepoint              int
 	TrustMs                int64
-	Renewals               []struct {
-		TrustMs int64
-		Ended   string
-	}
-	Keys  []jsonKey
-	Grant struct {
+	Renewals               []struct{ TrustMs int64 }
+	Keys                   []jsonKey
+	Grant                  struct {
 		Fence    int64 `json:",string"`
 		Fences   []json.Number
 		Ranges   []struct{ Lo, Hi jsonKey }
@@ -128,8 +125,6 @@ type publicTxn struct {
 	*callers
 	node, handle string
 	rollbacks    int
-
-	acknowledging sync.Once
 
 	mu      sync.Mutex
 	trusted time.Time
@@ -170,24 +165,16 @@ func (t *publicTxn) note(r reply, status int, asked time.Time) error {
 	if status != http.StatusOK {
 		if r.Code == "aborted" {
 			t.ended = cmp.Or(t.ended, r.err())
-			t.acknowledge()
 		}
 		return r.err()
 	}
 	if len(r.Renewals) > 0 {
-		if r.TrustMs = r.Renewals[0].TrustMs; r.Renewals[0].Ended != "" {
-			t.acknowledge()
-		}
+		r.TrustMs = r.Renewals[0].TrustMs
 	}
 	if until := asked.Add(time.Duration(r.TrustMs) * ms); until.After(t.trusted) {
 		t.trusted = until
 	}
 	return nil
-}
-
-// acknowledge does not wait for the next KeepAlive, since these are further apart than the guide asks.
-func (t *publicTxn) acknowledge() {
-	t.acknowledging.Do(func() { go timed(time.Second, t.method("KeepAlive", object{"acknowledged": []string{t.handle}})) })
 }
 
 func (t *publicTxn) keepAlive(ctx context.Context, recorded *history.Txn) {

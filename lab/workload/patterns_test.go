@@ -141,7 +141,7 @@ func (p *persistent) Run(_ context.Context, _ Options, attempt func(Txn) error) 
 	return err
 }
 
-// A victim whose second has passed hears of the deadlock only from Release, after its commit.
+// A victim whose time to undo has passed hears of the deadlock only from Release, after its commit.
 func TestAnAttemptThatHasSucceededIsNotRepeatedForItsRelease(t *testing.T) {
 	commits := 0
 	err := Retry(t.Context(), lateVictim{}, Options{}, func(Txn) error {

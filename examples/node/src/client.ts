@@ -143,7 +143,7 @@ export class Client {
       try {
         const earlier = retryOf?.connection === connection ? retryOf.handle : undefined; // another node has never heard of it
         const limits = { signals: [signal], impatient: true, movable: true };
-        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier, acknowledges: true }, limits);
+        const begun = await connection.call('Begin', { ...request, ...numbers, retryOf: earlier }, limits);
         if (this.#closed) throw closed();
         if (!connection.adopts(begun)) {
           connection.disown(begun);
@@ -224,9 +224,7 @@ export class Client {
   async #renew(connection: Connection, txns: Txn[]): Promise<void> {
     const sent = performance.now();
     try {
-      const ended = txns.filter((txn) => txn.unacknowledged);
-      const { renewals, cutOff } = await connection.keepAlive({ txns: txns.map((txn) => txn.handle), acknowledged: ended.map((txn) => txn.handle) });
-      ended.forEach((txn) => txn.acknowledged());
+      const { renewals, cutOff } = await connection.keepAlive({ txns: txns.map((txn) => txn.handle) });
       txns.forEach((txn, i) => txn.renewed(sent, renewals[i]));
       if (!cutOff) this.#cutOffSince.delete(connection);
       else if (!this.#cutOffSince.has(connection)) this.#cutOffSince.set(connection, sent);

@@ -1,7 +1,7 @@
 import type { Wait } from './values.js';
 
 /**
- * - `deadlock`: the transaction is a victim, and keeps its locks for under a second to undo its work.
+ * - `deadlock`: the transaction is a victim, and keeps its locks for at most 0.8 s to undo its work.
  * - `aborted`: it has lost its locks, or is about to, and must not commit.
  * - `unavailable`: a shard or the node cannot be reached now.
  * - `yield`: it holds others up while it waits for something long, and should let go.

@@ -48,7 +48,6 @@ export class Txn {
   readonly #handle: string; // a secret, so no log of this object shows it
   readonly #ended = new AbortController();
   readonly #hungUp = new AbortController(); // ends its calls, which a node that is silent never would
-  #knows: 'no' | 'unacknowledged' | 'acknowledged' = 'no'; // that the node has ended it; a victim's time to undo begins once the node sees that
   #calls = 0; // under way
   readonly #locking = new Map<Promise<unknown>, OpenCall>();
   #cancelled?: Set<string>; // tables in which a call has returned before the node had done with it
@@ -176,7 +175,6 @@ export class Txn {
 
   #releaseOnce(): Promise<void> {
     this.#ended.abort(new RowlockError('invalid', 'the transaction has been released'));
-    this.#knows = 'acknowledged';
     return (this.#released ??= this.#release().finally(() => (this.#releasing = false)));
   }
 
@@ -242,7 +240,7 @@ export class Txn {
       return reply;
     } catch (err) {
       if (this.#withdrawn(err, signal)) throw err;
-      if (err instanceof RowlockError && (err.kind === 'aborted' || err.kind === 'deadlock')) this.#learn(err);
+      if (err instanceof RowlockError && (err.kind === 'aborted' || err.kind === 'deadlock')) this.#ended.abort(err);
       throw err;
     } finally {
       this.#calls--;
@@ -379,29 +377,14 @@ export class Txn {
 
   /** @internal Whether nothing waits for its node any more. Until then only a KeepAlive can find that the node is silent. */
   get settled(): boolean {
-    return this.signal.aborted && this.#calls === 0 && !this.#releasing && !this.unacknowledged;
-  }
-
-  /** @internal */
-  get unacknowledged(): boolean {
-    return this.#knows === 'unacknowledged';
-  }
-
-  /** @internal */
-  acknowledged(): void {
-    this.#knows = 'acknowledged';
-  }
-
-  #learn(end: RowlockError): void {
-    if (this.#knows === 'no') this.#knows = 'unacknowledged';
-    this.#ended.abort(end);
+    return this.signal.aborted && this.#calls === 0 && !this.#releasing;
   }
 
   /** @internal Trust is counted from when the request was SENT: the reply may have been under way for any time. */
   renewed(sent: number, { trustMs = 0, ended }: Message): void {
     this.#heardAt = Math.max(this.#heardAt, sent);
     if (trustMs > 0) this.#trustedUntil = Math.max(this.#trustedUntil, sent + trustMs); // else another may have had the locks by `sent`
-    if (ended) this.#learn(new RowlockError('aborted', ended));
+    if (ended) this.#ended.abort(new RowlockError('aborted', ended));
   }
 
   /** @internal Its node is cut off from the cluster. That ends any transaction with locks, but a first call would wait for ever. */
@@ -418,7 +401,6 @@ export class Txn {
 
   /** @internal */
   hangUp(why: RowlockError): void {
-    this.#knows = 'acknowledged';
     this.#ended.abort(why);
     this.#hungUp.abort(why);
   }

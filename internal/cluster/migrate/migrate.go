@@ -58,7 +58,7 @@ func Folder(path, etcdDir, name string) (d membership.Disk, tls bool, _ error) {
 	}
 	// Raft orders logs by the term and the index of their last entries, as checkpoints are ordered by generation and revision.
 	d.Cluster.Group, d.Cluster.Generation, d.Revision = fmt.Sprintf("%s/term-%d", d.Cluster.ID, m.term), m.term, int64(m.index)
-	d.Cluster.Shards, d.Cluster.Secret = m.cluster.Shards, m.cluster.Secret
+	d.Cluster.Shards = m.cluster.Shards
 	d.Epoch, d.Tables, d.Filled = m.epoch, m.tables, true
 	return d, old.TLS, nil
 }

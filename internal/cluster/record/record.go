@@ -24,7 +24,6 @@ type Cluster struct {
 	ID     string   `json:"id"`               // the operator's name for it, a slash, and a random part
 	Former []string `json:"former,omitempty"` // the IDs that a forced recovery has replaced with this one
 	Shards int      `json:"shards"`
-	Secret []byte   `json:"secret"` // seals deadlock probes
 	Origin Origin   `json:"origin,omitzero"`
 
 	// The coordinators start a new raft group whenever the last has lost its quorum for good.
@@ -179,8 +178,7 @@ func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
 
 // First returns the checkpoint from which a new cluster starts, with a new ID and b's contents.
 func (b Backup) First(name string, coordinators []Node) Checkpoint {
-	cluster := Cluster{ID: name + "/" + rand.Text()[:12], Shards: b.Shards, Secret: make([]byte, 32)}
-	rand.Read(cluster.Secret)
+	cluster := Cluster{ID: name + "/" + rand.Text()[:12], Shards: b.Shards}
 	return Checkpoint{Cluster: cluster, Coordinators: Coordinators{Version: 1, Nodes: coordinators}, Keepers: FirstKeepers(coordinators),
 		Epoch: b.Epoch, Tables: b.Tables}
 }

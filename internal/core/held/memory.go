@@ -25,9 +25,6 @@ func (m *Memory) Peak() int64 { return m.peak.Load() }
 // Reserve takes n bytes if they are free. It may use the room that is kept for short transactions.
 func (m *Memory) Reserve(n int64) bool { return m.reserve(n, m.limit) }
 
-// Admits reports whether a short transaction could grow by n bytes.
-func (m *Memory) Admits(n int64) bool { return m.Used()+n <= m.ceiling(1) }
-
 // Scarce reports whether what is left is to be rationed: see Store.Ration.
 func (m *Memory) Scarce() bool { return m.Used() > m.scarceAbove() }
 

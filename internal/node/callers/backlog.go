@@ -82,9 +82,6 @@ func (r *Routes) Add(request *Charge) {
 	r.conns = append(r.conns, conn)
 }
 
-// SharesConnection reports whether two requests came on the same connection.
-func (c *Charge) SharesConnection(other *Charge) bool { return c.account.route == other.account.route }
-
 // HeardThrough is Charge.HeardThrough for all of them. It asks each, so that they find out at the same time.
 func (r *Routes) HeardThrough(t clock.Time) bool {
 	all := true

@@ -350,7 +350,7 @@ func (b *bystanders) work(duration time.Duration) map[string]time.Duration {
 	return p99
 }
 
-// ring closes a cycle across two shards, which takes probes to find, and returns how long it stood.
+// ring closes a cycle across two shards, which takes a searcher to find, and returns how long it stood.
 func (b *bystanders) ring(ctx context.Context) (time.Duration, error) {
 	txns, key := []*rowlock.Txn{b.native.Begin(), b.native.Begin()}, rowlock.Int(rand.Int64())
 	for i, txn := range txns {

@@ -111,7 +111,6 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	if c.http2 || essential {
 		r.Body = countedBody{r.Body, c, charge}
 	}
-	charge.showsDelivery = showsDelivery(r)
 	charge.unheard.Store(essential)
 	defer charge.Heard()
 	if c.http2 {
@@ -131,9 +130,6 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	}
 	if essential {
 		c.ended(r.Context().Err() == nil)
-	}
-	if charge.delivered != nil && r.Context().Err() == nil {
-		c.followAnswer(to, charge)
 	}
 }
 

@@ -1,12 +1,8 @@
 package callers
 
 import (
-	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"rowlock/internal/clock"
 )
 
 // HTTP/2 has a peer answer a PING once it has read all that came before, and that answer follows all that the peer has written
@@ -112,63 +108,3 @@ func (w *writtenFrames) atGap() bool {
 }
 
 func frameLen(head []byte) int { return int(head[0])<<16 | int(head[1])<<8 | int(head[2]) }
-
-// showsDelivery reports whether a ping behind the answer to r would reach whoever sent r. A proxy that names itself would answer it instead.
-func showsDelivery(r *http.Request) bool {
-	for _, name := range []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto"} {
-		if r.Header[name] != nil {
-			return false
-		}
-	}
-	return r.ProtoMajor == 2
-}
-
-// ShowsDelivery reports whether the node can learn that the answer to the charge's request has reached its caller.
-func (c *Charge) ShowsDelivery() bool { return c.showsDelivery }
-
-// Ping returns a channel that is closed once the server has taken in all that the caller has written on the charge's connection
-// by now. It returns nil without ShowsDelivery, or if the connection is closed.
-func (c *Charge) Ping() <-chan struct{} {
-	c.account.pool.mu.Lock()
-	conn := c.account.conn
-	c.account.pool.mu.Unlock()
-	if conn == nil || !c.showsDelivery {
-		return nil
-	}
-	return conn.ping()
-}
-
-// WhenDelivered has f called once the caller has read the answer to the charge's request, unless that takes until the instant given.
-// It is for the request's own goroutine, and needs ShowsDelivery.
-func (c *Charge) WhenDelivered(until clock.Time, f func()) {
-	c.delivered, c.deliverBy = append(c.delivered, f), max(c.deliverBy, until)
-}
-
-// followAnswer comes last in a handler. The end of an answer, with gRPC's status, is written only after that has returned.
-func (c *webConn) followAnswer(to http.ResponseWriter, request *Charge) {
-	waiting := c.account.request(requestCost)
-	if waiting == nil {
-		return
-	}
-	ended := to.(interface{ CloseNotify() <-chan bool }).CloseNotify()
-	delivered, late := request.delivered, time.After(request.deliverBy.Sub(clock.Now()))
-	go func() {
-		defer waiting.Free()
-		select {
-		case <-ended:
-		case <-late:
-			return
-		}
-		// A stream ends as its last frame enters the server's buffer, so the first ping may overtake that.
-		for range 2 {
-			select {
-			case <-c.ping():
-			case <-late:
-				return
-			}
-		}
-		for _, f := range delivered {
-			f()
-		}
-	}()
-}

@@ -122,10 +122,6 @@ type Charge struct {
 
 	unheard      atomic.Bool  // the request may yet renew a lease: see backlog
 	readingSince atomic.Int64 // the clock.Time since which its handler has waited for its body, or 0
-
-	showsDelivery bool
-	delivered     []func() // see WhenDelivered
-	deliverBy     clock.Time
 }
 
 func (a *account) attach(conn *webConn) {

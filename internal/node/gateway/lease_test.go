@@ -76,7 +76,7 @@ func TestAVictimThatCannotBeToldHasStoppedTrustingInTime(t *testing.T) {
 	wantAfterTrust(t, rival(t, winner, table, 1)(), trusted)
 }
 
-// A way is how a victim talks to the node, which decides what the node can learn of it.
+// A way is how a victim talks to the node. None may make a difference, and nor may the fields for acknowledging, which are ignored.
 type way struct{ http1, acknowledges, proxied bool }
 
 func (w way) locksAt(t *testing.T, addr string) pb.LocksClient {
@@ -108,31 +108,31 @@ func (w way) begin(t *testing.T, locks pb.LocksClient) string {
 
 // The caller's connection stalls, within its lease. The stall lasts until the winner has the key, so only that end is timed,
 // and a slow machine cannot make it early.
-func TestAVictimThatIsNotHeardFromKeepsItsLocksForTheDefaultLease(t *testing.T) {
+func TestAVictimThatIsNotHeardFromKeepsItsLocksWhileItTrustsThem(t *testing.T) {
 	t.Parallel()
 	stallVictim(t, way{}, true)
 }
 
-func TestAVictimWhoseAnswersStallKeepsItsLocksForTheDefaultLease(t *testing.T) {
+func TestAVictimWhoseAnswersStallKeepsItsLocksWhileItTrustsThem(t *testing.T) {
 	t.Parallel()
 	stallVictim(t, way{}, false)
 }
 
-// A proxy would answer a ping for a caller that it cannot reach.
-func TestAVictimBehindAProxyKeepsItsLocksUntilItKnows(t *testing.T) {
+func TestAVictimBehindAProxyKeepsItsLocksWhileItTrustsThem(t *testing.T) {
 	t.Parallel()
 	stallVictim(t, way{proxied: true}, true)
 	stallVictim(t, way{proxied: true, acknowledges: true}, false)
 }
 
-func TestAVictimThatAcknowledgesInHTTP1KeepsItsLocksUntilItKnowsAndASecondAtMostAfter(t *testing.T) {
+func TestAVictimThatAcknowledgesInHTTP1KeepsItsLocksWhileItTrustsThemAndForASecondAtMost(t *testing.T) {
 	t.Parallel()
 	stallVictim(t, way{http1: true, acknowledges: true}, false)
 	tellVictim(t, way{http1: true, acknowledges: true}, true, false)
 }
 
-func TestAVictimThatDoesNotAcknowledgeInHTTP1KeepsItsLocksForASecondAtMostIfItKeepsToTheGuide(t *testing.T) {
+func TestAVictimInHTTP1KeepsItsLocksWhileItTrustsThemAndForASecondAtMost(t *testing.T) {
 	t.Parallel()
+	stallVictim(t, way{http1: true}, false)
 	tellVictim(t, way{http1: true}, false, false)
 	tellVictim(t, way{http1: true}, true, true)
 }
@@ -165,8 +165,15 @@ func stallVictim(t *testing.T, w way, requestsToo bool) {
 	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
 }
 
+// wantKeptUntold checks when the winner had the key of a victim whose caller has heard nothing since the cycle closed.
+func wantKeptUntold(t *testing.T, closed, trusted, granted time.Time) {
+	t.Helper()
+	wantAfterTrust(t, granted, trusted)
+	wantWithin2s(t, closed, granted)
+}
+
 // A short transaction needs no KeepAlive. Its caller's connection stalls as the call that closes the cycle arrives.
-func TestAVictimThatHasSentNoKeepAliveKeepsItsLocksUntilItKnows(t *testing.T) {
+func TestAVictimThatHasSentNoKeepAliveKeepsItsLocksWhileItTrustsThem(t *testing.T) {
 	t.Parallel()
 	var stalled atomic.Bool
 	locks := locksAt(t, delayedEachWay(t, func(opened time.Time) time.Time { return opened }, func(opened time.Time) time.Time {
@@ -184,7 +191,6 @@ func TestAVictimThatHasSentNoKeepAliveKeepsItsLocksUntilItKnows(t *testing.T) {
 	wantKeptUntold(t, closed, trusted, granted())
 }
 
-// A short transaction needs no KeepAlive, so to send none does not show that its caller is out of touch.
 // A slow machine can only add to the time, so the least of a few is the node's.
 func TestAVictimThatSendsNoKeepAliveKeepsItsLocksForASecondAtMost(t *testing.T) {
 	t.Parallel()

@@ -223,7 +223,7 @@ func (g service) refuseUnlock(ctx context.Context, r *wire.UnlockHead) (*pb.Unlo
 }
 
 func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.KeepAliveResponse, error) {
-	if max(len(r.Txns), len(r.Acknowledged)) > maxKeepAlive {
+	if len(r.Txns) > maxKeepAlive {
 		return nil, status(fmt.Errorf("%w: one KeepAlive takes at most %d transactions", rowlock.ErrInvalid, maxKeepAlive))
 	}
 	reply, arrived := &pb.KeepAliveResponse{Renewals: make([]*pb.Renewal, len(r.Txns)), CutOff: g.cutOff()}, arrivalOf(ctx).at

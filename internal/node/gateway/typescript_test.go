@@ -71,7 +71,7 @@ func TestTypeScriptsTrustNeverPassesARivalsGrant(t *testing.T) {
 	wantAfterTrust(t, granted, must(time.Parse(time.RFC3339, nextLine()))(t))
 }
 
-// It has undertaken to acknowledge, so without that it would keep its locks for 1.5 s. The least of a few times is the library's.
+// A slow machine can only add to the time, so the least of a few is the node's.
 func TestATypeScriptVictimThatDoesNotReleaseKeepsItsLocksForASecondAtMost(t *testing.T) {
 	t.Parallel()
 	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `

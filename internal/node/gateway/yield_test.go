@@ -192,7 +192,6 @@ func stallable(t *testing.T, stalled *atomic.Bool) string {
 	}, func(opened time.Time) time.Time { return opened })
 }
 
-// Across shards it is a probe that confirms the cycle, or a sweep.
 func TestARingOfCallersThatDoNotAnswerEndsInTime(t *testing.T) {
 	var stalled atomic.Bool
 	defer stalled.Store(false)
@@ -218,7 +217,7 @@ func TestARingOfCallersThatDoNotAnswerEndsInTime(t *testing.T) {
 
 const roundTrip = 600 * time.Millisecond
 
-// distant returns a caller whose requests and answers to pings take roundTrip while far is set.
+// distant returns a caller whose requests take roundTrip while far is set.
 func distant(t *testing.T, far *atomic.Bool) pb.LocksClient {
 	var next time.Time // when what has been read is passed on
 	return locksAt(t, delayedEachWay(t, func(time.Time) time.Time {

@@ -15,7 +15,7 @@ import (
 	"rowlock/internal/node/api"
 )
 
-// killTimeout is twice what an owner needs to take the locks of a client that will not let go.
+// killTimeout leaves room for a victim's time to undo, and for a failover at the longest lease.
 const killTimeout = 10 * time.Second
 
 // Kill tells every owner to end a transaction, and tells them again until each shard is served by one that has nothing of it.

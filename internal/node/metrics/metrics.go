@@ -154,7 +154,7 @@ func (out sink) counts(c owner.Counts) {
 	out.counter("deadlocks_total", "Deadlocks whose victim was waiting here.", c.Deadlocks)
 	out.counter("yields_total", "Transactions that yielded because a call waited for them here.", c.Yields)
 	out.counter("queue_reorders_total", "Cycles resolved by changing the order of a queue, with no victim.", c.Passes)
-	out.counter("probes_total", "Messages sent to find deadlocks.", c.Probes)
+	out.counter("probes_total", "Messages sent to the coordinators that search for deadlocks.", c.Probes)
 	out.counter("reaped_transactions_total", "Transactions whose client's lease ran out, counted once in each shard.", c.Reaped)
 }
 

@@ -156,13 +156,13 @@ func TestAPromiseEndsNoDoubtOnceTheLocksMayBeGone(t *testing.T) {
 }
 
 // The client dies while the shard is being copied.
-func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
+func TestADeadClientsLocksOutlastALongMoveByItsLeaseAlone(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	dead, table := d.Clients[0], 0
 	d.begin(dead).lock(table, keyspace.Exclusive, 0, ignore)
 	d.run(10 * time.Millisecond)
-	d.MoveHeavy(time.Second, table, d.Nodes[1], func(_, _ *Node) {})
+	d.MoveSlowly(time.Second, table, d.Nodes[1], func(_, _ *Node) {})
 	d.run(500 * time.Millisecond)
 	d.Crash(&dead.Process, true)
 
@@ -176,7 +176,7 @@ func TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone(t *testing.T) {
 }
 
 // The client is cut off before, during or after the move, and may have been renewed up to its last instant.
-func TestAHeavyMoveNeitherShortensNorLengthensALease(t *testing.T) {
+func TestALongMoveNeitherShortensNorLengthensALease(t *testing.T) {
 	t.Parallel()
 	const table, freezeAt, underWay = 0, 500 * time.Millisecond, 600 * time.Millisecond
 	for cut := 100 * time.Millisecond; cut <= freezeAt+underWay+200*time.Millisecond; cut += 100 * time.Millisecond {
@@ -184,7 +184,7 @@ func TestAHeavyMoveNeitherShortensNorLengthensALease(t *testing.T) {
 		away := d.Clients[0]
 		held := d.begin(away)
 		d.take(held, table, 0)
-		d.After(freezeAt, func() { d.MoveHeavy(underWay, table, d.Nodes[1], func(_, _ *Node) {}) })
+		d.After(freezeAt, func() { d.MoveSlowly(underWay, table, d.Nodes[1], func(_, _ *Node) {}) })
 		d.run(cut)
 		d.Partition(away.Host, ^away.Host, time.Minute)
 		since, granted := d.Now, false
@@ -221,14 +221,14 @@ func TestFortyMovesInARowNeitherShortenALeaseNorAddUp(t *testing.T) {
 }
 
 // Rule 17. The freeze finds the client as silent as a dead one.
-func TestAPauseOfASecondCostsNoLockInAHeavyMove(t *testing.T) {
+func TestAPauseOfASecondCostsNoLockInALongMove(t *testing.T) {
 	t.Parallel()
 	const table, freezeAt, underWay = 0, time.Second, 600 * time.Millisecond
 	for paused := 50 * time.Millisecond; paused <= freezeAt+underWay+100*time.Millisecond; paused += 110 * time.Millisecond {
 		d := newBed(1, time.Millisecond)
 		held := d.begin(d.Clients[0])
 		d.take(held, table, 0)
-		d.After(freezeAt, func() { d.MoveHeavy(underWay, table, d.Nodes[1], func(_, _ *Node) {}) })
+		d.After(freezeAt, func() { d.MoveSlowly(underWay, table, d.Nodes[1], func(_, _ *Node) {}) })
 		d.run(paused)
 		d.Pause(&held.client.Process, wire.LongestBreak)
 		if d.run(3 * time.Second); !held.Trusted(held.client.Clock()) || d.etcd.shards[table].owner.node != d.Nodes[1] {

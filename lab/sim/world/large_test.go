@@ -492,7 +492,7 @@ func TestLargeClientDies(t *testing.T) {
 	})
 }
 
-// The move of a heavy shard outlasts any lease. Nobody is aborted, in that shard or in the others of either node.
+// The move of a large shard outlasts any lease. Nobody is aborted, in that shard or in the others of either node.
 func TestLargeShardMoves(t *testing.T) {
 	runLarge(t, 4, 50, 10_000, func(l *large) {
 		var all []*txn
@@ -511,7 +511,7 @@ func TestLargeShardMoves(t *testing.T) {
 		from := l.etcd.shards[0].owner.node
 		to := l.Nodes[1-slices.Index(l.Nodes, from)]
 		began, last := l.Now, l.Now
-		l.MoveHeavy(200*time.Millisecond, 0, to, func(_, _ *Node) { last = l.Now }) // for each of some twenty batches
+		l.MoveSlowly(200*time.Millisecond, 0, to, func(_, _ *Node) { last = l.Now }) // for each of some twenty batches
 		l.run(6 * time.Second)
 		if l.etcd.shards[0].owner.node != to || from.epochs[0] != 0 || last-began < 3*time.Second {
 			t.Fatalf("the shard has not moved, or not slowly: the last step came after %v", last-began)

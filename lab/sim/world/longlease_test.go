@@ -51,7 +51,7 @@ func TestACycleIsBrokenInTimeThoughAMemberWithALongLeaseHasFailed(t *testing.T) 
 	}
 }
 
-// Rule 12.2. Nobody fails: a heavy shard is moved.
+// Rule 12.2. Nobody fails: a large shard is moved.
 func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
 	t.Parallel()
 	for name, lease := range map[string]time.Duration{"the default lease": holder.DefaultLease, "a long lease": 30 * time.Second} {
@@ -73,7 +73,7 @@ func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
 			a.lock(tables[1], keyspace.Exclusive, 1, end)
 			d.run(50 * time.Millisecond)
 
-			d.MoveHeavy(6*time.Second, tables[1], d.etcd.shards[tables[0]].owner.node, func(_, _ *Node) {})
+			d.MoveSlowly(6*time.Second, tables[1], d.etcd.shards[tables[0]].owner.node, func(_, _ *Node) {})
 			d.run(50 * time.Millisecond)
 			closed := d.Now
 			b.lock(tables[0], keyspace.Exclusive, 1, end)
@@ -85,7 +85,7 @@ func TestACycleThroughAMovingShardEndsInTimeUnderAnyLease(t *testing.T) {
 	}
 }
 
-// cycleInAMovingShard has two transactions close a cycle in a shard just after a heavy move of it has begun. No client fails.
+// cycleInAMovingShard has two transactions close a cycle in a shard just after a long move of it has begun. No client fails.
 func cycleInAMovingShard(lease time.Duration) time.Duration {
 	d := newBed(1, time.Millisecond)
 	client := d.AddClient(lease)
@@ -94,7 +94,7 @@ func cycleInAMovingShard(lease time.Duration) time.Duration {
 	for key, m := range pair {
 		d.take(m, 0, key)
 	}
-	d.MoveHeavy(6*time.Second, 0, d.etcd.shards[d.apart(2)[1]].owner.node, func(_, _ *Node) {})
+	d.MoveSlowly(6*time.Second, 0, d.etcd.shards[d.apart(2)[1]].owner.node, func(_, _ *Node) {})
 	d.run(10 * time.Millisecond)
 	closed, ended := d.Now, false
 	for key, m := range pair {
@@ -132,7 +132,7 @@ func TestMovesDoNotLengthenACycleThroughADeadClient(t *testing.T) {
 	d.Crash(&dead.Process, false)
 	for i := range 10 {
 		for _, shard := range tables {
-			d.MoveHeavy(time.Millisecond, shard, d.Nodes[4+i], func(_, _ *Node) {})
+			d.MoveSlowly(time.Millisecond, shard, d.Nodes[4+i], func(_, _ *Node) {})
 		}
 		d.run(20 * time.Millisecond)
 	}
@@ -161,7 +161,7 @@ func TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove(t *testing.
 	d.Crash(&dead.Process, false)
 	for i := range 2 {
 		for _, shard := range tables {
-			d.MoveHeavy(time.Millisecond, shard, d.Nodes[4+i], func(_, _ *Node) {})
+			d.MoveSlowly(time.Millisecond, shard, d.Nodes[4+i], func(_, _ *Node) {})
 		}
 		d.run(20 * time.Millisecond)
 	}
@@ -178,7 +178,7 @@ func TestADeadWeakerMemberIsTheVictimWheneverItsShardsMove(t *testing.T) {
 	for name, c := range map[string]struct {
 		moves    int
 		underWay time.Duration
-	}{"an ordinary move": {1, 0}, "seven in a row": {7, 0}, "a heavy move": {1, time.Millisecond}, "a move with late messages": {1, time.Second}} {
+	}{"an ordinary move": {1, 0}, "seven in a row": {7, 0}, "a long move": {1, time.Millisecond}, "a move with late messages": {1, time.Second}} {
 		for after := time.Duration(0); after <= holder.DefaultLease; after += 250 * time.Millisecond {
 			d := newBed(1, time.Millisecond)
 			dead := d.AddClient(holder.DefaultLease)
@@ -195,7 +195,7 @@ func TestADeadWeakerMemberIsTheVictimWheneverItsShardsMove(t *testing.T) {
 			d.run(after)
 			for i := range c.moves {
 				for _, shard := range tables {
-					d.MoveHeavy(c.underWay, shard, d.Nodes[4+i%2], func(_, _ *Node) {})
+					d.MoveSlowly(c.underWay, shard, d.Nodes[4+i%2], func(_, _ *Node) {})
 				}
 				d.run(20 * time.Millisecond)
 			}
@@ -410,7 +410,7 @@ func TestASearcherThatIsHeldUpMakesNoSecondVictimAndNoLongerCycle(t *testing.T) 
 				t.Fatal("the verdict has got through")
 			}
 			for _, table := range tables[:moves] {
-				d.MoveHeavy(time.Millisecond, table, d.etcd.shards[tables[2]].owner.node, func(_, _ *Node) {})
+				d.MoveSlowly(time.Millisecond, table, d.etcd.shards[tables[2]].owner.node, func(_, _ *Node) {})
 			}
 			d.run(closed + wire.CycleBound - d.Now)
 			inTime := *outcome

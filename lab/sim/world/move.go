@@ -25,17 +25,17 @@ type move struct {
 // Move hands a shard to a node with its holders, if its owner is in a state to do so.
 // between is called after each step, and may do harm.
 func (w *World) Move(shard int, to *Node, between func(from, to *Node)) {
-	w.MoveHeavy(0, shard, to, between)
+	w.MoveSlowly(0, shard, to, between)
 }
 
-// MoveHeavy is Move for a shard that takes so much longer to copy.
-func (w *World) MoveHeavy(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
+// MoveSlowly is Move for a shard that takes so much longer to copy.
+func (w *World) MoveSlowly(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
 	if m := w.planMove(underWay, shard, to, between); m != nil {
 		w.Post(&w.etcd.Process, &m.from.Process, m.begin)
 	}
 }
 
-// MoveAtOnce is MoveHeavy with the order already at the owner, which begins in its next step.
+// MoveAtOnce is MoveSlowly with the order already at the owner, which begins in its next step.
 func (w *World) MoveAtOnce(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
 	if m := w.planMove(underWay, shard, to, between); m != nil {
 		m.from.After(0, m.begin)

@@ -113,7 +113,7 @@ func TestALockAllThatWaitsForARangeHoldsNothingInAnyModesOrAfterAMoveOrABreak(t 
 			k.up.sever(0)
 			k.down.sever(0)
 		}
-		for _, upset := range []func(){func() {}, cut, func() { d.MoveHeavy(0, table, target, func(_, _ *Node) {}) }} {
+		for _, upset := range []func(){func() {}, cut, func() { d.MoveSlowly(0, table, target, func(_, _ *Node) {}) }} {
 			upset()
 			d.run(2 * time.Second)
 			owner := d.etcd.shards[table].owner.node
@@ -444,7 +444,7 @@ func TestMovesDoNotMakeAWaitingLockAllHoldAPart(t *testing.T) {
 	d.run(time.Second)
 	for move := range 6 {
 		target := d.Nodes[(slices.Index(d.Nodes, d.etcd.shards[table].owner.node)+1)%len(d.Nodes)]
-		d.MoveHeavy(0, table, target, func(_, _ *Node) {})
+		d.MoveSlowly(0, table, target, func(_, _ *Node) {})
 		if d.run(time.Second); d.etcd.shards[table].owner.node != target {
 			t.Fatal("the shard has not moved")
 		}

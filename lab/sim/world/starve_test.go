@@ -274,7 +274,7 @@ func TestATransactionGoesFirstOnlyWhileItHoldsLocks(t *testing.T) {
 		}
 		if c.moves {
 			from := slices.Index(d.Nodes, d.etcd.shards[table].owner.node)
-			d.MoveHeavy(0, table, d.Nodes[(from+1)%len(d.Nodes)], func(_, _ *Node) {})
+			d.MoveSlowly(0, table, d.Nodes[(from+1)%len(d.Nodes)], func(_, _ *Node) {})
 		}
 		d.run(time.Second)
 		first.release()

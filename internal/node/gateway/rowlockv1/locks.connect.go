@@ -68,7 +68,8 @@ type LocksClient interface {
 	// Lock waits until it can have all the keys. Several calls of one transaction may wait at once.
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
 	// LockAll is Lock for keys of several tables, or in several modes. It asks all their owners at once, and is granted whole
-	// or not at all. Transactions that each make just one call, and do not coarsen, never deadlock.
+	// or not at all. Transactions that each make just one call, and do not coarsen, are victims of one another
+	// only in the cases of rule 2.6 of docs/contract.md.
 	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
 	// LockTable locks every key that a table has or could have. It works on sharded tables too.
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
@@ -310,7 +311,8 @@ type LocksHandler interface {
 	// Lock waits until it can have all the keys. Several calls of one transaction may wait at once.
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
 	// LockAll is Lock for keys of several tables, or in several modes. It asks all their owners at once, and is granted whole
-	// or not at all. Transactions that each make just one call, and do not coarsen, never deadlock.
+	// or not at all. Transactions that each make just one call, and do not coarsen, are victims of one another
+	// only in the cases of rule 2.6 of docs/contract.md.
 	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
 	// LockTable locks every key that a table has or could have. It works on sharded tables too.
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)

@@ -196,7 +196,7 @@ type BeginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 500 to 3,600,000; by default 1,500. If the caller dies, others wait this long for its locks.
 	LeaseMs uint32 `protobuf:"varint,1,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	// A deadlock's victim has the lowest priority, then has locked the fewest keys, then is the youngest.
+	// A deadlock's victim has the lowest priority, then held the fewest keys when its waiting call began, then is the youngest.
 	Priority int32 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	// A name for people, in deadlocks and operators' tools. It is cut to 128 bytes.
 	Label string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
@@ -207,16 +207,13 @@ type BeginRequest struct {
 	// After a yield, the first Lock or LockRange waits, holding nothing, until the obstacle has gone. Keep sending KeepAlive.
 	RetryOf string `protobuf:"bytes,5,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
 	// Do not wait long while others wait for this transaction. If a call is stuck behind something long (a settlement,
-	// an idle holder, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock that the
+	// a lock held for 100 ms, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock that the
 	// transaction holds, the call fails with a Yield. Undo the work, release, and begin again with retry_of and may_yield.
 	// A transaction never yields if its priority is above 0, it has locked 1,000 keys, or its work has yielded three times.
 	// Without yields, 9,214 bystanders timed out in 25 s when one transfer in 1,000 waited for a settlement (journal/yielding.md). It
 	// is off by default because the caller must retry. Set it if yours does.
 	MayYield bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
-	// The caller will say when it knows that the transaction has ended: see KeepAliveRequest.acknowledged. As a deadlock's victim
-	// it then keeps its locks until it knows, for up to 1.5 s after its last request. Set this in HTTP/1, and behind a proxy.
-	// It is off by default because the caller must then send acknowledgements, which older ones do not. Without it, a victim whose
-	// answers stalled lost its key after 0.92 s, before it knew (journal/bugs/a-victim-that-does-not-acknowledge-is-guessed-at.md).
+	// Ignored. A victim keeps its locks for as long as its trust goes, whatever its caller knows.
 	Acknowledges  bool `protobuf:"varint,7,opt,name=acknowledges,proto3" json:"acknowledges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1133,12 +1130,14 @@ type Grant struct {
 	// On a sharded table each key has its own fence instead: one for each key asked for, or for each key taken.
 	Fences []int64 `protobuf:"varint,2,rep,packed,name=fences,proto3" json:"fences,omitempty"`
 	// The ranges that the transaction now holds in the table in the two writing modes, asked for or coarsened: the lowest 16.
+	// That of another call which has yet to be answered is left out.
 	Ranges []*Range `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The mode of each of those.
 	RangeModes []Mode `protobuf:"varint,105,rep,packed,name=range_modes,json=rangeModes,proto3,enum=rowlock.v1.Mode" json:"range_modes,omitempty"`
-	// What it retains in the table: one for a key, and two for a range.
+	// What it retains in the table: one for a key, and two for a range. Keys inside a range that was asked for may count
+	// until the transaction's next call in that table.
 	Entries uint32 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
-	// How long the call stood in a queue.
+	// How long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	WaitedMs uint32 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// The id of the cluster that made the grant; empty for a call of no keys. Two clusters know nothing of each other's locks
 	// and fences, so storage should accept those of one id only.
@@ -1559,8 +1558,7 @@ type KeepAliveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
 	Txns []string `protobuf:"bytes,1,rep,name=txns,proto3" json:"txns,omitempty"`
-	// At most 10,000 transactions that the caller knows to have ended, from ABORTED or from Renewal.ended, and has yet to release.
-	// Name each within 100 ms of learning that, and until a KeepAlive that names it has been answered.
+	// Ignored, like BeginRequest.acknowledges.
 	Acknowledged  []string `protobuf:"bytes,2,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1907,8 +1905,7 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
-// until Release, but for less than a second once it knows. While it cannot be told, it has until 1.5 s after its last request:
-// see BeginRequest.acknowledges. It may rely on them as far as its trust already goes.
+// until Release, but for at most 0.8 s, whether or not its caller can be told. It may rely on them as far as its trust already goes.
 type Deadlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The victim's wait comes first. At most 8 are listed, so that the status fits in gRPC's trailers.

@@ -16,12 +16,12 @@ import (
 	"rowlock/lab/local/localtest"
 )
 
-func TestSweepsGoOnWithoutTheNodeThatShouldLeadThem(t *testing.T) {
+func TestATangleIsUndoneThoughTheNodeWithTheLowestAddressIsPaused(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Nodes: 4})
-	tables, leader := tablesAwayFromTheLeader(t, cluster, 100)
+	tables, searcher := tablesAwayFromTheSearcher(t, cluster, 100)
 	txns, next := tangle(t, cluster, 500, tables)
-	wantErr(t, cluster.Signal(leader, syscall.SIGSTOP), nil)
-	defer cluster.Kill(leader)
+	wantErr(t, cluster.Signal(searcher, syscall.SIGSTOP), nil)
+	defer cluster.Kill(searcher)
 	if victims := unwind(t, txns, next); slices.Contains(victims, 0) || len(victims) == 0 {
 		t.Fatalf("the victims are %v", victims)
 	}
@@ -51,14 +51,14 @@ func TestARingWhoseMembersWaitElsewhereTooLosesOnlyItsYoungest(t *testing.T) {
 	}
 }
 
-// BenchmarkSweep logs when the last victim of a long ring or a large tangle was told.
-func BenchmarkSweep(b *testing.B) {
+// BenchmarkLargeDeadlock logs when the last victim of a long ring or a large tangle was told.
+func BenchmarkLargeDeadlock(b *testing.B) {
 	for _, members := range []int{2000, 10_000} {
 		for _, shape := range []string{"ring", "tangle"} {
 			for _, twist := range []string{"plain", "forked", "paused"} {
 				b.Run(fmt.Sprintf("%d/%s/%s", members, shape, twist), func(b *testing.B) {
 					for b.Loop() {
-						sweepOnce(b, members, shape == "ring", twist)
+						largeDeadlock(b, members, shape == "ring", twist)
 					}
 				})
 			}
@@ -66,9 +66,9 @@ func BenchmarkSweep(b *testing.B) {
 	}
 }
 
-func sweepOnce(b *testing.B, members int, ring bool, twist string) {
+func largeDeadlock(b *testing.B, members int, ring bool, twist string) {
 	cluster := localtest.Start(b, local.Config{Nodes: 4})
-	tables, bystander := tablesAwayFromTheLeader(b, cluster, members)
+	tables, bystander := tablesAwayFromTheSearcher(b, cluster, members)
 	var txns []*rowlock.Txn
 	var next []rowlock.Table
 	if ring {
@@ -90,22 +90,23 @@ func sweepOnce(b *testing.B, members int, ring bool, twist string) {
 	unwind(b, txns, next)
 }
 
-// tablesAwayFromTheLeader returns tables that the first choice to lead a sweep does not own, and which node that is.
-func tablesAwayFromTheLeader(t testing.TB, cluster *local.Cluster, n int) (tables []rowlock.Table, index int) {
+// tablesAwayFromTheSearcher returns tables that the node with the lowest address does not own, and which node that is.
+// If it is a coordinator, it is every owner's first searcher.
+func tablesAwayFromTheSearcher(t testing.TB, cluster *local.Cluster, n int) (tables []rowlock.Table, index int) {
 	nodes := cluster.Nodes()
-	leader := slices.MinFunc(nodes, func(a, b local.Node) int { return strings.Compare(a.Addr, b.Addr) })
+	searcher := slices.MinFunc(nodes, func(a, b local.Node) int { return strings.Compare(a.Addr, b.Addr) })
 	owners := map[int]string{} // by shard
 	for len(tables) < n {
 		table := newTable()
 		shard := keyspace.Table(table).ShardOf(keyspace.Key{}, 64)
 		if owners[shard] == "" {
-			owner, err := api.Client{}.Owner(soon(t), leader.Addr, fmt.Sprint(uint64(table)))
+			owner, err := api.Client{}.Owner(soon(t), searcher.Addr, fmt.Sprint(uint64(table)))
 			wantErr(t, err, nil)
 			owners[shard] = owner.Node
 		}
-		if owners[shard] != leader.Name {
+		if owners[shard] != searcher.Name {
 			tables = append(tables, table)
 		}
 	}
-	return tables, slices.Index(nodes, leader)
+	return tables, slices.Index(nodes, searcher)
 }
