@@ -15,7 +15,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "drain --addr ADDR [NODE]",
 		Short: "Move every shard off a node, aborting nobody",
-		Long: `Move every shard off the node with that name or address, or the one at --addr, with its holders and waiters.
+		Long: `Move every shard off the node with that name or address, or the one at --addr, with its locks. Waiting calls keep their places.
 It gets none back until it restarts, or until --undo, unless a node stops and no other can take its shards.
 A coordinator stays one: see "rowlock move-coordinator".`,
 		Args: cobra.MaximumNArgs(1),

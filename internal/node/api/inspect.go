@@ -127,7 +127,7 @@ type ChainEntry struct {
 	Txn     Txn   `json:"txn"`
 	Wait    *Wait `json:"wait"`    // for the link above it; nil for a root
 	Behind  int   `json:"behind"`  // calls that it holds up, directly or not
-	Yielded int   `json:"yielded"` // transactions that wait for it holding nothing: their clients' count, to within a sixteenth
+	Yielded int   `json:"yielded"` // transactions that wait for it holding nothing
 	Omitted int   `json:"omitted"` // calls that wait for it directly, and are not listed
 	Repeat  bool  `json:"repeat"`  // it has been listed before, with its waiters
 	// A root normally waits for nobody. These mark one that seems to be on a cycle,
