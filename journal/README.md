@@ -7,14 +7,18 @@ Figures here are those that the decision was made on, often from a busy machine.
 
 ## Where to begin
 
-Read [the architecture](../docs/architecture.md) first. Then these ten, in this order, tell why the system has its shape. The [index](#index) has all, by subject.
+Read [the architecture](../docs/architecture.md) first. Then these, in this order, tell why the system has its shape. The [index](#index) has all, by subject.
 
-1. [exact-keys](exact-keys.md) and [queues](queues.md): how one shard keeps its locks, and who is served next.
-2. [yielding](yielding.md) and [jams](jams.md): why a bystander does not wait for a settlement, or for a crowd.
-3. [finding-cycles](finding-cycles.md): why there is no central detector of deadlocks.
-4. [leases-on-the-link](leases-on-the-link.md) and [leases-from-memory](leases-from-memory.md): why a lock is never held twice, and a failover is quick.
-5. [credit](credit.md) and [credit-by-wait](credit-by-wait.md): what happens under more load than a node can serve.
-6. [simulator](simulator.md) and [missing-a-lost-lock](missing-a-lost-lock.md): how all that is checked, and how the checks once missed a bug.
+1. [the-third-core](the-third-core.md): why the core was written anew, and under which changed rules.
+2. [records](records.md) and [queues-by-age](queues-by-age.md): how one shard keeps its locks, and who is served next.
+3. [yielding](yielding.md) and [jams](jams.md): why a bystander does not wait for a settlement, or for a crowd.
+4. [searchers](searchers.md): how the coordinators find deadlocks without the clients.
+5. [a-clients-state](a-clients-state.md) and [a-nodes-state](a-nodes-state.md): the two halves of the protocol, and what happens under more load than a node can serve.
+6. [leases-from-memory](leases-from-memory.md) and [keepers](keepers.md): why a lock is never held twice, a failover is quick, and there is only one cluster.
+7. [simulator](simulator.md) and [missing-a-lost-lock](missing-a-lost-lock.md): how all that is checked, and how the checks once missed a bug.
+
+Most files were written for the second core, whose last commit is ae9974d2. The index marks those about its mechanisms.
+*Gone* means that the third core has no such mechanism. *Carried over* means that it keeps the idea, in new code, so that names and figures differ.
 
 ## Why several machines
 
@@ -36,8 +40,8 @@ Splitting the tables is what makes the rest hard: a cycle has no one place where
 | CockroachDB condenses spans, and has lost locks when a lease moved | widening hurts bystanders; a move must carry the state | rule 10; moves carry holders and waiters |
 | MatrixOne covers keys with a range past a budget | a prepared replacement goes stale; coarsening that is slow is worse than none | a replacement is worked out at the grant; big calls are sorted runs |
 | PostgreSQL reorders queues before it aborts | a place in a queue is an edge, but a soft one | such a call passes, with no victim |
-| TiKV stores edges in one detector; Citus polls every node | stored edges go stale and eat memory; one dead node stops detection | edges are read from holders, by probes that need no third party |
-| Db2 and InnoDB look twice; YugabyteDB has had several victims for one cycle | confirm, and let one party choose | a second lap, and the victim's client has the last word |
+| TiKV stores edges in one detector; Citus polls every node | stored edges go stale and eat memory; one dead node stops detection | owners derive edges from who holds what, and report to every coordinator |
+| Db2 and InnoDB look twice; YugabyteDB has had several victims for one cycle | confirm, and let one party choose | every hop is pinned and confirmed, and the owner of the victim's lock has the last word |
 | Chubby, and Jepsen's test of etcd | a lease needs a fence, and must be checked again after a wait | both |
 
 ## The baseline
@@ -55,36 +59,37 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 
 | | |
 | --- | --- |
+| [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |
 | **The lock table** | |
-| [exact-keys](exact-keys.md) | a hash table, an ordered tree, and sorted runs |
+| [exact-keys](exact-keys.md) | *gone:* a hash table, an ordered tree, and sorted runs |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |
-| [queues](queues.md) | nobody starves, and a range blocks nothing outside itself |
+| [queues](queues.md) | *carried over:* nobody starves, and a range blocks nothing outside itself |
 | [hot-keys](hot-keys.md) | replaced: first come, first served |
-| [jams](jams.md) | holders go first, and newcomers need a permit |
+| [jams](jams.md) | *carried over:* holders go first, and newcomers need a permit |
 | [queues-by-age](queues-by-age.md) | queues go by the age of calls; any lock of 100 ms is long, and gates are told which still move |
-| [hotspots](hotspots.md) | a jam among a few keys gets a gate of its own |
-| [yielding](yielding.md) | a transaction that is stuck steps aside for those whom it holds up |
-| [herds](herds.md) | a settlement's waiters go over a while, not all at once |
-| [keeping-gaps](keeping-gaps.md) | one covering range, or several |
-| [four-modes](four-modes.md) | PostgreSQL's strengths from one table, and which writing mode is coarsened |
-| [unlock](unlock.md) | keys leave a claim in place |
-| [lock-memory](lock-memory.md) | whom to refuse |
-| [sharded-limit](sharded-limit.md) | guess high, and count only when refused |
+| [hotspots](hotspots.md) | *carried over:* a jam among a few keys gets a gate of its own |
+| [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
+| [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |
+| [keeping-gaps](keeping-gaps.md) | *carried over:* one covering range, or several |
+| [four-modes](four-modes.md) | *carried over:* PostgreSQL's strengths from one table, and which writing mode is coarsened |
+| [unlock](unlock.md) | *carried over:* keys leave a claim in place |
+| [lock-memory](lock-memory.md) | *carried over:* whom to refuse |
+| [sharded-limit](sharded-limit.md) | *carried over:* guess high, and count only when refused |
 | [porting-scenes-of-calls](porting-scenes-of-calls.md) | what the scenes of calls and grants found in the third core, and which of them changed |
 | [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
-| [finding-cycles](finding-cycles.md) | probes, not detectors |
-| [tangles](tangles.md) | a sweep on demand, and a cap on probes |
-| [credit-for-probes](credit-for-probes.md) | a slow client says how many probes it can read |
-| [sweeps-first](sweeps-first.md) | probes stay first, with less rationing; and deadlocks when packets are lost |
-| [spanning-calls](spanning-calls.md) | ask every shard at once, wait in one order, and give back what others want |
+| [finding-cycles](finding-cycles.md) | *gone:* probes, not detectors |
+| [tangles](tangles.md) | *gone:* a sweep on demand, and a cap on probes |
+| [credit-for-probes](credit-for-probes.md) | *gone:* a slow client says how many probes it can read |
+| [sweeps-first](sweeps-first.md) | *gone:* probes stay first, with less rationing; and deadlocks when packets are lost |
+| [spanning-calls](spanning-calls.md) | *carried over:* ask every shard at once, wait in one order, and give back what others want |
 | [scouts](scouts.md) | replaced: a sharded call that waits shows where it will go next |
-| [one-victim](one-victim.md) | a victim refuses a verdict that it has outgrown |
+| [one-victim](one-victim.md) | *gone:* a victim refuses a verdict that it has outgrown |
 | [upgrade-storms](upgrade-storms.md) | a victim stays away for longer than it queued |
 | **Failures** | |
-| [leases-on-the-link](leases-on-the-link.md) | every reply is a renewal |
-| [doubt](doubt.md) | a release in doubt waits for the owner, and doubt ends with the lease |
+| [leases-on-the-link](leases-on-the-link.md) | *carried over:* every reply is a renewal |
+| [doubt](doubt.md) | *carried over:* a release in doubt waits for the owner, and doubt ends with the lease |
 | [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
@@ -98,25 +103,25 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [short-gaps](short-gaps.md) | replaced: call an election when a voter returns, so that healing fits between faults |
 | [heirs](heirs.md) | replaced: coordinators agree beforehand who may replace them |
 | [many-nodes](many-nodes.md) | nobody rereads the map; replaced: renewals share a transaction |
-| [planned-moves](planned-moves.md) | freeze, stage, swap |
-| [heavy-moves](heavy-moves.md) | move a shard outside the mutex, and vouch for a heavy one until it has arrived |
+| [planned-moves](planned-moves.md) | *carried over:* freeze, stage, swap |
+| [heavy-moves](heavy-moves.md) | *gone:* move a shard outside the mutex, and vouch for a heavy one until it has arrived |
 | [placement](placement.md) | by count, until load says otherwise |
 | **Speed** | |
 | [measuring-the-headline](measuring-the-headline.md) | an open loop that does not measure itself |
 | [the-link](the-link.md) | frames on TCP, or a gRPC stream |
-| [running-a-node](running-a-node.md) | one polling thread; replaced: one mutex |
-| [a-nodes-cores](a-nodes-cores.md) | several owners behind the same links |
+| [running-a-node](running-a-node.md) | *carried over:* one polling thread; replaced: one mutex |
+| [a-nodes-cores](a-nodes-cores.md) | *gone:* several owners behind the same links |
 | [a-nodes-state](a-nodes-state.md) | one owner, with a mutex for each shard and session; credit as a window of bytes |
 | [a-clients-cores](a-clients-cores.md) | more holders, but only while one cannot keep up |
 | [one-reader](one-reader.md) | one goroutine reads all of a client's links, and a node no longer spins; where the lost throughput went |
-| [large-steps](large-steps.md) | make the work unnecessary, slice the rest, and count every step |
-| [backlogs](backlogs.md) | a stall must not become a collapse |
-| [replaying-a-backlog](replaying-a-backlog.md) | after a failover, as they came, only faster |
-| [backlogs-by-age](backlogs-by-age.md) | oldest work first, at one and a half times its pace; the failover runs and the soaks |
-| [one-line-for-a-shard](one-line-for-a-shard.md) | retries and holders wait in the backlog too |
-| [credit](credit.md) | the owner says how much may be sent; replaced: one pool for all links |
-| [credit-by-wait](credit-by-wait.md) | links are read fairly, and each one's credit follows its own wait |
-| [fewer-frames](fewer-frames.md) | one release for a node; answers do not wait for a ride |
+| [large-steps](large-steps.md) | *carried over:* make the work unnecessary, slice the rest, and count every step |
+| [backlogs](backlogs.md) | *carried over:* a stall must not become a collapse |
+| [replaying-a-backlog](replaying-a-backlog.md) | *carried over:* after a failover, as they came, only faster |
+| [backlogs-by-age](backlogs-by-age.md) | *carried over:* oldest work first, at one and a half times its pace; the failover runs and the soaks |
+| [one-line-for-a-shard](one-line-for-a-shard.md) | *carried over:* retries and holders wait in the backlog too |
+| [credit](credit.md) | *carried over:* the owner says how much may be sent; replaced: one pool for all links |
+| [credit-by-wait](credit-by-wait.md) | *carried over:* links are read fairly, and each one's credit follows its own wait |
+| [fewer-frames](fewer-frames.md) | *gone:* one release for a node. Committing within `HeldUntil` stands |
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
@@ -143,7 +148,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [promises](promises.md) | what the brief and the documents promised at 01b90d7, which every later check is held to |
 | [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | a tenth of the peak rate, a slower start, and a few new limits |
-| [simulator](simulator.md) | an oracle that sees everything |
+| [simulator](simulator.md) | *carried over:* an oracle that sees everything |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [judging-the-third-design](judging-the-third-design.md) | a check changes only as far as its rule has |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
@@ -165,19 +170,15 @@ The [glossary](../docs/glossary.md) defines the present ones.
 
 | then | now |
 | --- | --- |
-| aloof | lead-only |
 | census | recount, in a client; the member list, in a coordinator |
 | credit, at a table's gate | permits |
-| crumb | back pointer |
-| gate, at a link | credit queue |
 | herd | wake queue. The benchmark `herd` keeps the name, for the thundering herd that it sets off |
 | keeper, before there were [keepers](keepers.md) | a coordinator's supervisor |
-| nudge | blocking notice |
-| rider | piggyback |
-| stake | branch |
-| stand aside | to be passive |
-| story | the report of a cycle that a probe carries |
-| tenure | a record's id |
-| window | scope, in the lock table; at a link, what credit has replaced |
+| stake; and record, at an owner | branch |
+| stand aside, or be passive | to step aside, and leave a shadow |
+| vouch, or promise, on a reply | trust |
+| window | scope, in the lock table; credit, at a link |
 
-*Heir*, *scout*, *ease*, *strained*, *swamped* and *yardstick* belonged to mechanisms that are gone. The files on those explain them.
+*Heir*, *scout*, *ease*, *strained*, *swamped* and *yardstick* belonged to mechanisms that are gone, and the files on those explain them. So did these, which `git show ae9974d2:docs/glossary.md` defines:
+*allowance*, *back pointer* (earlier *crumb*), *blocking notice* (*nudge*), *credit queue* (a link's *gate*), *fork*, *lead-only* (*aloof*), *piggyback* (*rider*), *probe* (its report was a *story*), *provisional*, *revocable*,
+*roll call*, *sketch*, *sweep*, and a record's id (*tenure*).

@@ -4,7 +4,7 @@
 - **Options.** Independent owners in one process, each with its own links; or several owners behind the same links, each under its own mutex.
 - **Choice.** The second, with up to 16 owners. A node starts one more for each shard that arrives, so a node with one shard, or one core, runs one.
 - **Deciding number.** Independent owners cost `night` 28% more of the servers' CPU, and shared links nothing. They also scaled less: 2.1 times one core, against 3.0.
-- **Status.** It stands. It replaces the one mutex of [running-a-node.md](running-a-node.md). The finished code has shown 2.1 to 4.7 times, and usually about 2.5, against a target of 3.
+- **Status.** It is replaced by [a-nodes-state](a-nodes-state.md). It had replaced the one mutex of [running-a-node.md](running-a-node.md), and showed 2.1 to 4.7 times, usually about 2.5, against a target of 3.
 
 *The code of what lost.* All the options are behind switches in 2091ced.
 

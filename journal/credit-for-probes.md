@@ -4,7 +4,7 @@
 - **Options.** Let a client that is behind drop the probes that it reads; or let it say how many an owner may send.
 - **Choice.** It says how many. An owner drops a probe that would multiply once the client has 256 unread, and asks for a sweep.
 - **Deciding number.** With two starved clients, the two tests of a tangle on real processes failed 12 of 24 runs before, and none of 12 after. Dropping at the client left 8 of 24 failing.
-- **Status.** It stands. A client that needs 200 µs for each message still loses its leases to sixteen owners.
+- **Status.** It is replaced by [searchers](searchers.md), which send clients no probes. Until then a client that needed 200 µs for each message lost its leases to sixteen owners.
 
 *The code of what lost.* The code without credit is the parent of 8a6a4af. Dropping at the client was a trial of one line, which is given below and has no commit.
 

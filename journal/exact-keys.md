@@ -4,7 +4,7 @@
 - **Options.** A B+ tree; one hash table; or a hash table in segments, whose keys move to a tree when ranges ask for them.
 - **Choice.** The last. The keys of a big call stay in one sorted array.
 - **Deciding number.** With 100,000 transactions open, a short one takes 12 µs, where the tree takes 70. A range takes 1.9 µs, where the hash table takes 1,400.
-- **Status.** It stands.
+- **Status.** It is replaced by [records](records.md).
 
 *The code of what lost.* The tree alone is in 3efed12, and the single hash table in 57eaacb.
 

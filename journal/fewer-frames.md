@@ -4,7 +4,7 @@
 - **Options.** Send one `RELEASE` or `CHECK` to a node for all its shards, and answer it in one frame; or also keep a release's answer back for up to 4 ms, to ride in the next reply.
 - **Choice.** One frame for a node. Answers do not wait.
 - **Deciding number.** `uniform` on four one-core owners: 224, 212 and 222 thousand a second when answers go at once, and 209, 191 and 198 when they wait.
-- **Status.** It stands. It saves little when there are as many nodes as shards, and there only `HeldUntil` and `LockAll` save round trips.
+- **Status.** Committing within `HeldUntil` stands. The shared frames went with [the second core](the-third-core.md). They saved little when there were as many nodes as shards.
 
 *The code of what lost.* Answers that wait are in 2072ea6.
 

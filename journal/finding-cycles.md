@@ -4,7 +4,7 @@
 - **Options.** Probes that follow the edges of the wait-for graph, or detectors to which every owner sends its waits.
 - **Choice.** Probes. They use only the links that keep the cycle's locks alive.
 - **Deciding number.** With one owner cut off from the other nodes for 5 s, a ring of 4 ended in 14 ms with probes, and stood for the whole fault with detectors (simulated).
-- **Status.** It stands. Long rings and dense tangles now go to a sweep, which is a detector that runs on demand: see [tangles](tangles.md). The figures here are of probes alone.
+- **Status.** It is replaced by [searchers](searchers.md). Before that, long rings and dense tangles went to a sweep: see [tangles](tangles.md). The figures here are of probes alone.
 
 *The code of what lost.* The detectors are in e26e961. The two other kinds of probe were not built.
 

@@ -4,7 +4,7 @@
 - **Options.** Abort the heaviest client first; copy while serving; let clients stay in doubt for as long as the move takes; or have the old owner go on renewing their trust.
 - **Choice.** The last. And a shard is exported and imported outside its owner's mutex, with the rest of a move in slices.
 - **Deciding number.** Of 24 holders, one in each shard, 12 to 24 were aborted, and calls to other shards waited for 2.5 to 3.7 s. Now none is, and they wait for 15 to 54 ms.
-- **Status.** It stands.
+- **Status.** It is replaced in [the third core](the-third-core.md), which copies a shard while it serves.
 
 *The code of what lost.* The move in one step is in 7e68681. The other options were not built, so they have no commit.
 

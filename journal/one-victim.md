@@ -4,7 +4,7 @@
 - **Options.** Put a second verdict off for longer; always choose the same victim; freeze the weight; or let the victim's client refuse a verdict that it has outgrown.
 - **Choice.** The last. Its proof has no time in it.
 - **Deciding number.** None: counterexamples decided it. A delay of 200 ms gave two victims in one seed, and one of 1.25 s let a cycle stand for over 2 s in another.
-- **Status.** It stands.
+- **Status.** It is replaced by [searchers](searchers.md): a weight is fixed for each call, and no client can refuse a verdict.
 
 *The code of what lost.* The delay of 200 ms is in 9528e6d, and that of 1.25 s in 53b8f07. The other two options were not built.
 

@@ -4,7 +4,7 @@
 - **Options.** Keep it; put sweeps first, with slow periodic probes behind them and no rationing; or keep probes first, and only the rationing that a measurement needs.
 - **Choice.** The third. An owner has one allowance for probes and one for its round, and a client only counts the periodic probes that it starts.
 - **Deciding number.** Where the nodes cannot reach each other, a tangle of 1,000 took 0.7 s with probes first and 2.4 to 2.6 s with sweeps first, which breaks rule 12. On 64 nodes small rings had a p99 of 14 to 24 ms against 76 to 79.
-- **Status.** It stands. It replaces the rationing in [tangles.md](tangles.md), and not the sweep. It removed less code than we hoped.
+- **Status.** It is replaced by [searchers](searchers.md). It had replaced the rationing in [tangles.md](tangles.md), and not the sweep, and removed less code than we hoped.
 
 *The code of what lost.* The old rationing is in 2091ced, and sweeps first is behind a switch in a546106.
 
