@@ -149,6 +149,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | a tenth of the peak rate, a slower start, and a few new limits |
 | [simulator](simulator.md) | *carried over:* an oracle that sees everything |
+| [the-oracle-of-the-third-core](the-oracle-of-the-third-core.md) | judging by calls, with no excuse for a client; what it found |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [judging-the-third-design](judging-the-third-design.md) | a check changes only as far as its rule has |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |

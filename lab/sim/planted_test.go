@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"rowlock/lab/planted"
@@ -87,4 +88,42 @@ func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
 		t.Fatalf("no step passed the bound:\n%.2000s", out)
 	}
 	t.Log(caught)
+}
+
+// The comparison with PostgreSQL must catch a conflict that is missing, and one too many.
+func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
+	builds, err := exec.Command("go", "env", "GOCACHE").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"missing-conflict", "needless-conflict"} {
+		sources := planted.Read(t, filepath.Join("testdata/planted", name)).Sources
+		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../..")
+		// The flag reaches the build of the nodes too, which must not replace the binary that other tests keep in the user's cache.
+		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+planted.Overlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
+		out, _ := test.CombinedOutput()
+		caught := regexp.MustCompile(`the contract names no such difference.*\n.*`).Find(out)
+		if caught == nil {
+			t.Fatalf("%s was not caught:\n%.2000s", name, out)
+		}
+		t.Logf("%s: %s", name, caught)
+	}
+}
+
+var (
+	bugName = flag.String("bug", "", "the file in testdata/planted for TestBuildWithABug")
+	binary  = flag.String("binary", "", "the absolute path that it builds")
+)
+
+// TestBuildWithABug builds the real binary with one planted bug, for the checker to catch on real processes:
+//
+//	go test -tags planted -run BuildWithABug ./lab/sim -bug conflicts-ignored -binary $PWD/rowlock-planted
+func TestBuildWithABug(t *testing.T) {
+	if *bugName == "" || *binary == "" {
+		t.Skip("it needs -bug and -binary")
+	}
+	overlay := planted.Overlay(t, planted.Read(t, filepath.Join("testdata/planted", *bugName)).Sources)
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", *binary, "rowlock/cmd/rowlock").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
 }

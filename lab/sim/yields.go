@@ -7,7 +7,6 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/sim/world"
 )
 
 const (
@@ -113,7 +112,7 @@ func (r *run) checkObstacle(c *call, y *yield) {
 	}
 }
 
-// checkReturn follows each LOCK. A retry must not ask for anything while the long lock that it has yielded to is still there.
+// checkReturn follows each LOCK. A retry must not ask for anything while the lock that it has yielded to is still there.
 func (r *run) checkReturn(t *txn, a *ask) {
 	obstacles := t.awaits
 	if obstacles == nil || a.manner == wire.Manner_AWAIT {
@@ -126,18 +125,14 @@ func (r *run) checkReturn(t *txn, a *ask) {
 	}
 }
 
-// mayHaveGone is also true of a lock that is no longer long: one that has moved or been absorbed, or whose holder will yield it to the first who waits.
+// mayHaveGone is false if the holder has had that lock ever since the yield.
 func (r *run) mayHaveGone(y *yield) bool {
 	o := r.txn(y.Stuck.Holder.Seq)
-	if o == nil || o.cause != nil || o.condemned || o.MayYield && o.wasStuck || r.disturbed(o.began, world.Everyone) {
+	if o == nil || o.cause != nil || o.condemned || o.lost != nil {
 		return true
 	}
 	since, there := o.believesSince(y.keys())
-	table, keys := y.keys()
-	absorbs := func(q *request) bool {
-		return q.table == table && q.keys&keys.all != 0 && (q.state != returned || q.ended > y.at-slow(longAfter))
-	}
-	return !there || since > y.at-slow(longAfter) || slices.ContainsFunc(o.made, absorbs)
+	return !there || since > y.at
 }
 
 // auditYields looks for a yield that is due and does not come, and for a retry that holds something or does not come back.
@@ -158,7 +153,7 @@ func (r *run) auditYields() {
 	}
 }
 
-// isThere reports whether anybody holds or awaits what was yielded to, or its shard has no owner who could say otherwise.
+// isThere reports whether the holder has what was yielded to or stops a call for that, or its shard has no owner who could say otherwise.
 func (r *run) isThere(y *yield) bool {
 	if y.Shard == anyShard {
 		return slices.ContainsFunc(r.views, func(v view) bool { return !v.served() })
@@ -168,8 +163,10 @@ func (r *run) isThere(y *yield) bool {
 		return !v.served()
 	}
 	table, keys := y.keys()
-	return slices.ContainsFunc(v.holds, func(h hold) bool { return h.table == table && h.conflicts(keys) }) ||
-		slices.ContainsFunc(v.waits, func(w wait) bool { return w.table == table && w.need.conflicts(keys) })
+	wanted := slices.ContainsFunc(v.waits, func(w wait) bool { return w.table == table && w.need.conflicts(keys) })
+	return slices.ContainsFunc(v.holds, func(h hold) bool {
+		return h.txn.Seq == y.Stuck.Holder.Seq && h.table == table && (wanted || h.conflicts(keys))
+	})
 }
 
 // dueYield returns a call of t that waits for an idle holder while t may yield and holds someone up, or nil.

@@ -121,6 +121,25 @@ func TestALockTableIsNotRefusedForTheKeysOfACallThatWillBe(t *testing.T) {
 	r.wantOutcome(upgrade, nil)
 }
 
+func TestARecountWaitsForKeysThatAreBeingWithdrawn(t *testing.T) {
+	r := newRig(t)
+	txn, table, keys := r.begin(), keyspace.Sharded(1), []keyspace.Key{keyspace.Int(1)}
+	lock := func() *Call { return r.start(txn, func(c *Call) { _ = c.SetLock(shards, table, keyspace.Exclusive, false, keys) }) }
+	sent := func(what string) *wire.Request { return r.want(fmt.Sprint(what, " ", table.ShardOf(keys[0], shards)))[0] }
+	first := lock()
+	sent("wait")
+	r.Abandon(first, r.clock)
+	undo := sent("undo")
+	second := lock()
+	r.answer(sent("wait"), &wire.Reply{Status: wire.Status_OVER_LIMIT, Entries: 1})
+	r.want()
+	r.confirm(undo)
+	r.pass(TickEvery, true)
+	r.answer(sent("peek"), &wire.Reply{Entries: 1})
+	r.grant(sent("wait"))
+	r.wantOutcome(second, nil)
+}
+
 func TestACancelledCallEndsAsItsOwnerDecides(t *testing.T) {
 	for name, test := range map[string]struct {
 		decide func(r *rig, lock, withdrawal *wire.Request)
