@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 
 const (
 	cycleBound = 2 * time.Second
-	// oneFailover is as long as that of a paused owner can take under the default lease. The bound holds through it.
+	// oneFailover is as long as that of a paused owner can take under the default lease. Only a longer outage, of more than one
+	// failure, lengthens the bound.
 	oneFailover = 1100 * ms
 )
 
@@ -56,36 +58,38 @@ func (r *run) auditCycles() {
 			since, shards = max(since, n.since), shards|1<<n.shard
 		}
 		_, lost := r.outageSince(since, shards)
-		if r.oneFailoverSince(since, shards) {
-			lost = 0
+		grown := max(0, lost-oneFailover)
+		if r.oneFailoverSince(since) {
+			grown = 0
 		}
-		if age := r.Now - since; age > cycleBound+max(0, lost-oneFailover) {
+		if age := r.Now - since; age > cycleBound+grown {
 			r.fail(Broken, "after %v, and %v without an owner or a searcher: %v", age, lost, needs)
-		} else if lost <= oneFailover {
+		} else if grown == 0 {
 			r.counts.LongestCycle = max(r.counts.LongestCycle, age)
 		}
 		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })
 	}
 }
 
-// oneFailoverSince reports whether all that has befallen the owners of the shards and the coordinators is one owner's failure and its replacement.
-func (r *run) oneFailoverSince(since time.Duration, shards uint64) bool {
-	hosts, failovers, others := world.Etcd, 0, 0
-	for shard := range r.views {
-		if shards>>shard&1 != 0 {
-			hosts |= r.views[shard].owners
-		}
-	}
+// oneFailoverSince reports whether all that has befallen the nodes and the coordinators is the failure of one node, and its replacement.
+func (r *run) oneFailoverSince(since time.Duration) bool {
+	nodes, failovers, causes := r.nodeHosts(), 0, 0
 	for _, f := range r.Faults {
+		struck := f.A & nodes
+		if f.A&world.Etcd != 0 {
+			struck = f.B & nodes
+		}
 		switch {
-		case !felt(f, since, hosts):
+		case !felt(f, since, nodes|world.Etcd):
 		case f.Kind == world.Failover:
 			failovers++
+		case bits.OnesCount64(uint64(struck)) == 1:
+			causes++
 		default:
-			others++
+			return false
 		}
 	}
-	return failovers == 1 && others == 1
+	return failovers == 1 && causes == 1
 }
 
 // onCycles drops the needs that lie on none.
