@@ -30,7 +30,7 @@ None gave one key to two transactions, let a fence fall, or lost a lock untold. 
 | a holder's wait was hidden from the owners | a shadow that was refused memory got no answer | `TestACallFailsIfItsShadowIsRefused`, `TestAShadowThatIsRefusedIsAnswered` |
 | a retry's call never returned | an `Unlock` withdrew the AWAIT in its table | `TestAnUnlockLeavesAnAwaitInItsTable` |
 | a cycle was never found | a repeat whose lost grant had left a range passed for a newcomer. A scene met it in the same minute | `TestATransactionThatHoldsLocksIsNoNewcomerWhateverItsClientBelieves` |
-| a part of a healthy client made a victim | a recall that came between two waits was dropped | `TestARecallThatComesBetweenTwoWaitsIsHeededAtTheNext` |
+| a part of a healthy client made a victim | a recall that came between two waits was dropped. Heeding it at the next wait was not enough: a round of 64 tries can take over 200 ms | `TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce` |
 | a victim kept its lock for 0.93 s | its time counted from when a slow batch of a move arrived | `TestASlowBatchDoesNotLengthenAVictimsTime` |
 | a gate stayed shut for 0.8 s | a victim went on counting as being in a deep wait | script `victims_jam_nothing` |
 | calls starved, and locks were in doubt, over round trips of 0.2 to 0.7 s | such a route was not measured, and was renewed too seldom | `TestARouteThatTurnsSlowIsSoonNeitherAwayNorInDoubt` |

@@ -164,7 +164,7 @@ func (h *Holder) queued(reply *wire.Reply) {
 	h.step(c)
 }
 
-// recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it at its next wait, since it is sent only once.
+// recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it too, since it is sent only once.
 func (h *Holder) recalled(reply *wire.Reply) {
 	t := h.txns[reply.Txn]
 	if t == nil {
@@ -174,6 +174,9 @@ func (h *Holder) recalled(reply *wire.Reply) {
 		if c.number == reply.Call {
 			if c.stance == keeping {
 				c.stance = recalled
+			}
+			if c.state == asking {
+				h.giveBackHeld(c, func(*part) bool { return true })
 				h.step(c)
 			}
 			return

@@ -66,16 +66,16 @@ func TestARecalledCallGivesBackItsPartsAndCastsShadows(t *testing.T) {
 	r.wantOutcome(c, nil)
 }
 
-func TestARecallThatComesBetweenTwoWaitsIsHeededAtTheNext(t *testing.T) {
+func TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce(t *testing.T) {
 	r := newRig(t)
 	txn := r.begin()
 	r.lock(txn, 0, 1)
 	tries := r.want("try 0", "try 1")
 	r.grant(tries[0])
 	r.reply(&wire.Reply{Kind: wire.Kind_RECALL, Txn: txn.Seq, Call: tries[0].Call})
-	r.want()
+	r.confirm(r.want("undo 0")...)
 	r.answer(tries[1], &wire.Reply{Status: conflict})
-	r.want("wait 1", "undo 0")
+	r.want("wait 1")
 }
 
 func TestACallFailsIfItsShadowIsRefused(t *testing.T) {
@@ -124,8 +124,12 @@ func TestALockTableIsNotRefusedForTheKeysOfACallThatWillBe(t *testing.T) {
 func TestARecountWaitsForKeysThatAreBeingWithdrawn(t *testing.T) {
 	r := newRig(t)
 	txn, table, keys := r.begin(), keyspace.Sharded(1), []keyspace.Key{keyspace.Int(1)}
-	lock := func() *Call { return r.start(txn, func(c *Call) { _ = c.SetLock(shards, table, keyspace.Exclusive, false, keys) }) }
-	sent := func(what string) *wire.Request { return r.want(fmt.Sprint(what, " ", table.ShardOf(keys[0], shards)))[0] }
+	lock := func() *Call {
+		return r.start(txn, func(c *Call) { _ = c.SetLock(shards, table, keyspace.Exclusive, false, keys) })
+	}
+	sent := func(what string) *wire.Request {
+		return r.want(fmt.Sprint(what, " ", table.ShardOf(keys[0], shards)))[0]
+	}
 	first := lock()
 	sent("wait")
 	r.Abandon(first, r.clock)
