@@ -131,7 +131,8 @@ func (r *run) mayHaveGone(y *yield) bool {
 	if o == nil || o.cause != nil || o.condemned || o.lost != nil {
 		return true
 	}
-	since, there := o.believesSince(y.keys())
+	table, keys := y.keys()
+	since, there := o.believesSince(table, keys.without(^r.tables[table].in[y.Shard]))
 	return !there || since > y.at
 }
 
