@@ -137,8 +137,9 @@ func (t *hashTable) shrink(g *segment, hash uint64) {
 
 // install makes g the segment of all that share its top bits with hash.
 func (t *hashTable) install(g *segment, hash uint64) {
-	if g.depth > 0 && g.least > 0 { // segments empty at the same rate, and must not all shrink in the same few steps
-		g.least += int(hash>>16) & (len(g.cells)/16 - 1)
+	// Segments empty at the same rate, and must not all shrink in the same few steps. Some do it later: sooner, they would be too full to join.
+	if g.depth > 0 && g.least > 0 {
+		g.least -= int(hash>>16) & (len(g.cells)/16 - 1)
 	}
 	n := 1 << (t.depth - g.depth)
 	for i := range n {
