@@ -117,7 +117,7 @@ After the last full run, the pairing of coordinators, verdicts and dials were ch
 
 | promise | what was seen | verdict |
 | --- | --- | --- |
-| P67 | With no fault, a call yielded for a waiter whose call a `RollbackTo` had failed 2.4 ms before the yielding call began. The rollback was answered 6 ms after it was made. | **Broken: a [known issue](../README.md#known-issues) now.** The owner takes a call to wait until its withdrawal arrives. A verdict now asks the client first, but a yield does not, and rule 24 names no such bound. It costs a needless retry. It was seen once, on busy cores. |
+| P67 | With no fault, a call yielded for a waiter whose call a `RollbackTo` had failed 2.4 ms before the yielding call began. The rollback was answered 6 ms after it was made. | **Broken: a [known issue](../docs/known-issues.md) now.** The owner takes a call to wait until its withdrawal arrives. A verdict now asks the client first, but a yield does not, and rule 24 names no such bound. It costs a needless retry. It was seen once, on busy cores. |
 | P80 | An old node panicked in its key tree during an `Unlock`, 0.4 s after the first node of an upgrade had got SIGTERM. | **Broken, in `01b90d7`.** It is at the same place as [the earlier crash](#the-old-nodes-crash), but this time all five nodes were old, and no new one had ever started. So a move between old nodes is enough, and the first step of an upgrade can bring it on. |
 | P13, P73 | In the upgrades on ten cores, `LockAvailable` stopped short of free keys 253 times. | Fixed before. Each was a call of an old client, or went through an old node. So did the six calls with `no_wait` that were asked to yield in the overloaded upgrade. |
 | P44 | In `storm`, before any fault, the winner's call returned 1.41 s after the victim had been told. | P44 held, and the checker is wrong. The owner granted the key after 0.82 s, as `Waited` shows. The winner used the public API, whose node then [held the answer back](gateway-lease.md) for 0.59 s. api.md now says that it can. The three on overloaded cores were the same, against a trial limit of 1.05 s. |

@@ -3,74 +3,59 @@
 Every check passed at 01b90d7, and a review of that commit then reproduced about a hundred bugs. Each has a file here that says how it showed, what caused it,
 how it was fixed, what that cost, and which test shows it. The ids are the review's. A bug without one was only suspected by the review, or was found later.
 
-An open bug has a test that is marked as expected to fail, and a line in the [known issues](../../README.md#known-issues).
+An open bug has a line in the [known issues](../../docs/known-issues.md), and most have a test that is marked as expected to fail.
+A file tells of the code of its time. Where that has since been replaced, its last paragraph says what is true now.
 
 ## Open, in whole or in part
 
 | ids | what went wrong |
 | --- | --- |
-| d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
-| d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
-| x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
 |  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
 |  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
-|  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
-|  | [A call that spans shards can still starve, among statements that span shards or if a part is large](a-call-that-spans-shards-can-still-starve.md) |
-|  | [A call took a round trip for each of its shards after all had come free](a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) |
-|  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
 |  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
 |  | [A planned change of the grantors aborts the transactions of an owner that cannot reach etcd](a-change-of-grantors-aborts-an-owner-that-cannot-reach-etcd.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
-|  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
-|  | [A cycle of nothing but stranded parts has no victim, though its members can be told](a-cycle-of-stranded-parts-has-no-victim.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
-|  | [A dead client's last requests arrive late, and lengthen a cycle through it](a-dead-clients-late-requests-lengthen-a-cycle.md) |
 |  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
-|  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
-|  | [A key that is given back and locked again counts twice](a-key-that-is-given-back-and-locked-again-counts-twice.md) |
-|  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
 |  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A planned move aborts a client on the longest routes, though it has connected to the next owner](a-move-aborts-a-client-on-the-longest-routes.md) |
-|  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
-|  | [A part of a silent client's call makes a victim, though that call still waits](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md) |
 |  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
-|  | [A replacement that has no room otherwise takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
-|  | [A replacement whose way is clear waits for its own client](a-replacement-whose-way-is-clear-waits-for-its-client.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
-|  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
-|  | [A stronger member is the victim in a silent one's place, also under the default lease if shards move](a-stronger-member-is-the-victim-in-a-silent-ones-place.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [A transaction is aborted for a cycle through a call that a caller of the public API has cancelled](a-victim-of-a-call-that-its-caller-has-cancelled.md) |
-|  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
-|  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
-|  | [A call yields for a waiter that a caller of the public API has cancelled](a-yield-for-a-call-that-its-caller-has-cancelled.md) |
-|  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |
 |  | [Another cluster at a dead coordinator's address kept the others out](another-cluster-at-a-dead-coordinators-address-kept-others-out.md) |
-|  | [Under a raised budget, asking again adds weight after a large call has failed](asking-again-adds-weight-after-a-large-call-has-failed.md) |
-|  | [With lock memory full, asking again inside a range adds weight](asking-again-adds-weight-with-memory-full.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
-|  | [`Grant.Entries` counts keys that a range in the same grant absorbs](entries-count-keys-that-a-reported-range-absorbs.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
-|  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
-|  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
+|  | [A move drops a paused client's wait, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
+|  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
+|  | [A feed that falls 200 ms behind its searcher never catches up](a-slow-feed-never-catches-up.md) |
+|  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
+|  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
+|  | [A call on a sharded table can be refused although it fits, beside very large concurrent calls](a-recount-of-huge-concurrent-calls-refuses-one-that-fits.md) |
+
+## Physical limits
+
+| ids | what went wrong |
+| --- | --- |
+| d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
+| d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 
 ## Ended by a changed rule
 
@@ -80,6 +65,21 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
 |  | [After an upgrade across a full stop, an owner's folder from 0.1.0 counts as empty](an-owners-folder-from-0-1-0-counts-as-empty.md) |
+|  | [A transaction is aborted for a cycle through a call that a caller of the public API has cancelled](a-victim-of-a-call-that-its-caller-has-cancelled.md) |
+|  | [A dead client's last requests arrive late, and lengthen a cycle through it](a-dead-clients-late-requests-lengthen-a-cycle.md) |
+|  | [A replacement that has no room otherwise takes in the keys of a call that then fails](a-replacement-can-still-take-in-a-call-that-fails.md) |
+|  | [`Grant.Entries` counts keys that a range in the same grant absorbs](entries-count-keys-that-a-reported-range-absorbs.md) |
+|  | [A cycle of nothing but stranded parts has no victim, though its members can be told](a-cycle-of-stranded-parts-has-no-victim.md) |
+|  | [A part of a silent client's call makes a victim, though that call still waits](a-part-of-a-silent-clients-waiting-call-makes-a-victim.md) |
+|  | [A stronger member is the victim in a silent one's place, also under the default lease if shards move](a-stronger-member-is-the-victim-in-a-silent-ones-place.md) |
+|  | [A victim that fails while it is being told keeps the others waiting for its long lease](a-victim-that-fails-while-it-is-told-keeps-the-others-waiting.md) |
+|  | [A key that is given back and locked again counts twice](a-key-that-is-given-back-and-locked-again-counts-twice.md) |
+|  | [Under a raised budget, asking again adds weight after a large call has failed](asking-again-adds-weight-after-a-large-call-has-failed.md) |
+|  | [With lock memory full, asking again inside a range adds weight](asking-again-adds-weight-with-memory-full.md) |
+|  | [A call yields for a waiter that a caller of the public API has cancelled](a-yield-for-a-call-that-its-caller-has-cancelled.md) |
+|  | [A replacement whose way is clear waits for its own client](a-replacement-whose-way-is-clear-waits-for-its-client.md) |
+|  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
+|  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
 
 ## Fixed
 
@@ -420,3 +420,15 @@ An open bug has a test that is marked as expected to fail, and a line in the [kn
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 |  | [A data folder from before 0.1.0 was refused](a-folder-from-before-0-1-0-was-refused.md) |
+|  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
+|  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
+|  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
+|  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
+|  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
+|  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |
+|  | [A call that spans shards can still starve, among statements that span shards or if a part is large](a-call-that-spans-shards-can-still-starve.md) |
+|  | [A call took a round trip for each of its shards after all had come free](a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) |
+|  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
+|  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
+| x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
+|  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |

@@ -1,6 +1,6 @@
 # An uncontended call takes a round trip for each 16 KiB of keys
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -14,3 +14,5 @@ And the client takes each answer to be about the one chunk that it has out. Afte
 **Cost.** None yet.
 
 **Test.** `TestAnUncontendedCallOfManyKeysTakesOneRoundTrip` in `lab/sim/world/span_test.go`.
+
+**In the third core.** Credit counts bytes, and a call's frames go out together. 10,000 integers take one round trip, and `TestAnUncontendedCallOfManyKeysTakesOneRoundTrip` passes. Keys beyond a link's credit, which is about 1 MiB at a node that keeps up, still take a round trip for each such amount. Rule 2.7 says so, but the earlier rule promised one round trip for any call. It has no marked test.

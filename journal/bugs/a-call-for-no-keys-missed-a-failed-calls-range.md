@@ -1,6 +1,6 @@
 # A call for no keys did not report the range that a failed call had left
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -15,3 +15,5 @@ Ids: none (found later). State: fixed, but for one case that is open.
 **Cost.** A round trip for such a call after one that failed.
 
 **Test.** `TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft` in `lab/sim/world/grant_test.go`. `TestSoDoesOneForNoKeysWhileItsConnectionIsBroken` beside it shows what remains.
+
+**In the third core.** A call for no keys asks its table's owner, and so waits for a connection. The case that was open is a row of `TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft`.

@@ -1,6 +1,6 @@
 # A call that spans shards can still starve, among statements that span shards or if a part is large
 
-Ids: none (found later). State: fixed, but for a part that takes long to send, which is open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -25,3 +25,5 @@ With one key in each chunk, the simulator showed two calls that stepped aside fo
 In simulated time a `LockTable` among 100 such workers now takes 1 to 3 s, and among 200 whose statements have six keys from 4 s to over 10 s.
 
 **Test.** `TestNorDoesItIfTheirStatementsSpanShardsToo`, `TestNorDoesItIfAPartHasThousandsOfKeys` and the last three in `lab/sim/world/starve_test.go`, and for what is open `TestNorDoesItIfThoseKeysTakeLongToSend`. `TestACallDoesNotStepAsideInVainForEver` in `internal/core/holder/span_test.go` shows the end of vain steps. It plays the other call itself, since only a build with one key in each chunk has shown two real ones doing that.
+
+**In the third core.** Queues go by the age of calls, and a part's keys go out together. `TestALargeLockAllOnASlowRouteDoesNotStarveAmongTransactionsOfTwoStatements` has the case that was open.

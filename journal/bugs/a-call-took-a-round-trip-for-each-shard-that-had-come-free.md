@@ -1,6 +1,6 @@
 # A call took a round trip for each of its shards after all had come free
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **How it showed.** Over a route of 0.4 s, a `LockTable` on 64 shards asked for one free shard after another, for 27 s, while others waited behind it. No call returned for 30 s, which the simulator takes for a hang. It showed that at seed 7040018828 of commit b613d6ff.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: open.
 **Cost.** None.
 
 **Test.** `TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips` in `lab/sim/world/span_test.go`.
+
+**In the third core.** After each wait a call tries all its other parts at once. `TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips` passes.

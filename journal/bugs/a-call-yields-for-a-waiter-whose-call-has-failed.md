@@ -1,6 +1,6 @@
 # A call yields for a waiter whose own call has already failed
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **How it showed.** In one recorded run on busy cores, with no fault, a call failed with `ErrYield` and named a waiter whose call a `RollbackTo` had failed 2.4 ms before the yielder even had the key. Rule 24 says that a transaction that holds nobody up never yields. In simulated time, with the waiter's link delayed by 900 ms, a call that begins 450 ms after the waiter's has failed yields within 4 ms.
 
@@ -19,3 +19,5 @@ A waiter's call can still return between its client's word and the yield. [No sy
 **Cost.** A yield for a waiter that was there first takes one round trip and two messages more. Nobody yields for a waiter while its client is paused or cut off. Each transaction is charged 64 bytes more in each shard. The protocol has two new messages and three new fields. The calls of a client of 0.1.0 are taken to wait, and an owner of 0.1.0 does not ask.
 
 **Test.** `TestNobodyYieldsForAWaiterWhoseCallHasFailed`, `TestNobodyYieldsForARequestThatArrivesAfterItsCallHasFailed` and `TestAWaiterThatIsPausedDelaysNoYieldForAnother` in `lab/sim/world/yield_test.go`. The simulator (`judgeYield`) and the checker of real processes (`hadReturned`) check it for every yield.
+
+**In the third core.** Rule 24.1: a waiter counts until its owner hears that it is withdrawn. The question to its client is gone, so the whole of this bug is now allowed. `TestNobodyYieldsForAWaiterWhoseWithdrawalHasArrived` holds what is still promised.

@@ -1,6 +1,6 @@
 # After a break in a flood, a cycle can stand for just over 2 s
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -18,3 +18,5 @@ What is left to try is to send a verdict as soon as the last answer comes, witho
 **Cost.** None.
 
 **Test.** `TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases` in `lab/sim/world/flood_test.go`.
+
+**In the third core.** Clients have no part in the search, and a holder's waits are repeated at once after a break. All 2,400 cycles of `TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases` end within 2 s. The slowest cycles in such floods take 1.9 s, so there is little to spare.

@@ -1,6 +1,6 @@
 # A cycle of nothing but stranded parts has no victim, though its members can be told
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a tester of the running system.
 
@@ -15,3 +15,5 @@ It is still open if every member has made just one call. Rule 12 then demands a 
 **Cost.** One field of the protocol, sent only by a transaction that has made several calls and been granted no key.
 
 **Test.** `TestACycleOfTwoStrandedPartsEndsInTime` in `lab/sim/world/longlease_test.go`, where `TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall` shows what is open.
+
+**In the third core.** Rules 2.4 and 2.6: a part that has not come back 200 ms after its recall counts as held, so a transaction of one call can be the victim. `TestACycleOfTwoStrandedPartsEndsInTimeThoughEachIsOfAnOnlyCall` now looks at the owners, since both calls go on waiting for an owner that they cannot reach.

@@ -17,3 +17,5 @@ One way was only weighed. To send no part until all its links are open would pas
 **Cost.** Under a longer lease, a first call that waits keeps a waiting request in each of its shards, and that takes lock memory. Its passive parts can close soft cycles, which cost probes and end with a part given back.
 
 **Test.** `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack` and `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft` in `lab/sim/world/longlease_test.go`. The second shows what is open.
+
+**In the third core.** It is as it was. Under a longer lease a waiting call leaves a shadow at each other part at once, so only the case of a part that never left is open.

@@ -1,6 +1,6 @@
 # A dead client's last requests arrive late, and lengthen a cycle through it
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** the simulator, at seed 810092 of `69b58cf8`. That was first taken for a fault of its oracle.
 
@@ -19,3 +19,5 @@ There, no fix keeps the rules as they stand. Let the dead client's transaction b
 **Cost.** None.
 
 **Test.** `TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate`, `TestNoStallOfADeadClientsRequestsLengthensACycle` and `TestNorDoesOneIfThatClientHasALongerLease` in `lab/sim/world/longlease_test.go`. The simulator's excuse is `stallOfTheDead`.
+
+**In the third core.** Rule 15.2: a victim's lock on the cycle goes at a deadline, whether or not its client can be told. So no cycle waits for a lease. `TestACycleEndsInTimeThoughADeadClientsLastRequestsArriveLate` and `TestNoStallOfADeadClientsRequestsLengthensACycle` pass.

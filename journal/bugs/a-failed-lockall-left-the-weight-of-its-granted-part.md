@@ -1,6 +1,6 @@
 # A LockAll that timed out left the weight of its granted part
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -15,3 +15,5 @@ Ids: none (found later). State: fixed, but for one case that is open.
 **What remains.** The weight still stays if the waiting part overlaps the grant, has been folded into ranges, or belongs to another call. The first case was run, and the others were only read. No fix was tried for them.
 
 **Test.** `TestAFailedLockAllLeavesNoWeightThoughItsOtherPartStillWaits` and `TestAPartThatIsGivenBackAndGrantedAgainCountsOnce` in `internal/core/locktable/sketch_test.go`. `TestNorDoesOneWhosePartsOverlap` beside them shows what remains.
+
+**In the third core.** Each record names its call, so undoing a call takes its weight away, whatever else waits in that table. A row of `TestKeysThatWereGivenBackLeaveNoWeight` in `lab/sim/world` has the case that was open.

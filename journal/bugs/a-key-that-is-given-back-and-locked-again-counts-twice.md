@@ -1,6 +1,6 @@
 # A key that is given back and locked again counts twice
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a tester of the running system.
 
@@ -17,3 +17,5 @@ It is left to try to keep only the sketch's 1,024 smallest hashes for such keys,
 **Cost.** None.
 
 **Test.** `TestAskingAgainAddsNoWeightAfterALockHasBeenGivenBack`, `TestNorDoesAskingAgainForARange`, `TestAFailedCallLeavesTheWeightOfKeysThatHadBeenGivenBack` and `TestNorDoesScanningMoreRowsThanTheBudgetAgain` in `internal/core/locktable/sketch_test.go`.
+
+**In the third core.** Rule 14.2: weight is what is held, and no longer what has ever been locked. So what is given back stops counting, and counts once if it is locked again. `TestKeysThatWereGivenBackLeaveNoWeight` requires it.

@@ -1,6 +1,6 @@
 # A writer's `LockAll` can be passed more than 64 times for each call ahead
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** the simulator, while [the commoner case](readers-of-two-tables-passed-writers.md) was being fixed.
 
@@ -15,3 +15,5 @@ when it finds a long holder at the next, and that count begins again. It does so
 **Cost.** None yet.
 
 **Test.** `TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn` in `lab/sim/world/fair_test.go`. Another fix gave its first seed a course that passes, so it now tries eight.
+
+**In the third core.** Queues go by the age of calls, and a call's own parts do not make it go first. `TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn` passes on its eight seeds.

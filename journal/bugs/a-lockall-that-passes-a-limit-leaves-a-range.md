@@ -1,6 +1,6 @@
 # A LockAll that passes a limit can leave a range
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -27,3 +27,5 @@ The first two show that an owner which answers in one round trip must forget key
 **Cost.** None.
 
 **Test.** `TestALockAllThatPassesALimitLeavesNoRange` in `lab/sim/world/grant_test.go`.
+
+**In the third core.** A part that would coarsen goes last, so a call that is over a limit is refused before it has a range. `TestALockAllThatPassesALimitLeavesNoRange` passes. It is still open if the call coarsens in two tables, and another call of its transaction uses up the room in the second meanwhile: `TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange`. Both are in `lab/sim/world`.

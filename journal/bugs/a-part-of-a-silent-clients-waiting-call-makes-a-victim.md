@@ -1,6 +1,6 @@
 # A part of a silent client's call makes a victim, though that call still waits
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a reader of the checkers, which excused it.
 
@@ -26,3 +26,5 @@ The attempt did not charge lock memory for the lists of shards, which grow with 
 **Cost.** None.
 
 **Test.** `TestAPartOfACallThatStillWaitsMakesNoVictimThoughItsClientIsSilent` in `lab/sim/world/longlease_test.go`. The excuses are `isHard` in the simulator and `mayBeStranded` in `lab/check`.
+
+**In the third core.** Rule 2.4: a part that has not come back 200 ms after its recall counts as held, so the cycle is real, and its weakest member is the victim. That now happens under the default lease too, and after a pause of 200 ms, where it took 1.55 s. `TestACycleThroughAFailedClientsPartEndsInTime` requires it.

@@ -16,3 +16,5 @@ Keeping both was tried for a while, with the range's ends left uncounted. That [
 **Cost.** None.
 
 **Test.** `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` in `internal/core/locktable/revocable_test.go`.
+
+**In the third core.** A range may borrow the two endpoints that the bound allows, so this needs a holding that is at its limit, has a coarsened range already, and gains nothing by coarsening. `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` is now in `lab/sim/world`, and still fails.

@@ -1,6 +1,6 @@
 # A replacement that has no room otherwise takes in the keys of a call that then fails
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a reader of the code.
 
@@ -26,3 +26,5 @@ One case is fixed: the range is a single one, and takes the place of nothing but
 **Cost.** Until its owner hears that F has returned, such a range absorbs no other call's keys.
 
 **Test.** `TestAFailedCallLeavesNothingThoughAnotherFitsOnlyInItsRange` in `internal/core/locktable/policy_test.go` shows the bug. `TestAFailedCallWhoseKeysMadeRoomForAnotherLeavesNothing` and `TestTheRangeOfSuchACallStaysIfAnyoneReliesOnIt` there are for the case that is fixed.
+
+**In the third core.** Rule 7.2: a coarsened range covers the keys that other calls have been granted, even if such a call later fails. That now holds for every replacement, also those that used to leave such keys out. `TestAReplacementCoversAGrantedCallThatLaterFails` requires it.

@@ -1,6 +1,6 @@
 # A replacement whose way is clear waits for its own client
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** the review.
 
@@ -33,3 +33,5 @@ The simulator excuses the replacement only while its answer is awaited and a fau
 **Cost.** None.
 
 **Test.** `TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient` in `lab/sim/world/withdraw_test.go`.
+
+**In the third core.** Rule 7.2: a range covers the granted keys of calls that may yet fail, so an owner has nothing to ask. `TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient` passes.

@@ -1,6 +1,6 @@
 # A scan that keeps renewing all its claims in the way hides a cycle
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -16,3 +16,5 @@ It is still open where one step has no time for that look: over 4,096 calls wait
 **Cost.** 24 bytes in each waiting call and 16 for each edge that it remembers, and an entry in a map for each holder to which an edge is remembered. Those entries are not charged to lock memory. An `Unlock` or a rollback by a holder whose edges are remembered looks at up to 4,096 waiting calls or their keys.
 
 **Test.** `TestAnEdgeKeepsItsStampWhileASettlementWidensItsRangeAndScansTheSameTable`, `TestAnEdgeKeepsItsStampWhileACursorMovesOverRowsThatOthersWant` and `TestAnEdgeOnASuspectedCycleKeepsItsStampAmongManyCursors` with `TestSoDoesOneThoughAllTheirEdgesAreSuspected` in `internal/core/locktable/queue_test.go`, where `TestAnEdgeThatIsRememberedHasAnotherStampAfterEachLapse` guards the fix itself. `TestAnEdgeKeepsItsStampThoughThousandsWantEachRowOfACursor` shows what is open.
+
+**In the third core.** A check [pins the pair of a wait and a holder](../searchers.md), whichever keys join them, so there are no stamps to lose. `TestAScanThatRenewsItsKeysHidesNoCycle` in `internal/core/deadlock` shows it, and `TestACursorWhoseRowsThousandsWantHidesNoCycle` in `lab/sim/world` has the case that was open.

@@ -1,6 +1,6 @@
 # A stronger member is the victim in a silent one's place, also under the default lease if shards move
 
-Ids: none (found later). State: open. It is shown impossible under a longer lease, and fixed under the default lease but for a heavy move whose last message is late.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a reader of the checkers, which excused it.
 
@@ -21,3 +21,5 @@ Under the default lease there were three causes, and they are mended without sho
 **Cost.** One field in a snapshot, which 0.1.0 drops, and one more request between nodes in a heavy move, which 0.1.0 refuses to no harm. After a move, a cycle through a dead client can stand up to 0.2 s longer than before, within its 2 s.
 
 **Test.** `TestTheWeakerIsTheVictimUnderTheDefaultLeaseThoughItsShardsMove` and `TestAnOrdinaryMoveMakesNoClientWithTheDefaultLeaseSilent` in `lab/sim/world/longlease_test.go` show what is fixed, and so do `TestNorDoSevenOrdinaryMovesInARow`, `TestNorDoesAHeavyMoveLongAfterItsDeath` and `TestNorDoesAHeavyMoveAtAnyOtherTime`. `TestAHeavyMoveNeitherShortensNorLengthensALease`, `TestFortyMovesInARowNeitherShortenALeaseNorAddUp`, `TestAPauseOfASecondCostsNoLockInAHeavyMove` and the planted bug `last-leases-too-short` guard the leases. `TestTheWeakerIsTheVictimThoughItsClientIsSilent` and `TestNorDoesAHeavyMoveWhoseLastMessageIsLate` show what is open. The excuses are `wasSilent` and `movedTo` in the simulator, and `mayBeSilent` in `lab/check`. Under the default lease they ask for a heavy move or a node of 0.1.0.
+
+**In the third core.** Rules 14.1 and 15.2: a victim loses its lock on the cycle at a deadline, told or not, so nobody need be passed over. `TestTheWeakerIsTheVictimThoughItsClientIsPaused` and `TestADeadWeakerMemberIsTheVictimWheneverItsShardsMove` pass.

@@ -1,6 +1,6 @@
 # A cycle through a transaction stands until its owner has read that transaction's burst of calls
 
-Ids: none (found later). State: fixed, but for two cases that are open.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -32,3 +32,5 @@ For the largest bursts, all that is left is to fail calls without knowing of a c
 **Cost.** One more message for each shard where a transaction waits during its own burst.
 
 **Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction`, `TestNorDoTheyIfItIsTheVictim`, `TestNorDoTheyIfItOutgrowsAVerdictMeanwhile` and `TestNorOneThatOnlyTheOrderOfAQueueHasMade`, and for the open cases `TestNorDoTheyIfItsCallOnTheCycleComesAfterThem` and `TestNorDoTheyIfItMustAskAgainForThousandsOfKeys`, in `lab/sim/world/window_test.go`.
+
+**In the third core.** A call's weight is fixed when it begins (rule 14.2), so no victim asks again. That case ended by a changed rule: `TestAVictimDoesNotOutgrowItsVerdictInABurst`. A cycle through a call behind the burst is still open: `TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst`. Both are in `lab/sim/world`.

@@ -1,6 +1,6 @@
 # A transaction is aborted for a cycle through a call that a caller of the public API has cancelled
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a reader of the fix.
 
@@ -17,3 +17,5 @@ Asking all members at once would not be enough. One ping does not do, since a li
 A caller in HTTP/1, or behind a proxy that answers pings, cannot be asked at all. It sends the same in a run where its cancellation is delayed as in one where it goes on waiting, and its `KeepAlive` on another connection shows that it is not silent. Rule 12 demands a victim in the second run, and rule 13 forbids one in the first, so no node can keep both. This proves nothing about callers that are changed to list their waiting calls.
 
 **Test.** `TestNobodyIsTheVictimOfACallThatItsCallerHasCancelled`, `TestNorOfOneThatItHasCancelledInHTTP1`, `TestNorIsTheCallerItselfTheVictimOfACallThatItHasCancelled` and `TestNobodyIsTheVictimOfACancelledCallThoughAnotherIsOnADeadConnection` in `internal/node/gateway/yield_test.go`.
+
+**In the third core.** Rule 13.2: a call counts as waiting until its owner hears that it is withdrawn. Such a victim is now allowed, for callers in Go too. Its four tests are gone. `TestACallThatHasReturnedIsOnNoCycleOnceItsOwnerHasHeard` holds what is still promised.

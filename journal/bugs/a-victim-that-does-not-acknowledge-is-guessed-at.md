@@ -1,6 +1,6 @@
 # A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -15,3 +15,5 @@ The same argument leaves one case for every caller, a Go client too: one that di
 **Cost.** None.
 
 **Test.** `TestAVictimThatDoesNotAcknowledgeInHTTP1HearsInTimeThoughItsAnswersStall` in `internal/node/gateway/lease_test.go`.
+
+**In the third core.** Rule 15.4: behind the public API a victim can lose its locks untold, but only after its trust has run out. So no node has to guess. The tests that use `stallVictim` in `internal/node/gateway` require that.

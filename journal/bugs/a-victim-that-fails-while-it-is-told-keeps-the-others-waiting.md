@@ -1,6 +1,6 @@
 # A victim that fails while it is being told keeps the others waiting for its long lease
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -26,3 +26,5 @@ The simulator has shown the other side of that choice, at seeds 6002758 and 2007
 **Cost.** None.
 
 **Test.** `TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold` and `TestACycleHasOneVictimThoughThatFallsSilentOnceItIsTold` in `lab/sim/world/longlease_test.go`.
+
+**In the third core.** Rule 15.2: a victim loses its lock on the cycle at a deadline, told or not. `TestACycleEndsInTimeThoughItsVictimFailsWhileItIsTold` and `TestACycleHasOneVictimThoughThatFallsSilentOnceItIsTold` pass. By rule 12.4, two calls of one transaction can make two cycles with a victim each.

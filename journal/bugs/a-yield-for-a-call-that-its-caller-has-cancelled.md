@@ -1,6 +1,6 @@
 # A call yields for a waiter that a caller of the public API has cancelled
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **How it showed.** A caller of the public API cancels a waiting call while its requests are delayed. A call of the holder that begins afterwards, and is stuck, yields for that waiter, against rule 24. Nothing is lost but the work that is done again.
 
@@ -15,3 +15,5 @@ Ids: none (found later). State: fixed, but for one case that is open.
 **Cost.** A yield for a caller of the public API takes up to one more round trip from the owner to its node, and in HTTP/2 two from there to the caller. Nobody yields for a call in HTTP/2 while its connection is paused, cut off, or behind with its requests.
 
 **Test.** `TestNobodyYieldsForACallThatItsCallerHasCancelled` and `TestNorForANewCallUntilItsCallerHasShownThatItWaits` in `internal/node/gateway/yield_test.go`. `TestNorForOneThatItHasCancelledInHTTP1` shows what is left.
+
+**In the third core.** Rule 24.1: a waiter counts until its owner hears that it is withdrawn. No node asks a caller any more, so such a yield is now allowed in HTTP/2 too. Its three tests are gone.

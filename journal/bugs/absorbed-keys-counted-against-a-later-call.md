@@ -1,6 +1,6 @@
 # Keys that a range had absorbed counted against a later call
 
-Ids: none (found later). State: fixed, at a cost that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -15,3 +15,5 @@ Ids: none (found later). State: fixed, at a cost that is open.
 At first the call itself counted towards those 4 KiB, so one large call closed the link. A second tester showed that, and saw by reading that after a move the wait ended only if the request named the same grants again. Both are mended.
 
 **Test.** `TestKeysThatARangeHasAbsorbedDoNotCountAgainstALaterCall` and `TestThatLaterCallClosesNoLinkThoughMemoryIsScarce` in `lab/sim/world/grant_test.go`, and `TestWhatAMoveHasLeftUnkeptIsKeptAtAnyRequest` in `internal/core/locktable/revocable_test.go`. `TestNorDoSeveralSuchCallsAtOnce` shows the link that is still closed.
+
+**In the third core.** A later call no longer waits at its owner for ranges to be kept. The case that was open is a row of `TestCallsAfterABurstWithARangeCloseNoLinkThoughMemoryIsScarce`.

@@ -1,6 +1,6 @@
 # Under a raised budget, asking again adds weight after a large call has failed
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a tester of the running system, as [the same bug for any call](asking-again-adds-weight-after-a-failed-call.md).
 
@@ -15,3 +15,5 @@ Ids: none (found later). State: fixed, but for one case that is open.
 **Cost.** To stage a call of 2 million keys inside a range takes its owner 1.1 s in place of 0.7 s, spread over its chunks. The marks take 40 KB for such a call, since most lie in padding that the sketch had anyway. Its snapshot is 0.05% larger and takes as long as before. The snapshot has one new field, which 0.1.0 ignores, as it does the whole sketch.
 
 **Test.** `TestAskingAgainAddsNoWeightAfterALargeCallHasFailed` and `TestKeysInsideARangeWeighWhatTheGrantedCallsHaveNamed` in `internal/core/locktable/sketch_test.go`. `TestNorDoesItAfterHundredsOfLargeCallsHaveFailed` there shows what is left.
+
+**In the third core.** Rule 14.3: a key inside a coarsened range counts each time that it is asked for. The sketches are gone. Inside a range that was asked for it adds nothing: `TestAskingAgainForThousandsOfKeysInsideARangeAddsNoWeight`.

@@ -1,6 +1,6 @@
 # With lock memory full, asking again inside a range adds weight
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a reader of the code.
 
@@ -25,3 +25,5 @@ To refuse the call instead would fail a call for keys which its transaction hold
 **Cost.** None.
 
 **Test.** `TestAKeyInsideARangeCountsOnceThoughMemoryIsFull` and `TestAskingAgainAddsNoWeightAfterACallHasFailedThoughMemoryIsShort` in `internal/core/locktable/sketch_test.go`.
+
+**In the third core.** Rule 14.3: a key inside a coarsened range counts each time that it is asked for, however full memory is. Inside a range that was asked for it adds nothing: `TestAskingAgainInsideARangeAddsNoWeight`.

@@ -1,6 +1,6 @@
 # Bystanders are refused beside a very large exact transaction
 
-Ids: x3. State: open.
+Ids: x3. State: fixed.
 
 **Found by** the review of 01b90d7.
 
@@ -19,3 +19,5 @@ The second was not reached. A round would have to remember whom it has found, or
 **Cost.** The memory of a very large transaction comes back later at a busy owner.
 
 **Test.** `TestBystandersDoNotTidyUpAfterAHugeTransaction` passes, and `TestCallsThatOnlyWaitForOneHugeTransactionAddNoWorkToEachRound` is expected to fail. Both are in `internal/core/owner/task_test.go`, and count work.
+
+**In the third core.** There are no rounds. An edge is reported once, and a wait that stands costs nothing more: `TestStandingWaitersCostNothingAndAHandOverOneEdge` in `internal/core/deadlock`, and `TestStandingWaitersCostNoWork` in `internal/core/locktable`. The run on a one-core node has not been repeated.

@@ -23,3 +23,5 @@ A table with more claims than a call has keys is still searched key by key.
 **Cost.** A large pass can be left to a sweep or to the next round. The key that a deadlock's report names for a call of over 64 keys need no longer be the lowest on which the two meet.
 
 **Test.** `TestTheEdgesOfACallForManyKeysAreReadInAFewSlices` and `TestACallForManyKeysHasEdgesToJustThoseWhoHoldOne` in `internal/core/locktable/search_test.go`, and `TestALargeCallIsNotMadeToPassForEveryProbe` in `lab/sim/world/starve_test.go`. `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` there shows what is left.
+
+**In the third core.** A call's keys go out together, and `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` passes. Keys [beyond a link's credit](a-big-call-takes-a-round-trip-for-each-chunk.md) still take further round trips. The knots on real processes have not been run again, and the stall of 7 s never got a cause, so this stays open. It has no marked test.

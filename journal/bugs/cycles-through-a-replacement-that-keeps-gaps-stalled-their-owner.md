@@ -1,6 +1,6 @@
 # Hundreds of cycles through a replacement that keeps gaps cost their clients their leases
 
-Ids: none (found later). State: fixed under the default budget, and open under a raised one.
+Ids: none (found later). State: open under a raised budget, and slow again under the default.
 
 **Found by** a tester of the running system.
 
@@ -19,3 +19,5 @@ To keep the plan until any holder of the table changes was weighed. Each victim'
 **Cost.** The plan's ranges are charged to lock memory, and with none left each edge to a gap is planned. A change among the first few hundred holders of gaps still costs one plan at the next such edge.
 
 **Test.** `TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned` in `internal/core/locktable/policy_test.go`. `TestAnEdgeToAGapStandsOnlyIfANewPlanWouldCloseIt` compares the plan that is kept with a new one. `TestTrafficInItsLowestGapsDoesNotHaveEachEdgeOfAReplacementPlanned` shows what is open.
+
+**In the third core.** The plan that was kept is gone. Each check of a hop plans the replacement afresh, and so does each look after a holder has left. On a busy machine the 1,000 cycles took 1.5 s under the default budget, where they had taken 0.26 s. Under a budget of 300,000 they took 11.7 s, with no traffic in the gaps, and 629 were not told within 2 s. The three tests above went without a successor. `TestAThousandCyclesThroughAReplacementThatKeepsGapsEndInTime` in `crowdedcycle_test.go` shows it.

@@ -11,3 +11,5 @@ Ids: none (found later). State: open.
 **What a fix needs.** No fix has been tried. To stop early would either reserve too much, against rule 10, or nothing, and then readers would starve the writer. The tree of ranges would have to know each subtree's common part and youngest member, although it holds dropped ranges and the caller's own. [A call that does not wait](lockavailable-under-many-readers-stalled-its-owner.md) already stops at the first.
 
 **Test.** `TestAWritersCallCostsNoMoreUnderThousandsOfReadersRanges` in `internal/core/locktable/convoy_test.go` shows the cost.
+
+**In the third core.** The call itself is quick: 5 µs under 15,000 ranges (`BenchmarkWriterAmongReaders`). But each wanted key then gets an edge to every range over it, so 1,000 writers of different keys under 10,000 ranges make 10M edges. A searcher has room for 4M, and drops the owner's feed, as it did in the simulated world. The owner then reports all of it again. It has no marked test. A fix would let ranges that cover the same keys share a vertex.

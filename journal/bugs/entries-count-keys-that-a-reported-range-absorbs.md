@@ -1,6 +1,6 @@
 # `Grant.Entries` counts keys that a range in the same grant absorbs
 
-Ids: none (found later). State: fixed for a call that is sent again, and open for concurrent calls.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a tester of the running system.
 
@@ -16,3 +16,5 @@ Ids: none (found later). State: fixed for a call that is sent again, and open fo
 
 **Still open.** When it answers the concurrent call, the owner cannot know whether the range will stand, and the client does not know which keys it absorbs. An attempt had the client ask again whenever an answer lists the unsettled range of a call that has returned. It passed the test and 1,500 seeds, and was not kept: it gives every call beside a `LockRange` a second round trip, where rule 2 promises one.
 The owner could send both counts, but would then go through those ranges for each call of a burst. That was not tried. `TestNorDoesACallThatIsOutBesideThatRange` shows the case.
+
+**In the third core.** Rule 7.5: a range that was asked for absorbs at the transaction's next call in that table, and `Grant.Entries` counts those keys until then. `TestARangeThatIsOutBesideAnotherCallAbsorbsItsKeysAtTheNext` requires it.

@@ -1,6 +1,6 @@
 # Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that
 
-Ids: d14. State: open, and shown impossible.
+Ids: d14. State: a physical limit, which the contract states.
 
 **Found by** the review of 01b90d7.
 
@@ -13,3 +13,5 @@ Ids: d14. State: open, and shown impossible.
 **Cost.** None.
 
 **Test.** `TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother` in `lab/sim/world/tangle_test.go` shows it for stalls. `BenchmarkRingsOnALossyNetwork` measures it under loss.
+
+**In the third core.** `TestARingIsBrokenInTimeThoughLinksStallOneAfterAnother` passes, in 1.51 s, since a cycle is no longer followed from client to client. Longer stalls still have no bound, and no protocol can give one. Rule 12.5 states it.

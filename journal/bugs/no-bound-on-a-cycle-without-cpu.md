@@ -1,6 +1,6 @@
 # A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that
 
-Ids: d15. State: open, and shown impossible.
+Ids: d15. State: a physical limit, which the contract states.
 
 **Found by** the review of 01b90d7.
 
@@ -13,3 +13,5 @@ Ids: d15. State: open, and shown impossible.
 **Cost.** None.
 
 **Test.** `TestATangleIsBrokenInTimeWhereCPUIsShort` in `lab/sim/world/tangle_test.go` shows it in simulated time. Two clients that need 0.1 ms for each message get through a tangle of 500 in time. In one of 800 the last victim comes after 3.1 s, and 518 members are aborted for other causes or still wait after 10 s. A better protocol could pass that test, though not one of every size. `BenchmarkSweep` measures real processes.
+
+**In the third core.** `TestATangleIsBrokenInTimeWhereCPUIsShort` passes, but it starves only clients, which no longer search. Starved searchers and owners still have no bound, and no protocol can give one. Rule 12.5 states it.

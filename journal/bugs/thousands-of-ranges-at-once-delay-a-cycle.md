@@ -1,6 +1,6 @@
 # Thousands of ranges that are locked at once delay the next call, and a cycle through it
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -12,3 +12,5 @@ A next call for a free key takes 2.4 s, and so does a `Release` behind that. Tho
 **What remains.** No fix was tried. One would count afresh only the keys that the range absorbs, as `Unlock` does.
 
 **Test.** `TestThousandsOfRangesAreKeptQuicklyThoughAKeyHasBeenUpgraded` in `internal/core/locktable/snapshot_time_test.go`. It times the owner's work, and builds no cycle.
+
+**In the third core.** Absorbing no longer counts a holding afresh for each range. After 2,400 ranges the next call takes 50 to 65 ms of a busy machine's time, where it took 2.4 s. `BenchmarkACallAfterThousandsOfRangesAtOnce` in `lab/sim/world` shows it. No test bounds it, and it is still [a long step](some-steps-still-grow-with-one-transaction.md).

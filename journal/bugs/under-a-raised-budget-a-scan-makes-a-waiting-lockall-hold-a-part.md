@@ -1,6 +1,6 @@
 # Under a raised budget, a scan made a waiting `LockAll` hold a part
 
-Ids: none (found later). State: fixed, but open while lock memory is over 80% full.
+Ids: none (found later). State: fixed.
 
 **Found by** a reader of the code.
 
@@ -17,3 +17,5 @@ To keep only a tally and bounds was weighed. They cannot say how many of the key
 **Cost.** The keys are charged to lock memory, and forgotten if that is over 80% full. A look still goes through them once if the transaction holds much among them, if the table keeps gaps, or if they are in a mode that is not coarsened. It does that for the keys of any waiting replacement.
 
 **Test.** `TestAPartWaitsThroughAScanUnderARaisedBudgetToo` and `TestManyLargePartsAreGivenBackWithoutALookForEach` in `internal/core/locktable/policy_test.go`. `TestAPartGoesOnWaitingForItsCallThoughMemoryIsNearlyFull` shows what is open: without the keys the waiting part is granted, and held while its call waits. To keep them beyond that line would take the room of short transactions, and has not been tried.
+
+**In the third core.** All of a call's requests for one table are one part, which is granted whole, so an owner has no given-back keys to remember or forget. `TestAWaitingReplacementHoldsNothingAfterItsTransactionHasScanned` and `TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing` in `lab/sim/world` show it. Neither fills lock memory.

@@ -1,6 +1,6 @@
 // Package known finds the tests that are marked as expected to fail, with [suite.KnownIssue] or [suite.KnownIssueByTiming].
 //
-// Its own tests hold those and the README's known issues to one list. With the tag "known" they also run each marked test:
+// Its own tests hold those and docs/known-issues.md to one list. With the tag "known" they also run each marked test:
 //
 //	go test -tags known -v ./lab/known
 package known

@@ -1,6 +1,7 @@
 package known
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,7 +10,10 @@ import (
 	"testing"
 )
 
-const tree = "../.."
+const (
+	tree = "../.."
+	page = "docs/known-issues.md"
+)
 
 func find(t *testing.T) []Issue {
 	t.Helper()
@@ -20,23 +24,48 @@ func find(t *testing.T) []Issue {
 	return issues
 }
 
-func TestTheReadmeNamesEveryMarkedTestAndNoOther(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(tree, "README.md"))
+func read(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(tree, path))
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	return string(text)
+}
 
-	issues := find(t)
+// captured returns what the pattern's first group matches in text, sorted and once each.
+func captured(pattern, text string) (all []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		all = append(all, match[1])
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func TestTheKnownIssuesNameEveryMarkedTestAndNoOther(t *testing.T) {
+	issues, named := find(t), captured("`(Test\\w+)`", read(t, page))
 	for _, issue := range issues {
-		if !strings.Contains(section, "`"+issue.Test+"`") {
-			t.Errorf("%s in %s is marked as a known issue, and the README does not name it", issue.Test, issue.Dir)
+		if !slices.Contains(named, issue.Test) {
+			t.Errorf("%s in %s is marked as a known issue, and %s does not name it", issue.Test, issue.Dir, page)
 		}
 	}
-	for _, named := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(section, -1) {
-		if !slices.ContainsFunc(issues, func(issue Issue) bool { return issue.Test == named[1] }) {
-			t.Errorf("the README's known issues name %s, and no such test is marked as one", named[1])
+	for _, test := range named {
+		if !slices.ContainsFunc(issues, func(issue Issue) bool { return issue.Test == test }) {
+			t.Errorf("%s names %s, and no such test is marked as a known issue", page, test)
 		}
+	}
+}
+
+func TestTheKnownIssuesAndTheReadmeAgreeWithTheJournalsOpenBugs(t *testing.T) {
+	_, index, _ := strings.Cut(read(t, "journal/bugs/README.md"), "\n## Open")
+	index, _, _ = strings.Cut(index, "\n## ")
+	open, linked := captured(`\]\(([\w-]+\.md)\)`, index), captured(`journal/bugs/([a-z][\w-]+\.md)`, read(t, page))
+	for _, bug := range slices.Concat(open, linked) {
+		if isOpen, isLinked := slices.Contains(open, bug), slices.Contains(linked, bug); isOpen != isLinked {
+			t.Errorf("%s is open in the journal: %t, and linked from %s: %t", bug, isOpen, page, isLinked)
+		}
+	}
+	if want := fmt.Sprintf("\n%d bugs are open.", len(open)); !strings.Contains(read(t, "README.md"), want) {
+		t.Errorf("the README does not say %q", want)
 	}
 }

@@ -44,7 +44,7 @@ func TestEveryKnownIssueStillFails(t *testing.T) {
 			case issue.ByTiming:
 				t.Log("it passed this time, which depends on timing")
 			default:
-				t.Fatal("it passes. If its bug is fixed, remove its mark, and its line in the README's known issues")
+				t.Fatal("it passes. If its bug is fixed, remove its mark, and its line in docs/known-issues.md")
 			}
 		})
 	}

@@ -8,7 +8,7 @@ import (
 // KnownIssues is the environment variable that, set to 1, lets the tests of known issues run. Without it they skip.
 const KnownIssues = "ROWLOCK_KNOWN_ISSUES"
 
-// KnownIssue marks a test as expected to fail, every time, for a bug that the README's known issues describe.
+// KnownIssue marks a test as expected to fail, every time, for a bug that docs/known-issues.md describes.
 // Package known runs it, and fails once it passes, so that the mark goes with the bug.
 func KnownIssue(t testing.TB) {
 	t.Helper()

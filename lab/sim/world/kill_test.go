@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // A client with a long lease is paused through a kill, for longer than the owner's patience.
@@ -90,5 +91,32 @@ func TestAVictimWhoseLocksWereTakenIsNotToldNil(t *testing.T) {
 	}
 	if granted != 0 && granted < asked && release.Err == nil {
 		t.Errorf("Release returned nil, but another transaction had been granted the key %v before it was called", asked-granted)
+	}
+}
+
+// The client is paused under a long lease, so only the kill frees its key.
+func TestAKillTakesNoLongerThoughItsShardMoves(t *testing.T) {
+	t.Parallel()
+	for _, copying := range []time.Duration{0, 300 * time.Millisecond, 6 * time.Second} {
+		for after := time.Duration(0); after < wire.VictimGrace; after += 190 * time.Millisecond {
+			d := newBed(1, time.Millisecond)
+			client := d.AddClient(time.Minute)
+			d.run(time.Second)
+			tables, killed, granted := d.apart(2), d.begin(client), false
+			d.take(killed, tables[0], 1)
+			d.Pause(&client.Process, 30*time.Second)
+			from, to := d.etcd.shards[tables[0]].owner.node, d.etcd.shards[tables[1]].owner.node
+			from.After(0, func() {
+				from.Owner.Kill(deadlock.TxnID{Client: client.Holder.ID(), Seq: killed.Seq}, "stuck", from.Clock())
+			})
+			d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, 1, func(err error) { granted = must(true, err) })
+			d.After(after, func() { d.MoveSlowly(copying, tables[0], to, func(_, _ *Node) {}) })
+			if d.run(wire.VictimGrace + 100*time.Millisecond); !granted {
+				t.Errorf("with a move of %v that began after %v, the key is still held", copying, after)
+			}
+			if d.run(copying + time.Second); d.etcd.shards[tables[0]].owner.node != to {
+				t.Fatal("the shard has not moved")
+			}
+		}
 	}
 }

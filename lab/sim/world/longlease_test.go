@@ -897,3 +897,25 @@ func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testin
 		}
 	}
 }
+
+// Rule 12.2. A move drops all waits, and a client that is paused does not repeat its own.
+func TestAMoveHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	patient := d.AddClient(30 * time.Second)
+	d.run(time.Second)
+	tables, a, b := d.apart(3), d.begin(patient), d.begin(d.Clients[1])
+	d.take(a, tables[0], 1)
+	d.take(b, tables[1], 1, 2)
+	a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+	d.Pause(&patient.Process, 20*time.Second)
+	d.Move(tables[1], d.etcd.shards[tables[2]].owner.node, func(_, _ *Node) {})
+	d.run(100 * time.Millisecond)
+	ended := false
+	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
+	if d.run(wire.CycleBound); !ended {
+		t.Error("the cycle still stands")
+	}
+}

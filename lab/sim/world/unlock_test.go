@@ -150,3 +150,37 @@ func (d *bed) scanHotRow(job *txn, table int) {
 	scan()
 	pay()
 }
+
+// The job is in the way of the rival's range by ever new rows: it locks the next, and then unlocks the one before, for which 5,000 calls wait.
+func TestACursorWhoseRowsThousandsWantHidesNoCycle(t *testing.T) {
+	t.Parallel()
+	d, broken := newBed(1, time.Millisecond), false
+	tables, job, rival := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	ended := func(err error) { broken = broken || errors.Is(err, deadlock.Err) }
+	d.slowRoute(rival.client, tables[0], 20*time.Millisecond, time.Minute)
+	d.take(rival, tables[1], 1)
+	start := job.Savepoint()
+	d.take(job, tables[0], 0)
+	for i := range 5000 {
+		d.begin(d.Clients[2+i%14]).lockRange(tables[0], keyspace.Shared, 0, 1<<40, ignore)
+	}
+	d.run(time.Second)
+	rows := 0
+	var scan func(error)
+	scan = func(err error) {
+		if rows++; err == nil {
+			job.lock(tables[0], keyspace.Exclusive, rows, func(err error) {
+				if c := new(holder.Call); err == nil {
+					job.start(c, c.SetUnlock(64, keyspace.Table(tables[0]), start, consecutive(rows-1, 1)), scan)
+				}
+			})
+		}
+	}
+	scan(nil)
+	job.lock(tables[1], keyspace.Exclusive, 1, ended)
+	d.run(10 * time.Millisecond)
+	rival.lockRange(tables[0], keyspace.Shared, 0, 1<<40, ended)
+	if d.run(2 * time.Second); !broken || rows < 5 {
+		t.Errorf("after %d rows the cycle is broken: %t", rows, broken)
+	}
+}

@@ -78,3 +78,43 @@ func TestAskingAgainForThousandsOfKeysInsideARangeAddsNoWeight(t *testing.T) {
 		t.Errorf("A, with 2,000 keys and a weight of %d, lost: %t; B, with 2,200, lost: %t", a.Locked(), a.lost(), b.lost())
 	}
 }
+
+// Rule 14.2. A holds 2 keys and B holds 3, so any weight that A keeps from the 10 others makes B the victim.
+func TestKeysThatWereGivenBackLeaveNoWeight(t *testing.T) {
+	t.Parallel()
+	keys := consecutive(100, 10)
+	for name, lockAndGiveBack := range map[string]func(d *bed, a *txn, tables []int){
+		"by a rollback": func(d *bed, a *txn, tables []int) {
+			savepoint := a.Savepoint()
+			d.do(a, lockAllOf(exclusively(keyspace.Table(tables[0]), keys)))
+			d.do(a, func(c *holder.Call) error { c.SetRollback(savepoint); return nil })
+		},
+		"by Unlock": func(d *bed, a *txn, tables []int) {
+			savepoint := a.Savepoint()
+			d.do(a, lockAllOf(exclusively(keyspace.Table(tables[0]), keys)))
+			d.do(a, func(c *holder.Call) error { return c.SetUnlock(64, keyspace.Table(tables[0]), savepoint, keys) })
+		},
+		"by a LockAll that fails while another call waits in its table": func(d *bed, a *txn, tables []int) {
+			idle, all := d.begin(d.Clients[2]), new(holder.Call)
+			d.take(idle, tables[0], 50)
+			d.take(idle, tables[2], 100)
+			a.lock(tables[0], keyspace.Exclusive, 50, ignore)
+			a.start(all, all.SetLockAll(64, []holder.Request{
+				exclusively(keyspace.Table(tables[0]), keys), exclusively(keyspace.Table(tables[0]), keys[5:]), exclusively(keyspace.Table(tables[2]), keys),
+			}), ignore)
+			a.timeOut(all, 20*time.Millisecond)
+			d.run(300 * time.Millisecond)
+		},
+	} {
+		d := newBed(1, time.Millisecond)
+		a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(3)
+		d.take(a, tables[0], 1, 2)
+		d.take(b, tables[1], 1, 2, 3)
+		lockAndGiveBack(d, a, tables)
+		a.lock(tables[1], keyspace.Exclusive, 1, ignore)
+		b.lock(tables[0], keyspace.Exclusive, 1, ignore)
+		if d.run(2 * time.Second); !a.lost() || b.lost() {
+			t.Errorf("%s: A, with a weight of %d, lost: %t; B lost: %t", name, a.Locked(), a.lost(), b.lost())
+		}
+	}
+}

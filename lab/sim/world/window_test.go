@@ -499,3 +499,20 @@ func TestABurstOfCallsHoldsUpNoCycleOfQueueOrder(t *testing.T) {
 		t.Error("the cycle still stands")
 	}
 }
+
+// Each of the ranges absorbs a key when the next call comes, and one key has records in two modes.
+func BenchmarkACallAfterThousandsOfRangesAtOnce(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		d := newBed(1, 20*time.Millisecond)
+		a := d.begin(d.Clients[0])
+		d.do(a, lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(0, 5000)}))
+		d.do(a, lockAllOf(exclusively(3, consecutive(4999, 1))))
+		for i := range int64(2400) {
+			a.lockRange(3, keyspace.Exclusive, 2*i, 2*i, func(err error) { must(0, err) })
+		}
+		d.run(time.Second)
+		b.StartTimer()
+		d.do(a, lockAllOf(exclusively(3, consecutive(70_000, 1))))
+	}
+}

@@ -1,0 +1,14 @@
+# Some steps still grow with one transaction, and stop its shard or client meanwhile
+
+Ids: none (found later). State: open.
+
+**Found by** benchmarks and reading, while the third core was built.
+
+**How it shows.** Other calls in that shard wait. A new connection or a move withdraws all of a branch's waits at once, which takes 50 to 70 ms at the 65,536 that it may have. The call after thousands of concurrent ranges takes up to 65 ms. Under a budget of a million, [coarsening takes up to 75 ms](../records.md). A row with very many sharers is searched in one step.
+A client goes through all its branches in a shard when that goes away, and fails all the calls of a rollback at once.
+
+**Cause.** These steps do not go in slices.
+
+**What a fix needs.** Slices, as a release and a verdict have, and a large scene for each.
+
+**Test.** No test is marked. `BenchmarkLongestStep` in `internal/core/held`, `BenchmarkManyWaitsOfOneTransaction` in `internal/core/locktable` and `BenchmarkACallAfterThousandsOfRangesAtOnce` in `lab/sim/world` time some of them.
