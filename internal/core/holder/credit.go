@@ -175,6 +175,10 @@ func (h *Holder) refuseOverdue(l *Link, line *list[*branch]) {
 		patience = sheddingPatience
 	}
 	for _, br := range h.overdue(l, line, patience) {
+		if br.inLine.in == line && br.state == holding { // the owner has let it in, and is rid of it only when it has finished
+			h.takeTurn(br)
+			continue
+		}
 		for br.inLine.in == line && br.unsent.oldest().mayBeRefused() { // an earlier refusal may have ended its call
 			l.shedUntil = h.now.Add(shedFor)
 			h.refuse(br.unsent.oldest().call, br.route, fmt.Errorf("%w: the node at %s is overloaded", ErrUnavailable, l.addr))
