@@ -32,9 +32,10 @@ func (r *route) answers(now clock.Time) bool {
 // isAway is false as soon as the shard has spoken again.
 func (r *route) isAway(now clock.Time) bool { return r.away && !r.answers(now) }
 
+// awayTooLong gives a break all its time even if the owner was slow just before, as far as giveUpAtLast allows.
 func (r *route) awayTooLong(now clock.Time) bool {
 	patience := giveUpAfter
-	if r.state >= resuming && !r.link.needsDial(now) {
+	if l := r.link; l != nil && (now.Sub(l.broke) < giveUpAfter && l.broke != 0 || r.state >= resuming && !l.needsDial(now)) {
 		patience = giveUpAtLast
 	}
 	return r.isAway(now) && now.Sub(r.downSince) >= patience
