@@ -3,6 +3,7 @@
 package world
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -194,5 +195,49 @@ func TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases(t *testing.T) {
 		if stood := ringsInAFlood(1+seed, 30*time.Second); stood[0] > wire.CycleBound {
 			t.Errorf("seed %d: the slowest of %d cycles stood for %v", 1+seed, len(stood), stood[:3])
 		}
+	}
+}
+
+// Rule 11.5. The overload is of transactions that hold locks elsewhere, so the holders stand in the same line as those.
+func TestAnOverloadRefusesNoCallInAShardWhereItsTransactionHoldsLocks(t *testing.T) {
+	t.Parallel()
+	o := newCrowd(50)
+	holders := make([]*txn, 200)
+	for i := range holders {
+		holders[i] = o.begin(o.anyClient())
+		o.take(holders[i], o.slow, -1-i)
+	}
+	o.Nodes[1].Cost = 100 * time.Microsecond
+	for range 4 * 2500 * 3 {
+		o.After(o.Between(0, 3*time.Second), func() { o.transact(o.anyClient(), true) })
+	}
+	granted := 0
+	for i, h := range holders {
+		o.After(o.Between(time.Second, 2*time.Second), func() {
+			h.lock(o.slow, keyspace.Exclusive, -1000-i, func(err error) {
+				if err == nil {
+					granted++
+				}
+			})
+		})
+	}
+	if o.run(3 * time.Second); granted < len(holders) || o.refused == 0 {
+		t.Errorf("%d of %d holders were granted their second key; of the others %v", granted, len(holders), o)
+	}
+}
+
+// An overloaded owner can owe an answer for 0.4 s before the break begins.
+func TestABreakFailsNoCallThoughItsOwnerWasSlowJustBefore(t *testing.T) {
+	t.Parallel()
+	o := newCrowd(4)
+	c := o.Clients[0]
+	txn, outcome := o.begin(c), errors.New("it never ended")
+	o.take(txn, o.other, -1)
+	o.Deafen(o.Nodes[1].Host, c.Host, 400*time.Millisecond)
+	txn.lock(o.slow, keyspace.Exclusive, -1, func(err error) { outcome = err })
+	o.run(400 * time.Millisecond)
+	o.cut([]*Client{c}, o.Nodes[1], 900*time.Millisecond)
+	if o.run(2 * time.Second); outcome != nil {
+		t.Error(outcome)
 	}
 }
