@@ -66,7 +66,7 @@ func (h *Holder) offer(br *branch) {
 func (h *Holder) offerAgain(br *branch) {
 	switch q, l := br.unsent.oldest(), br.route.link; {
 	case q == nil:
-	case q.repeated && q.manner == wire.Manner_WAIT && !br.isNewcomer() && l.spent < l.credit+mostOverdrawn:
+	case (q.repeated || br.state == holding) && q.manner == wire.Manner_WAIT && !br.isNewcomer() && l.spent < l.credit+mostOverdrawn:
 		h.takeTurn(br)
 	case !br.route.away || !h.holdBack(br):
 		h.queueUp(br)
