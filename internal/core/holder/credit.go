@@ -30,7 +30,7 @@ type window struct {
 const (
 	// A turn sends one large frame or a few short calls. If a transaction's calls left apart, an overload would grant one and refuse the next.
 	turnCost      = 4 * wire.CallCost
-	mostOverdrawn = 2 * turnCost // see offerAgain
+	mostOverdrawn = 2 * turnCost // see mayOverdraw
 	// A node that is overloaded still serves a burst: a holder may wait so long, and newcomers are refused only if their line then goes on growing.
 	burstLasts = wire.CycleBound / 4
 	// Once calls have been refused, others are refused soon. No owner sees them in line, and a cycle that one closes may yet meet a break.
@@ -57,16 +57,27 @@ func (h *Holder) offer(br *branch) {
 			return
 		}
 	}
-	h.queueUp(br)
+	if r.link.overloaded && br.mayOverdraw() {
+		h.takeTurn(br)
+	} else {
+		h.queueUp(br)
+	}
 	h.spendCredit(r.link)
 }
 
+// mayOverdraw reports whether the next request of br may leave now, with credit or without. No owner sees a wait that stands in line,
+// and a cycle may yet meet a break. So that is for a few waits that may be on one, and that will not be refused.
+func (br *branch) mayOverdraw() bool {
+	q, l := br.unsent.oldest(), br.route.link
+	return q.manner == wire.Manner_WAIT && (br.state == holding || q.repeated && !br.isNewcomer()) && l.spent < l.credit+mostOverdrawn
+}
+
 // offerAgain is offer for a route that has just opened. RESUME has withdrawn the waits, and with them the edges of any cycle
-// that has outlasted the break. So a few holders' waits go back at once, with credit or without.
+// that has outlasted the break.
 func (h *Holder) offerAgain(br *branch) {
-	switch q, l := br.unsent.oldest(), br.route.link; {
-	case q == nil:
-	case (q.repeated || br.state == holding) && q.manner == wire.Manner_WAIT && !br.isNewcomer() && l.spent < l.credit+mostOverdrawn:
+	switch {
+	case br.unsent.len == 0:
+	case br.mayOverdraw():
 		h.takeTurn(br)
 	case !br.route.away || !h.holdBack(br):
 		h.queueUp(br)
