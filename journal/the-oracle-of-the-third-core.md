@@ -40,7 +40,7 @@ None gave one key to two transactions, let a fence fall, or lost a lock untold. 
 | the same | it made way for a call that took a key which it had picked | script `skip_locked_repeated` |
 | a replacement's edges were not those that it waited by | with `keep-gaps`, a fresh plan goes round other holders | script `parked_replacement_keeps_its_edges` |
 | a stuck call held up other keys | it inherited the range that confined the call ahead | script `stuck_behind_a_confined_call` |
-| a survey showed a transaction as its own blocker | the long holder at the front of its queue was itself | script `stuck_behind_its_own_lock` |
+| a transaction was shown as its own blocker, and yielded to itself | the long holder at the front of its queue was itself | script `stuck_behind_its_own_lock` |
 
 ## Seeds
 

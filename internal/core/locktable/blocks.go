@@ -87,11 +87,10 @@ func (w *Wait) Blocks(buf []Block, most int) []Block {
 	return buf
 }
 
-// blockByCause names the long holder that w is stuck behind, if that is still there. Through a queue they meet where w is stopped,
-// and that can be its own transaction.
+// blockByCause names the long holder that w is stuck behind, if that is still there. Through a queue they meet where w is stopped.
 func (w *Wait) blockByCause(need []held.Claim) (b Block, long bool) {
 	id := w.holding.table.id
-	if !w.cause.long() || w.cause.branch == w.Branch || w.cause.branch.serial != w.cause.serial || w.cause.branch.Held.Holding(id) == nil {
+	if !w.cause.long() || w.cause.branch.serial != w.cause.serial || w.cause.branch.Held.Holding(id) == nil {
 		return b, false
 	}
 	b = Block{Waiter: w.Branch, Blocker: w.cause.branch, Table: id, Mode: w.mode, Keys: only(w.key), Claim: only(w.key), Queued: true}

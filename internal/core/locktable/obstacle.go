@@ -257,6 +257,9 @@ func (w *Wait) holdsUp(v *Wait) bool {
 	if len(h.waits) == 0 && h.held.Entries() == 0 {
 		return false
 	}
+	if v.cause.branch == h.branch && v.cause.serial == h.branch.serial {
+		return true // however far ahead, or w would be stuck behind its own lock, and yield to that
+	}
 	for steps := 0; v != nil && steps < 4; v, steps = v.Ahead(), steps+1 {
 		if v.holding == h || v.isBlockedBy(h) {
 			return true
