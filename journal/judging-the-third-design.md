@@ -25,6 +25,11 @@
 | 15.2 | The scenes `grace` and `kill` allowed a victim 1 s. | **Stricter:** 0.8 s, and 0.1 s for the next in line to hear of its grant. | |
 | `Grant.Ranges` | A range that one grant told of had to be in every later one. | One that was asked for may be left out while its own call is out. That call's claim still counts for exclusion. | `coarsening` |
 
+One alarm was the checker's own, and came from no changed rule. A call may yield because another call's part holds somebody up, and all stuck calls then fail as one.
+The checker accepted that of the first and rejected it of the second. It now accepts both, but still not a lone call that yields for its own part (`yields`).
+
+Since a victim's earlier calls now count too, fewer rings are known to be lone ones: 496 and 592 in two histories, against 669 and 769.
+
 The checks of exclusion, of the bound, of keys outside a range, of release, of lost locks and of fences are as they were, but for the first row.
 Two scenes are new, with `--crowds`: `given back` (rule 14.2) and `recall` (rules 2.3 and 2.4).
 
@@ -43,6 +48,10 @@ and both were granted while its client heard nothing. The new session sent both 
 So a rival held the range while the caller had been told that it did, and `Err` was nil. An answer now names the call of each range that may be open, and the client leaves those out.
 `TestAGrantDoesNotTellOfARangeWhoseCallIsStillOpen` fails without that. With more than 16 ranges and such a call, a grant can list fewer than 16.
 
+**A move forgot how old each lock was.** `chaos --sharded --seed 8 --gap 1s --faults 50` saw a call wait for one that had been stuck elsewhere for 1.4 s, against rule 4.7.
+The shard had just moved, and its next owner took every lock for a new one, so for 100 ms the stuck call reserved all its keys again. A record's age now goes with it.
+`TestALongWaitHoldsUpNobodyOnItsOtherKeysJustAfterAMove` fails without that.
+
 **A request that had waited said that it had not.** Only the first request of a table reported `Grant.Waited`, so that the waits of a transaction could be added up.
 No document said so, and a program that reads the grant of the request that was blocked would have seen 0. Each now reports it, and `Run` counts it once.
 
@@ -53,3 +62,20 @@ No document said so, and a program that reads the grant of the request that was 
 - That the new core needs a longer lease's excuse for nothing. A call that is made while its client is cut off closes its cycle only when it leaves.
 
 ## What ran
+
+All ran on five cores of a busy machine, while the core was still changing.
+
+| what | result |
+| --- | --- |
+| `chaos`, with `--sharded`, `--run` or both, seeds 3 to 7 and 11 | held |
+| the same with a fault every second, seed 8 | the move above; held once that was mended |
+| the same, seed 10, while a build and `go vet` shared its cores | **17 cycles stood over 2 s,** all in the first 20 s, at half the offered rate. Rule 12.5 asks for CPU |
+| the same, seed 10, with the cores to itself | no cycle over 1 s; the checker's own alarm above |
+| `chaos audit`, seeds 2, 4, 7 and 9 | the range above in seed 2; otherwise held |
+| `chaos audit --crowds --api --rate 1000`, seeds 3, 6 and 10 (with `--restore`) | held |
+| the same, seed 8 | **one yield to a shard that was away,** 40 ms into its call and 0.2 s after the clients had started. That client's other calls were taking over 100 ms, so the shard probably was away by the rule. Starved nodes are not recorded, and the checker was left as it is |
+| `chaos failover --rate 8000 --nodes 5`, and with `--pause` | held; the shards served again after 0.51 and 0.86 s |
+| `chaos rolling --rate 6000 --nodes 5` | held, and nothing failed |
+| `chaos flood`, with three cores where it wants 14 | **broken:** 247 aborts and 1,781 refusals without a cause. No other check failed |
+| the long tests of `chaos`, `demo`, `bench` and `workload`; `rowlock demo` | pass |
+| the 42 planted bugs, of which `no-recall` and `verdict-from-nowhere` are new | each is caught |

@@ -82,6 +82,7 @@ type call struct {
 	isGranted   bool
 	undone      bool   // RollbackTo has been called for it
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
+	concurrent  bool   // another call of its transaction was open, in any table, that is not of its LockAll
 	first       bool   // of its transaction
 	opening     bool   // it was asked before its transaction had been granted anything
 	overtaken   bool   // it is a first call that others passed over, with no fault near
@@ -205,14 +206,17 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 	}
 	*k = call{holding: h, txn: t, ask: e, asked: e.At.Earliest, dequeued: never, withdrawn: never, judged: never, mode: e.Mode, overlapped: h.unsure, first: first, opening: !t.holds}
 	k.busySince = k.asked
+	if e.Joins && len(t.open) > 0 {
+		k.join(t.open[len(t.open)-1])
+	}
 	for _, other := range t.open {
 		k.busySince = min(k.busySince, other.asked)
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
 		}
-	}
-	if e.Joins && len(t.open) > 0 {
-		k.join(t.open[len(t.open)-1])
+		if !k.joined() || other.together != k.together {
+			k.concurrent, other.concurrent = true, true
+		}
 	}
 	t.open = append(t.open, k)
 	if len(e.Keys) > 0 {

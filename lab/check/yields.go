@@ -83,9 +83,11 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 			waiter = c.retired[i]
 		}
 	}
+	// A call never yields for its own parts. But another may, and all that are stuck then fail as one.
+	ownParts := k.overlapped || k.concurrent && (k.joined() || k.table.id.IsSharded())
 	return waiter != nil && slices.ContainsFunc(waiter.waits, func(w *call) bool {
 		for b := range w.blockers {
-			if b.txn == k.txn && (b.call != k || k.overlapped || b.kind == reach) {
+			if b.txn == k.txn && (b.call != k || ownParts || b.kind == reach) {
 				return c.possiblyOut(w).overlaps(period{k.busySince, wait.to})
 			}
 		}
