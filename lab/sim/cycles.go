@@ -73,7 +73,9 @@ func (r *run) auditCycles() {
 
 // oneFailoverSince reports whether all that has befallen the nodes and the coordinators is the failure of one node, and its replacement.
 func (r *run) oneFailoverSince(since time.Duration) bool {
-	nodes, failovers, causes := r.nodeHosts(), 0, 0
+	nodes := r.nodeHosts()
+	var failovers, causes []*world.Fault
+	var failed world.Hosts
 	for _, f := range r.Faults {
 		struck := f.A & nodes
 		if f.A&world.Etcd != 0 {
@@ -82,14 +84,14 @@ func (r *run) oneFailoverSince(since time.Duration) bool {
 		switch {
 		case !felt(f, since, nodes|world.Etcd):
 		case f.Kind == world.Failover:
-			failovers++
+			failovers = append(failovers, f)
 		case bits.OnesCount64(uint64(struck)) == 1:
-			causes++
+			causes, failed = append(causes, f), struck
 		default:
 			return false
 		}
 	}
-	return failovers == 1 && causes == 1
+	return len(failovers) == 1 && len(causes) == 1 && failovers[0].A&failed != 0 && failovers[0].From >= causes[0].From
 }
 
 // onCycles drops the needs that lie on none.

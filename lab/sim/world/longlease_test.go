@@ -3,6 +3,7 @@
 package world
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -917,5 +918,29 @@ func TestAMoveHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
 	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
 	if d.run(wire.CycleBound); !ended {
 		t.Error("the cycle still stands")
+	}
+}
+
+// Rule 12.3. The owner is replaced only when its lease has ended, and its clients wait for as long as theirs.
+func TestACycleEndsInTimeThoughItsOwnerPausesUnderTheLongestLease(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	d.Clients = append(d.Clients[:0:0], d.AddClient(time.Minute), d.AddClient(time.Minute))
+	d.run(time.Second)
+	var closed, ended time.Duration
+	members := []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}
+	for key, m := range members {
+		m.lock(0, keyspace.Exclusive, key, func(error) {})
+	}
+	d.run(100 * time.Millisecond)
+	closed = d.Now
+	d.Pause(&d.Nodes[0].Process, time.Minute)
+	for key, m := range members {
+		m.lock(0, keyspace.Exclusive, 1-key, func(error) { ended = cmp.Or(ended, d.Now) })
+	}
+	if d.run(10 * time.Second); ended == 0 || ended-closed > wire.CycleBound {
+		t.Errorf("the first call returned after %v", ended-closed)
 	}
 }
