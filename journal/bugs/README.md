@@ -45,6 +45,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
 |  | [A move drops a paused client's wait, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
+|  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
 |  | [A feed that falls 200 ms behind its searcher never catches up](a-slow-feed-never-catches-up.md) |
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
