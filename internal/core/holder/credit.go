@@ -52,7 +52,7 @@ func (h *Holder) offer(br *branch) {
 		r.stalled.push(&br.inLine, br)
 		return
 	}
-	if r.backlog.len > 0 && br.txn.began > r.replay.reached || r.link.silent(h.now) {
+	if r.backlogs.mustLineUp(br.txn) || r.link.silent(h.now) {
 		if h.holdBack(br) {
 			return
 		}
@@ -97,7 +97,7 @@ func (h *Holder) queueUp(br *branch) {
 	}
 }
 
-// hurry is for a newcomer that has ceased to be one.
+// hurry is for a newcomer that has ceased to be one, or a holder that may yield no more.
 func (h *Holder) hurry(br *branch) {
 	if !br.isStalled() {
 		br.inLine.leave()

@@ -32,6 +32,10 @@ func (r *route) answers(now clock.Time) bool {
 // isAway is false as soon as the shard has spoken again.
 func (r *route) isAway(now clock.Time) bool { return r.away && !r.answers(now) }
 
+func (br *branch) waitsForShard(now clock.Time) bool {
+	return br.route.isAway(now) || br.isHolderInBacklog()
+}
+
 // awayTooLong gives a break all its time even if the owner was slow just before, as far as giveUpAtLast allows.
 func (r *route) awayTooLong(now clock.Time) bool {
 	patience := giveUpAfter
@@ -89,7 +93,7 @@ func (h *Holder) tendRoute(r *route) (found bool) {
 	h.setAway(r, r.downSince != 0 && h.now.Sub(r.downSince) >= patience)
 	if r.link != nil && (r.inUse() || r.downSince != 0) {
 		h.reach(r.link)
-		h.replayBacklog(r)
+		h.replayBacklogs(r)
 		h.shed(r.link)
 	}
 	return r.state == open && !r.link.silent(h.now)
@@ -115,7 +119,7 @@ func (h *Holder) setAway(r *route, away bool) {
 // mindAbsence notes that the call of q waits for a shard that is away. It does not wait there to hear that it has given a part back.
 func (h *Holder) mindAbsence(q *request) {
 	switch c := q.call; {
-	case !q.branch.route.isAway(h.now):
+	case !q.branch.waitsForShard(h.now):
 	case q.op == wire.Op_UNDO && c.op.locks():
 		q.detach()
 	case q.manner != wire.Manner_SHADOW:
@@ -126,7 +130,7 @@ func (h *Holder) mindAbsence(q *request) {
 // absentAt returns a request of c whose shard is away, or nil. It looks through the others only when the last one found has been answered.
 func (h *Holder) absentAt(c *Call) *request {
 	away := func(q *request) bool {
-		return q != nil && q.call == c && q.manner != wire.Manner_SHADOW && q.branch.route.isAway(h.now)
+		return q != nil && q.call == c && q.manner != wire.Manner_SHADOW && q.branch.waitsForShard(h.now)
 	}
 	if c.absent == nil || away(c.absent) {
 		return c.absent
@@ -150,6 +154,9 @@ func (h *Holder) absentAt(c *Call) *request {
 func (h *Holder) giveUp(c *Call, br *branch) (gaveUp bool) {
 	t := c.txn
 	mayWait := br.state == holding || c.op.locks() && (t.holds == 0 || t.mayYield())
+	if !mayWait && br.isHolderInBacklog() {
+		h.hurry(br)
+	}
 	if gaveUp = !mayWait && br.route.awayTooLong(h.now); gaveUp {
 		h.refuse(c, br.route, br.route.unavailable())
 	} else if !mayWait || t.locking.len > 1 { // another call can take its right to wait away

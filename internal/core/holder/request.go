@@ -202,8 +202,8 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	op, p, report, u := q.op, q.part, q.report, q.undo
 	wasNewcomer := br.isNewcomer()
 	h.forget(q)
-	if br.route.backlog.len > 0 {
-		defer h.replayBacklog(br.route)
+	if br.route.backlogs.len() > 0 {
+		defer h.replayBacklogs(br.route)
 	}
 	switch op {
 	case wire.Op_RELEASE:

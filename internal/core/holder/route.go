@@ -22,8 +22,7 @@ type route struct {
 	branches list[*branch]
 	holders  int           // how many of them are holding
 	stalled  list[*branch] // those that have something to send, or to say again, once it is open
-	backlog  list[*branch]
-	replay   replay
+	backlogs backlogs
 	presence
 }
 
@@ -137,7 +136,8 @@ func (h *Holder) shut(state routeState, routes ...*route) {
 				calls = h.takeBack(br, calls)
 			}
 		}
-		r.state, r.resumes, r.replay = min(r.state, state), nil, replay{}
+		r.state, r.resumes = min(r.state, state), nil
+		r.backlogs.stopReplays()
 		h.noteDown(r)
 	}
 	for _, c := range calls {
@@ -209,7 +209,7 @@ func (h *Holder) openIfResumed(r *route) {
 }
 
 // repeatSome reports whether r, which has opened, has more branches to go. It may have been shut again since.
-// After an absence all go at once, since the backlog is sorted as a whole.
+// After an absence all go at once, since a replay must begin with the oldest.
 func (h *Holder) repeatSome(r *route) (more bool) {
 	if r.state != open {
 		return false
@@ -217,7 +217,7 @@ func (h *Holder) repeatSome(r *route) (more bool) {
 	for n := 0; r.stalled.len > 0 && (n < h.slice() || r.away); n++ {
 		h.repeat(r.stalled.oldest())
 	}
-	h.replayBacklog(r)
+	h.replayBacklogs(r)
 	h.spendCredit(r.link)
 	return r.stalled.len > 0
 }

@@ -3,10 +3,12 @@
 package world
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -118,7 +120,30 @@ func TestARetryDoesNotWaitItsTurnAgain(t *testing.T) {
 	}
 }
 
-// Others may be waiting for a holder, so it has no place in a backlog.
+// Its work began halfway through the outage, and it comes when the replay has just begun.
+func TestARetryThatJoinsAReplayTakesItsPlaceByAge(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	client := d.Clients[0]
+	d.Partition(client.Host, d.Nodes[0].Host, time.Second)
+	var others []time.Duration
+	d.stream(client, 0, 500*time.Millisecond, &others)
+	first := d.begin(client)
+	first.lock(1, keyspace.Exclusive, 0, func(error) { first.release() })
+	d.stream(client, 0, 490*time.Millisecond, &others)
+	for len(others) == 0 {
+		d.Step()
+	}
+
+	retry, passed := d.begin(client), -1
+	retry.Retry(&first.Txn)
+	retry.lock(0, keyspace.Exclusive, 0, func(err error) { passed = must(len(others), err) })
+	if d.run(time.Second); passed < 490 || passed > 510 {
+		t.Errorf("the retry came after %d of %d, and 500 began before it", passed, len(others))
+	}
+}
+
+// Others may be waiting for a holder, so it does not line up behind newcomers.
 func TestAHolderDoesNotWaitForAllOfALongReplay(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
@@ -149,5 +174,69 @@ func TestABacklogIsPacedAfterAPauseToo(t *testing.T) {
 	// The first 300 ms went to the owner before it counted as silent.
 	if took := granted[540] - granted[400]; took < 20*time.Millisecond {
 		t.Errorf("what came in 140 ms went in %v", took)
+	}
+}
+
+// holdersBehindAnOutage has a transaction begin every millisecond while table 0 is out of reach. Each locks its own key in table 1,
+// and then in table 0. It returns when the first has been granted that, and notes when each call has ended, and how.
+func (d *bed) holdersBehindAnOutage(outage time.Duration) (holders []*txn, ended []time.Duration, errs []error) {
+	client, count := d.Clients[0], int((outage-200*time.Millisecond)/time.Millisecond)
+	ended, errs = make([]time.Duration, count), make([]error, count)
+	d.Partition(client.Host, d.Nodes[0].Host, outage)
+	d.begin(client).lock(0, keyspace.Exclusive, -1, ignore)
+	d.run(200 * time.Millisecond)
+	for i := range count {
+		holder := d.begin(client)
+		holder.MayYield, holders = true, append(holders, holder)
+		holder.lock(1, keyspace.Exclusive, i, func(error) {
+			holder.lock(0, keyspace.Exclusive, i, func(err error) {
+				ended[i], errs[i] = d.Now, err
+				holder.release()
+			})
+		})
+		d.run(time.Millisecond)
+	}
+	for ended[0] == 0 {
+		d.Step()
+	}
+	return holders, ended, errs
+}
+
+func TestHoldersThatWaitedForAShardDoNotAllComeAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{time.Second, 3 * time.Second} {
+		d := newBed(1, time.Millisecond)
+		_, granted, errs := d.holdersBehindAnOutage(outage)
+		d.run(time.Second)
+		if err := errors.Join(errs...); err != nil || !slices.IsSorted(granted) {
+			t.Fatalf("after %v the grants are missing or out of order: %v", outage, err)
+		}
+		if took := granted[len(granted)-1] - granted[0]; took < 250*time.Millisecond || took > 550*time.Millisecond {
+			t.Errorf("what came in %v went in %v", outage, took)
+		}
+	}
+}
+
+// The shard is back, and the last holder's turn is a third of a second away.
+func TestAHolderInABacklogHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	for name, yields := range map[string]bool{"it yields": true, "it has grown too large to yield, and leaves": false} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			holders, _, errs := d.holdersBehindAnOutage(time.Second)
+			last := len(holders) - 1
+			if !yields {
+				for i := range keyspace.ManyKeys {
+					holders[last].lock(1, keyspace.Exclusive, -1-i, ignore)
+				}
+			}
+			d.run(50 * time.Millisecond)
+			began, granted := d.Now, Forever
+			d.begin(d.Clients[1]).lock(1, keyspace.Exclusive, last, func(err error) { granted = must(d.Now, err) })
+			d.run(time.Second)
+			if granted-began > 20*time.Millisecond || errors.Is(errs[last], holder.ErrYield) != yields {
+				t.Errorf("its key was granted to another after %v, and its call ended with: %v", granted-began, errs[last])
+			}
+		})
 	}
 }
