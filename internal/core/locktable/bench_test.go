@@ -66,6 +66,14 @@ func BenchmarkShort(b *testing.B) {
 		{"a settlement", func(r *rig) { r.pileUp(0) }},
 		{"a settlement and 50,000 waiters", func(r *rig) { r.pileUp(50_000) }},
 		{"a queue of 50,000", func(r *rig) { r.open(Granted, ints(0)...); r.queueUp(50_000) }},
+		{"600 holders that wait, for 15 keys each", func(r *rig) {
+			dice := newDice()
+			for range 600 {
+				keys := scattered(dice, 15)
+				r.open(Granted, keys[0])
+				r.lockAs(Waiting, asHolder(r.request(keyspace.Exclusive, keys...)))
+			}
+		}},
 	} {
 		b.Run("beside "+beside.name, func(b *testing.B) {
 			r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates), rand.New(rand.NewPCG(3, 4))
