@@ -111,3 +111,11 @@ func TestRecordsOfOpenCallsAreLimitedUntilTheyReturn(t *testing.T) {
 	must(t, sum(&b.Holding(testTable).tally.recorded) == 5001, "calls that have returned still have records of the same keys")
 	checkStore(t, r.Store, []*Branch{b}, 0)
 }
+
+func TestBudgetOfOneHasNoRoomForASecondRange(t *testing.T) {
+	r := newRig(plenty, Limits{Budget: 1, ExactLimit: 30})
+	b := r.Begin()
+	expect(t, r.lock(b, exclusive, key(1), key(2)), Fits)
+	expect(t, r.lock(b, keyspace.NoKeyUpdate, key(8)), Fits)
+	expect(t, r.lock(b, keyspace.NoKeyUpdate, key(9)), OverLimit)
+}

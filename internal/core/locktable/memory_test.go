@@ -124,3 +124,88 @@ func TestAFrameOutOfTurnFailsItsRequestAndTheRestAreDropped(t *testing.T) {
 		t.Errorf("%d bytes are left", r.store.Bytes())
 	}
 }
+
+func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
+	const limit = 8 << 20
+	r, dice := newRig(t, keyspace.DefaultBudget, limit, withoutGates), newDice()
+	r.open(Granted, ints(-1)...)
+	settlement := r.lockAs(Granted, asRange(r.request(exclusive, ints(-9, -5)...)))
+	for outcome := Waiting; outcome == Waiting && r.memory.Used() < limit*95/100; {
+		outcome = r.lock(r.Begin(), exclusive, append(ints(-7, -1), scattered(dice, 28)...)...).Outcome
+	}
+	if r.finish(settlement); r.memory.Used() < limit/2 || r.memory.Peak() > limit {
+		t.Errorf("%d of %d bytes are in use, and the peak was %d", r.memory.Used(), limit, r.memory.Peak())
+	}
+}
+
+// Another call uses up the budget, so that each waiting one needs a replacement. In a table that keeps gaps, that has hundreds of pieces.
+func TestWaitersStayWithinMemoryWhenTheyComeToNeedAReplacement(t *testing.T) {
+	const limit, calls = 8 << 20, 100
+	for _, keepGaps := range []bool{false, true} {
+		r := newRig(t, keyspace.DefaultBudget, limit, Bounds{})
+		r.limits.KeepGaps = keepGaps
+		ended := 0
+		r.config.Done = func(*Wait, Result) { ended++ }
+		r.open(Granted, ints(-1)...)
+		b := r.Begin()
+		ask := func(want Outcome, req Request, floor uint64) {
+			req.Holder, req.Floor = true, floor
+			r.want(want, r.Lock(b, &req, r.clock))
+		}
+		for i := range keyspace.DefaultBudget/2 - 1 {
+			req := asRange(r.request(exclusive, ints(10*i, 10*i+5)...))
+			ask(Granted, req, req.Call)
+		}
+		floor := r.calls + 1
+		for range calls {
+			ask(Waiting, r.request(exclusive, ints(-1)...), floor)
+		}
+		r.drain()
+		before := liveHeap() - r.memory.Used()
+		ask(Granted, r.request(exclusive, ints(7, 8)...), floor)
+		r.drain()
+		if heap := liveHeap() - before; r.memory.Peak() > limit || heap > limit*5/4 {
+			t.Errorf("of %d bytes, %d were charged at the peak, and the live heap is %d", limit, r.memory.Peak(), heap)
+		}
+		if ended > 0 && !keepGaps {
+			t.Errorf("%d calls were refused, although there is room for all", ended)
+		}
+		r.finish(b)
+	}
+}
+
+// The calls are granted into the hash table, because too many runs overlap among the held keys.
+func TestWaitersStayWithinMemoryWhenTheyAreGranted(t *testing.T) {
+	const limit, each = 16 << 20, 4000
+	r, before := newRig(t, keyspace.DefaultBudget, limit, withoutGates), liveHeap()
+	for i := range int64(4) {
+		r.open(Granted, keysEvery(1<<32, -1-2*i, 100<<32)...)
+	}
+	blocker, waiting := r.lockAs(Granted, asRange(r.request(exclusive, ints(0, 1<<31)...))), int64(0)
+	for r.lock(r.Begin(), exclusive, keysEvery(2, 2*each*waiting, 2*each*(waiting+1)-1)...).Outcome == Waiting {
+		waiting++
+	}
+	r.config.Done = func(_ *Wait, res Result) {
+		r.want(Granted, res)
+		waiting--
+	}
+	r.finish(blocker)
+	if heap := liveHeap() - before; waiting != 0 || r.memory.Peak() > limit || heap > limit {
+		t.Errorf("%d calls still wait. Of %d bytes, %d were charged at the peak, and the live heap is %d", waiting, limit, r.memory.Peak(), heap)
+	}
+	r.Close()
+}
+
+// Its range goes while memory is full. If it then reserved nothing for good, later calls could take its keys in turn for ever.
+func TestACallThatHadNoMemoryToReserveDoesSoOnceThereIsSome(t *testing.T) {
+	r := newRig(t, 100, 1<<20, withoutGates)
+	settlement, first := r.lockAs(Granted, asRange(r.request(exclusive, ints(0, 1)...))), r.open(Granted, ints(2)...)
+	r.open(Granted, ints(3)...)
+	r.open(Waiting, ints(1, 2, 3, 4)...)
+	rest := r.memory.Limit() - r.memory.Used()
+	r.memory.Reserve(rest)
+	r.finish(settlement)
+	r.memory.Free(rest)
+	r.finish(first)
+	r.lockAs(Conflict, inManner(wire.Manner_NO_WAIT, r.request(exclusive, ints(4)...)))
+}

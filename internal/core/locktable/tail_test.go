@@ -157,3 +157,33 @@ func TestAPartAtTheBackOfALongQueueHearsThatItIsStuck(t *testing.T) {
 		t.Error("its owner was not told")
 	}
 }
+
+// A range brings a whole tail forward. The memory for that must not come out of the room which is left for others.
+func TestATailThatComesForwardLeavesRoomForShortTransactions(t *testing.T) {
+	for _, others := range []int{15, 31, 39} {
+		r := newRig(t, keyspace.DefaultBudget, 8<<20, withoutGates)
+		r.config.Done = func(_ *Wait, res Result) { t.Fatalf("a call that waited was answered %+v", res) }
+		r.open(Granted, ints(-1)...)
+		r.fill(exclusive, others)
+		before := r.memory.Used()
+		r.lockAs(Granted, asHolder(asRange(r.request(exclusive, ints(0, 1<<62)...))))
+		if r.drain(); r.memory.Used() > before+r.memory.Limit()/100 {
+			t.Errorf("with %d keys each, the calls went from %d bytes to %d", 1+others, before, r.memory.Used())
+		}
+		r.open(Granted, ints(-5)...)
+	}
+}
+
+// If all who want its key stood in the tail of its own upgrade, it would seem to hold up nobody, and would never yield.
+func TestAnUpgradeDoesNotHideThoseWhoWaitForItsTransaction(t *testing.T) {
+	r := newRig(t, 100, 1<<30, withoutGates)
+	r.lockAs(Granted, r.request(keyspace.KeyShare, ints(0)...))
+	upgrader := r.lockAs(Granted, r.request(keyspace.NoKeyUpdate, ints(0)...))
+	r.want(Waiting, r.lock(upgrader, exclusive, ints(0)...))
+	queue := r.queueUp(100)
+	var waiter *Branch
+	r.config.Wanted = func(_ *Branch, by Block) { waiter = by.Waiter }
+	if r.say(upgrader, wire.Progress_YIELDING); !slices.Contains(queue, waiter) {
+		t.Error("it is not told of anyone who waits for it")
+	}
+}
