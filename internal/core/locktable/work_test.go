@@ -192,3 +192,16 @@ func TestOneHolderThatTurnsLongDoesNotTellThousandsAtOnce(t *testing.T) {
 		t.Errorf("%d of %d were told", told, waiters)
 	}
 }
+
+// The writer is parked on only one of the readers. A client acts on WANTED only while it is stuck, so it must come at once.
+func TestAHolderThatWouldYieldIsToldAtOnceOfAWaiterThatIsParkedElsewhere(t *testing.T) {
+	r, told := newRig(t, 100, 1<<30, withoutGates), map[*Branch]bool{}
+	r.config.Wanted = func(b *Branch, _ Block) { told[b] = true }
+	readers := []*Branch{r.lockAs(Granted, r.request(shared, ints(1)...)), r.lockAs(Granted, r.request(shared, ints(1)...))}
+	r.open(Waiting, ints(1)...)
+	for i, b := range readers {
+		if r.say(b, wire.Progress_YIELDING); !told[b] {
+			t.Errorf("reader %d has not been told", i)
+		}
+	}
+}

@@ -860,3 +860,24 @@ func TestACallThatWaitsForCreditYieldsToAnOwnerThatHasStopped(t *testing.T) {
 		t.Errorf("the call has not yielded: %v", outcome)
 	}
 }
+
+// Rule 22.1. The waiter wants a key inside a range that another holds, and the key of the holder that is stuck.
+func TestAHolderYieldsForACallThatARangeStopsToo(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	tables, idle, x := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	x.MayYield = true
+	d.take(idle, tables[1], 1)
+	d.take(x, tables[0], 101)
+	d.begin(d.Clients[2]).lockRange(tables[0], keyspace.Exclusive, 0, 100, ignore)
+	d.run(200 * time.Millisecond)
+	both := new(holder.Call)
+	d.begin(d.Clients[3]).start(both, both.SetLock(64, keyspace.Table(tables[0]), keyspace.Exclusive, false, consecutive(100, 2)), ignore)
+	d.run(200 * time.Millisecond)
+	var outcome error
+	x.lock(tables[1], keyspace.Exclusive, 1, func(err error) { outcome = err })
+	if d.run(time.Second); !errors.Is(outcome, holder.ErrYield) {
+		t.Errorf("the holder's call has the outcome %v", outcome)
+	}
+}
