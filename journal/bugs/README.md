@@ -50,6 +50,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 |  | [A call on a sharded table can be refused although it fits, beside very large concurrent calls](a-recount-of-huge-concurrent-calls-refuses-one-that-fits.md) |
+|  | [A waiter that a range stops makes nobody yield for its other keys](a-waiter-behind-a-range-makes-nobody-yield.md) |
+|  | [A call that already waits is refused if its edges do not fit in lock memory](a-wait-whose-edges-do-not-fit-is-refused.md) |
+|  | [A `LockAvailable` that is repeated after a break keeps the range of its lost grant](a-repeated-lockavailable-keeps-the-range-of-its-lost-grant.md) |
 
 ## Physical limits
 

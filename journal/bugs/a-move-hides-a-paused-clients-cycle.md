@@ -10,4 +10,4 @@ Ids: none (found later). State: open.
 
 **What a fix needs.** The stream would have to carry each wait as a shadow, which lasts until its client resumes. That has not been tried, and would not help after a failover.
 
-**Test.** `TestAMoveHidesNoCycleThroughAPausedClientWithALongLease` in `lab/sim/world`.
+**Test.** `TestAMoveHidesNoCycleThroughAPausedClientWithALongLease` in `lab/sim/world`. It passes on the second core. The simulator's seeds miss it, since their oracle counts a wait that no owner has only while its client could send it.

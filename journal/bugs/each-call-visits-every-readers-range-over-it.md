@@ -12,4 +12,4 @@ Ids: none (found later). State: open.
 
 **Test.** `TestAWritersCallCostsNoMoreUnderThousandsOfReadersRanges` in `internal/core/locktable/convoy_test.go` shows the cost.
 
-**In the third core.** The call itself is quick: 5 µs under 15,000 ranges (`BenchmarkWriterAmongReaders`). But each wanted key then gets an edge to every range over it, so 1,000 writers of different keys under 10,000 ranges make 10M edges. A searcher has room for 4M, and drops the owner's feed, as it did in the simulated world. The owner then reports all of it again. It has no marked test. A fix would let ranges that cover the same keys share a vertex.
+**In the third core.** The call itself is quick: 5 µs under 15,000 ranges (`BenchmarkWriterAmongReaders`). But each wanted key then gets an edge to every range over it, so 1,000 writers of different keys under 10,000 ranges make 10M edges. A searcher has room for 4M, and drops the owner's feed, as it did in the simulated world. The owner then reports all of it again. On real processes and busy cores, other transactions' cycles through that owner took up to 1 s, where they take 10 ms. Its clients had long leases, so whether the default one lasts was not shown. It has no marked test. A fix would let ranges that cover the same keys share a vertex.

@@ -46,4 +46,4 @@ Four more came last, and were not traced. In 8073025500 no call returns for 30 s
 
 Three more failed on earlier commits, were not traced, and have since taken another course: in 3078005882 a yield came late, 4079002767 had two victims, and in 6085001789 the victim was not the weakest.
 
-**In the third core.** The simulator was rebuilt with the core, so these seeds cannot be replayed, and their tests are gone. Most rested on sweeps, probes, provisional grants or questions to clients, which are gone too. The untraced ones never got a cause. Of 210,000 new seeds 21 failed, none of them in exclusion or a fence, and all 21 were traced and mended. This stays open until a sweep of that size is clean.
+**In the third core.** The simulator was rebuilt with the core, so these seeds cannot be replayed, and their tests are gone. Most rested on sweeps, probes, provisional grants or questions to clients, which are gone too. The untraced ones never got a cause. Of 210,000 new seeds 21 failed, none of them in exclusion or a fence, and all 21 were traced and mended. Of the next 204,000, seven failed: 20009885, 20167166, 20167879 and 20191905 by a cycle that stood while a shard had no owner or no searcher, and 20099740, 20130607 and 20193779 otherwise. This stays open until a sweep of that size is clean.

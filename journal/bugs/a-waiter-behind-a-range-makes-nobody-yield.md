@@ -1,0 +1,13 @@
+# A waiter that a range stops makes nobody yield for its other keys
+
+Ids: none (found later). State: open.
+
+**Found by** [a model-run review](../checking-the-ported-tests.md) of the third core.
+
+**How it shows.** A call wants one key inside a writing range that another holds, and one of a transaction that may yield and is stuck. That one does not yield until the range has gone, and the call then waits for the yield. Rule 24.4 allows it, but the earlier rule 22 did not.
+
+**Cause.** Such a call indexes none of its keys outside the range, so no holder of those is found to be wanted.
+
+**What a fix needs.** To index them [was measured](../queues-by-age.md#costs): a bystander took 4.8 µs in place of 1.9, and joining a pile of 50,000 took 53 µs in place of 6.
+
+**Test.** `TestAHolderYieldsForACallThatARangeStopsToo` in `lab/sim/world`. It passes on the second core.
