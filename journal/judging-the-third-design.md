@@ -67,12 +67,12 @@ All ran on five cores of a busy machine, while the core was still changing.
 
 | what | result |
 | --- | --- |
-| `chaos`, with `--sharded`, `--run` or both, seeds 3 to 7 and 11 | held |
+| `chaos`, with `--sharded`, `--run` or both, seeds 3 to 7, 11 and 13 | held |
 | the same with a fault every second, seed 8 | the move above; held once that was mended |
 | the same, seed 10, while a build and `go vet` shared its cores | **17 cycles stood over 2 s,** all in the first 20 s, at half the offered rate. Rule 12.5 asks for CPU |
 | the same, seed 10, with the cores to itself | no cycle over 1 s; the checker's own alarm above |
 | `chaos audit`, seeds 2, 4, 7 and 9 | the range above in seed 2; otherwise held |
-| `chaos audit --crowds --api --rate 1000`, seeds 3, 6 and 10 (with `--restore`) | held |
+| `chaos audit --crowds --api --rate 1000`, seeds 3, 6, 10 (with `--restore`) and 13 | held |
 | the same, seed 8 | **one yield to a shard that was away,** 40 ms into its call and 0.2 s after the clients had started. That client's other calls were taking over 100 ms, so the shard probably was away by the rule. Starved nodes are not recorded, and the checker was left as it is |
 | `chaos failover --rate 8000 --nodes 5`, and with `--pause` | held; the shards served again after 0.51 and 0.86 s |
 | `chaos rolling --rate 6000 --nodes 5` | held, and nothing failed |
