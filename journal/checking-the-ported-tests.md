@@ -74,7 +74,8 @@ Neither has an excuse for stranded parts or late answers. Each has one left that
 - `TestAReplacedCoordinatorStartsNoSecondClusterWithOneOther` played a second half, after a group had started from one old folder. That start is now refused, and only the membership simulator goes further.
 - Nothing fills lock memory under a waiting `LockAll` that coarsens, or under calls outside a gate until they are all served. Only the random test of `locktable` has scarce memory there.
 - The files of about 130 fixed bugs name a test that has since been renamed or has gone.
-- The marked tests of TypeScript, of 300 nodes, of 300,000 settings and of the flood were not run in this review. All the others still failed, but for two that depend on timing.
+- The marked tests of 300 nodes, of 300,000 settings and of the flood were not run in this review. The others still fail, but for two. That of a stall of etcd during a move failed in two runs of four.
+  `TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd` passed in all four, and in two of two at ae9974d2. So it did not show its bug, which nothing has mended.
 
 ## The 73 bugs
 

@@ -10,4 +10,4 @@ Ids: none (found later). State: open.
 
 **What a fix needs.** The owner could take the list from a grantor, which changes what its lease rests on. To refuse the move would mend only the command, and would forbid it when a bad coordinator is why the owner is cut off. Neither has been tried.
 
-**Test.** `TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd` in `internal/node/move_test.go`.
+**Test.** `TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd` in `internal/node/move_test.go`. On a busy machine it passed in six runs of six, two of them at ae9974d2, so it may no longer show the bug. Why was not traced.
