@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -162,6 +163,10 @@ func reportFounded(ctx context.Context, cmd *cobra.Command, t target, addr strin
 	for problem := "no answer"; ; {
 		s, err := t.Status(ctx, addr)
 		if err == nil && s.Cluster == f.Cluster && s.Quorum {
+			// The ID does not tell two recoveries apart, and the later can halt the earlier's group before that has served.
+			if f.Coordinators != nil && !slices.Equal(record.Addrs(s.Coordinators.Nodes), record.Addrs(f.Coordinators)) {
+				return fmt.Errorf("the cluster %s has a quorum, but another command has made its coordinators %s", f.Cluster, names(s.Coordinators.Nodes))
+			}
 			break
 		} else if err == nil {
 			problem = s.Problem

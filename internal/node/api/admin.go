@@ -125,6 +125,8 @@ type Founded struct {
 	Cluster string `json:"cluster"`
 	Epoch   uint64 `json:"epoch"`            // its epochs are above this
 	Forced  bool   `json:"forced,omitempty"` // a recovery has given it a new ID
+
+	Coordinators []record.Node `json:"coordinators,omitempty"` // only of a recovery that has kept the ID
 }
 
 // Init has the node at addr found a cluster.

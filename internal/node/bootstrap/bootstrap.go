@@ -65,8 +65,10 @@ func (c Commands) carry(ctx context.Context, plan func(context.Context) (*member
 			err = c.Supervisor.Carry(ctx, p)
 		}
 		switch {
+		case err == nil && p.Founding == nil:
+			return api.Founded{Cluster: p.First.Cluster.ID, Epoch: p.First.Epoch, Coordinators: p.First.Coordinators.Nodes}, nil
 		case err == nil:
-			return api.Founded{Cluster: p.First.Cluster.ID, Epoch: p.First.Epoch, Forced: p.Founding != nil && p.From.Cluster.ID != ""}, nil
+			return api.Founded{Cluster: p.First.Cluster.ID, Epoch: p.First.Epoch, Forced: p.From.Cluster.ID != ""}, nil
 		case errors.Is(err, membership.ErrUnwritable):
 			return api.Founded{}, api.Invalid(err)
 		case !errors.Is(err, membership.ErrChanged):
