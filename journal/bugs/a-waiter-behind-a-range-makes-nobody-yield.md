@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** [a model-run review](../checking-the-ported-tests.md) of the third core.
 
-**How it shows.** A call wants one key inside a writing range that another holds, and one of a transaction that may yield and is stuck. That one does not yield until the range has gone, and the call then waits for the yield. Rule 24.4 allows it, but the earlier rule 22 did not.
+**How it shows.** A call wants one key inside a writing range that another holds, and one of a transaction that may yield and is stuck. That one does not yield until the range has gone, and the call then waits for the yield. That falls short of rule 22.1.
 
 **Cause.** Such a call indexes none of its keys outside the range, so no holder of those is found to be wanted.
 
