@@ -1,6 +1,6 @@
 # Hundreds of cycles through a replacement that keeps gaps cost their clients their leases
 
-Ids: none (found later). State: open under a raised budget, and slow again under the default.
+Ids: none (found later). State: fixed for keys that the call names, open for its gaps.
 
 **Found by** a tester of the running system.
 
@@ -20,4 +20,10 @@ To keep the plan until any holder of the table changes was weighed. Each victim'
 
 **Test.** `TestAThousandEdgesOfAReplacementThatKeepsGapsAreNotEachPlanned` in `internal/core/locktable/policy_test.go`. `TestAnEdgeToAGapStandsOnlyIfANewPlanWouldCloseIt` compares the plan that is kept with a new one. `TestTrafficInItsLowestGapsDoesNotHaveEachEdgeOfAReplacementPlanned` shows what is open.
 
-**In the third core.** The plan that was kept is gone. Each check of a hop plans the replacement afresh, and so does each look after a holder has left. On a busy machine the 1,000 cycles took 1.5 s under the default budget, where they had taken 0.26 s. Under a budget of 300,000 they took 11.7 s, with no traffic in the gaps, and 629 were not told within 2 s. The three tests above went without a successor. `TestAThousandCyclesThroughAReplacementThatKeepsGapsEndInTime` in `crowdedcycle_test.go` shows it.
+**In the third core.** The plan that was kept is gone. At first each check of a hop planned the replacement afresh. On a busy machine the 1,000 cycles took 1.5 s under the default budget, where they had taken 0.26 s. Under a budget of 300,000 they took 11.7 s, with no traffic in the gaps, and 629 were not told within 2 s. The three tests above went without a successor.
+
+A check against the plan of the last look made false victims (`TestAWaitThatShrinksAndGrowsBreaksItsPin`). So the first half of the earlier fix is back, in `Wait.StoppedBy`: a check first compares the holder with what the call names, and plans only if that does not settle it.
+That is exact, since every plan needs each named key that its transaction lacks. In three runs on two cores of a busy machine, the 1,000 cycles took 0.18 to 0.19 s under the default budget, and 0.18 to 0.31 s under 300,000.
+`TestAThousandCyclesThroughAReplacementThatKeepsGapsEndInTime` in `crowdedcycle_test.go` fails without it.
+
+A holder that is only in a gap still costs a plan at each check. 1,000 of those took 1.5 s under the default budget. Under 300,000 they took 4.0 to 5.9 s, and about 570 had no answer within 2 s (`TestAThousandCyclesThroughTheGapsOfAReplacementEndInTime`). To keep the plan again has not been tried.

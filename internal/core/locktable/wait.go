@@ -136,12 +136,22 @@ func (w *Wait) keepsGaps() bool {
 	return hasForm(w.need, held.Coarsened) && w.Branch.shard.config.Held.Limits(w.holding.table.id).KeepGaps
 }
 
-// Replan must come before anyone is made a victim for standing in the way of w. A replacement that keeps gaps is not looked at when
-// another takes a key in one, and would now go round that.
-func (w *Wait) Replan() {
+// StoppedBy yields the locks of h that would be in the way of w if it were planned now, some perhaps twice.
+// Only this may make anyone a victim. A replacement that keeps gaps is not looked at when another takes a key in one,
+// and would now go round that. But no choice of gaps leaves open what the call names, so those locks come first, and need no plan.
+func (w *Wait) StoppedBy(h *held.Holding, yield func(in *held.Claim, l held.Lock) bool) {
 	if w.keepsGaps() {
+		more := true
+		h.InTheWay(w.ask.Claims, func(in *held.Claim, l held.Lock) bool {
+			more = yield(in, l)
+			return more
+		})
+		if !more {
+			return
+		}
 		w.Branch.shard.wake(w)
 	}
+	h.InTheWay(w.Need(), yield)
 }
 
 // Ahead returns the wait whose reservation w is parked on, or nil. A later wait that has since fallen behind another

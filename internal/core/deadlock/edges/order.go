@@ -117,8 +117,7 @@ func (p *pin) look() (standing wire.Finding_Standing, met meeting) {
 	if holding == nil {
 		return wire.Finding_LAPSED, met
 	}
-	p.wait.Replan()
-	holding.InTheWay(p.wait.Need(), func(in *held.Claim, l held.Lock) bool {
+	p.wait.StoppedBy(holding, func(in *held.Claim, l held.Lock) bool {
 		if p.isPart(l) {
 			standing = wire.Finding_PART
 			return true
