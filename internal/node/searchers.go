@@ -71,7 +71,7 @@ func (n *node) serveFeed(w http.ResponseWriter, r *http.Request) {
 func (n *node) relayFeed(w http.ResponseWriter, r *http.Request) {
 	in, owner := n.incarnation(), r.FormValue("to")
 	if _, m := n.lastMap(); in == nil || !slices.Contains(m.OwnerAddrs(), owner) {
-		http.Error(w, "no such owner is known here", http.StatusNotFound)
+		http.Error(w, "no such owner is known here", http.StatusBadRequest)
 		return
 	}
 	select {

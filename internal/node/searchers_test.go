@@ -77,7 +77,7 @@ func TestANodeRelaysFeedsOnlyToOwners(t *testing.T) {
 		t.Errorf("the owner has sent %v, %v", &report, err)
 	}
 	_, err = relay(c.Nodes()[1].HTTP)
-	if refusal, is := errors.AsType[*api.Error](err); !is || refusal.Status != http.StatusNotFound {
+	if refusal, is := errors.AsType[*api.Error](err); !is || refusal.Status != http.StatusBadRequest {
 		t.Errorf("a relay to an address that is no owner's: %v", err)
 	}
 }
