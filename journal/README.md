@@ -92,6 +92,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [doubt](doubt.md) | *carried over:* a release in doubt waits for the owner, and doubt ends with the lease |
 | [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
+| [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
 | [leases-finished](leases-finished.md) | a node voids a late verdict, grantors vouch for each other without etcd, and one delay lengthens a lease only a little |
 | [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |

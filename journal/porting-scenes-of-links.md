@@ -20,7 +20,7 @@ Each is in code that was never released. The figures are those of the scene, bef
 | `TestTransactionsWithTwoCallsAtOnceDoNotBuryAnOwner` | 0.12 of the capacity was used; 0.98 | One call of a transaction was granted and the other refused. A turn now sends a few short calls, and a refusal takes all of a branch's. Either change alone was not enough: the first gave 0.13. |
 | `TestABusyClientFarAwayIsNotHeldBackByIdleOnes` | 29,226 of 80,000 were refused by an idle node; 0 | The window ended at 1,000 calls. It may now grow to 4,000, but only to what the link has just carried in 250 ms. |
 | `TestSmallHoldersThatEndTogetherDoNotBuryASlowOwner` | 100 clients took the node for silent, and dialled again; 0 | Only a large holder's waiters were paced. At a node that is behind, a long holder's are too, by its delay. |
-| the three scenes of a paced replay, and `TestARetryDoesNotWaitItsTurnAgain` | 100 ms of calls left in an instant | There was no backlog. [Its lesson](replaying-a-backlog.md) is about hot keys, which credit does not protect. It is back, as a list that is sorted once, and only for newcomers. |
+| the three scenes of a paced replay, and `TestARetryDoesNotWaitItsTurnAgain` | 100 ms of calls left in an instant | There was no backlog. [Its lesson](replaying-a-backlog.md) is about hot keys, which credit does not protect. It is back, as a list that is sorted once, and only for newcomers. [Both changed later](the-pile-after-a-failover.md). |
 | `TestACallFailsIfNoTrustCoversTheWayBack` | under a lease of a minute, a call kept a key that it could not trust for 65 s; under 30 s | It waited for the client's whole lease. It now waits 4 s. With 1.5 s, one seed of `TestACallDoesNotYieldForItsOwnGrant` was refused in a passing delay. |
 | `TestAnOwnerOverloadedByHundredsOfNewClientsHidesNoCycleAhead` | both calls of a cycle were refused after 1.6 s; a victim in 0.5 s | A window that was hardly used took many late reads to narrow. It now narrows from twice what the link has lately carried. |
 | `TestABreakInAFloodLeavesEveryCycleItsBound` | with all the other fixes, one cycle of 2,400 stood for 2.5 s; 1.88 s | RESUME had withdrawn its wait, whose repeat then stood in line for a second. A few holders' waits now go back at once, without credit. |
@@ -50,7 +50,7 @@ Every other scene of these files is as it was: backlog, credit, creditqueue, dou
 | --- | --- | --- |
 | `TestAReleaseTakesOneFrameEachWayForEachNode` | `TestAReleaseTakesOneFrameEachWayForEachShard` | Each request names a shard and its epoch. That is 128 frames where there were 32. |
 | `TestAGrantWinsTheRaceWithAWithdrawalInTheCreditQueue` | `TestACallThatIsWithdrawnInTheCreditQueueKeepsNoGrantThatItMissed` | A withdrawn LOCK is never repeated. The call fails, and its key must be free. |
-| `TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain` | `TestAHolderThatHasWaitedForAShardGetsItsCreditFirst` | Only the name: holders join no backlog. |
+| `TestAHolderThatLeavesABacklogDoesNotWaitItsTurnAgain` | `TestAHolderThatHasWaitedForAShardGetsItsCreditFirst` | Only the name: holders joined no backlog then. |
 | `TestAHolderLeavesTheBacklogForItsSecondCall` | `TestAHolderThatWaitsForAnAbsentShardCanMakeASecondCall` | Likewise. |
 | `TestADeadClientsLocksOutlastAHeavyMoveByItsLeaseAlone` | the same | A move has no separate last word on leases, so that is no longer delayed. |
 | `TestNorDoesOneOfAlmostASecond` | `TestABreakInAFloodLosesNothing/999ms` | A row. |
