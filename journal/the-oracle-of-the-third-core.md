@@ -57,7 +57,7 @@ These are allowed, though a strict reading of the contract is against them:
 - A `LockAvailable` of several rounds can coarsen in one, and fail with `ErrLimit` in a later one.
 - On a sharded table, a call can be refused for the keys of a failed call whose shard is away, or for a `LockTable` that is itself about to be refused.
 - A yield, or the end of an idle transaction, is owed only to a call that nothing else stops.
-- A wait that a move has dropped does not count while its client is paused or cut off. So no seed shows [that open bug](bugs/a-move-hides-a-paused-clients-cycle.md).
+- A wait that a move has dropped does not count while its client is paused or cut off. So no seed shows [that bug](bugs/a-move-hides-a-paused-clients-cycle.md).
 - With a window of one request over a slow route, a call that has waited a second may be refused as overload.
 - A range that was asked for at the limit, beside a coarsened one, may be recorded as of an earlier call.
 

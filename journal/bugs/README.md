@@ -43,7 +43,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
 |  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
-|  | [A move drops a paused client's wait, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
+|  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
 |  | [A feed that falls 200 ms behind its searcher never catches up](a-slow-feed-never-catches-up.md) |

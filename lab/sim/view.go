@@ -20,6 +20,7 @@ type view struct {
 	open     bool
 	openedAt time.Duration
 	sight
+	lastAsks []*ask // those that waited when it was last seen open
 	holds    []hold
 	edges    []*edge
 	copy     copyState
@@ -62,6 +63,7 @@ type ask struct {
 	table, shard int
 	manner       wire.Manner
 	weight       int64
+	carried      *ask // the shadow that a move has made of it
 }
 
 // A hold is the sum of one transaction's records in one table of a shard.
@@ -96,7 +98,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		return
 	}
 	t := r.txn(m.Txn)
-	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight}
+	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight, nil}
 	if t.asks == nil {
 		t.asks = map[uint64]*ask{}
 	}
@@ -131,10 +133,26 @@ func (r *run) Opened(n *world.Node, shard int) {
 			t.hosts |= n.Host
 		}
 	}
-	frozen := v.digest
+	frozen, waited := v.digest, slices.Clone(v.lastAsks)
 	if r.look(shard); n.Inherited(shard) && v.digest != frozen {
 		r.fail(Copied, "%s opens shard %d with other locks than were frozen", n.Name, shard)
 	}
+	for _, w := range v.waits {
+		if !slices.ContainsFunc(waited, func(a *ask) bool { return a.asShadow() == w.ask }) {
+			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that was frozen", n.Name, shard, w.call)
+		}
+	}
+}
+
+// asShadow returns what a is once a move has carried it.
+func (a *ask) asShadow() *ask {
+	if a.manner == wire.Manner_SHADOW {
+		return a
+	}
+	if a.carried == nil {
+		a.carried = &ask{a.call, a.table, a.shard, wire.Manner_SHADOW, a.weight, nil}
+	}
+	return a.carried
 }
 
 // NodeStepped is for world.Observer.
@@ -156,6 +174,12 @@ func (r *run) look(shard int) {
 	*s = sight{records: s.records[:0], waits: s.waits[:0], doomed: s.doomed[:0]}
 	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open && !v.node.Leaving(shard) { // a lease can end during a freeze
 		*s = sight{append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
+	}
+	if v.open {
+		v.lastAsks = v.lastAsks[:0]
+		for _, w := range s.waits {
+			v.lastAsks = append(v.lastAsks, w.ask)
+		}
 	}
 	if v.digest == s.digest && slices.Equal(v.waits, s.waits) {
 		return
@@ -203,6 +227,9 @@ func (s *sight) add(l record) {
 
 func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 	a := t.asks[w.ID]
+	if w.Manner == wire.Manner_SHADOW {
+		a = a.asShadow()
+	}
 	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside}, &r.tables[a.table]
 	if ahead := w.Ahead(); ahead != nil {
 		found.ahead = r.txn(ahead.Branch.ID.Seq).asks[ahead.ID]

@@ -104,7 +104,7 @@ func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
 	case r.Shape == wire.Shape_PICK:
 		s.pick(w, r, &res)
 	case r.Shape == wire.Shape_RANGE:
-		w.ask.Claims = append(w.claim[:0], held.Claim{Form: held.Explicit, Mode: r.Mode, Range: r.span()})
+		w.askForRange(r.Mode, r.span())
 		s.try(w, &res)
 	default:
 		w.askFor(r.Mode, r.Keys)
@@ -120,6 +120,10 @@ func (w *Wait) askFor(mode keyspace.Mode, keys []keyspace.Key) {
 	if w.ask.Claims = w.claim[:0]; len(keys) > 0 {
 		w.ask.Claims = append(w.ask.Claims, held.Claim{Mode: mode, Keys: keys})
 	}
+}
+
+func (w *Wait) askForRange(mode keyspace.Mode, span keyspace.Range) {
+	w.ask.Claims = append(w.claim[:0], held.Claim{Form: held.Explicit, Mode: mode, Range: span})
 }
 
 func (res *Result) refuse(why held.Status, limit int) {

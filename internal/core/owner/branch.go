@@ -36,6 +36,7 @@ type branchState struct {
 	place   int               // in shard.list
 	session *Session          // nil while the shard is frozen
 	heard   clock.Time        // while it has no session: when its client was last heard, as of shard.frozenAt
+	carried []*wire.Request   // while the shard is frozen: see carry.go
 
 	began, lastCall clock.Time
 	inStream        uint64 // the latest stream that has carried it

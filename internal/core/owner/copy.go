@@ -88,6 +88,9 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 			b.draw = s.o.rations.count(nil, drawers(e.Client, h.Caller), h.Drawn)
 		}
 	}
+	if b != nil && len(e.Waits) > 0 {
+		b.carried = e.Waits
+	}
 	if e.Silence != nil {
 		s.intake.silences[e.Client] = max(time.Duration(e.Silence.Ns), 0)
 	}

@@ -11,7 +11,7 @@
 // To follow a lock, read owner.go ([Owner.Receive]), lock.go, session.go (the trust on the reply) and branch.go. Then, as you need them:
 //
 //	shards and epochs    lease.go, epoch.go, routes.go
-//	moves                stream.go, copy.go
+//	moves                stream.go, copy.go, carry.go
 //	load and memory      credit.go, ration.go, agenda.go
 //	long waits           yield.go, idle.go
 //	victims              victim.go

@@ -18,7 +18,7 @@ import (
 // A shard can be as large as lock memory, so these let other steps in while they work (see Config.Between). Until one has returned,
 // none may be called for the same shard.
 //
-// A frozen shard does not change. Its branches have no waits and no sessions, and none is reaped. What was left of each client's lease
+// A frozen shard does not change. Its branches have no waits (but see carry.go) and no sessions, and none is reaped. What was left of each client's lease
 // when the shard was frozen counts from when it is opened.
 
 // Open starts to serve a shard. With inherit it serves the branches that were frozen in the epoch before.
@@ -101,8 +101,10 @@ func (s *shard) stop() {
 
 func (s *shard) freeze() {
 	s.stop()
+	room := mostCarriedBytes
 	s.inSlices(func(b *branch) {
 		s.o.unbind(b)
+		room = s.carryWaits(b, room)
 		s.forgetRequests(b)
 	})
 }
@@ -135,6 +137,7 @@ func (s *shard) thaw() {
 		if b.verdict != nil {
 			victims = append(victims, b.verdict)
 		}
+		s.castCarried(b)
 	})
 	for _, ss := range sessions {
 		ss.heard = ss.heard.Add(s.now.Sub(s.frozenAt))

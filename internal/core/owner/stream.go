@@ -19,7 +19,7 @@ import (
 //
 //	 1. A branch enters the stream with its head and an image of its locks. From then on each of its changes follows, and its end.
 //	 2. An image is taken only when nothing is queued. So it goes before the changes that are made while it is read.
-//	 3. Waits are not copied. Their clients ask again, and queues go by age.
+//	 3. Clients ask again for what was waiting, and queues go by age. Only the last pass has waits, which become shadows (carry.go).
 //	 4. Once the shard is frozen, one more pass takes in the remaining branches, and how long each client had been silent.
 //	    It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
 //	 5. What is queued is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
@@ -138,10 +138,11 @@ func (s *shard) visit(b *branch) *wire.Entry {
 	heard, known := st.heard[b.id.Client]
 	heardLater := st.heard != nil && (!known || b.heard > heard)
 	repeatsVerdict := st.heard != nil && b.verdict != nil
-	if !isNew && !heardLater && !repeatsVerdict {
+	if !isNew && !heardLater && !repeatsVerdict && b.carried == nil {
 		return nil
 	}
 	e := entryOf(b.id)
+	e.Waits = b.carried
 	if isNew || repeatsVerdict {
 		b.inStream, e.Head = st.number, s.headOf(b)
 	}

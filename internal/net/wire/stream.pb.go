@@ -122,7 +122,9 @@ type Entry struct {
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	End    bool   `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
 	// It holds for all of the client's branches, and comes only once the shard is frozen.
-	Silence       *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
+	Silence *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
+	// The waits that it had at the freeze, each as the LOCK for a shadow. A copy may ignore them.
+	Waits         []*Request `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *Entry) GetEnd() bool {
 func (x *Entry) GetSilence() *Silence {
 	if x != nil {
 		return x.Silence
+	}
+	return nil
+}
+
+func (x *Entry) GetWaits() []*Request {
+	if x != nil {
+		return x.Waits
 	}
 	return nil
 }
@@ -412,21 +421,22 @@ var File_rowlock_wire_stream_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xac\x01\n" +
+	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\xac\x01\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12-\n" +
 	"\aentries\x18\x05 \x03(\v2\x13.rowlock.wire.EntryR\aentries\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xb4\x01\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\"\xe1\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12&\n" +
 	"\x04head\x18\x03 \x01(\v2\x12.rowlock.wire.HeadR\x04head\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
-	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\"\xc6\x01\n" +
+	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12+\n" +
+	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\xc6\x01\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
@@ -462,19 +472,21 @@ var file_rowlock_wire_stream_proto_goTypes = []any{
 	(*Head)(nil),    // 2: rowlock.wire.Head
 	(*Verdict)(nil), // 3: rowlock.wire.Verdict
 	(*Silence)(nil), // 4: rowlock.wire.Silence
-	(*Cycle)(nil),   // 5: rowlock.wire.Cycle
+	(*Request)(nil), // 5: rowlock.wire.Request
+	(*Cycle)(nil),   // 6: rowlock.wire.Cycle
 }
 var file_rowlock_wire_stream_proto_depIdxs = []int32{
 	1, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
 	2, // 1: rowlock.wire.Entry.head:type_name -> rowlock.wire.Head
 	4, // 2: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
-	3, // 3: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
-	5, // 4: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 3: rowlock.wire.Entry.waits:type_name -> rowlock.wire.Request
+	3, // 4: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
+	6, // 5: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_stream_proto_init() }
@@ -482,6 +494,7 @@ func file_rowlock_wire_stream_proto_init() {
 	if File_rowlock_wire_stream_proto != nil {
 		return
 	}
+	file_rowlock_wire_link_proto_init()
 	file_rowlock_wire_wait_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

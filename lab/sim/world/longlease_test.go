@@ -899,9 +899,8 @@ func TestACycleEndsInTimeThoughSeveralClientsWithLongLeasesStopHearing(t *testin
 	}
 }
 
-// Rule 12.2. A move drops all waits, and a client that is paused does not repeat its own.
+// Rule 12.2. A client that is paused does not repeat its waits, so the move must carry them.
 func TestAMoveHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)

@@ -1,0 +1,71 @@
+package owner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+func (r *rig) connectPatiently(number int) *peer {
+	return (&peer{rig: r, number: number, generation: 1, lease: time.Minute}).hello("", 0)
+}
+
+// wantShadows requires that those of these calls are the only waits in the shard.
+func (r *rig) wantShadows(want ...uint64) {
+	r.Helper()
+	var calls []uint64
+	r.Txns(0, func(b *locktable.Branch) {
+		for w := range b.Waits {
+			if calls = append(calls, w.Call); w.Manner != wire.Manner_SHADOW {
+				r.Fatalf("call %d waits in manner %v", w.Call, w.Manner)
+			}
+		}
+	})
+	if !slices.Equal(calls, want) {
+		r.Fatalf("the calls %v have shadows, want %v", calls, want)
+	}
+}
+
+func TestAWaitUnderALongLeaseIsAShadowInEachEpochUntilItsClientResumes(t *testing.T) {
+	from, to := newRig(t, Config{}), newReceiver(t, Config{})
+	holder, patient, hasty := from.connectPatiently(1), from.connectPatiently(2), from.connect(3)
+	holder.ok(lockOf(1, 1, 1))
+	hasty.waits(lockOf(1, 9, 1))
+	patient.waits(lockOf(1, 2, 1, 2))
+	patient.waits(lockOf(1, 3, 1))
+	patient.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 3, LastCall: 3})
+	from.must(from.Freeze(0, from.now))
+	from.open(0, true)
+	from.wantShadows(2)
+
+	to.epochs[0] = from.epochs[0]
+	from.move(to)
+	holder = to.connectPatiently(1)
+	holder.ok(releaseOf(1))
+	holder.ok(lockOf(2, 1, 1, 2)) // the shadow has neither been granted these nor reserved them
+	to.wantShadows(2)
+
+	patient = to.connectPatiently(2)
+	patient.ok(resumeOf(1))
+	to.wantShadows()
+	to.wantNothingLeft(holder, patient)
+}
+
+func TestAFreezeCarriesOnlySoManyWaitsAndKeys(t *testing.T) {
+	r := newRig(t, Config{})
+	holder, patient := r.connectPatiently(1), r.connectPatiently(2)
+	holder.ok(lockOf(1, 1, 1))
+	patient.waits(lockOf(1, 2, span(1, mostCarriedKeys+1)...))
+	var want []uint64
+	for call := range uint64(2 * mostCarriedWaits) {
+		patient.waits(lockOf(1, 3+call, 1))
+		want = append(want, 3+call)
+	}
+	r.must(r.Freeze(0, r.now))
+	r.open(0, true)
+	r.wantShadows(want[:mostCarriedWaits]...)
+	r.wantNothingLeft(holder, patient)
+}
