@@ -14,7 +14,7 @@ The approved changes are those that were settled before the core was written. No
 
 | promise | what happens now | evidence |
 | --- | --- | --- |
-| A cycle ends in 2 s under any lease. | [A move drops a paused client's wait](bugs/a-move-hides-a-paused-clients-cycle.md), and a cycle stood for 20.7 s. | Its test passes on the second core. |
+| A cycle ends in 2 s under any lease. | [A move dropped a paused client's wait](bugs/a-move-hides-a-paused-clients-cycle.md), and a cycle stood for 20.7 s. A move now carries such waits, within bounds. | Its test passes on the second core. |
 | The same, under `keep-gaps`. | [1,000 cycles through a replacement](bugs/cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) took 1.5 s, where they had taken 0.26, and 11.7 s under a raised budget. | Real processes, once, on a busy machine. The tests of that fix had gone without a successor. |
 | A stuck holder yields if anyone waits for it. | [Not for a waiter that a range stops too](bugs/a-waiter-behind-a-range-makes-nobody-yield.md). Rule 24.4 was added for that. | Its test passes on the second core. |
 | Short transactions are served near the limit of memory. | [A waiting call can be refused](bugs/a-wait-whose-edges-do-not-fit-is-refused.md). Rule 11.4 was added for that. | A test requires it. |
