@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/core/deadlock"
@@ -270,7 +271,7 @@ func (r *run) Ended(ended *holder.Txn) {
 	case errors.Is(t.cause, deadlock.Err):
 		r.judgeVictim(t)
 	case t.releasing && errors.Is(t.cause, holder.ErrInvalid), t.killed, errors.Is(t.cause, holder.ErrClosed):
-	case t.client.Reply.IdleLimitNs > 0:
+	case t.client.Reply.IdleLimitNs > 0 && strings.Contains(t.cause.Error(), "idle limit"):
 		r.judgeIdler(t)
 	case !r.mayBeAborted(t):
 		r.fail(Justified, "%s: %v", t, t.cause)

@@ -48,6 +48,8 @@ type verdict struct {
 
 // judgeVerdict follows when an owner makes t a victim. Some edges must have made the cycle that it names, all at one instant.
 func (r *run) judgeVerdict(t *txn, shard int) {
+	// The last one was given to a shard that has forgotten t since.
+	r.verdicts = slices.DeleteFunc(r.verdicts, func(v verdict) bool { return v.txn == t && v.shard == shard })
 	r.verdicts, t.condemned = append(r.verdicts, verdict{t, shard, r.Now}), true
 	if t == r.killing {
 		return
