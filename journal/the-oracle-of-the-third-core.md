@@ -44,7 +44,17 @@ None gave one key to two transactions, let a fence fall, or lost a lock untold. 
 
 ## Seeds
 
-The figures are being gathered.
+| commit | seeds | failed | whose fault |
+| --- | --- | --- | --- |
+| `640de64f` | 24,000 | 0 | |
+| `6fbd4f76` | 210,000 | 21 | 13 the core's, from four bugs; 8 the oracle's |
+| `3cae67c8` | 60,000 | 6 | 1 the core's, 5 the oracle's |
+| `046b29ce` | 50,000 | 2 | the oracle's |
+| `3876f1c5` | 204,000 | 7 | 6 the oracle's; 1 is open |
+| `67637d6f` | 100,000, from 900000 | 1 | open |
+| `66981052`, with the oracle of `2a60f575` | 200,000, from 30000000 | 3 | open |
+
+No sweep of 200,000 has been clean. [The five open seeds](bugs/seeds-that-still-fail.md) are not excused. None broke exclusion, a fence or a copy, or lost a lock untold.
 
 ## Where the oracle was wrong, and what it allows
 
@@ -58,6 +68,7 @@ These are allowed, though a strict reading of the contract is against them:
 - On a sharded table, a call can be refused for the keys of a failed call whose shard is away, or for a `LockTable` that is itself about to be refused.
 - A yield, or the end of an idle transaction, is owed only to a call that nothing else stops.
 - A wait that a move has dropped does not count while its client is paused or cut off. So no seed shows [that bug](bugs/a-move-hides-a-paused-clients-cycle.md).
+- A delay between an owner and the searchers excuses a cycle for as long as it lasts. Over a round trip of about 0.4 s, none ends.
 - With a window of one request over a slow route, a call that has waited a second may be refused as overload.
 - A range that was asked for at the limit, beside a coarsened one, may be recorded as of an earlier call.
 
