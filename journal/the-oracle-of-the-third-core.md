@@ -53,8 +53,9 @@ None gave one key to two transactions, let a fence fall, or lost a lock untold. 
 | `3876f1c5` | 204,000 | 7 | 6 the oracle's; 1 is open |
 | `67637d6f` | 100,000, from 900000 | 1 | open |
 | `66981052`, with the oracle of `2a60f575` | 200,000, from 30000000 | 3 | open |
+| `9dfc6f28` | 60,000, from 31000000 | 2 | open |
 
-No sweep of 200,000 has been clean. [The five open seeds](bugs/seeds-that-still-fail.md) are not excused. None broke exclusion, a fence or a copy, or lost a lock untold.
+No sweep of 200,000 has been clean. [The seven open seeds](bugs/seeds-that-still-fail.md) are not excused. None broke exclusion, a fence or a copy, or lost a lock untold.
 
 ## Where the oracle was wrong, and what it allows
 
@@ -72,7 +73,7 @@ These are allowed, though a strict reading of the contract is against them:
 - With a window of one request over a slow route, a call that has waited a second may be refused as overload.
 - A range that was asked for at the limit, beside a coarsened one, may be recorded as of an earlier call.
 
-The oracle would fail [a cycle at an owner that pauses under a long lease](bugs/a-cycle-outlasts-a-slow-failover.md), but no seed has drawn one.
+The oracle does not excuse [a cycle that outlasts a failover under a long lease](bugs/a-cycle-outlasts-a-slow-failover.md), and two seeds have one.
 It does not count how often a call is passed. No seed changes a table's limits, uses a `Call` twice, or has enough keys for a run.
 
 ## What the second oracle checked, and this one does not

@@ -46,10 +46,11 @@ Four more came last, and were not traced. In 8073025500 no call returns for 30 s
 
 Three more failed on earlier commits, were not traced, and have since taken another course: in 3078005882 a yield came late, 4079002767 had two victims, and in 6085001789 the victim was not the weakest.
 
-**In the third core.** The simulator was rebuilt with the core, so these seeds cannot be replayed, and their tests are gone. Most rested on sweeps, probes, provisional grants or questions to clients, which are gone too. The untraced ones never got a cause. Of 210,000 new seeds 21 failed, none of them in exclusion or a fence, and all 21 were traced and mended. Of the next 504,000, eleven failed. Six were the oracle's fault: four of them because it took a long delay to the searchers for one failover. These five remain, and `rowlock-lab sim --seed N` shows each at `2a60f575`:
+**In the third core.** The simulator was rebuilt with the core, so these seeds cannot be replayed, and their tests are gone. Most rested on sweeps, probes, provisional grants or questions to clients, which are gone too. The untraced ones never got a cause. Of 210,000 new seeds 21 failed, none of them in exclusion or a fence, and all 21 were traced and mended. Of the next 564,000, thirteen failed. Six were the oracle's fault: four of them because it took a long delay to the searchers for one failover. These seven remain. `rowlock-lab sim --seed N` shows them at `9dfc6f28`, but for 20099740, which failed at `3876f1c5` and has since taken another course:
 
 | seed | how it shows | cause |
 | --- | --- | --- |
+| 31030568, 31041211 | A cycle stands for over 2 s. | Its owner crashes under a lease of 3 s, and the shard has none for 3.12 s. That is [a slow failover](a-cycle-outlasts-a-slow-failover.md). |
 | 954279 | A cycle stands for over 2 s. | Its owner is 1.2 s from the coordinators, and the shard moves. For a second the clients ask the way only of that node, which has the old route. They dial no other while it answers. |
 | 20099740 | A cancelled call returns just before its key is freed. | An idle connection has brought only late replies since a partition. So its shard is taken for away at the first tick, and the call does not wait for its UNDO. |
 | 30031375 | No owner knows that a call waits for a holder. | Traced in part. Two shards have refused it as over the limit, and it seems to wait for a third, whose route its client is looking for. It may be the oracle's fault. |
