@@ -419,6 +419,28 @@ func TestABurstOfWaitsThatKeepChangingHidesNoCycle(t *testing.T) {
 	r.wantVictims(txns[1])
 }
 
+func TestAHerdIsLeftOutThroughABreakButHidesNoCycle(t *testing.T) {
+	r := newRig(t, setup{shards: 2, slice: 2})
+	settlement := r.begin()
+	r.lock(settlement, 0, span(keyspace.Exclusive, 0, 100))
+	for k := range 100 {
+		newcomer := r.begin()
+		newcomer.holds = false
+		r.lock(newcomer, 0, write(k))
+	}
+	r.run(time.Second)
+	r.lastHeard, r.disconnected = r.now, true
+	last := r.txns[100]
+	r.lock(last, 1, write(1))
+	r.lock(settlement, 1, write(1))
+	if r.run(wire.LongestBreak + wire.RenewEvery); r.sent >= 100 {
+		t.Errorf("the break has cost %d changes", r.sent)
+	}
+	r.run(2 * wire.RenewEvery)
+	r.wantVictims(last)
+	r.finish()
+}
+
 func TestAHerdIsLeftOutButHidesNoCycle(t *testing.T) {
 	for name, silent := range map[string]bool{"its client is heard": false, "its client falls silent": true} {
 		t.Run(name, func(t *testing.T) {

@@ -20,14 +20,15 @@ import (
 // A rig is real lock tables, each with a reporter and a link to every searcher. The test plays the clients.
 type rig struct {
 	setup
-	t         testing.TB
-	now       clock.Time
-	lastHeard clock.Time // unless 0, the client is silent
-	memory    *held.Memory
-	shards    []*shard
-	searchers []*search.Searcher
-	links     []*link
-	txns      []*txn // by their ids' Seq
+	t            testing.TB
+	now          clock.Time
+	lastHeard    clock.Time // unless 0, the client is silent
+	disconnected bool
+	memory       *held.Memory
+	shards       []*shard
+	searchers    []*search.Searcher
+	links        []*link
+	txns         []*txn // by their ids' Seq
 
 	victims         []*txn
 	recalls, passes int
@@ -91,7 +92,7 @@ func (r *rig) newShard() *shard {
 	s.reporter = edges.New(edges.Config{
 		Memory: r.memory, Slice: r.slice,
 		Branch: func(id deadlock.TxnID) *locktable.Branch { return s.branches[id] },
-		Heard:  func(*locktable.Branch) clock.Time { return cmp.Or(r.lastHeard, r.now) },
+		Heard:  func(*locktable.Branch) (clock.Time, bool) { return cmp.Or(r.lastHeard, r.now), !r.disconnected },
 		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) {
 			t := r.txns[b.ID.Seq]
 			if t.cycle == nil {

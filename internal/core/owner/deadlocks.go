@@ -181,7 +181,10 @@ func (s *shard) newReporter() *edges.Reporter {
 			}
 			return nil
 		},
-		Heard:   func(b *locktable.Branch) clock.Time { return branchOf(b).session.lastHeard() },
+		Heard: func(b *locktable.Branch) (clock.Time, bool) {
+			ss := branchOf(b).session
+			return ss.lastHeard(), ss.Open()
+		},
 		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) { s.condemn(branchOf(b), cycle, "") },
 		Recall:  func(b *locktable.Branch, call uint64) { s.recall(branchOf(b), call) },
 		Pass: func(w *locktable.Wait) {

@@ -10,8 +10,13 @@ import (
 // for as long as its client is heard: a session keeps its order, and word that it has become a holder would have come first.
 // Once the client is silent that word may be lost, and they are reported.
 
-// silentAfter is when a client has missed a renewal.
-const silentAfter = wire.RenewEvery * 3 / 2
+const (
+	// silentAfter is when a client has missed a renewal.
+	silentAfter = wire.RenewEvery * 3 / 2
+	// One whose connection has ended gets as long as a break can take, since its RESUME will withdraw the waits. To report thousands
+	// and take them back would stall the owner just when leases have no time to spare. The rest of wire.CycleBound does for a check and a recall.
+	goneAfter = wire.DefaultLease - wire.LongAfter
+)
 
 // A herd is the waits of one client that are left out. Only the first is in the agenda, to see whether the client has fallen silent.
 // They are all of one session, since a new one withdraws the earlier waits before it makes any.
@@ -22,7 +27,11 @@ func (r *Reporter) leaveOut(w *wait, now clock.Time) bool {
 	if w.reported != nil || w.followed || w.Holder() || w.Manner == wire.Manner_SHADOW {
 		return false
 	}
-	silent := r.cfg.Heard(w.Branch).Add(silentAfter)
+	heard, connected := r.cfg.Heard(w.Branch)
+	silent := heard.Add(goneAfter)
+	if connected {
+		silent = heard.Add(silentAfter)
+	}
 	if silent <= now {
 		return false
 	}
