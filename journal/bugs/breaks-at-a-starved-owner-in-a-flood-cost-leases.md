@@ -2,22 +2,40 @@
 
 Ids: none (found later). State: open.
 
-**Found by** `rowlock-lab chaos flood`, unchanged.
+**Found by** `rowlock-lab chaos flood`, unchanged. All runs were model-run.
 
-**How it showed.** These are all the runs that were made on 16 cores. The machine's other 16 were busy. The last six runs took the three commits in turn.
+**How it showed.** No key was held twice in any run.
 
-| code | passed | what broke |
-| --- | --- | --- |
-| `01b90d7` | 2 of 2 | |
-| `840e251a` | 2 of 2 | |
-| `a43d2587` | 2 of 6 | In four runs, 6 to 182 transactions were aborted, and 48 to 334 calls were refused with no excuse. The examples that were read had lost their lease. In two of those runs a cycle stood for up to 2.11 s. |
+| code | machine | passed | what broke |
+| --- | --- | --- | --- |
+| `01b90d7`, `840e251a` | 16 cores, and the other 16 busy | 2 of 2 each | |
+| `a43d2587`, the second core | the same | 2 of 6 | 6 to 182 aborts, and 48 to 334 refusals with no excuse. In two runs a cycle stood for up to 2.11 s. |
+| the third core, as it was switched on | 6 cores of a busy machine | 0 of 1 | 196 aborts and 1,800 refusals |
+| with fixes 1 to 3 | four runs at once, 8 cores each | 3 of 12 | 15 to 1,432 aborts, up to 170 refusals, and cycles of up to 2.28 s |
+| with fix 4 too | the same | 1 of 4 | 520 to 805 aborts, and 47 to 196 refusals |
+| | two runs at once, 16 cores each | 4 of 6 | One had 11 cycles of up to 2.11 s, and 2 refusals. One had 157 aborts, and 2 cycles of up to 2.12 s. |
+| | 6 cores of a busy machine | 0 of 1 | 138 aborts, 45 refusals, and 11 cycles of up to 2.09 s |
 
-No key was held twice in any run.
+The runs after fix 1 had a few lines of tracing. The two cores were not run on the same machine, and six runs cannot rank them.
 
-**Cause.** Not traced. The runs suggest that a fix after `840e251a` has made it likelier, but are too few to prove that. Those two builds carried about the same load. The changes that such a flood reaches are the calls of owners to their seeds, one more report of a holder's progress, and the wait for ranges to be kept.
+**Fix.** Four causes were traced and mended. All were in code that was never released.
 
-**Fix.** Not tried.
+1. An overloaded owner's clients refused calls in shards where their transactions held locks. Those now leave without credit when they are overdue. With that alone, a run had 1 refusal in place of 1,800.
+2. A call gave up 1.25 s after its owner first owed an answer, so a slow answer came out of the break that followed. A break now has its whole time, up to 1.75 s in all.
+3. Refusals had ended many of the simulated flood's cycles. After fix 1 the slowest of 3,600 stood for 2.09 s. A few holders' waits now pass the line for credit: after a break (1.89 s), and also at any overloaded owner (1.81 s).
+4. An owner reported a client's waiting newcomers to the searchers once it had not heard it for 0.3 s. That was 5,000 waits in the middle of each break, which RESUME then took back. At those times an owner was seen to read a quarter as many requests, just before the next clients were cut off. It now waits 1.4 s if the connection has ended. A break that only drops packets is not helped. The simulator's longest cycle was then 1.62 s in 30,000 seeds. The runs above are too few to show what this gains.
 
-**Cost.** None yet.
+**Cause** of what is left. A lease of 1.5 s leaves 0.6 s beside the break. In a good run the worst client is last read 0.3 s before its break, and is back 0.1 to 0.2 s after it, with 0.13 to 0.2 s to spare. In the bad runs on 16 cores and most of the others, it was back as quickly, but had not been read for 0.6 to 0.8 s *before* the break.
 
-**Test.** `TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody` in `lab/chaos/drill_test.go`.
+- That is about one round of 200 busy links: turns of 200 µs or more, on a sixth of a core, of which half goes round in order. This is arithmetic, and was not confirmed by a change.
+- Some of the longest waits came with a collection, and some at the start of the flood, when every link still has its full window. A wait of 0.6 s has clients dial again, which slows the owner further.
+- Fifty RESUMEs cost an owner about 20 ms of CPU, which is 0.12 s there. Most of it is withdrawing their waits.
+- The late cycles that were read met a break or the start of the flood. They were not traced, nor were the last refusals.
+
+Not tried: shorter turns while the line is long; letting a holder's wait pass the line before the owner has said that it is overloaded; keeping the waits across a RESUME.
+
+A feed *is* read ahead of the links, as the simulated flood assumes. An order took 3 ms at the median and 26 ms at p99, while links waited 100 to 300 ms. The slowest of a run took 83 to 440 ms.
+
+**Cost.** At an overloaded owner a link may send eight short calls beyond its credit, and more for holders that are overdue. A cycle through a transaction whose owner knows it only as a newcomer, and whose connection has ended, is found after 1.4 s in place of 0.3 s.
+
+**Test.** `TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody` in `lab/chaos/drill_test.go`. For the fixes, in order: `TestAnOverloadRefusesNoCallInAShardWhereItsTransactionHoldsLocks`, `TestABreakFailsNoCallThoughItsOwnerWasSlowJustBefore` and `TestABreakInAFloodLeavesEveryCycleItsBound` in `lab/sim/world/flood_test.go`, and `TestAHerdIsLeftOutThroughABreakButHidesNoCycle` in `internal/core/deadlock/cycles_test.go`.
