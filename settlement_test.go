@@ -89,6 +89,9 @@ func TestManyMediumTransactionsLeaveRoomForShortOnes(t *testing.T) {
 	if peak := total(t, cluster, func(s api.Stats) int64 { return s.PeakMemory }); peak > lockMemory || refused.Load() == 0 {
 		t.Fatalf("a peak of %d bytes, with %d transactions refused", peak, refused.Load())
 	}
+	if used := total(t, cluster, func(s api.Stats) int64 { return s.Memory }); used > lockMemory/100*88 {
+		t.Fatalf("%d bytes are in use: transactions that were refused everything take the room of short ones", used)
+	}
 	newcomer := dial(t, cluster)
 	for n := range int64(1000) {
 		wantErr(t, newcomer.Run(soon(t), func(ctx context.Context, txn *rowlock.Txn) error {

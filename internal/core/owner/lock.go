@@ -33,7 +33,8 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	if s.o.config.Memory.Scarce() {
 		defer s.ration(ss, r.Txn)()
 	}
-	if b == nil {
+	first := b == nil
+	if first {
 		if b = s.beginFor(ss, r); b == nil {
 			return
 		}
@@ -45,6 +46,9 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 		s.beganToWait(b, &result, r)
 	default:
 		s.tell(b, s.answer(b, r.Id, req.Table, r.Manner, &result))
+		if first && result.Outcome == locktable.Refused && result.Why == held.OverMemory {
+			s.release(b) // as if there had been no room to begin it, or refusals would use up what is left
+		}
 	}
 }
 
