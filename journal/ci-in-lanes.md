@@ -3,8 +3,8 @@
 - **Problem.** `.ci/run` took 50 minutes on 32 cores. It ran one kind of test at a time, so that nothing would starve a real lease, and most cores were idle.
 - **Options.** Run everything at once; make single tests quicker; or run groups of packages side by side, each pinned to its own cores.
 - **Choice.** The last, with the longest package split in two. No test's limits, timing, workload or seeds changed.
-- **Deciding number.** A whole run took 15 min 14 s on 22 cores of a busy machine. From the lanes' times, 32 cores need about 11 minutes.
-- **Status.** It stands. The figure for 32 cores is computed, and a machine with under four cores leaves out five lanes.
+- **Deciding number.** A whole run took 15 min 14 s on 22 cores of a busy machine. On 32 cores it took 10 min 3 s, at b1ded984.
+- **Status.** It stands. A machine with under four cores leaves out four lanes. The two lanes of crowds have gone, since both of their tests are now known issues and run with those.
 
 *The code of what lost.* The old script is at ae9974d2, and lanes that may pass each other are at 73820823. Running everything at once was not built: [earlier searches](tests-that-fail-by-chance.md) had shown what starved cores cost.
 
@@ -56,4 +56,4 @@ The script also gained checks: the README's own command, and linters for the fil
 - **That a small machine is only slower.** On two cores, under the race detector, the floods failed two runs of two and the jam two of three: the test's own process falls behind.
   The faults failed their one run. A call had waited 0.83 s with nothing in its way, and the cause has not been traced.
   With two packages at once on those cores, four other tests lost a lease or timed out, and with one at a time none did. Other work disturbed the first of those runs, so it proves little.
-  Each package now gets two cores. Under four cores, the race detector is left out for `internal/node`, the floods, the faults and the crowds, and the script says so.
+  Each package now gets two cores. Under four cores, the race detector is left out for `internal/node`, the floods and the faults, and the script says so.

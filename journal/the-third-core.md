@@ -108,4 +108,4 @@ Each cell has three runs, which took turns between the two commits on a quiet ma
 | `skewed` | p99, ms | 4.1, 4.3, 4.0 | 4.1, 3.8, 4.4 |
 | `large-step` | p99, ms | 5.2, 16.0, 8.3 | 7.3, 6.8, 7.5 |
 
-The last four rows show no difference. The worst second of `rough-night` is worse by a seventh.
+The last four rows show no difference. The worst second of `rough-night` is worse by a seventh, and [so is a table with 50,000 callers](bugs/a-crowd-is-served-at-a-fifth-of-the-rate.md), by more.
