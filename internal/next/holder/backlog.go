@@ -64,5 +64,5 @@ func (h *Holder) startReplay(r *route) {
 		r.backlog.push(&br.inLine, br)
 		formed = min(formed, br.unsent.oldest().since)
 	}
-	r.replay = replay{max(leastSpeedup, float64(h.now.Sub(formed))/float64(longestReplay)), branches[0].txn.began, h.now}
+	r.replay = replay{max(speedup, float64(h.now.Sub(formed))/float64(longestReplay)), branches[0].txn.began, h.now}
 }

@@ -80,7 +80,7 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 	switch {
 	case c.Form != held.Keys:
 		return q.between(t.root, c.Range, visit)
-	case len(c.Keys) > fewKeys || !q.enters(t.root): // many keys share the way down, and may be far more than the entries
+	case noHash || len(c.Keys) > fewKeys || !q.enters(t.root): // many keys share the way down, and may be far more than the entries
 		return q.keys(t.root, c.Keys, visit)
 	}
 	for i := len(c.Keys) - 1; i >= 0; i-- {

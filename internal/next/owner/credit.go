@@ -61,6 +61,16 @@ func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overl
 	if since := now.Sub(c.period); since >= provenPeriod {
 		c.period, c.spentThen, c.proven = now, c.spent, (c.spent-c.spentThen)/uint64(since/provenPeriod)
 	}
+	trace.note(c, cost, waited, now)
+	if waited <= targetWait && cost > 0 && rule != "" {
+		switch target := 500*time.Microsecond + ofOne*wire.CallCost/time.Duration(c.window+wire.CallCost); {
+		case waited > target:
+			c.window = max(c.window-min(c.window, cost*uint64(waited-target)/uint64(waited)), leastWindow)
+			return false
+		case rule == "old":
+			cost = cost * uint64(target-waited) / uint64(target)
+		}
+	}
 	if waited <= targetWait || cost == 0 {
 		c.window = min(c.window+cost, max(c.proven, usualWindow), c.most)
 		return false

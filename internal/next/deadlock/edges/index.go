@@ -33,7 +33,7 @@ func (x *index) count(c *claim, n int) {
 
 func (x *index) mayHave(k keyspace.Key) bool {
 	word, _ := k.Word()
-	return x.wider > 0 || x.points[word] > 0
+	return noHash || x.wider > 0 || x.points[word] > 0
 }
 
 // A node is a claim's place in its table's interval tree, which is a treap. The nil claim is the empty tree.

@@ -1,0 +1,5 @@
+package edges
+
+import "os"
+
+var noHash = os.Getenv("NOHASH") != ""

@@ -1,0 +1,9 @@
+package holder
+
+import (
+	"cmp"
+	"os"
+	"strconv"
+)
+
+var speedup, _ = strconv.ParseFloat(cmp.Or(os.Getenv("SPEEDUP"), "1.5"), 64)

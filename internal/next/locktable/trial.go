@@ -1,0 +1,5 @@
+package locktable
+
+import "os"
+
+var noHash = os.Getenv("NOHASH") != ""
