@@ -26,12 +26,20 @@ type replay struct {
 
 // holdBack reports whether br has joined the backlog. A call that has stood in the owner's queues is no new load.
 func (h *Holder) holdBack(br *branch) bool {
-	joins := br.unsent.len > 0 && br.isNewcomer() && !br.unsent.oldest().repeated
+	joins := br.unsent.len > 0 && (br.isNewcomer() || br.holdsWhileAbsent()) && !br.unsent.oldest().repeated
 	if joins {
 		br.route.backlog.push(&br.inLine, br)
 	}
 	return joins
 }
+
+// holdsWhileAbsent reports whether all that the transaction of br is doing is to wait for its shard, and it yields if it holds anyone up.
+func (br *branch) holdsWhileAbsent() bool {
+	t, q := br.txn, br.unsent.oldest()
+	return hold && br.route.away && br.state == fresh && t.holds > 0 && t.mayYield() && t.locking.len == 1 && q.call != nil && q.call.absent == q && len(q.call.parts) == 1
+}
+
+func (br *branch) inBacklog() bool { return br.inLine.in == &br.route.backlog }
 
 // replayBacklog lets go of those that are due. It follows each tick and each answer from the shard.
 func (h *Holder) replayBacklog(r *route) {
@@ -47,11 +55,15 @@ func (h *Holder) replayBacklog(r *route) {
 		br := r.backlog.oldest()
 		gap := float64(max(br.txn.began.Sub(p.reached), 0)) / p.speedup
 		due := p.at.Add(min(time.Duration(gap), longestGap))
-		if h.now < due {
+		if h.now < due || spare && r.link.newcomers.len+r.link.begun.len > 0 && h.now.Sub(due) < longestReplay {
 			break
 		}
 		p.reached, p.at = max(p.reached, br.txn.began), due
 		h.queueUp(br)
+		h.report(br.txn)
+		if spare {
+			h.spendCredit(r.link)
+		}
 	}
 	h.spendCredit(r.link)
 }

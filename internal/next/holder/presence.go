@@ -125,7 +125,7 @@ func (h *Holder) mindAbsence(q *request) {
 // absentAt returns a request of c whose shard is away, or nil. It looks through the others only when the last one found has been answered.
 func (h *Holder) absentAt(c *Call) *request {
 	away := func(q *request) bool {
-		return q != nil && q.call == c && q.manner != wire.Manner_SHADOW && q.branch.route.isAway(h.now)
+		return q != nil && q.call == c && q.manner != wire.Manner_SHADOW && (q.branch.route.isAway(h.now) || q.branch.inBacklog() && c.txn.holds > 0)
 	}
 	if c.absent == nil || away(c.absent) {
 		return c.absent
