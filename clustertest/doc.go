@@ -1,0 +1,2 @@
+// Package clustertest has the tests that use the Go client against whole clusters.
+package clustertest
