@@ -70,6 +70,8 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	// folder that a second cluster would need. Turn it on where --dir does not last, as with an emptyDir. There is no gain to measure
 	// (journal/keepers.md).
 	f.BoolVar(&cfg.Scratch, "scratch", false, "its folder may not outlive a restart, so never make it a keeper")
+	f.StringVar(&cfg.Place.Zone, "zone", "", "the `name` of its zone: shards, their standbys and coordinators are spread over zones")
+	f.StringVar(&cfg.Place.Machine, "machine", "", "the `name` of its machine, whose nodes count as one place (default: the host of its advertised address)")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
 	// --idle-limit ends a forgotten transaction that others wait for, with no operator. It is off because it also aborts one that only

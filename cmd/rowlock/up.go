@@ -22,7 +22,7 @@ func init() {
 Once every shard serves, DIR/cluster.json lists them. A folder that was used before resumes its cluster.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := positive(cmd, "nodes", "shards", "budget", "exact-limit"); err != nil {
+			if err := positive(cmd, "nodes", "zones", "shards", "budget", "exact-limit"); err != nil {
 				return err
 			}
 			cfg.Restart, cfg.LockMemory = !noRestart, int64(memory)
@@ -49,6 +49,7 @@ Once every shard serves, DIR/cluster.json lists them. A folder that was used bef
 	}
 	f := cmd.Flags()
 	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes")
+	f.IntVar(&cfg.Zones, "zones", 0, "how many zones: node i is in the zone named z(i mod N) (default: no zones)")
 	f.StringVar(&cfg.Dir, "dir", "", "the folder for cluster.json, and the nodes' data and logs")
 	f.Var(&memory, "lock-memory", "the most memory that each node spends on locks")
 	// --no-restart shows how the cluster does without a node. It is off so that a trial cluster heals by itself; turn it on to

@@ -51,6 +51,8 @@ type Config struct {
 	Scratch bool     // its folder may not outlive the process, so it is never a keeper
 	Etcd    []string // an external etcd, used instead of coordinators
 
+	Place record.Place // its Machine is by default the host of its advertised Addr
+
 	Capacity   float64 // its weight in placement; with 0 it owns no shard
 	LockMemory int64
 	IdleLimit  time.Duration // how long a transaction may make no call while others wait for it here; 0 for ever
@@ -116,8 +118,9 @@ func (c *Config) complete() error {
 	if err := c.completePorts(); err != nil {
 		return err
 	}
-	c.Name = cmp.Or(c.Name, c.Advertise.Addr)
-	return nil
+	host, _, _ := net.SplitHostPort(c.Advertise.Addr)
+	c.Name, c.Place.Machine = cmp.Or(c.Name, c.Advertise.Addr), cmp.Or(c.Place.Machine, host)
+	return c.Place.Check()
 }
 
 func (c *Config) completePorts() error {

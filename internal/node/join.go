@@ -255,8 +255,8 @@ func (n *node) checkName(ctx context.Context, members []record.Member) error {
 }
 
 func (n *node) member() record.Member {
-	return record.Member{Node: n.self, Capacity: n.cfg.Capacity, Scratch: n.cfg.Scratch, Draining: n.draining(), Leaving: n.stopping.Load(), Floor: n.floor.Load(),
-		Forgotten: n.epochs.forgotten.Load(), Returns: n.lease.Returns(), Versions: wire.Spoken}
+	return record.Member{Node: n.self, Place: n.cfg.Place, Capacity: n.cfg.Capacity, Scratch: n.cfg.Scratch, Draining: n.draining(), Leaving: n.stopping.Load(),
+		Floor: n.floor.Load(), Forgotten: n.epochs.forgotten.Load(), Returns: n.lease.Returns(), Versions: wire.Spoken}
 }
 
 // endOnNewGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.

@@ -38,6 +38,7 @@ type Config struct {
 	Binary     string // the rowlock binary; by default this process's own
 	Dir        string // holds cluster.json, and each node's folder and log. A used one resumes its cluster.
 	Nodes      int
+	Zones      int // node i is in zone i mod Zones: see Zone
 	Shards     int
 	Budget     int
 	ExactLimit int
@@ -64,11 +65,20 @@ type Config struct {
 	Log *slog.Logger // told when a node ends
 }
 
+// Zone returns the name of node i's zone, or nothing if there are no zones.
+func (c Config) Zone(i int) string {
+	if c.Zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("z", i%c.Zones)
+}
+
 // A Node is one entry of cluster.json.
 type Node struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
 	HTTP string `json:"http"`
+	Zone string `json:"zone,omitempty"`
 	PID  int    `json:"pid"` // of its latest process, which may have ended
 
 	Dir    string `json:"-"` // its data folder
@@ -257,6 +267,7 @@ func (c *Cluster) layOut() (err error) {
 		if err != nil {
 			return err
 		}
+		p.Zone = c.cfg.Zone(i)
 		c.nodes = append(c.nodes, p)
 	}
 	return folder.Write(c.path("layout.json"), l)

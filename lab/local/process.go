@@ -64,6 +64,9 @@ func (c *Cluster) command(i int) []string {
 	if c.cfg.Etcd != "" {
 		argv = append(argv, "--etcd", c.cfg.Etcd)
 	}
+	if p.Zone != "" {
+		argv = append(argv, "--zone", p.Zone)
+	}
 	number("--lock-memory", c.cfg.LockMemory)
 	// Even if empty, or the node would take up an operator's ROWLOCK_CERTS.
 	argv = append(argv, "--certs="+c.Certs(p.Name))

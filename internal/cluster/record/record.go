@@ -67,6 +67,7 @@ func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a,
 // A Member is one incarnation of a node.
 type Member struct {
 	Node
+	Place
 	ID       string  `json:"id"`
 	Capacity float64 `json:"capacity"`
 	Scratch  bool    `json:"scratch,omitempty"` // its folder does not last, so it is never a keeper

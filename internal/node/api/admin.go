@@ -33,6 +33,7 @@ type Status struct {
 
 // NodeStatus is one node's part of a Status.
 type NodeStatus struct {
+	record.Place
 	Name        string  `json:"name"`
 	Addr        string  `json:"addr"`
 	HTTP        string  `json:"http"`

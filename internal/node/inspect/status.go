@@ -95,7 +95,7 @@ func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList
 	slices.SortFunc(memberList.Members, func(a, b record.Member) int { return cmp.Compare(a.Joined, b.Joined) })
 	for _, member := range memberList.Members {
 		s := add(member.Node)
-		s.Capacity, s.Scratch, s.Draining = member.Capacity, member.Scratch, member.Draining
+		s.Place, s.Capacity, s.Scratch, s.Draining = member.Place, member.Capacity, member.Scratch, member.Draining
 	}
 	for _, coordinator := range m.Coordinators.All() {
 		add(coordinator)
