@@ -33,6 +33,11 @@ type Config struct {
 
 	// Wake, unless nil, is told that Due may have come nearer. It must neither block nor call the Owner.
 	Wake func()
+	// Stir is told that Steer has something new to do or to say for a shard. It must neither block nor call the Owner.
+	Stir func(shard int)
+	// Send carries a batch to TakeBatch at the given incarnation, and at no other. It may lose any, but should keep their order.
+	// It may keep the batch, which never changes. About half a MiB of a stream is unanswered at most. It must neither block nor call the Owner.
+	Send func(to string, batch *wire.Changes)
 	// Between, unless nil, is called between two slices of work that its caller waits for, with no mutex held. It returns the time.
 	Between func() clock.Time
 }

@@ -45,6 +45,8 @@ const (
 	Op_RELEASE Op = 7
 	// Says how the transaction is getting on in other shards, and so that it is no newcomer. Not answered.
 	Op_PROGRESS Op = 8
+	// From now on the shard's standby is to have the transaction's locks too. It is said again after RESUME. Not answered.
+	Op_MIRROR Op = 9
 )
 
 // Enum value maps for Op.
@@ -59,6 +61,7 @@ var (
 		6: "UNDO",
 		7: "RELEASE",
 		8: "PROGRESS",
+		9: "MIRROR",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -70,6 +73,7 @@ var (
 		"UNDO":           6,
 		"RELEASE":        7,
 		"PROGRESS":       8,
+		"MIRROR":         9,
 	}
 )
 
@@ -483,6 +487,8 @@ type Request struct {
 	Traced bool `protobuf:"varint,29,opt,name=traced,proto3" json:"traced,omitempty"`
 	// With holder: its earlier calls have left it nothing, and it has no other out. It passes gates, but does not go first.
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
+	// LOCK: it is a MIRROR too.
+	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// UNDO. Without in_table it is for all of the shard's tables, and with only_waits it frees nothing.
 	LastCall  uint64 `protobuf:"varint,31,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	InTable   bool   `protobuf:"varint,32,opt,name=in_table,json=inTable,proto3" json:"in_table,omitempty"`
@@ -735,6 +741,13 @@ func (x *Request) GetTraced() bool {
 func (x *Request) GetEmptyHanded() bool {
 	if x != nil {
 		return x.EmptyHanded
+	}
+	return false
+}
+
+func (x *Request) GetMirror() bool {
+	if x != nil {
+		return x.Mirror
 	}
 	return false
 }
@@ -1408,7 +1421,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\x91\b\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xa9\b\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1441,7 +1454,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05total\x18\x1b \x01(\rR\x05total\x12\x14\n" +
 	"\x05limit\x18\x1c \x01(\rR\x05limit\x12\x16\n" +
 	"\x06traced\x18\x1d \x01(\bR\x06traced\x12!\n" +
-	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x1b\n" +
+	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x16\n" +
+	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1b\n" +
 	"\tlast_call\x18\x1f \x01(\x04R\blastCall\x12\x19\n" +
 	"\bin_table\x18  \x01(\bR\ainTable\x12\x1d\n" +
 	"\n" +
@@ -1516,7 +1530,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x1f\n" +
 	"\vserved_here\x18\x04 \x01(\bR\n" +
-	"servedHere*t\n" +
+	"servedHere*\x80\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\b\n" +
@@ -1528,7 +1542,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04LOCK\x10\x05\x12\b\n" +
 	"\x04UNDO\x10\x06\x12\v\n" +
 	"\aRELEASE\x10\a\x12\f\n" +
-	"\bPROGRESS\x10\b*&\n" +
+	"\bPROGRESS\x10\b\x12\n" +
+	"\n" +
+	"\x06MIRROR\x10\t*&\n" +
 	"\x05Shape\x12\b\n" +
 	"\x04KEYS\x10\x00\x12\t\n" +
 	"\x05RANGE\x10\x01\x12\b\n" +

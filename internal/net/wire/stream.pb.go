@@ -28,13 +28,19 @@ type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Rises with each stream of an epoch.
+	// Rises with each stream of the shard, whoever its owner is.
 	Stream uint64 `protobuf:"varint,3,opt,name=stream,proto3" json:"stream,omitempty"`
 	// How many batches have gone before.
 	Position uint64   `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Entries  []*Entry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The shard is frozen, and the copy now has all of it.
-	Last          bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	// It is no batch, and only asks whether all those before position have come.
+	Probe bool `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	// That of the shard's record, as the owner knows it. The receiver's may be older.
+	Revision int64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The shard is to move to the receiver, so the stream has every branch.
+	Whole         bool `protobuf:"varint,9,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +117,107 @@ func (x *Changes) GetLast() bool {
 	return false
 }
 
+func (x *Changes) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+func (x *Changes) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Changes) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+// The answer to Changes.
+type Ack struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Stream uint64                 `protobuf:"varint,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// How many batches the copy has taken.
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// A probe has shown that the next one was lost.
+	Missed bool `protobuf:"varint,4,opt,name=missed,proto3" json:"missed,omitempty"`
+	// Unless empty, why the copy has been discarded. No epoch will begin with it.
+	Discarded     string `protobuf:"bytes,5,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ack) Reset() {
+	*x = Ack{}
+	mi := &file_rowlock_wire_stream_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ack) ProtoMessage() {}
+
+func (x *Ack) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_stream_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ack.ProtoReflect.Descriptor instead.
+func (*Ack) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ack) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Ack) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Ack) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Ack) GetMissed() bool {
+	if x != nil {
+		return x.Missed
+	}
+	return false
+}
+
+func (x *Ack) GetDiscarded() string {
+	if x != nil {
+		return x.Discarded
+	}
+	return ""
+}
+
 // News of one branch.
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -131,7 +238,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[1]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +250,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[1]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +263,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Entry) GetClient() uint64 {
@@ -217,15 +324,17 @@ type Head struct {
 	LeaseNs  int64                  `protobuf:"varint,4,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	Verdict  *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// What it has taken of its client's and this caller's rations of scarce memory. Otherwise each move would bring them new ones.
-	Drawn         int64  `protobuf:"varint,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
-	Caller        string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	Drawn  int64  `protobuf:"varint,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The copy has all of the branch, and keeps it if it is promoted.
+	Mirrored      bool `protobuf:"varint,8,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +346,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +359,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetLabel() string {
@@ -302,6 +411,13 @@ func (x *Head) GetCaller() string {
 	return ""
 }
 
+func (x *Head) GetMirrored() bool {
+	if x != nil {
+		return x.Mirrored
+	}
+	return false
+}
+
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long the victim keeps its locks from now.
@@ -316,7 +432,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +444,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +457,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Verdict) GetGraceNs() int64 {
@@ -382,7 +498,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +510,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +523,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Silence) GetNs() int64 {
@@ -421,14 +537,23 @@ var File_rowlock_wire_stream_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\xac\x01\n" +
+	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\xf4\x01\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12-\n" +
 	"\aentries\x18\x05 \x03(\v2\x13.rowlock.wire.EntryR\aentries\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xe1\x01\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
+	"\x05probe\x18\a \x01(\bR\x05probe\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x03R\brevision\x12\x14\n" +
+	"\x05whole\x18\t \x01(\bR\x05whole\"\x85\x01\n" +
+	"\x03Ack\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06missed\x18\x04 \x01(\bR\x06missed\x12\x1c\n" +
+	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\"\xe1\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12&\n" +
@@ -436,7 +561,7 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
 	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12+\n" +
-	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\xc6\x01\n" +
+	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\xe2\x01\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
@@ -444,7 +569,8 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\blease_ns\x18\x04 \x01(\x03R\aleaseNs\x12/\n" +
 	"\averdict\x18\x05 \x01(\v2\x15.rowlock.wire.VerdictR\averdict\x12\x14\n" +
 	"\x05drawn\x18\x06 \x01(\x03R\x05drawn\x12\x16\n" +
-	"\x06caller\x18\a \x01(\tR\x06caller\"y\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1a\n" +
+	"\bmirrored\x18\b \x01(\bR\bmirrored\"y\n" +
 	"\aVerdict\x12\x19\n" +
 	"\bgrace_ns\x18\x01 \x01(\x03R\agraceNs\x12)\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x12\n" +
@@ -465,23 +591,24 @@ func file_rowlock_wire_stream_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_stream_proto_rawDescData
 }
 
-var file_rowlock_wire_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_rowlock_wire_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rowlock_wire_stream_proto_goTypes = []any{
 	(*Changes)(nil), // 0: rowlock.wire.Changes
-	(*Entry)(nil),   // 1: rowlock.wire.Entry
-	(*Head)(nil),    // 2: rowlock.wire.Head
-	(*Verdict)(nil), // 3: rowlock.wire.Verdict
-	(*Silence)(nil), // 4: rowlock.wire.Silence
-	(*Request)(nil), // 5: rowlock.wire.Request
-	(*Cycle)(nil),   // 6: rowlock.wire.Cycle
+	(*Ack)(nil),     // 1: rowlock.wire.Ack
+	(*Entry)(nil),   // 2: rowlock.wire.Entry
+	(*Head)(nil),    // 3: rowlock.wire.Head
+	(*Verdict)(nil), // 4: rowlock.wire.Verdict
+	(*Silence)(nil), // 5: rowlock.wire.Silence
+	(*Request)(nil), // 6: rowlock.wire.Request
+	(*Cycle)(nil),   // 7: rowlock.wire.Cycle
 }
 var file_rowlock_wire_stream_proto_depIdxs = []int32{
-	1, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
-	2, // 1: rowlock.wire.Entry.head:type_name -> rowlock.wire.Head
-	4, // 2: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
-	5, // 3: rowlock.wire.Entry.waits:type_name -> rowlock.wire.Request
-	3, // 4: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
-	6, // 5: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
+	2, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
+	3, // 1: rowlock.wire.Entry.head:type_name -> rowlock.wire.Head
+	5, // 2: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
+	6, // 3: rowlock.wire.Entry.waits:type_name -> rowlock.wire.Request
+	4, // 4: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
+	7, // 5: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -502,7 +629,7 @@ func file_rowlock_wire_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_stream_proto_rawDesc), len(file_rowlock_wire_stream_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

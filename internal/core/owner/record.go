@@ -1,0 +1,48 @@
+package owner
+
+// A Record is a shard's record in etcd. It names nodes by their incarnations, and "" is nobody.
+// Every write to it is conditional on its revision, so the namings and drops of standbys, moves and failovers have one order.
+type Record struct {
+	Revision int64 // rises with every write
+	Owner    string
+	Epoch    uint64
+	Inherit  bool   // the epoch begins with every branch of the one before
+	From     uint64 // unless 0, it begins with the mirrored branches in its owner's copy of this stream
+
+	// Standby has a copy of Stream, with every answered change to a mirrored branch. Only the owner names one, and anybody may clear both.
+	Standby string
+	Stream  uint64
+
+	// The controller sets these, and may clear them. The owner clears each once it has done it, or has failed to.
+	Candidate string // is to become the standby, in place of any other
+	Next      string // is to become the owner
+}
+
+// Failover returns what follows r when its owner is lost. The shard goes to the standby, and only if there is none to the other node.
+// The epoch may be raised further.
+func (r Record) Failover(other string) Record {
+	if r.Standby == "" {
+		return Record{Revision: r.Revision, Owner: other, Epoch: r.Epoch + 1}
+	}
+	return Record{Revision: r.Revision, Owner: r.Standby, Epoch: r.Epoch + 1, From: r.Stream}
+}
+
+// An Order is what a node must do for a shard: first about its lease, and then in etcd.
+type Order struct {
+	Lease Claim
+	// Write, unless nil, is to replace the record if that still has Write.Revision. A write that fails or is late does no harm.
+	// Call Steer again after it, with a pause if the record is unchanged.
+	Write *Record
+	Why   string // for the log, if Write gives up on a standby, a candidate or a move
+}
+
+// A Claim says what the node's lease must cover of a shard.
+type Claim uint8
+
+// With FirstLease and Inherited the node claims the record's epoch, and calls Open once the lease covers it: with inherit for the second.
+const (
+	NoLease    Claim = iota // the lease must forget the shard
+	KeepLease               // the shard is being served
+	FirstLease              // every earlier lease must have run out
+	Inherited               // the owner before has stopped serving
+)
