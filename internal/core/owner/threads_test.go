@@ -16,7 +16,22 @@ type racer struct {
 	mu     sync.Mutex
 	epochs [raceShards]uint64 // those that it has been told are served
 	trust  int64
+	locked map[uint64]shardEpoch // where each transaction sent its LOCK
+	left   map[shardEpoch]int64  // the trust when LEFT came
 	t      *testing.T
+}
+
+type shardEpoch struct {
+	shard uint32
+	epoch uint64
+}
+
+// trustIn is the trust in a transaction's locks. What comes after LEFT is for the other shards, since a racer sends no RESUME.
+func (c *racer) trustIn(txn uint64) int64 {
+	if trust, left := c.left[c.locked[txn]]; left {
+		return trust
+	}
+	return c.trust
 }
 
 const raceShards = 3
@@ -34,10 +49,10 @@ func (c *racer) Send(r *wire.Reply) {
 		if c.epochs[r.Shard] != r.Epoch {
 			c.t.Errorf("LEFT names epoch %d, and the last that was announced is %d", r.Epoch, c.epochs[r.Shard])
 		}
-		c.epochs[r.Shard] = 0
+		c.epochs[r.Shard], c.left[shardEpoch{r.Shard, r.Epoch}] = 0, c.trust
 	case wire.Kind_VICTIM:
-		if r.Deadline < c.trust {
-			c.t.Errorf("a deadline is %d ns before a trust that came earlier", c.trust-r.Deadline)
+		if trust := c.trustIn(r.Txn); r.Deadline < trust {
+			c.t.Errorf("a deadline is %d ns before a trust that came earlier", trust-r.Deadline)
 		}
 	}
 	c.trust = max(c.trust, r.Trust)
@@ -103,13 +118,16 @@ func race(t *testing.T, o *Owner, number, txns int, latest *atomic.Uint64, now f
 	send := func(r *wire.Request) {
 		c.mu.Lock()
 		r.Epoch = c.epochs[r.Shard]
+		if r.Op == wire.Op_LOCK {
+			c.locked[r.Txn] = shardEpoch{r.Shard, r.Epoch}
+		}
 		c.mu.Unlock()
 		r.Sent = int64(now())
 		o.Receive(ss, r, now())
 	}
 	for txn := range uint64(txns) {
 		if ss == nil || !ss.Open() || rand.IntN(50) == 0 {
-			c = &racer{t: t}
+			c = &racer{t: t, locked: map[uint64]shardEpoch{}, left: map[shardEpoch]int64{}}
 			ss = NewSession(c)
 			ss.Footprint = 1000
 			send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: tokenOf(number), Generation: 1 + txn, LeaseNs: int64(wire.MinLease)}})
