@@ -32,6 +32,11 @@
 //  8. A victim is spared: its waits are set aside, and its client has [wire.Patience] to withdraw them. If it does not, its cycles
 //     are cut one by one, and spare nobody. So failed clients add that time only once.
 //
+// # Slow owners
+//
+//  9. If all cycles were tried at once, each CUT could wait behind the CHECKs of the others until its pins had run out.
+//     So an owner that has let a trial run out is given one at a time, and then as many as its answers show that it can finish.
+//
 // # Example
 //
 // H and each of A, B and C wait for one another. A is the weakest, and then comes H.

@@ -18,12 +18,21 @@ var ErrFull = errors.New("search: too many edges")
 
 // A Feed is the connection to one owner.
 type Feed struct {
-	s       *Searcher
-	send    func(*wire.Order)
-	sources map[uint32]*source
-	edges   int
-	silent  bool            // rule 6
-	aside   list.List[edge] // meanwhile
+	s          *Searcher
+	send       func(*wire.Order)
+	sources    map[uint32]*source
+	edges      int
+	silent     bool            // rule 6
+	legs, room int             // rule 9: how many it has on trial, and may have
+	aside      list.List[edge] // while it is busy
+}
+
+func (f *Feed) busy() bool { return f.silent || f.legs >= f.room }
+
+func (f *Feed) resume() {
+	if !f.busy() {
+		f.s.bringBack(&f.aside)
+	}
 }
 
 // A source is one epoch of a shard, as one feed tells of it.
@@ -38,7 +47,7 @@ type source struct {
 // Open returns a new feed. Its orders go to send, which must not re-enter the searcher.
 func (s *Searcher) Open(send func(*wire.Order)) *Feed {
 	s.feeds++
-	return &Feed{s: s, send: send, sources: map[uint32]*source{}}
+	return &Feed{s: s, send: send, room: maxTried, sources: map[uint32]*source{}}
 }
 
 // Close forgets all that f has reported. It is not used again.
@@ -53,7 +62,7 @@ func (f *Feed) Close() {
 func (f *Feed) Receive(r *wire.Report, now clock.Time) error {
 	s := f.s
 	f.silent = false
-	s.bringBack(&f.aside)
+	f.resume()
 	switch src := f.sources[r.Shard]; {
 	case r.Ping:
 		f.send(&wire.Order{Step: wire.Order_PONG})

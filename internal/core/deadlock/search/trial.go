@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock/list"
@@ -58,13 +59,14 @@ type leg struct {
 	trial  *trial
 	source *source
 	hops   []*hop
+	place  int // among those that its feed had on trial, from 1
 }
 
 // resolve is rule 4, as far as reports can tell. It sets at least one edge of the cycle aside.
 func (s *Searcher) resolve(cycle []*edge, now clock.Time) {
 	s.counts.Cycles++
 	for _, e := range cycle {
-		if f := e.source.feed; f.silent {
+		if f := e.source.feed; f.busy() {
 			e.setAside(&f.aside)
 			return
 		}
@@ -131,6 +133,8 @@ func (s *Searcher) divide(t *trial) {
 		if l == nil || len(l.hops) == s.cfg.LegHops {
 			s.numbered++
 			l = &leg{id: s.numbered, trial: t, source: h.held.source}
+			l.source.feed.legs++
+			l.place = l.source.feed.legs
 			open[l.source], t.legs = l, append(t.legs, l)
 		}
 		l.hops = append(l.hops, h)
@@ -198,11 +202,13 @@ func (s *Searcher) hear(f *wire.Finding, now clock.Time) {
 		s.rest(failed, now)
 	case t.awaited > 0:
 	case slices.ContainsFunc(t.hops, hop.isPart):
+		t.makeRoom(now)
 		s.recall(t, now)
 	case t.phase == cutting:
 		s.counts.Victims++
-		s.tried -= len(t.hops)
-		t.phase, t.hops, t.legs = cut, nil, nil
+		t.makeRoom(now)
+		s.dismiss(t)
+		t.phase = cut
 		t.await(&s.sparing, now.Add(wire.Patience))
 	default:
 		s.ready = append(s.ready, t)
@@ -273,7 +279,9 @@ func (s *Searcher) expire(now clock.Time) {
 	for _, timer := range [...]*list.List[trial]{&s.trying, &s.resting, &s.sparing} {
 		for t := timer.First(); t != nil && t.deadline <= now; t = timer.First() {
 			for _, l := range t.legs {
-				l.source.feed.silent = l.source.feed.silent || s.legs[l.id] != nil
+				if f := l.source.feed; s.legs[l.id] != nil {
+					f.silent, f.room = true, 1
+				}
 			}
 			if t.phase == cut {
 				t.victim.overdue = true
@@ -287,15 +295,33 @@ func (s *Searcher) expire(now clock.Time) {
 func (s *Searcher) end(t *trial) {
 	t.phase = over
 	t.timer.Remove(&t.inTimer)
-	s.tried -= len(t.hops)
-	for _, l := range t.legs {
-		delete(s.legs, l.id)
-	}
+	s.dismiss(t)
 	s.bringBack(&t.aside)
 	if v := t.victim; v != nil {
 		if v.spared == t {
 			v.spared = nil
 		}
 		s.letGo(v)
+	}
+}
+
+// dismiss takes the legs of t off trial.
+func (s *Searcher) dismiss(t *trial) {
+	for _, l := range t.legs {
+		delete(s.legs, l.id)
+		l.source.feed.legs--
+		l.source.feed.resume()
+	}
+	s.tried -= len(t.hops)
+	t.hops, t.legs = nil, nil
+}
+
+// makeRoom is rule 9, for a trial that has had all its answers.
+func (t *trial) makeRoom(now clock.Time) {
+	const aim = wire.PinLife * 3 / 4
+	took := max(wire.PinLife-t.deadline.Sub(now), time.Microsecond)
+	for _, l := range t.legs {
+		f := l.source.feed
+		f.room = max(f.room, int(min(1+time.Duration(l.place)*aim/took, maxTried)))
 	}
 }
