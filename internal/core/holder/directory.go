@@ -123,21 +123,25 @@ func (h *Holder) pruneLinks() {
 // knowsRoutes reports whether the node of l can be asked where shards are.
 func (h *Holder) knowsRoutes(l *Link) bool { return l.welcomed && l.trouble == nil && !l.silent(h.now) }
 
-// lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind.
+// lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind. So it needs two.
 func (h *Holder) lookup(shards []uint32) {
 	if h.now < h.nextLookup {
 		return
 	}
 	h.nextLookup = h.now.Add(2 * TickEvery)
-	for range h.linkList {
-		h.turn = (h.turn + 1) % len(h.linkList)
-		if l := h.linkList[h.turn]; h.knowsRoutes(l) {
-			m := h.message(wire.Op_LOOKUP)
-			m.Shards = shards
-			h.write(l, m)
-			return
+	sources := 0
+	for i, from := 1, h.turn; i <= len(h.linkList) && sources < 2; i++ {
+		turn := (from + i) % len(h.linkList)
+		if l := h.linkList[turn]; h.knowsRoutes(l) {
+			if sources++; sources == 1 {
+				m := h.message(wire.Op_LOOKUP)
+				m.Shards, h.turn = shards, turn
+				h.write(l, m)
+			}
 		}
 	}
-	h.turn = (h.turn + 1) % len(h.linkList)
-	h.reach(h.linkList[h.turn])
+	if sources < 2 {
+		h.dialTurn = (h.dialTurn + 1) % len(h.linkList)
+		h.reach(h.linkList[h.dialTurn])
+	}
 }

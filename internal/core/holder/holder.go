@@ -54,6 +54,7 @@ type Holder struct {
 	links      map[string]*Link
 	linkList   []*Link // the same, in an order that a replay repeats
 	turn       int     // whom to ask next for routes
+	dialTurn   int     // likewise, of those that it dials
 	nextLookup clock.Time
 	pruneAt    int // see pruneLinks
 	generation uint64

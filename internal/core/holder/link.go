@@ -162,8 +162,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	if regained {
 		h.endDoubts()
 	}
-	if l.silent(now) {
-		h.renew(l) // even if it is idle, or it would stay under suspicion
+	if l.silent(now) && l.echo >= l.sent {
+		h.write(l, h.message(wire.Op_PING)) // only a prompt reply ends the suspicion, and an idle link would get none
 	}
 	h.spendCredit(l)
 }

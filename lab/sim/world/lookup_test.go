@@ -1,0 +1,52 @@
+//go:build unix
+
+package world
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+)
+
+func TestAClientFindsAMovedShardThoughItsOnlyNodeHasAnOldMap(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	tables, c := d.apart(2), d.Clients[0]
+	from, to := d.etcd.shards[tables[0]].owner.node, d.etcd.shards[tables[1]].owner.node
+	for _, k := range d.conns {
+		if k.client == c && k.node != from {
+			k.up.sever(0)
+			k.down.sever(0)
+		}
+	}
+	holding := d.begin(c)
+	d.take(holding, tables[0], 1)
+	d.Stale(from, 5*time.Second)
+	d.Move(tables[0], to, func(_, _ *Node) {})
+	d.run(100 * time.Millisecond)
+	granted := false
+	holding.lock(tables[0], keyspace.Exclusive, 2, func(err error) { granted = err == nil })
+	if d.run(500 * time.Millisecond); !granted {
+		t.Error("the client has not found the shard")
+	}
+}
+
+// A cancelled call does not wait for a shard that is away, so its key would be freed only after it has returned.
+func TestAnIdleConnectionWhoseLastRepliesWereLateIsNotTakenForAway(t *testing.T) {
+	d := newBed(1, 50*time.Millisecond)
+	// While it seeks another shard, the client asks every node the way.
+	c, other := d.Clients[0], d.apart(2)[1]
+	d.connection(c, d.etcd.shards[0].owner.node).up.held = d.Now + 4*time.Second
+	d.Partition(c.Host, d.etcd.shards[other].owner.node.Host, 1500*time.Millisecond)
+	first := d.begin(c)
+	first.lock(other, keyspace.Exclusive, 1, func(error) { first.release() })
+	d.run(6 * time.Second)
+
+	second, call := d.begin(c), new(holder.Call)
+	second.start(call, call.SetLock(64, 0, keyspace.Exclusive, false, consecutive(2, 1)), ignore)
+	second.timeOut(call, time.Millisecond)
+	if d.run(time.Second); call.Err != nil {
+		t.Errorf("its grant had won the race, and it returns: %v", call.Err)
+	}
+}
