@@ -42,6 +42,7 @@ type call struct {
 	candidates []keyspace.Key // of a LockAvailable, in its order
 	contended  claim          // of one that cannot wait: what others have held or awaited in its table since it began
 	recalls    []recall
+	blockers   []need  // those that an audit has found at an owner
 	wasGranted bool    // an owner has had a record of it
 	mustFail   bool    // an Unlock has gone ahead beside it
 	void       Promise // unless empty, any record or wait of it breaks this

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
@@ -14,6 +15,8 @@ const (
 	// oneFailover is as long as that of a paused owner can take under the default lease. Only a longer outage, of more than one
 	// failure, lengthens the bound.
 	oneFailover = 1100 * ms
+	// slowestFeed is the longest round trip at which an owner still reaches a coordinator, as rule 12.5 means that.
+	slowestFeed = 200 * ms
 )
 
 // shownWithin is when the owners must know all that a holder's call waits for. Its requests may wait a second for credit.
@@ -55,7 +58,7 @@ func (r *run) auditCycles() {
 		var since time.Duration
 		var shards uint64
 		for _, n := range needs {
-			since, shards = max(since, n.since), shards|1<<n.shard
+			since, shards = max(since, n.since), shards|r.shardsOf(n.need)
 		}
 		_, lost := r.outageSince(since, shards)
 		grown := max(0, lost-oneFailover)
@@ -69,6 +72,20 @@ func (r *run) auditCycles() {
 		}
 		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })
 	}
+}
+
+// shardsOf returns those without which no owner can know of n. A call that may be over a sharded table's limit
+// waits for nobody until the shards of its transaction have counted its keys.
+func (r *run) shardsOf(n need) uint64 {
+	counted := func(q *request) bool { return r.tables[q.table].id.IsSharded() && r.mayBeOver(q) }
+	if slices.ContainsFunc(n.call.requests, counted) && !r.shown(n) {
+		return n.call.txn.shards
+	}
+	return 1 << n.shard
+}
+
+func (r *run) shown(n need) bool {
+	return slices.ContainsFunc(r.views[n.shard].edges, func(e *edge) bool { return e.call == n.call && e.holder == n.holder })
 }
 
 // oneFailoverSince reports whether all that has befallen the nodes and the coordinators is the failure of one node, and its replacement.
@@ -117,7 +134,7 @@ func (r *run) noteOutage() {
 	for shard := range r.views {
 		if v := &r.views[shard]; !v.served() || v.openedAt > o.from {
 			o.unserved |= 1 << shard
-		} else if !v.node.Searched() {
+		} else if !v.node.Searched(slowestFeed) {
 			o.unsearched |= 1 << shard
 		}
 	}
@@ -191,7 +208,7 @@ func (v *view) isBlocked(a *ask) bool {
 }
 
 // knownNeeds yields the calls for what another has been told that it holds, whatever the owners have been sent.
-// One that its owner does not have counts only while its client could have sent it.
+// One that no owner has ever had counts only while its client could have sent it.
 func (r *run) knownNeeds(yield func(need)) {
 	for _, t := range r.open {
 		for _, c := range t.calls {
@@ -216,12 +233,27 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if !holder.believed[q.table].conflicts(q.claim().without(^there)) || !slices.ContainsFunc(v.holds, inWay) {
 			continue
 		}
-		shown := slices.ContainsFunc(v.edges, func(e *edge) bool { return e.call == q.call && e.holder == holder })
-		if shown || !r.cutOff(q.txn.client, r.Now) {
+		shown := r.shown(n)
+		if shown {
+			q.blockers = append(slices.DeleteFunc(q.blockers, func(o need) bool { return o == n }), n)
+		}
+		if slices.Contains(q.blockers, n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
 			yield(n)
 		}
-		if !shown && v.served() && !holder.condemned && !q.txn.condemned && r.calm(q.txn.client, r.Now) && r.lasts(Visible, n, r.shownWithin()) {
+		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
+			continue
+		}
+		if away, _ := r.outageSince(r.audited, r.shardsOf(n)); away == 0 && r.lasts(Visible, n, r.shownWithin()) {
 			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
+		}
+	}
+}
+
+// noteWithdrawn follows an UNDO. It may be the last that an owner hears of a call, which then waits there no more.
+func (t *txn) noteWithdrawn(m *wire.Request) {
+	for _, c := range t.calls {
+		if c.Number() >= m.Call && c.Number() <= m.LastCall {
+			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == int(m.Shard) })
 		}
 	}
 }

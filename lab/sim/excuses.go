@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/core/holder"
@@ -47,10 +48,41 @@ func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
 	return faults > 0
 }
 
-// excused reports whether faults among the given hosts could rightly have cost t what it began at since.
-// At the default lease or a longer one, a fault that is over within a second cannot, nor can a planned move.
-func (r *run) excused(t *txn, since time.Duration, among world.Hosts) bool {
-	return r.outlasted(since, among, min(t.client.Lease, holder.DefaultLease))
+// mayBeUnavailable reports whether c could rightly fail with ErrUnavailable. At the default lease or a longer one,
+// a fault that is over within a second is no reason, nor is a planned move.
+func (r *run) mayBeUnavailable(c *call) bool {
+	t, why := c.txn, c.Err.Error()
+	switch {
+	case strings.Contains(why, "overloaded"):
+		return r.mayBeShed(c)
+	case c.mustAwaitShards() && !strings.Contains(why, "older than their lease"):
+		return false
+	}
+	// Any node may be asked the way to a shard.
+	return r.outlasted(r.troubleSince(c), t.hosts|r.nodeHosts(), min(t.client.Lease, holder.DefaultLease)) || r.connectsSlowly(c)
+}
+
+// mustAwaitShards is rule 18.7.
+func (c *call) mustAwaitShards() bool {
+	t := c.txn
+	holds := slices.ContainsFunc(t.made, func(q *request) bool { return q.succeeded() })
+	return c.locks() && (!holds || t.MayYield && t.Priority <= 0 && t.mayHaveYielded < mostYields)
+}
+
+// mayBeShed is rule 11.5. The owners of a seed are overloaded only if they are told so, or have had requests pile up.
+func (r *run) mayBeShed(c *call) bool {
+	t := c.txn
+	if r.Lateness == 0 && r.calm(t.client, c.busySince-time.Second) {
+		return false
+	}
+	return slices.ContainsFunc(c.requests, func(q *request) bool {
+		for shard, there := range r.tables[q.table].in {
+			if there&q.keys != 0 && !r.believesIn(t, shard) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // troubleSince is when c began, unless a failover was still held up then. If no node was left to take a shard, the one that was
@@ -62,10 +94,16 @@ func (r *run) troubleSince(c *call) time.Duration {
 	return c.began
 }
 
-// mayBeAborted reports whether faults could rightly have cost t its locks. Its lease rides out those that touch
-// only its client, however long that lease is. The others can cost an owner its shard.
+// mayBeAborted reports whether faults could rightly have cost t its locks: an owner has lost its state, or its client has been kept
+// from one for most of its lease. Trouble with the coordinators counts only for as long as it has left a shard of t unserved.
 func (r *run) mayBeAborted(t *txn) bool {
-	return r.outlasted(t.began, t.hosts, t.client.Lease) || r.excused(t, t.began, t.hosts&^t.client.Host)
+	lease := t.client.Lease
+	if !r.outlasted(t.began, t.hosts, lease) {
+		return false
+	}
+	unserved, _ := r.outageSince(t.began, t.shards)
+	recovery := func(f *world.Fault) bool { return f.Kind == world.Crash && felt(f, t.began, world.Etcd) }
+	return slices.ContainsFunc(r.Faults, recovery) || unserved > 0 && unserved+aftermath > lease-500*ms || r.outlasted(t.began, t.hosts&^world.Etcd, lease-unserved)
 }
 
 // outlasted reports whether faults among the given hosts left less than half a second of a lease.

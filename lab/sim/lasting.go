@@ -164,12 +164,6 @@ func (r *run) connectsSlowly(c *call) bool {
 	return false
 }
 
-// lacksCredit reports whether the transaction of c has waited a second at a window of one request over the slow route, which is overload by any measure.
-func (r *run) lacksCredit(c *call) bool {
-	f := r.slowRoute
-	return r.MostCredit != 0 && f != nil && felt(f, c.began, c.txn.client.Host|r.nodeHosts()) && r.Now-c.busySince > fast(time.Second)
-}
-
 // scanFor is the most that a scan waits for the next to be granted. It is too short to make it long.
 const scanFor = 30 * time.Millisecond
 

@@ -192,7 +192,7 @@ func (r *run) mayFail(c *call, was callState) bool {
 		return true
 	case errors.Is(err, holder.ErrUnavailable):
 		r.counts.Unavailable++
-		return r.excused(t, r.troubleSince(c), t.hosts|r.nodeHosts()) || r.connectsSlowly(c) || r.lacksCredit(c) // any node may be asked the way to a shard
+		return r.mayBeUnavailable(c)
 	case errors.Is(err, holder.ErrConflict):
 		return c.locks() && !c.canWait() && c.contended.conflicts(r.mayNeed(c.requests[0]))
 	case errors.Is(err, holder.ErrLimit):

@@ -94,6 +94,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if m.Op == wire.Op_HELLO {
 		r.greeted[c] = r.Now
 	}
+	if m.Op == wire.Op_UNDO {
+		r.txn(m.Txn).noteWithdrawn(m)
+	}
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
 	}

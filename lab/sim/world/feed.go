@@ -105,13 +105,15 @@ func (n *Node) chooseFirst() {
 	}
 }
 
-// Searched reports whether n has a feed that works, and that no fault slows.
-func (n *Node) Searched() bool {
+// Searched reports whether n has a feed that works, and to whose round trips faults add no more than so much.
+func (n *Node) Searched(within time.Duration) bool {
 	w := n.world
-	slows := func(f *Fault) bool {
-		return f.Extra > 0 && f.To+f.Extra > w.Now && (f.joins(n.Host, Etcd) || f.joins(Etcd, n.Host))
+	for _, f := range w.Faults {
+		if f.To+f.Extra > w.Now && (f.joins(n.Host, Etcd) || f.joins(Etcd, n.Host)) {
+			within -= 2 * f.Extra
+		}
 	}
-	return !slices.ContainsFunc(w.Faults, slows) && slices.ContainsFunc(w.feeds, func(f *feed) bool {
+	return within >= 0 && slices.ContainsFunc(w.feeds, func(f *feed) bool {
 		return f.node == n && f.near != nil && f.far != nil && f.coordinator.reaches(n) && max(f.reports.held, f.orders.held) <= w.Now
 	})
 }
