@@ -123,25 +123,34 @@ func (h *Holder) pruneLinks() {
 // knowsRoutes reports whether the node of l can be asked where shards are.
 func (h *Holder) knowsRoutes(l *Link) bool { return l.welcomed && l.trouble == nil && !l.silent(h.now) }
 
-// lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind. So it needs two.
+// lookup asks one node where the given shards are. Nodes take turns, since any one of them may be behind, so it needs two.
 func (h *Holder) lookup(shards []uint32) {
 	if h.now < h.nextLookup {
 		return
 	}
 	h.nextLookup = h.now.Add(2 * TickEvery)
-	sources := 0
-	for i, from := 1, h.turn; i <= len(h.linkList) && sources < 2; i++ {
-		turn := (from + i) % len(h.linkList)
-		if l := h.linkList[turn]; h.knowsRoutes(l) {
-			if sources++; sources == 1 {
-				m := h.message(wire.Op_LOOKUP)
-				m.Shards, h.turn = shards, turn
-				h.write(l, m)
-			}
+	asked := h.nextLink(&h.turn, h.knowsRoutes)
+	if asked != nil {
+		m := h.message(wire.Op_LOOKUP)
+		m.Shards = shards
+		h.write(asked, m)
+	}
+	if slices.ContainsFunc(h.linkList, func(l *Link) bool { return l != asked && h.knowsRoutes(l) }) {
+		return
+	}
+	// An address that owns nothing may be another name of the node that was asked, and a session by it would fence one that is in use.
+	serves := slices.ContainsFunc(h.routesOf(asked), func(r *route) bool { return r.state >= resuming })
+	if l := h.nextLink(&h.dialTurn, func(l *Link) bool { return l != asked && (!serves || len(h.routesOf(l)) > 0) }); l != nil {
+		h.reach(l)
+	}
+}
+
+// nextLink advances a turn to the next link that fits, and returns that or nil.
+func (h *Holder) nextLink(turn *int, fits func(*Link) bool) *Link {
+	for range h.linkList {
+		if *turn = (*turn + 1) % len(h.linkList); fits(h.linkList[*turn]) {
+			return h.linkList[*turn]
 		}
 	}
-	if sources < 2 {
-		h.dialTurn = (h.dialTurn + 1) % len(h.linkList)
-		h.reach(h.linkList[h.dialTurn])
-	}
+	return nil
 }
