@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/wire"
@@ -18,21 +19,25 @@ import (
 // When one core cannot keep up with its transactions, it spreads new ones over more, each with its own connections.
 // Their ids then differ in TxnID.Client too.
 type Client struct {
-	drivers *driver.Pool
-	tracer  Tracer
-	lastSeq atomic.Uint64
+	drivers   *driver.Pool
+	admission *admission.Control
+	tracer    Tracer
+	lastSeq   atomic.Uint64
 }
 
 // Dial connects to a cluster through any of the seeds, each the host:port of a node. It learns where the shards
 // are from the first that answers. It fails with ErrUnavailable once all have failed. From then on it follows only nodes
 // with that cluster's id, or with a new id that "rowlock recover" has given it, unless WithCluster pins the id.
 func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) {
-	o := options{lease: holder.DefaultLease}
+	o := options{lease: holder.DefaultLease, maxOpen: admission.DefaultMaxOpen}
 	for _, opt := range opts {
 		opt(&o)
 	}
 	if err := wire.CheckLease(o.lease); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if o.maxOpen < 1 {
+		return nil, fmt.Errorf("%w: WithMaxOpen(%d) would let no transaction begin", ErrInvalid, o.maxOpen)
 	}
 	if len(seeds) == 0 {
 		return nil, fmt.Errorf("%w: no seeds", ErrInvalid)
@@ -53,7 +58,7 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Client{drivers: drivers, tracer: o.tracer}, nil
+	return &Client{drivers: drivers, admission: admission.New(drivers.Shards(), o.maxOpen), tracer: o.tracer}, nil
 }
 
 // Shards returns how many shards the cluster has.
@@ -74,7 +79,7 @@ func (c *Client) Begin(opts ...TxnOption) *Txn { return c.begin(false, opts) }
 
 func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
 	seq, now := c.lastSeq.Add(1), clock.Now()
-	t := &Txn{driver: c.drivers.Pick(seq, now), tracer: c.tracer}
+	t := &Txn{driver: c.drivers.Pick(seq, now), client: c}
 	t.state.MayYield, t.state.Persistent = underRun, underRun
 	t.state.Seq, t.state.Born, t.state.Data = seq, wallOffset+int64(now), t
 	for _, opt := range opts {

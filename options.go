@@ -17,6 +17,7 @@ type Option func(*options)
 
 type options struct {
 	lease   time.Duration
+	maxOpen int
 	tls     func() *tls.Config
 	certs   string
 	cluster string
@@ -29,6 +30,14 @@ type options struct {
 // Whatever the lease, no owner is trusted for longer than its own, 0.5 s by default, nor for more than 0.8 s.
 // After that a transaction is in doubt: see Txn.Err.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
+
+// WithMaxOpen sets how many transactions the client may have open: 250,000 by default. A transaction counts from its first call
+// for locks until it is released or aborted, and all the attempts of a Run count as one. Beyond the bound that first call fails at once
+// with ErrUnavailable, and Run does not try again. As many again may wait for shards that are away, so those take no room from the others.
+//
+// The default is not what ends an overload: the client also refuses new transactions when calls pile up that wait for no lock.
+// Set it to bound the memory of callers that do wait for locks (journal/admission.md).
+func WithMaxOpen(n int) Option { return func(o *options) { o.maxOpen = n } }
 
 // WithCluster makes the client ignore any node that is not of this cluster. Without it, a wrong seed that answers first
 // decides which cluster the client locks in.

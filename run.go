@@ -21,7 +21,8 @@ const (
 // Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted
 // or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
 // the keys locked so far, so it does not lose every deadlock. A victim that had to queue for the locks it got
-// is likely one of a crowd, and pauses longer: up to 2 s.
+// is likely one of a crowd, and pauses longer: up to 2 s. If the client itself has no room (see WithMaxOpen), Run returns
+// that ErrUnavailable at once.
 //
 // The transaction may yield (see WithYield). If f fails with ErrYield, Run releases, waits holding nothing until the
 // obstacle has gone, and calls f again. That wait counts as a call for locks under WithLockTimeout.
@@ -31,6 +32,7 @@ const (
 // If f fails with the ReleaseError of a nested Run, Run returns that, and does not call f again either.
 func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
 	t := c.begin(true, opts)
+	defer func() { t.leave() }()
 	var backoff holder.Backoff
 	for {
 		err := attempt(ctx, t, f)
@@ -45,7 +47,9 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 		case !errors.Is(err, ErrYield):
 			pause = backoff.AfterOutage()
 		}
-		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(t)))
+		earlier := t
+		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(earlier)))
+		t.standing.Store(earlier.standing.Swap(over))
 		if ended := t.awaitTurn(ctx, pause); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
@@ -57,7 +61,7 @@ func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
 	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state.Awaits() {
 		return err
 	}
-	_, err := t.Lock(ctx, 0, Exclusive) // a call for no keys only waits
+	_, err := t.Lock(ctx, t.state.AwaitedTable(), Exclusive) // a call for no keys only waits
 	return err
 }
 
@@ -105,6 +109,6 @@ func (e *ReleaseError) Is(target error) bool {
 
 func retryable(err error) bool {
 	_, committed := errors.AsType[*ReleaseError](err)
-	return !committed && !errors.Is(err, holder.ErrClosed) &&
+	return !committed && !errors.Is(err, holder.ErrFull) && !errors.Is(err, holder.ErrClosed) &&
 		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrYield))
 }

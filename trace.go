@@ -49,6 +49,6 @@ func (t *Txn) traced(ctx context.Context, call *driver.Call) error {
 		return w.Err
 	}
 	w.Waiter, w.Label = t.ID(), t.state.Label
-	t.tracer.Waited(ctx, w)
+	t.client.tracer.Waited(ctx, w)
 	return w.Err
 }

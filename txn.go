@@ -19,7 +19,10 @@ import (
 // the context's error; either way the transaction lives on with all that it held before.
 type Txn struct {
 	driver      *driver.Driver
-	tracer      Tracer
+	client      *Client
+	standing    atomic.Int32 // see admit
+	firstShard  atomic.Int32
+	observed    atomic.Bool // Done has been called
 	lockTimeout time.Duration
 	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 
@@ -122,7 +125,11 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 	if invalid != nil {
 		return invalid
 	}
-	if t.tracer != nil && t.tracer.Traces(ctx) {
+	if err := t.admit(call); err != nil {
+		return err
+	}
+	defer settle(call)
+	if tracer := t.client.tracer; tracer != nil && tracer.Traces(ctx) {
 		return t.traced(ctx, call)
 	}
 	return t.doInTime(ctx, call)
@@ -196,6 +203,7 @@ func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...
 
 // Done returns a channel that is closed when the transaction is aborted or released.
 func (t *Txn) Done() <-chan struct{} {
+	t.observed.Store(true)
 	t.driver.With(func(h *holder.Holder, now clock.Time) {
 		_ = h.Err(&t.state, now) // which ends it, if its lease has run out
 		if t.done != nil {
@@ -213,7 +221,9 @@ func (t *Txn) Done() <-chan struct{} {
 
 func ended(state *holder.Txn) {
 	t := state.Data.(*Txn)
-	t.ended = true
+	if t.ended = true; !state.Persistent {
+		t.leave()
+	}
 	if t.done != nil {
 		close(t.done)
 	}
@@ -274,8 +284,13 @@ func (t *Txn) Release(ctx context.Context) error {
 
 // release waits for no longer than timeout, unless that is 0.
 func (t *Txn) release(ctx context.Context, timeout time.Duration) error {
+	if t.dropIfRefused() {
+		return nil
+	}
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRelease()
+	call.Ticket = t.client.admission.Pend(int(t.firstShard.Load()))
+	defer call.Ticket.Served()
 	return t.driver.DoWithin(ctx, &t.state, call, timeout)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 )
@@ -15,6 +16,8 @@ type Call struct {
 	// Traced, if it is set after the Set method, asks for Blocker.
 	Traced  bool
 	Blocker *Blocker // nil unless it waited
+	// Ticket may be set after the Set method too. What is left of it is for the caller to end.
+	Ticket admission.Ticket
 
 	// The outcome, with Grant.
 	Err    error
@@ -93,6 +96,15 @@ func (c *Call) Asked() (table keyspace.Table, mode keyspace.Mode) {
 		table, mode = c.asks[0].table, c.asks[0].mode
 	}
 	return table, mode
+}
+
+// FirstShard returns one of the shards that a call for locks is for.
+func (c *Call) FirstShard(shards int) int {
+	if len(c.parts) > 0 {
+		return c.parts[0].shard
+	}
+	table, _ := c.Asked()
+	return table.Shard(shards)
 }
 
 // Number returns what its owners call a call for locks that has started, or else 0. LockAvailable uses the numbers that follow too.

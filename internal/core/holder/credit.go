@@ -203,3 +203,15 @@ func (q *request) mayBeRefused() bool {
 	return q.op == wire.Op_LOCK && q.manner != wire.Manner_SHADOW && !q.repeated && q.frame == 0 &&
 		len(q.call.Picked) == 0 && len(q.call.parts) < keyspace.ManyKeys && !q.branch.txn.isLarge()
 }
+
+// crowdedOut fails c if there is no room for it among the calls that wait for absent shards, as q does.
+func (h *Holder) crowdedOut(c *Call, q *request) bool {
+	r := q.branch.route
+	if c.Ticket.AwaitShard(int(r.shard), r.awayTooLong(h.now), h.now) || q.branch.state == holding || !q.mayBeRefused() {
+		return false
+	}
+	h.fail(c, errTooManyAbsent)
+	return true
+}
+
+var errTooManyAbsent = fmt.Errorf("%w: too many of its calls wait for shards that do not answer", ErrFull)

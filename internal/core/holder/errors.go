@@ -21,6 +21,8 @@ var (
 var (
 	// ErrClosed is the cause given to transactions that were open when their client closed.
 	ErrClosed = errors.New("the client is closed")
+	// ErrFull is a refusal by the client itself, which a retry would only make worse.
+	ErrFull = fmt.Errorf("%w: the client is overloaded", ErrUnavailable)
 	// ErrWithdrawn ends a call that Withdraw has taken back. Its caller knows why.
 	ErrWithdrawn = errors.New("rowlock: call withdrawn")
 

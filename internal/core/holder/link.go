@@ -25,12 +25,13 @@ type Link struct {
 	session
 	dialling
 
-	sent      clock.Time    // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
-	echo      clock.Time    // when the latest left that the node has read
-	advanced  clock.Time    // when that last changed
-	stirred   clock.Time    // when the first of the present run of late replies came, or 0
-	roundTrip time.Duration // the shortest since it was last measured: see echoed
-	shedUntil clock.Time    // see sheddingPatience
+	sent      clock.Time     // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
+	echo      clock.Time     // when the latest left that the node has read
+	advanced  clock.Time     // when that last changed
+	stirred   clock.Time     // when the first of the present run of late replies came, or 0
+	roundTrip time.Duration  // the shortest since it was last measured: see echoed
+	unread    list[*request] // the LOCKs that may wait, until the node has read them
+	shedUntil clock.Time     // see sheddingPatience
 }
 
 // A session is what a link has of its present connection.
@@ -165,5 +166,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	if l.silent(now) && l.echo >= l.sent {
 		h.write(l, h.message(wire.Op_PING)) // only a prompt reply ends the suspicion, and an idle link would get none
 	}
+	l.noteRead()
 	h.spendCredit(l)
 }

@@ -105,7 +105,7 @@ func (h *Holder) stepLock(c *Call) {
 		}
 	}
 	absent := h.absentAt(c)
-	if absent != nil && h.giveUp(c, absent.branch) {
+	if absent != nil && (h.giveUp(c, absent.branch) || h.crowdedOut(c, absent)) {
 		return
 	}
 	if absent != nil || c.stance != keeping && c.count[waiting] > 0 {

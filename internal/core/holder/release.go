@@ -5,6 +5,9 @@ import "slices"
 // SetRelease makes c end the transaction.
 func (c *Call) SetRelease() { c.reset(releaseOp) }
 
+// Drop releases a transaction that has made no call for locks, without the Holder and from any goroutine. Any other it leaves alone.
+func (t *Txn) Drop() { t.dropped.Store(true) }
+
 func (h *Holder) startRelease(c *Call) {
 	t := c.txn
 	switch _ = h.ended(t); t.state {

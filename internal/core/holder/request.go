@@ -22,7 +22,9 @@ type request struct {
 	part   *part
 	report *ask // in place of a part
 	manner wire.Manner
-	frame  int // the next to leave
+	frame  int             // the next to leave
+	unread place[*request] // see noteRead
+	left   clock.Time
 
 	undo undo
 }
@@ -125,7 +127,19 @@ func (h *Holder) transmit(q *request) {
 	if !m.More {
 		br.out.push(&q.inBranch, q)
 	}
-	h.write(br.route.link, m)
+	l, waits := br.route.link, q.op == wire.Op_LOCK && !m.More && (q.manner == wire.Manner_WAIT || q.manner == wire.Manner_AWAIT)
+	if h.write(l, m); waits {
+		q.left = l.sent
+		l.unread.push(&q.unread, q)
+	}
+}
+
+// noteRead follows a reply. A LOCK that the node has read and not answered waits for a lock, which is no sign of overload.
+func (l *Link) noteRead() {
+	for q := l.unread.oldest(); q != nil && q.left <= l.echo; q = l.unread.oldest() {
+		q.unread.leave()
+		q.call.Ticket.Served()
+	}
 }
 
 func (h *Holder) messageFor(br *branch, op wire.Op) *wire.Request {
@@ -153,6 +167,7 @@ func (h *Holder) forget(q *request) {
 		q.part.request = nil
 	}
 	br.countUndo(&q.undo, -1)
+	q.unread.leave()
 	q.inCall.leave()
 	if q.inBranch.leave(); br.unsent.len == 0 && !br.isStalled() {
 		br.inLine.leave()
@@ -174,6 +189,7 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 			q.repeated = q.repeated || q.since <= br.route.link.echo
 		}
 		delete(h.out, q.id)
+		q.unread.leave()
 		q.id, q.frame = 0, 0
 		br.unsent.push(&q.inBranch, q)
 	}

@@ -116,6 +116,9 @@ func (h *Holder) ended(t *Txn) error {
 	for i := 0; t.holds > 0 && !t.Safe(h.now) && i < len(t.branches); i++ {
 		h.checkLease(t.branches[i].route)
 	}
+	if t.lastCall == 0 && t.state == active && t.dropped.Load() {
+		h.end(t, released, errReleased, errReleased)
+	}
 	if h.closed {
 		h.abort(t, ErrClosed)
 	}

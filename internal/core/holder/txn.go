@@ -35,6 +35,7 @@ type Txn struct {
 	graceEnds clock.Time   // of a victim, or of one that is aborted
 	promised  clock.Time   // the latest HeldUntil
 	safeUntil atomic.Int64 // see Safe
+	dropped   atomic.Bool  // see Drop
 	heldUp    map[*route]doubts
 	watched   place[*Txn]
 

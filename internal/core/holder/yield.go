@@ -110,6 +110,9 @@ func (t *Txn) Retry(earlier *Txn) {
 // Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
 func (t *Txn) Awaits() bool { return t.awaits != nil }
 
+// AwaitedTable returns where that is, if it Awaits.
+func (t *Txn) AwaitedTable() keyspace.Table { return t.awaits.Table }
+
 // await reports whether c waits, holding nothing, until the obstacle of an earlier attempt has gone.
 // A call that cannot wait ends that for the whole transaction, which could otherwise hold a lock while its wait has no edges.
 func (h *Holder) await(c *Call) bool {
@@ -122,6 +125,7 @@ func (h *Holder) await(c *Call) bool {
 	c.state, c.Blocker = awaiting, &o.Blocker
 	if o.Holder == (deadlock.TxnID{}) {
 		h.sendFor(c, h.request(br, wire.Op_PING))
+		h.stepAwait(c)
 		return true
 	}
 	a, ends := &ask{table: o.Table, shape: wire.Shape_RANGE}, []keyspace.Key{o.Keys.Lo, o.Keys.Hi}
@@ -134,6 +138,9 @@ func (h *Holder) await(c *Call) bool {
 }
 
 func (h *Holder) stepAwait(c *Call) {
+	if q := h.absentAt(c); q != nil {
+		c.Ticket.AwaitShard(int(q.branch.route.shard), false, h.now)
+	}
 	if c.requests.len == 0 && (c.awaited == nil || c.awaited.request == nil) {
 		h.endAwait(c.txn)
 	}

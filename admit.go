@@ -1,0 +1,67 @@
+package rowlock
+
+import (
+	"errors"
+	"fmt"
+
+	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
+	"rowlock/internal/core/holder"
+)
+
+// The values of Txn.standing.
+const (
+	unadmitted int32 = iota
+	refused          // likewise, but it has tried
+	admitted
+	over
+)
+
+// These are made once, since a surge can refuse half a million calls a second.
+var refusals = [...]error{
+	admission.TooManyPending: fmt.Errorf("%w: its calls come faster than they are served", holder.ErrFull),
+	admission.TooManyOpen:    fmt.Errorf("%w: it has as many transactions open as WithMaxOpen allows", holder.ErrFull),
+}
+
+// admit comes before each call for locks, and can refuse only a transaction that has yet to make one.
+func (t *Txn) admit(call *driver.Call) error {
+	control, shard := t.client.admission, call.FirstShard(t.driver.Shards())
+	if t.standing.Load() < admitted {
+		if verdict := control.Admit(shard, clock.Now); verdict != admission.Admitted {
+			t.standing.CompareAndSwap(unadmitted, refused)
+			return refusals[verdict]
+		}
+		t.firstShard.Store(int32(shard))
+		if !t.standing.CompareAndSwap(unadmitted, admitted) && !t.standing.CompareAndSwap(refused, admitted) {
+			control.Leave() // another call was quicker, or the transaction has ended
+		}
+	}
+	call.Ticket = control.Pend(shard)
+	return nil
+}
+
+// dropIfRefused reports whether it has released t. In a surge most transactions end so, and to wait for the driver would pile them up too.
+func (t *Txn) dropIfRefused() bool {
+	if t.standing.Load() != refused {
+		return false
+	}
+	t.state.Drop()
+	return t.standing.CompareAndSwap(refused, over) && !t.observed.Load()
+}
+
+// settle follows each call that was admitted.
+func settle(call *driver.Call) {
+	if call.Err == holder.ErrWithdrawn || errors.Is(call.Err, ErrUnavailable) {
+		call.Ticket.Wasted()
+	} else {
+		call.Ticket.Served()
+	}
+}
+
+// leave follows the end of t, or under Run that of its last attempt.
+func (t *Txn) leave() {
+	if t.standing.Swap(over) == admitted {
+		t.client.admission.Leave()
+	}
+}

@@ -1,0 +1,164 @@
+// Package admission decides which new transactions a client refuses. A pile of callers costs their process so much that it
+// cannot work the pile off, so without a bound an overload outlasts its cause. journal/admission.md has the figures.
+//
+// A call for locks is pending while it waits for the service: for a turn in the client, for credit, for an owner, or for a core
+// on which to take its answer. It is not pending while it waits for a lock.
+//
+// # Rules
+//
+//  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
+//     so one that is slow or away cannot crowd out the others.
+//  2. The room is [BurstRoom]. It is [SurgeRoom] for a second after each refusal, and once a pile has cost many calls their patience.
+//  3. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
+//
+// It is safe for concurrent use, and takes no lock: a refusal must cost next to nothing.
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+const (
+	// DefaultMaxOpen leaves room for 100,000 holders and as many waiters.
+	DefaultMaxOpen = 250_000
+	// BurstRoom lets 100,000 callers begin at once.
+	BurstRoom = 110_000
+	// SurgeRoom is about a tenth of a second's work for a busy client.
+	SurgeRoom = 10_000
+
+	surgeRemembered = time.Second
+	// So many calls must fail in one pile before it is no burst. A few may just have short deadlines.
+	mostWasted = SurgeRoom / 10
+)
+
+// A Control is shared by all the holders of one client.
+type Control struct {
+	maxOpen int64
+	byShard []atomic.Int32 // the pending calls
+
+	surgeUntil atomic.Int64 // a clock.Time
+	wasted     atomic.Int64 // calls that have failed while pending, in the present pile
+	absent     atomic.Int64 // those of the pending calls whose shards have been away
+
+	_             [64]byte // every call writes the rest, and only reads the above
+	open, pending atomic.Int64
+}
+
+// New returns a Control for a cluster with so many shards.
+func New(shards, maxOpen int) *Control {
+	return &Control{maxOpen: int64(maxOpen), byShard: make([]atomic.Int32, shards)}
+}
+
+// A Verdict is what becomes of a new transaction.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Admitted Verdict = iota
+	TooManyPending
+	TooManyOpen
+)
+
+// Admit judges a transaction whose first call is for shard. If it is admitted, Leave must follow its end.
+func (c *Control) Admit(shard int, now func() clock.Time) Verdict {
+	if c.pending.Load() >= SurgeRoom && c.overflows(c.pendingAsSeenFrom(shard), now()) {
+		return TooManyPending
+	}
+	for {
+		open := c.open.Load()
+		if open-c.absent.Load() >= c.maxOpen {
+			return TooManyOpen
+		}
+		if c.open.CompareAndSwap(open, open+1) {
+			return Admitted
+		}
+	}
+}
+
+// Leave ends a transaction that was admitted.
+func (c *Control) Leave() { c.open.Add(-1) }
+
+func (c *Control) pendingAsSeenFrom(shard int) (calls int64) {
+	own := c.byShard[shard].Load()
+	for i := range c.byShard {
+		calls += int64(min(c.byShard[i].Load(), own))
+	}
+	return calls
+}
+
+func (c *Control) overflows(calls int64, now clock.Time) bool {
+	full := calls >= BurstRoom || calls >= SurgeRoom && (now < clock.Time(c.surgeUntil.Load()) || c.wasted.Load() >= mostWasted)
+	if full {
+		c.noteSurge(now)
+	}
+	return full
+}
+
+func (c *Control) noteSurge(now clock.Time) {
+	// Not at every refusal, or the cores would pass this word around half a million times a second.
+	if until := now.Add(surgeRemembered); until.Sub(clock.Time(c.surgeUntil.Load())) > time.Millisecond {
+		c.surgeUntil.Store(int64(until))
+	}
+}
+
+// A Ticket counts one call as pending. Its zero value counts nothing. One goroutine at a time may use it.
+type Ticket struct {
+	control *Control
+	shard   int32
+	absent  bool
+}
+
+// Pend returns the ticket of a call for shard.
+func (c *Control) Pend(shard int) Ticket {
+	if c.pending.Add(1) < SurgeRoom/2 && c.wasted.Load() != 0 {
+		c.wasted.Store(0)
+	}
+	c.byShard[shard].Add(1)
+	return Ticket{control: c, shard: int32(shard)}
+}
+
+// Served says that the call has had its answer, or waits for a lock.
+func (t *Ticket) Served() {
+	if c := t.control; c != nil {
+		c.pending.Add(-1)
+		if c.byShard[t.shard].Add(-1); t.absent {
+			c.absent.Add(-1)
+		}
+		*t = Ticket{}
+	}
+}
+
+// Wasted says that the call has ended without an answer.
+func (t *Ticket) Wasted() {
+	if t.control != nil {
+		t.control.wasted.Add(1)
+	}
+	t.Served()
+}
+
+// AwaitShard says that the call waits for a shard that is away, and reports whether there is room for that.
+// An absence that has outlasted a failover has less.
+func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits bool) {
+	c := t.control
+	if c == nil {
+		return true
+	}
+	c.byShard[t.shard].Add(-1)
+	c.byShard[shard].Add(1)
+	if t.shard = int32(shard); t.absent {
+		return true
+	}
+	switch absent := c.absent.Add(1); {
+	case absent > c.maxOpen:
+	case absent > BurstRoom || outlasted && absent > SurgeRoom:
+		c.noteSurge(now)
+	default:
+		t.absent = true
+		return true
+	}
+	c.absent.Add(-1)
+	return false
+}
