@@ -38,11 +38,14 @@ type Config struct {
 	TLS     func() *tls.Config                                       // nil for none
 	Dial    func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
 	Ended   func(*holder.Txn)                                        // called during a step
+
+	pool []byte // as in holder.Config
 }
 
 // A Driver runs one client. Its methods are safe for concurrent use.
 type Driver struct {
 	config  Config
+	token   [wire.TokenLen]byte
 	shards  int
 	ctx     context.Context // ends when the driver has closed
 	cancel  context.CancelFunc
@@ -76,11 +79,10 @@ func newDriver(config Config) *Driver {
 	if config.Dial == nil {
 		d.readers = transport.NewGroup(d.receive)
 	}
-	token := make([]byte, wire.TokenLen)
-	_, _ = rand.Read(token) // it never fails
+	_, _ = rand.Read(d.token[:]) // it never fails
 	seeds := slices.Clone(config.Seeds)
 	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
-	d.holder = holder.New(holder.Config{Token: token, Seeds: seeds, Cluster: config.Cluster, Lease: config.Lease}, (*env)(d))
+	d.holder = holder.New(holder.Config{Token: d.token[:], Pool: config.pool, Seeds: seeds, Cluster: config.Cluster, Lease: config.Lease}, (*env)(d))
 	return d
 }
 

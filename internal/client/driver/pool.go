@@ -25,7 +25,7 @@ const (
 )
 
 // A Pool lets a process use more than the one core that a Driver can. Its drivers are separate clients to the nodes,
-// each with its own id, links and leases, and a transaction stays with one for life.
+// each with its own id, links and leases, and a transaction stays with one for life. They share one ration of lock memory.
 //
 // Messages that are spread over more links share fewer packets and wake more threads. So all transactions
 // go to the first driver for as long as that keeps up. One that is out of use sends nothing.
@@ -122,7 +122,9 @@ func (p *Pool) use(n int) {
 			d.With(func(h *holder.Holder, now clock.Time) { h.Learn(directory, now) })
 		}
 		for len(p.all) < n {
-			d := newDriver(first.config)
+			config := first.config
+			config.pool = first.token[:]
+			d := newDriver(config)
 			d.holder.Learn(directory, clock.Now())
 			d.shards = first.shards
 			d.running.Go(d.tick)

@@ -129,3 +129,25 @@ func TestNewDriverStaysWithTheCluster(t *testing.T) {
 		t.Error("the second driver locked a key in another cluster")
 	}
 }
+
+func TestThePoolsDriversShareOneRation(t *testing.T) {
+	_, addr := startNode(t, "ours/1", "127.0.0.1:0", "")
+	p := startPool(t, addr)
+	key, taken := int64(0), []int{0, 0}
+	for i, d := range []*Driver{p.Pick(0, clock.Now()), saturate(t, p)} {
+		if err := tryLock(t.Context(), d, int64(-1-i)); err != nil { // it connects while there is room
+			t.Fatal(err)
+		}
+	}
+	for i, d := range p.all {
+		for key++; tryLock(t.Context(), d, key) == nil; key++ {
+			taken[i]++
+		}
+	}
+	if taken[0] < 1000 || taken[1] > 1 {
+		t.Errorf("the drivers opened %v transactions", taken)
+	}
+	if err := tryLock(t.Context(), startPool(t, addr).Pick(0, clock.Now()), 0); err != nil {
+		t.Errorf("another client got %v", err)
+	}
+}

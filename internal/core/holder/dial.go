@@ -89,7 +89,9 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	l.session = session{conn: conn, generation: h.generation, slowness: min(took, silentAfter), resuming: map[uint64]*route{}}
 	l.roundTrip, l.stirred = max(l.roundTrip, took/2), 0 // until the welcome shows better: connecting takes two
 	m := h.message(wire.Op_HELLO)
-	m.Hello = &wire.Hello{Token: h.config.Token, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.routes) == 0}
+	m.Hello = &wire.Hello{
+		Token: h.config.Token, PoolToken: h.config.Pool, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.routes) == 0,
+	}
 	h.write(l, m)
 	for _, r := range h.wanted {
 		if r.link == l && r.state == severed && r.hasAsked() {

@@ -32,6 +32,7 @@ type Env interface {
 // Config is what never changes while a client runs.
 type Config struct {
 	Token   []byte // wire.TokenLen secret bytes
+	Pool    []byte // as wire.Hello.PoolToken
 	Seeds   []string
 	Cluster string // the name or the id that its cluster must have; if empty, that of the first seed to answer
 	Lease   time.Duration

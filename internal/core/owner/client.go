@@ -29,7 +29,7 @@ func (o *Owner) addSession(ss *Session, id uint64, lease time.Duration) {
 		o.clients[id] = c
 	}
 	c.sessions++
-	ss.client, ss.lease = c, lease
+	ss.client, ss.pool, ss.lease = c, id, lease
 	ss.expiry.run = func(now clock.Time) { o.expire(ss, now) }
 }
 
@@ -79,6 +79,9 @@ func (o *Owner) admit(ss *Session, hello *wire.Hello) (refusal string) {
 		return "HELLO has a bad token or lease"
 	}
 	o.addSession(ss, wire.ClientID(hello.Token), lease)
+	if len(hello.PoolToken) > 0 {
+		ss.pool = wire.ClientID(hello.PoolToken)
+	}
 	switch c := ss.client; {
 	case hello.Generation <= c.generation:
 		refusal = "the client has opened a newer connection"

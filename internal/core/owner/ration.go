@@ -10,6 +10,7 @@ import (
 // Lock memory ranks transactions by their size alone, so many small ones could take all that is kept for short ones.
 // So once it is scarce, what is left is rationed. What a transaction or a connection takes from then on is counted until it ends,
 // against its client and against its caller. A client is refused once it has as much as is left, and a caller at three times that.
+// The clients of a pool, which are one to their user, count as one.
 //
 // What is not counted was taken below the line, and cannot pass it. So one client leaves about half of the rest, and one caller
 // a quarter, however it spreads its locks and whatever it frees and takes again. While memory is not scarce, this costs nothing.
@@ -75,7 +76,7 @@ func (r *rations) giveBack(d *draw) {
 // ration is for a LOCK that arrives while memory is scarce. If its ration is spent, the lock table treats it as it does when memory
 // is full, so one that adds nothing is still granted. The function that is returned must follow the request.
 func (s *shard) ration(ss *Session, txn uint64) (done func()) {
-	rations, store, by := &s.o.rations, s.locks.Store(), drawers(ss.client.id, ss.Caller)
+	rations, store, by := &s.o.rations, s.locks.Store(), drawers(ss.pool, ss.Caller)
 	before := store.Bytes()
 	store.Ration(rations.spent(by))
 	return func() {
@@ -100,7 +101,7 @@ func (r *rations) keepRoom(c *client, ss *Session) bool {
 		return true
 	}
 	// One that has branches has come after a shard of its locks, and would lose them.
-	scarce, by := r.memory.Scarce(), drawers(ss.client.id, ss.Caller)
+	scarce, by := r.memory.Scarce(), drawers(ss.pool, ss.Caller)
 	if scarce && c.branches.Load() == 0 && r.spent(by) || !r.memory.Reserve(ss.Footprint) {
 		return false
 	}

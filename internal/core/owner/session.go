@@ -40,6 +40,7 @@ type Session struct {
 
 	// These are set when it opens.
 	client *client
+	pool   uint64 // the client whose ration it draws on
 	lease  time.Duration
 	expiry timer
 

@@ -816,7 +816,9 @@ type Hello struct {
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	LeaseNs    int64  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
 	// WELCOME is to have every shard's route, and not only those that the node serves.
-	WantRoutes    bool `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
+	WantRoutes bool `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
+	// The token of the first client of this one's pool, unless it is that itself. A pool has one ration of lock memory.
+	PoolToken     []byte `protobuf:"bytes,10,opt,name=pool_token,json=poolToken,proto3" json:"pool_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +879,13 @@ func (x *Hello) GetWantRoutes() bool {
 		return x.WantRoutes
 	}
 	return false
+}
+
+func (x *Hello) GetPoolToken() []byte {
+	if x != nil {
+		return x.PoolToken
+	}
+	return nil
 }
 
 type Reply struct {
@@ -1465,7 +1474,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bprogress\x18$ \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x12/\n" +
 	"\ablocker\x18% \x01(\v2\x15.rowlock.wire.BlockerR\ablocker\x12\x1f\n" +
 	"\vshort_trust\x18& \x01(\bR\n" +
-	"shortTrust\"y\n" +
+	"shortTrust\"\x98\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1473,7 +1482,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x1f\n" +
 	"\vwant_routes\x18\x04 \x01(\bR\n" +
-	"wantRoutes\"\xb0\b\n" +
+	"wantRoutes\x12\x1d\n" +
+	"\n" +
+	"pool_token\x18\n" +
+	" \x01(\fR\tpoolToken\"\xb0\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +

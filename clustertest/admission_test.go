@@ -1,0 +1,131 @@
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/core/admission"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
+)
+
+func TestAClientRefusesNewTransactionsBeyondMaxOpen(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared, rowlock.WithMaxOpen(2)), newTable()
+	a, b, late, dropped, watched := c.Begin(), c.Begin(), c.Begin(), c.Begin(), c.Begin()
+	lock(t, a, table, x, 1)
+	lock(t, b, table, x, 2)
+	done := watched.Done()
+	for _, txn := range []*rowlock.Txn{late, dropped, watched} {
+		tryLock(t, txn, table, x, rowlock.ErrUnavailable, 3)
+	}
+	attempts := 0
+	err := c.Run(soon(t), func(ctx context.Context, txn *rowlock.Txn) error {
+		attempts++
+		_, err := txn.Lock(ctx, table, x, rowlock.Int(3))
+		return err
+	})
+	if wantErr(t, err, rowlock.ErrUnavailable); attempts != 1 {
+		t.Errorf("Run made %d attempts", attempts)
+	}
+	lock(t, a, table, x, 4)
+
+	release(t, dropped, watched, a)
+	<-done
+	<-dropped.Done()
+	tryLock(t, dropped, table, x, rowlock.ErrInvalid, 3)
+	lock(t, late, table, x, 3)
+	tryLock(t, c.Begin(), table, x, rowlock.ErrUnavailable, 5)
+}
+
+func TestTheAttemptsOfARunKeepOnePlace(t *testing.T) {
+	t.Parallel()
+	c, table, attempts := dial(t, shared, rowlock.WithMaxOpen(1)), newTable(), 0
+	wantErr(t, c.Run(soon(t), func(_ context.Context, txn *rowlock.Txn) error {
+		if attempts++; attempts > 1 {
+			tryLock(t, c.Begin(), table, x, rowlock.ErrUnavailable, 2)
+		}
+		if lock(t, txn, table, x, 1); attempts < 3 {
+			return rowlock.ErrAborted
+		}
+		return nil
+	}), nil)
+	lock(t, c.Begin(), table, x, 1)
+}
+
+func TestMaxOpenMustBePositive(t *testing.T) {
+	_, err := rowlock.Dial(soon(t), shared.Seeds(), rowlock.WithMaxOpen(0))
+	wantErr(t, err, rowlock.ErrInvalid)
+}
+
+func TestCallsForAnAbsentShardLeaveTheOthersTheirRoom(t *testing.T) {
+	t.Parallel()
+	const maxOpen = 4
+	cluster := localtest.Start(t, local.Config{Nodes: 2})
+	away := cluster.Nodes()[1]
+	absent, present := tableOn(t, cluster, away.Name, true), tableOn(t, cluster, away.Name, false)
+	c := dial(t, cluster, rowlock.WithMaxOpen(maxOpen), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == cluster.Seeds()[1] {
+			return nil, syscall.ECONNREFUSED
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}))
+	var refused atomic.Int32
+	for range maxOpen + 1 {
+		go func() {
+			txn := c.Begin()
+			if _, err := txn.Lock(t.Context(), absent, x, rowlock.Int(1)); errors.Is(err, rowlock.ErrUnavailable) && txn.Release(t.Context()) == nil {
+				refused.Add(1)
+			}
+		}()
+	}
+	eventually(t, "one call too many is refused", func() bool { return refused.Load() > 0 })
+	for key := range int64(maxOpen) {
+		txn := c.Begin()
+		eventually(t, "there is room at the other shard", func() bool {
+			_, err := txn.Lock(soon(t), present, x, rowlock.Int(key))
+			return err == nil
+		})
+	}
+	if refused.Load() != 1 {
+		t.Errorf("%d calls were refused", refused.Load())
+	}
+}
+
+// They are more than may be pending, so they come in two bursts.
+func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
+	suite.Long(t)
+	const burst = admission.BurstRoom * 6 / 10
+	cluster := localtest.Start(t, local.Config{})
+	c, table := dial(t, cluster, rowlock.WithLease(time.Minute)), newTable()
+	holder := dial(t, cluster, rowlock.WithLease(time.Minute)).Begin()
+	_, err := holder.LockTable(soon(t), table, x)
+	wantErr(t, err, nil)
+	var callers sync.WaitGroup
+	var failure atomic.Pointer[error]
+	for round := range int64(2) {
+		for key := range int64(burst) {
+			callers.Go(func() {
+				_, err := c.Begin().Lock(context.Background(), table, x, rowlock.Int(round*burst+key))
+				failure.CompareAndSwap(nil, &err)
+			})
+		}
+		localtest.Eventually(t, "all wait", func() bool {
+			return failure.Load() != nil || total(t, cluster, func(s api.Stats) int64 { return int64(s.Waiters) }) == (round+1)*burst
+		})
+	}
+	if err := failure.Load(); err != nil {
+		t.Errorf("a call ended with %v", *err)
+	}
+	c.Close()
+	callers.Wait()
+}

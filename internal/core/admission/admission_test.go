@@ -1,0 +1,112 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+const shards = 64
+
+type client struct {
+	*Control
+	now clock.Time
+}
+
+func newClient(maxOpen int) *client { return &client{New(shards, maxOpen), clock.Time(time.Hour)} }
+
+// begin offers n transactions, to the first few shards in turn, and returns the tickets of those that are admitted.
+func (c *client) begin(n, few int) (tickets []Ticket) {
+	for i := range n {
+		if c.admits(i % few) {
+			tickets = append(tickets, c.Pend(i%few))
+		}
+	}
+	return tickets
+}
+
+func (c *client) admits(shard int) bool {
+	return c.Admit(shard, func() clock.Time { return c.now }) == Admitted
+}
+
+func (c *client) end(tickets []Ticket, how func(*Ticket)) {
+	for i := range tickets {
+		how(&tickets[i])
+		c.Leave()
+	}
+}
+
+func TestHoldersAndWaitersLeaveRoomForABurst(t *testing.T) {
+	c := newClient(DefaultMaxOpen)
+	for range 2 {
+		tickets := c.begin(100_000, 1)
+		if len(tickets) != 100_000 {
+			t.Fatalf("%d of 100,000 were admitted", len(tickets))
+		}
+		for i := range tickets {
+			tickets[i].Served()
+		}
+	}
+}
+
+func TestTheRoomIsSmallUntilASecondAfterASurge(t *testing.T) {
+	c := newClient(DefaultMaxOpen)
+	for _, step := range []struct {
+		pause time.Duration
+		room  int
+	}{{0, BurstRoom}, {900 * time.Millisecond, SurgeRoom}, {900 * time.Millisecond, SurgeRoom}, {time.Second, BurstRoom}} {
+		c.now = c.now.Add(step.pause)
+		tickets := c.begin(2*BurstRoom, 10)
+		if c.end(tickets, (*Ticket).Served); len(tickets) != step.room {
+			t.Errorf("after %v, %d were admitted, want %d", step.pause, len(tickets), step.room)
+		}
+	}
+}
+
+func TestAPileIsASurgeOnceManyHaveGivenUpInIt(t *testing.T) {
+	for gaveUp, admits := range map[int]bool{mostWasted - 1: true, mostWasted: false} {
+		c := newClient(DefaultMaxOpen)
+		c.end(c.begin(2*mostWasted, 1), (*Ticket).Wasted) // in an earlier pile
+		c.end(c.begin(2*SurgeRoom, 1)[:gaveUp], (*Ticket).Wasted)
+		if c.admits(0) != admits {
+			t.Errorf("after %d gave up, admitted: %t", gaveUp, !admits)
+		}
+	}
+}
+
+func TestCrowdedShardsLeaveRoomForTheOthers(t *testing.T) {
+	for _, crowded := range []int{1, shards / 3} {
+		c := newClient(DefaultMaxOpen)
+		c.begin(2*BurstRoom, crowded)
+		for n := range SurgeRoom / (crowded + 1) {
+			if !c.admits(shards - 1) {
+				t.Fatalf("beside %d crowded shards, another had room for %d calls", crowded, n)
+			}
+			c.Pend(shards - 1)
+		}
+	}
+}
+
+func TestThoseWhoWaitForAbsentShardsHaveABoundOfTheirOwn(t *testing.T) {
+	for _, tc := range []struct {
+		maxOpen   int
+		outlasted bool
+		want      int
+	}{{100, false, 100}, {DefaultMaxOpen, false, 50_000}, {DefaultMaxOpen, true, SurgeRoom}} {
+		c, waiting := newClient(tc.maxOpen), 0
+		for range 50_000 {
+			tickets := c.begin(1, 1)
+			if len(tickets) == 0 {
+				t.Fatalf("%+v: a shard that is there has no room", tc)
+			} else if tickets[0].AwaitShard(1, tc.outlasted, c.now) {
+				waiting++
+			} else {
+				c.end(tickets, (*Ticket).Wasted)
+			}
+		}
+		if waiting != tc.want {
+			t.Errorf("%+v: %d wait", tc, waiting)
+		}
+	}
+}
