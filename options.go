@@ -113,6 +113,13 @@ func WithYield(on bool) TxnOption {
 	return func(t *Txn) { t.state.MayYield = on }
 }
 
+// WithDurable has a transaction mirrored from its first lock: the standby of each of its shards keeps its locks too, so it
+// outlives the loss of an owner. Without it, that begins once the transaction coarsens or has held locks for a second without waiting.
+//
+// It is off by default because each call and the release then wait for a round trip between two nodes, and a short transaction
+// is cheaper to repeat (journal/mirroring.md). Turn it on for work that is costly or awkward to start again.
+func WithDurable() TxnOption { return func(t *Txn) { t.state.Durable = true } }
+
 // WithRetryOf gives a transaction the age of an earlier attempt at the same work, and the count of the keys that
 // it locked, so that the work does not lose every deadlock. If that attempt yielded, the first Lock or LockRange waits,
 // holding nothing, until its obstacle has gone. Client.Run does all this by itself.

@@ -16,6 +16,7 @@ type branch struct {
 	// As the owner last said.
 	weight   int64
 	retained []retained
+	copied   bool // to a standby
 	// As it was last told.
 	told progress
 

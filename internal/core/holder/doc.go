@@ -12,7 +12,7 @@
 // To follow a lock, read lock.go (the protocol of a call), part.go, request.go (the way out and back) and release.go. Then, as you need them:
 //
 //	links and routes      link.go, dial.go, route.go, directory.go, presence.go
-//	leases and doubt      trust.go
+//	leases and doubt      trust.go, mirror.go
 //	flow control          credit.go, backlog.go
 //	long waits            progress.go, yield.go
 //	the other calls       cancel.go, savepoint.go, validate.go, available.go, sharded.go, report.go

@@ -62,6 +62,7 @@ type Holder struct {
 
 	txns    map[uint64]*Txn     // those with branches
 	watched list[*Txn]          // those that Tick must look at
+	young   list[*Txn]          // those that hold locks and are not mirrored, by when they are to be looked at
 	out     map[uint64]*request // those that have left on a present session, by id
 	lastID  uint64
 	failed  list[*Call] // those that Work has yet to hand back
@@ -145,7 +146,7 @@ const defaultSlice = 256
 func (h *Holder) slice() int { return cmp.Or(h.config.Slice, defaultSlice) }
 
 // Busy reports whether Work has something to do.
-func (h *Holder) Busy() bool { return h.failed.len+len(h.endings)+len(h.opening) > 0 }
+func (h *Holder) Busy() bool { return h.failed.len+len(h.endings)+len(h.opening) > 0 || h.hasToAge() }
 
 // Work does one slice of each kind of work that was too much for its step.
 func (h *Holder) Work(now clock.Time) {
@@ -155,6 +156,7 @@ func (h *Holder) Work(now clock.Time) {
 	if len(h.opening) > 0 && !h.repeatSome(h.opening[0]) {
 		h.opening = slices.Delete(h.opening, 0, 1)
 	}
+	h.ageSome()
 	for n := h.slice(); n > 0 && h.failed.len > 0; n-- {
 		c := h.failed.oldest()
 		c.place.leave()

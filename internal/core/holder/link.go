@@ -104,6 +104,9 @@ func (h *Holder) write(l *Link, m *wire.Request) {
 	l.sent = max(h.now, l.sent+1)
 	m.Sent = int64(l.sent)
 	m.ShortTrust, l.short = l.short, false
+	if far := l.distance(); far >= wire.LongAfter/2 {
+		m.DistanceNs = int64(far)
+	}
 	l.spent += m.Cost()
 	if l.owedSince == 0 && drawsReply(m) {
 		l.owedSince = h.now
@@ -115,7 +118,7 @@ func (h *Holder) write(l *Link, m *wire.Request) {
 // drawsReply reports whether a node that is well replies to m at once.
 func drawsReply(m *wire.Request) bool {
 	if m.Op != wire.Op_LOCK {
-		return m.Op != wire.Op_PROGRESS
+		return m.Op != wire.Op_PROGRESS && m.Op != wire.Op_MIRROR
 	}
 	unheardOf := m.Manner == wire.Manner_SHADOW || m.Manner == wire.Manner_AWAIT || m.Manner == wire.Manner_WAIT && !m.Holder
 	return !m.More && !unheardOf
@@ -159,6 +162,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.wantedBy(r)
 	case wire.Kind_RECALL:
 		h.recalled(r)
+	case wire.Kind_MIRRORED:
+		h.mirroredIn(r)
 	}
 	if regained {
 		h.endDoubts()

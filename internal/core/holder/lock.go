@@ -273,6 +273,7 @@ func (h *Holder) succeed(c *Call) {
 	}
 	if t.holds > 0 {
 		t.safeUntil.Store(int64(safe))
+		h.age(t)
 	}
 	for i := range c.asks {
 		a := &c.asks[i]

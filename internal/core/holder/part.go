@@ -170,7 +170,10 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 
 func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
 	a := p.ask
-	c.coarsened = c.coarsened || reply.Coarsened
+	if reply.Coarsened {
+		c.coarsened = true
+		h.mirror(c.txn)
+	}
 	p.branch.retain(a.tally, int(reply.Entries))
 	if a.tally == nil {
 		h.takeReport(c, a, p.branch, reply)

@@ -45,6 +45,11 @@ func (r *route) awayTooLong(now clock.Time) bool {
 	return r.isAway(now) && now.Sub(r.downSince) >= patience
 }
 
+// awaitsFailover is true of a mirrored transaction, which would have to start again if its call failed.
+func (br *branch) awaitsFailover(now clock.Time) bool {
+	return br.txn.Mirrored() && now.Sub(br.route.downSince) < wire.LongestDoubt
+}
+
 // want has Tick tend r from now on.
 func (h *Holder) want(r *route) {
 	r.lastUse = h.now
@@ -157,7 +162,7 @@ func (h *Holder) giveUp(c *Call, br *branch) (gaveUp bool) {
 	if !mayWait && br.isHolderInBacklog() {
 		h.hurry(br)
 	}
-	if gaveUp = !mayWait && br.route.awayTooLong(h.now); gaveUp {
+	if gaveUp = !mayWait && br.route.awayTooLong(h.now) && !br.awaitsFailover(h.now); gaveUp {
 		h.refuse(c, br.route, br.route.unavailable())
 	} else if !mayWait || t.locking.len > 1 { // another call can take its right to wait away
 		h.watch(t)

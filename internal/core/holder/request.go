@@ -118,7 +118,7 @@ func (h *Holder) transmit(q *request) {
 		} else {
 			h.describeLock(m, q)
 		}
-		q.frame++
+		q.frame, m.Mirror = q.frame+1, br.txn.Mirrored()
 		br.state = max(br.state, asked)
 	case wire.Op_UNDO:
 		m.Call, m.LastCall, m.Keys = u.first, u.last, u.keys
@@ -199,6 +199,7 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 // repeat follows when the route of br has opened. What has no keys goes first, so every UNDO is ahead of the floors that rely on it.
 func (h *Holder) repeat(br *branch) {
 	br.inLine.leave()
+	h.sendMirror(br)
 	for q := range br.unsent.all {
 		if !q.takesTurn() {
 			h.transmit(q)

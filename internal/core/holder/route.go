@@ -18,6 +18,8 @@ type route struct {
 	resumes []uint64 // the ids of the RESUMEs that are out
 
 	trusted, leased clock.Time // as they were when it was last open
+	swept           clock.Time // the end of patience for which checkLease last looked at its branches
+	left            bool       // its owner has said that it no longer serves it, and it has not been open since
 
 	branches list[*branch]
 	holders  int           // how many of them are holding
@@ -198,7 +200,7 @@ func (h *Holder) openIfResumed(r *route) {
 	if len(r.resumes) > 0 {
 		return
 	}
-	r.state, r.downSince, r.link.excused = open, 0, h.now
+	r.state, r.downSince, r.link.excused, r.left = open, 0, h.now, false
 	if h.repeatSome(r) {
 		h.opening = append(h.opening, r)
 	}

@@ -68,15 +68,42 @@ func (l *Link) renewAfter(now clock.Time) time.Duration {
 	return min(max((l.promise-l.roundTrip)/4, 2*TickEvery), longest)
 }
 
-// checkLease aborts the transactions with locks in r once the client's lease there has ended.
+// longPatience is for locks that may well outlast the client's lease: a standby has them, or their shard has been frozen for a move.
+// Either way the next owner counts that lease only from when it opens the shard.
+func (h *Holder) longPatience() time.Duration { return max(h.config.Lease, wire.LongestDoubt) }
+
+// patience returns how long the locks of br may be in doubt.
+func (h *Holder) patience(br *branch) time.Duration {
+	if br.copied || br.route.left {
+		return h.longPatience()
+	}
+	return h.config.Lease
+}
+
+func (h *Holder) givenUpAt(r *route, patience time.Duration) clock.Time {
+	return r.leasedUntil().Add(patience - h.config.Lease)
+}
+
+// checkLease aborts the transactions with locks in r once the client's patience with them has ended.
 func (h *Holder) checkLease(r *route) {
-	if r.holders == 0 || h.now < r.leasedUntil() {
+	end := h.givenUpAt(r, h.longPatience())
+	if h.now < end {
+		end = r.leasedUntil()
+	}
+	if r.holders == 0 || h.now < end || r.swept == end {
 		return
 	}
+	r.swept = end
 	for _, br := range r.branches.snapshot() {
-		if br.route == r && br.state == holding {
-			h.lose(br, fmt.Errorf("its lease on shard %d ran out", r.shard))
+		if br.route == r {
+			h.checkBranch(br)
 		}
+	}
+}
+
+func (h *Holder) checkBranch(br *branch) {
+	if r := br.route; br.state == holding && h.now >= h.givenUpAt(r, h.patience(br)) {
+		h.lose(br, fmt.Errorf("its lease on shard %d ran out", r.shard))
 	}
 }
 
@@ -114,7 +141,7 @@ func (h *Holder) doubt(t *Txn) *branch {
 // ended returns why t can make no more calls. It reads the time itself, because a pause can come anywhere.
 func (h *Holder) ended(t *Txn) error {
 	for i := 0; t.holds > 0 && !t.Safe(h.now) && i < len(t.branches); i++ {
-		h.checkLease(t.branches[i].route)
+		h.checkBranch(t.branches[i])
 	}
 	if t.lastCall == 0 && t.state == active && t.dropped.Load() {
 		h.end(t, released, errReleased, errReleased)
@@ -171,7 +198,7 @@ func (h *Holder) holdUp(br *branch, patience time.Duration) (tooLong bool) {
 
 // holdUpLocks is holdUp for a branch that is holding.
 func (h *Holder) holdUpLocks(br *branch) {
-	if h.holdUp(br, h.config.Lease) {
+	if h.holdUp(br, h.patience(br)) {
 		h.lose(br, fmt.Errorf("shard %d did not say in time whether it kept its locks", br.route.shard))
 	}
 }

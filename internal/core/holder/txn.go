@@ -23,6 +23,7 @@ type Txn struct {
 	Born     int64 // on a clock that clients roughly share; it only ranks victims
 	Carried  int64 // keys locked by earlier attempts
 	MayYield bool
+	Durable  bool // it is mirrored from its first lock
 	// Persistent says that a failure will be retried, so the retry had better wait for the shard that was missing before it locks anything.
 	Persistent bool
 	// RelayedAnswer is set if the transaction is held for another process.
@@ -38,6 +39,7 @@ type Txn struct {
 	dropped   atomic.Bool  // see Drop
 	heldUp    map[*route]doubts
 	watched   place[*Txn]
+	aging
 
 	branches      []*branch
 	byShard       map[uint32]*branch // once they are many
@@ -139,6 +141,7 @@ type ending struct {
 func (h *Holder) end(t *Txn, state txnState, err, ofCalls error) {
 	t.state, t.err = state, err
 	t.safeUntil.Store(0)
+	t.young.leave()
 	h.env.Ended(t)
 	others := t.others.snapshot()
 	if e := (ending{t, ofCalls}); h.failSome(e) {

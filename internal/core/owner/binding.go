@@ -1,6 +1,10 @@
 package owner
 
-import "rowlock/internal/clock"
+import (
+	"time"
+
+	"rowlock/internal/clock"
+)
 
 // bind puts b under the lease of ss, and reports whether ss is still open. The mutex of b's shard is held.
 func (o *Owner) bind(b *branch, ss *Session) bool {
@@ -45,8 +49,14 @@ func (ss *Session) inherit(b *branch) {
 	ss.link(b)
 }
 
+// tripsToResume is what a client may need to hear of a new owner, connect, secure that, be welcomed and send RESUME.
+const tripsToResume = 5
+
+// leaseElsewhere returns the lease that a shard's next owner is to give the branches of ss.
+func (ss *Session) leaseElsewhere() time.Duration { return ss.lease + tripsToResume*ss.distance }
+
 func (ss *Session) link(b *branch) {
-	b.session, b.lease, b.prev, b.next = ss, ss.lease, nil, ss.first
+	b.session, b.lease, b.prev, b.next = ss, ss.leaseElsewhere(), nil, ss.first
 	if ss.first != nil {
 		ss.first.prev = b
 	}
@@ -69,7 +79,7 @@ func (o *Owner) unbind(b *branch) {
 	if b.next != nil {
 		b.next.prev = b.prev
 	}
-	b.session, b.prev, b.next, b.heard = nil, nil, nil, ss.heard
+	b.session, b.prev, b.next, b.heard, b.lease = nil, nil, nil, ss.heard, ss.leaseElsewhere()
 	over := ss.first == nil && ss.is(closed)
 	ss.mu.Unlock()
 	ss.client.branches.Add(-1)

@@ -18,7 +18,7 @@ type head struct {
 	label    string
 	priority int64
 	born     int64
-	lease    time.Duration // its client's
+	lease    time.Duration // its client's, with the time that it needs to find another owner
 	verdict  *verdict      // nil unless it is a victim
 }
 
@@ -39,10 +39,10 @@ type branchState struct {
 	carried []*wire.Request   // while the shard is frozen: see carry.go
 
 	began, lastCall clock.Time
-	inStream        uint64 // the latest stream that has carried it
-	settlement      bool
 	draw            *draw
+	drawn           *draw // in a copy: what is to be counted when it is opened
 	wanted          wanting
+	mirroring
 }
 
 // branchBytes is what a branch takes beside its label: itself, its places in the shard's map and list, and at worst a session of its own.
@@ -72,6 +72,9 @@ func (s *shard) begin(h head) *branch {
 	return b
 }
 
+// isEnding is true of a victim, and while a release waits for the standby.
+func (b *branch) isEnding() bool { return b.verdict != nil || b.locks.Doomed() }
+
 func (b *branch) bytes() int64 { return branchBytes + int64(len(b.label)) }
 
 // keepLabel copies a label whose bytes are borrowed. A program has few, so mostly there is a copy at hand.
@@ -95,9 +98,9 @@ func (s *shard) release(b *branch) {
 
 // forget is release but for the lock table.
 func (s *shard) forget(b *branch) {
-	s.mirrorEnd(b)
+	s.streamEnd(b)
+	s.dropDebts(b, len(b.debts))
 	s.o.unbind(b)
-	s.setSettlement(b, false)
 	s.o.rations.giveBack(b.draw)
 	s.locks.Store().Refund(b.bytes())
 	if b.verdict != nil {
@@ -115,23 +118,67 @@ func (s *shard) reap(b *branch, of *Session, now clock.Time) (more bool) {
 	s.lock(now)
 	ours := b.session == of
 	if more = ours && b.locks != nil && s.locks.WithdrawSome(b.locks, s.now); ours && !more {
-		if s.counts.Reaped++; b.locks != nil {
-			s.locks.Reap(b.locks, s.now)
-		}
-		s.forget(b)
+		s.abandon(b)
 	}
 	s.unlock()
 	return more
 }
 
+// abandon ends a branch whose client is gone. While that waits for a standby the branch has a session of its own, and can still be resumed.
+func (s *shard) abandon(b *branch) {
+	if s.unmirror(b) {
+		s.endAbandoned(b)
+		return
+	}
+	s.o.unbind(b)
+	s.o.newHeir(b.id.Client).inherit(b)
+	s.forgetRequests(b)
+	s.owe(b, func() (more bool) {
+		s.endAbandoned(b)
+		return false
+	})
+}
+
+func (s *shard) endAbandoned(b *branch) {
+	if s.counts.Reaped++; b.locks != nil {
+		s.locks.Reap(b.locks, s.now)
+	}
+	s.forget(b)
+}
+
 func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
-	for b != nil && b.locks != nil && s.locks.ReleaseSome(b.locks, s.now) {
+	for b == nil || s.unmirror(b) {
+		if !s.releaseSome(b) {
+			s.finishRelease(ss, b, r.Id)
+			return
+		}
 		id := b.id
 		if s.letOthersIn(); s.state != serving || s.epoch != r.Epoch || !ss.is(open) {
 			return // the client asks again
 		}
 		b = s.branches[id]
 	}
+	s.oweRelease(ss, b, r.Id)
+}
+
+// oweRelease ends the waits of b at once, and the edges to it, so that it is on no cycle while its keys wait for the standby.
+func (s *shard) oweRelease(ss *Session, b *branch, id uint64) {
+	if b.locks != nil {
+		s.locks.Doom(b.locks, s.now)
+	}
+	s.oweFor(ss, b, debtBytes, func() (more bool) {
+		if more = s.releaseSome(b); !more {
+			s.finishRelease(ss, b, id)
+		}
+		return more
+	})
+}
+
+func (s *shard) releaseSome(b *branch) (more bool) {
+	return b != nil && b.locks != nil && s.locks.ReleaseSome(b.locks, s.now)
+}
+
+func (s *shard) finishRelease(ss *Session, b *branch, id uint64) {
 	status := wire.Status_LOST
 	if b != nil {
 		if b.locks != nil {
@@ -139,7 +186,7 @@ func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
 		}
 		s.release(b)
 	}
-	s.o.send(ss, s.newAnswer(r.Id, status))
+	s.o.send(ss, s.newAnswer(id, status))
 }
 
 func (s *shard) resumeAll(ss *Session, r *wire.Request) {
@@ -172,6 +219,7 @@ func (s *shard) resume(b *branch, ss *Session) bool {
 		b.session.mu.Lock()
 		s.tellVictim(b)
 		b.session.mu.Unlock()
+		s.o.agenda.set(&b.verdict.timer, b.verdict.deadline) // its end may have been among the debts
 	}
 	return true
 }
@@ -179,7 +227,7 @@ func (s *shard) resume(b *branch, ss *Session) bool {
 // forgetRequests is for a branch that leaves its session. The client says again what is still so. A wait that stayed could be granted
 // after the client had given it up, and its answer be taken for that of a repeat.
 func (s *shard) forgetRequests(b *branch) {
-	if b.locks == nil {
+	if s.dropDebts(b, len(b.debts)); b.locks == nil {
 		return
 	}
 	s.locks.Withdraw(b.locks, nil, 0, math.MaxUint64, s.now, nil)
@@ -189,22 +237,11 @@ func (s *shard) forgetRequests(b *branch) {
 	}
 }
 
-// weigh returns the weight of b, and notes whether that makes it a settlement.
-func (s *shard) weigh(b *branch) (weight int64) {
-	if b.locks != nil {
-		weight = b.locks.Held.Weight()
+func (b *branch) weight() int64 {
+	if b.locks == nil {
+		return 0
 	}
-	s.setSettlement(b, weight >= settlementKeys)
-	return weight
-}
-
-func (s *shard) setSettlement(b *branch, is bool) {
-	if is && !b.settlement {
-		s.o.settlements.Add(1)
-	} else if b.settlement && !is {
-		s.o.settlements.Add(-1)
-	}
-	b.settlement = is
+	return b.locks.Held.Weight()
 }
 
 // Txns yields the transactions in a shard, which must not be changed. It returns the shard's epoch, and whether that is being served.

@@ -3,6 +3,7 @@ package owner
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"rowlock/internal/clock"
@@ -11,69 +12,130 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A copy is an ordinary shard that replays another node's stream (stream.go). It has no waits and no sessions, and once it has all,
-// it is opened just as a frozen shard is. Each span of time in the stream counts from when it arrives, which is later, and so safe.
+// A copy is an ordinary shard that replays another node's stream (stream.go). It has no waits and no sessions, and is opened just as
+// a frozen shard is. Each span of time in the stream counts from when it arrives, which is later, and so safe.
+//
+// A node answers only for the copy that it has, or has discarded. Above all it says nothing once that copy has been promoted.
+// The owner before may still be running, and must then answer nothing more about a mirrored branch.
 
-// An intake is how far a copy has come.
+// An intake is how far the latest copy has come. It outlasts the copy, so that no stream begins twice.
 type intake struct {
 	stream, position uint64
+	revision         int64                    // a record before this one cannot know of the stream
+	whole            bool                     // it is a move's
+	discarded        string                   // why, if it has been
+	spare            int64                    // its share of Owner.spare
 	silences         map[uint64]time.Duration // by client
 	change           held.Change              // scratch space
 }
 
-var errNoRoom = errors.New("this node has no lock memory for it")
+var errNoRoom = errors.New("it has no lock memory for the copy")
 
 func (s *shard) isCopy() bool { return s.state == copying || s.state == copied }
 
-// TakeChanges replays a batch, and reports whether the node now has all of that shard and epoch. A batch that is out of turn changes nothing.
-// After any other failure the copy is gone. It must not run beside Open, Drop or another TakeChanges of that shard.
-func (o *Owner) TakeChanges(batch *wire.Changes, now clock.Time) (complete bool, err error) {
+// standsBy is true of a copy that is no part of a move.
+func (s *shard) standsBy() bool { return s.state == copying && !s.intake.whole }
+
+// TakeBatch replays a batch, which it only borrows, in one short step. What it returns, unless nil, is for the sender's TakeAck, and may be lost.
+func (o *Owner) TakeBatch(batch *wire.Changes, now clock.Time) *wire.Ack {
 	s := o.shard(int(batch.Shard))
 	if s == nil {
-		return false, fmt.Errorf("there is no shard %d", batch.Shard)
+		return nil
 	}
+	o.makeRoom(now)
 	s.lock(now)
-	if err = s.turnTo(batch); err == nil {
-		if err = s.replay(batch); err != nil {
-			s.drop()
-		}
-	}
-	complete = s.state == copied && s.epoch == batch.Epoch
-	s.mu.Unlock()
-	return complete, err
+	ack := s.takeBatch(batch)
+	s.unlock()
+	return ack
 }
 
-// turnTo checks that batch comes next, and starts an empty copy if it begins a later stream.
-func (s *shard) turnTo(batch *wire.Changes) error {
+func (s *shard) takeBatch(batch *wire.Changes) *wire.Ack {
 	in := &s.intake
-	later := s.epoch < batch.Epoch || s.epoch == batch.Epoch && in.stream < batch.Stream
-	switch {
-	case batch.Position == 0 && (s.state == absent || s.isCopy() && later):
+	if batch.Stream > in.stream && s.mayBeginCopy(batch) {
 		s.drop()
 		s.create()
-		s.state, s.epoch, *in = copying, batch.Epoch, intake{stream: batch.Stream, silences: map[uint64]time.Duration{}}
-	case s.state != copying || s.epoch != batch.Epoch || in.stream != batch.Stream || in.position != batch.Position:
-		return fmt.Errorf("batch %d of stream %d of shard %d at epoch %d is out of turn", batch.Position, batch.Stream, s.number, batch.Epoch)
+		s.state, s.epoch, *in = copying, batch.Epoch, intake{stream: batch.Stream, revision: batch.Revision}
 	}
-	in.position++
-	return nil
+	if batch.Stream != in.stream || !s.isCopy() && in.discarded == "" {
+		return nil
+	}
+	if s.state == copying && !batch.Probe && batch.Position == in.position {
+		s.epoch, in.position, in.whole = batch.Epoch, in.position+1, batch.Whole
+		if err := s.replay(batch); err != nil {
+			s.discard(err)
+		}
+	}
+	return &wire.Ack{
+		Shard: batch.Shard, Stream: in.stream, Position: in.position,
+		Missed: batch.Probe && in.position < batch.Position, Discarded: in.discarded,
+	}
+}
+
+// mayBeginCopy is false for a stream that goes on from a shard which this node has handed over, and for one that is known to be over.
+func (s *shard) mayBeginCopy(batch *wire.Changes) bool {
+	handed := batch.Stream == handedStream(batch.Stream>>wire.FenceCountBits)
+	return (s.state == absent || s.isCopy()) && !handed && s.awaitsCopy(batch.Revision)
+}
+
+// awaitsCopy reports whether a stream that was begun under the given revision of the record may yet be named, or end in a move.
+func (s *shard) awaitsCopy(revision int64) bool {
+	return s.record.Revision < revision || s.self == s.record.Candidate || s.self == s.record.Next
+}
+
+func (s *shard) discard(why error) {
+	s.drop()
+	s.intake.discarded = why.Error()
+}
+
+// makeRoom discards standbys' copies, the largest first, before the node would have to refuse any lock of its own.
+// It spares a hundredth of lock memory, or the smallest mirrored transaction would lose its standby for nothing.
+func (o *Owner) makeRoom(now clock.Time) {
+	for memory := o.config.Memory; memory.Crowded() && o.spare.Load() > memory.Limit()/100; {
+		largest, most := o.shards[0], int64(0)
+		for _, s := range o.shards {
+			s.look(now, func() {
+				if s.intake.spare > most {
+					largest, most = s, s.intake.spare
+				}
+			})
+		}
+		if largest.lock(now); largest.intake.spare > 0 {
+			largest.discard(errNoRoom)
+		}
+		largest.unlock()
+	}
+}
+
+// countSpare follows when a copy has changed its size, or has stopped being one.
+func (s *shard) countSpare() {
+	var bytes int64
+	if s.standsBy() {
+		bytes = s.locks.Store().Bytes()
+	}
+	s.o.spare.Add(bytes - s.intake.spare)
+	s.intake.spare = bytes
+}
+
+// tidyCopy frees a slice of the records that a copy no longer holds.
+func (s *shard) tidyCopy() {
+	if s.locks.Store().Busy() {
+		s.locks.Work(s.now)
+	}
+	if s.countSpare(); s.locks.Store().Busy() {
+		s.tendBy(s.now)
+	}
 }
 
 func (s *shard) replay(batch *wire.Changes) error {
-	for i, e := range batch.Entries {
+	for _, e := range batch.Entries {
 		if err := s.replayEntry(e); err != nil {
 			return err
 		}
-		if s.locks.Store().Busy() {
-			s.locks.Work(s.now)
-		}
-		s.endSlice(i + 1)
 	}
 	if batch.Last {
-		s.frozenAt = s.now
-		s.inSlices(func(b *branch) { b.heard = s.frozenAt.Add(-s.intake.silences[b.id.Client]) })
-		s.state, s.intake.silences = copied, nil
+		s.state, s.frozenAt = copied, s.now
 	}
+	s.tidyCopy()
 	return nil
 }
 
@@ -84,27 +146,37 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 		if b = s.begin(head{id: id, label: h.Label, priority: h.Priority, born: h.Born, lease: time.Duration(h.LeaseNs)}); b == nil {
 			return errNoRoom
 		}
-		if h.Drawn > 0 {
-			b.draw = s.o.rations.count(nil, drawers(e.Client, h.Caller), h.Drawn)
-		}
-	}
-	if b != nil && len(e.Waits) > 0 {
-		b.carried = e.Waits
-	}
-	if e.Silence != nil {
-		s.intake.silences[e.Client] = max(time.Duration(e.Silence.Ns), 0)
 	}
 	switch {
 	case b == nil || b.locks == nil && len(e.Change) > 0:
 		return fmt.Errorf("the stream changes %v, which the copy does not have", id)
-	case e.Head.GetVerdict() != nil:
-		s.replayVerdict(b, e.Head.Verdict)
+	case e.Head != nil:
+		s.replayHead(b, e)
 	case len(e.Change) > 0:
 		return s.replayChange(b, e.Change)
 	case e.End:
 		s.release(b)
 	}
 	return nil
+}
+
+func (s *shard) replayHead(b *branch, e *wire.Entry) {
+	in, h := &s.intake, e.Head
+	if h.Verdict != nil {
+		s.replayVerdict(b, clone(h.Verdict))
+	}
+	if b.mirrored = h.Mirrored && b.verdict == nil; h.Drawn > 0 {
+		b.drawn = &draw{drawers(e.Client, strings.Clone(h.Caller)), h.Drawn}
+	}
+	if len(e.Waits) > 0 {
+		b.carried = clone(e).Waits
+	}
+	if e.Silence != nil {
+		if in.silences == nil {
+			in.silences = map[uint64]time.Duration{}
+		}
+		in.silences[e.Client] = max(time.Duration(e.Silence.Ns), 0)
+	}
 }
 
 func (s *shard) replayVerdict(b *branch, v *wire.Verdict) {
@@ -128,4 +200,60 @@ func (s *shard) replayChange(b *branch, encoded []byte) error {
 		return errNoRoom
 	}
 	return nil
+}
+
+// keepMirrored ends the other branches of a shard that is not being served.
+func (s *shard) keepMirrored() {
+	s.inSlices(func(b *branch) {
+		if b.carried = nil; !b.mirrored {
+			s.release(b)
+		} else if b.draw != nil {
+			b.drawn = new(*b.draw)
+			s.o.rations.giveBack(b.draw)
+			b.draw = nil
+		}
+	})
+}
+
+// becomeStandby turns a shard that has been handed over into the copy of its next owner's first stream.
+func (s *shard) becomeStandby() {
+	s.endStreams(func(*stream) bool { return true })
+	s.keepMirrored()
+	s.epoch++
+	s.state, s.intake = copying, intake{stream: handedStream(s.epoch)}
+	s.tidyCopy()
+}
+
+// promote seals a copy. How long its clients had been silent is not known, so their leases begin anew when it is opened.
+func (s *shard) promote() {
+	s.state, s.frozenAt, s.intake.silences = promoted, s.now, map[uint64]time.Duration{}
+	s.countSpare()
+	s.keepMirrored()
+}
+
+// continueStream returns the stream to the owner before, if the epoch begins with that one as its standby.
+func (s *shard) continueStream(epoch uint64) *stream {
+	if s.record.Stream != handedStream(epoch) {
+		return nil
+	}
+	st := &stream{to: s.record.Standby, number: s.record.Stream, phase: caughtUp, heed: named, members: map[*branch]*member{}}
+	s.streams = append(s.streams, st)
+	return st
+}
+
+// adopt makes b this node's own, if it has come in a copy. handed may be nil.
+func (s *shard) adopt(b *branch, handed *stream) {
+	if s.intake.silences == nil {
+		return
+	}
+	b.heard = s.frozenAt.Add(-s.intake.silences[b.id.Client])
+	if d := b.drawn; d != nil {
+		b.draw, b.drawn = s.o.rations.count(nil, d.by, d.bytes), nil
+	}
+	if !b.mirrored {
+		return
+	}
+	if b.changes, b.marked = 1, 1; handed != nil {
+		b.locks.Held.Mirrored, handed.members[b] = true, &member{branch: b, acked: b.changes}
+	}
 }

@@ -11,10 +11,14 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-//	absent ──Open──> serving ──Freeze──> frozen ──Open with inherit──> serving, in the next epoch
-//	   └──TakeChanges──> copying ──the last──> copied ──────┘
+//	absent ──Open──> serving ──freeze──> frozen ──Open with inherit──> serving, in the next epoch
+//	   │                                  │  ▲
+//	   │              ┌────handed over────┘  │ it is this node's
+//	   │              ▼                      │
+//	   └──a batch──> copying ──the last──> copied
+//	                  └──its owner is lost──> promoted ──Open──> serving
 //
-// Drop makes any shard absent.
+// Steer makes all of these but Open and the batches. Drop makes any shard absent.
 // A shard can be as large as lock memory, so these let other steps in while they work (see Config.Between). Until one has returned,
 // none may be called for the same shard.
 //
@@ -22,7 +26,7 @@ import (
 // when the shard was frozen counts from when it is opened.
 
 // Open starts to serve a shard. With inherit it serves the branches that were frozen in the epoch before.
-// Without, it starts empty. Either way the node's lease must cover that epoch, as far as SetLease has ever reached.
+// Without, it starts with those of a promoted copy, or empty. Either way the node's lease must cover that epoch, as far as SetLease has ever reached.
 func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) error {
 	s := o.shard(number)
 	if s == nil || epoch == 0 || epoch > wire.MaxEpoch {
@@ -36,9 +40,8 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 	case inherit && (s.state != frozen && s.state != copied || s.epoch != epoch-1):
 		defer s.unlock()
 		return fmt.Errorf("the state of shard %d at epoch %d is not here", number, epoch-1)
-	case inherit:
-		s.endStream()
-		s.thaw()
+	case inherit || s.state == promoted:
+		s.thaw(epoch)
 	default:
 		s.drop()
 		s.create()
@@ -73,6 +76,7 @@ func (o *Owner) Drop(number int, now clock.Time) {
 	if s := o.shard(number); s != nil {
 		s.lock(now)
 		s.drop()
+		s.self, s.record, s.intake, s.lastStream = "", Record{}, intake{}, 0
 		s.unlock()
 	}
 }
@@ -84,7 +88,7 @@ func (s *shard) create() {
 	s.reporter = s.newReporter()
 	s.locks = locktable.NewShard(locktable.Config{
 		Held: held.Config{
-			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.mirrorChange,
+			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.streamChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
 		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Silent: s.silent, Observer: s.reporter,
@@ -113,17 +117,21 @@ func (s *shard) drop() {
 	if s.state == absent {
 		return
 	}
-	s.endStream()
-	s.stop()
-	s.inSlices(s.forget)
+	if !s.isCopy() { // nothing else knows of a copy's branches, so it goes in one short step
+		s.endStreams(func(*stream) bool { return true })
+		s.stop()
+		s.inSlices(s.forget)
+	}
 	s.locks.Close()
 	s.reporter.Close()
 	s.state, s.locks, s.reporter, s.branches, s.list = absent, nil, nil, nil, nil
+	s.intake.silences = nil
+	s.countSpare()
 }
 
 // thaw binds the branches of a frozen shard to sessions that have no connection, one for each client. There they wait for RESUME.
-func (s *shard) thaw() {
-	o, heirs := s.o, map[uint64]*Session{}
+func (s *shard) thaw(epoch uint64) {
+	o, heirs, handed := s.o, map[uint64]*Session{}, s.continueStream(epoch)
 	var sessions []*Session
 	var victims []*verdict
 	s.inSlices(func(b *branch) {
@@ -132,13 +140,16 @@ func (s *shard) thaw() {
 			ss = o.newHeir(b.id.Client)
 			heirs[b.id.Client], sessions = ss, append(sessions, ss)
 		}
+		s.adopt(b, handed)
 		ss.inherit(b)
-		s.weigh(b)
 		if b.verdict != nil {
 			victims = append(victims, b.verdict)
 		}
 		s.castCarried(b)
 	})
+	if s.intake.silences = nil; handed != nil {
+		s.expectAnswer(handed)
+	}
 	for _, ss := range sessions {
 		ss.heard = ss.heard.Add(s.now.Sub(s.frozenAt))
 		o.agenda.set(&ss.expiry, ss.end())

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -25,9 +24,6 @@ const (
 	// stallPatience is how long after it has noticed a lapse a node waits for a renewal before it sends its clients away.
 	// That is a few requests for a renewal, and leaves the clients most of the break that they can survive.
 	stallPatience = wire.LongestBreak / 4
-	// settlementKeys is how many keys a transaction must have locked in a shard to be worth a slower failover.
-	// It is where coarsening begins by default.
-	settlementKeys = keyspace.DefaultBudget
 	// slowRemembered is how long one slow round trip keeps the node's lease long. The long lease itself ends the complaints,
 	// so this must be several times its length, or the two would take turns.
 	slowRemembered = 5 * time.Second
@@ -77,10 +73,10 @@ func (o *Owner) Stalled(now clock.Time) bool {
 	return o.lease == stalled
 }
 
-// WantsLongLease reports whether a short lease would now cost more than a quick failover saves. A settlement would have minutes of
-// work to repeat after a false one. And a client believes no reply that took longer than the lease, so a slow one would get nowhere.
+// WantsLongLease reports whether a short lease would now cost more than a quick failover saves.
+// A client believes no reply that took longer than the lease, so a slow one would get nowhere.
 func (o *Owner) WantsLongLease(now clock.Time) bool {
-	return o.settlements.Load() > 0 || now < clock.Time(o.slowUntil.Load())
+	return now < clock.Time(o.slowUntil.Load()) || o.hasBareSettlement()
 }
 
 // raise moves a time forward, and never back.

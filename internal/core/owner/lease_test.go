@@ -48,13 +48,6 @@ func TestANodeWithoutALeaseSendsItsClientsAway(t *testing.T) {
 
 func TestALongLeaseIsWantedWhileItsReasonLasts(t *testing.T) {
 	for name, reason := range map[string]func(*peer) (end func()){
-		"a settlement": func(p *peer) func() {
-			for call := range uint64(6) {
-				p.ok(lockOf(1, 1+call, span(2000*int64(call), 2000)...))
-			}
-			p.pass(time.Minute, p)
-			return func() { p.ok(releaseOf(1)) }
-		},
 		"a short trust": func(p *peer) func() {
 			p.send(&wire.Request{Op: wire.Op_PING, ShortTrust: true})
 			return func() { p.pass(slowRemembered) }

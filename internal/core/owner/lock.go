@@ -14,7 +14,7 @@ import (
 
 // lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet.
 func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
-	if b == nil && r.Frame > 0 || b != nil && b.verdict != nil || s.spent() {
+	if b == nil && r.Frame > 0 || b != nil && b.isEnding() || s.spent() {
 		s.o.pong(ss, 0) // or its client would take the node for silent
 		return
 	}
@@ -40,13 +40,18 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 		}
 	}
 	b.lastCall = s.now
-	switch result := s.locks.Lock(b.locks, req, s.now); {
+	result := s.locks.Lock(b.locks, req, s.now)
+	hasNoRoom := first && result.Outcome == locktable.Refused && result.Why == held.OverMemory
+	if r.Mirror && !hasNoRoom {
+		s.mirror(b)
+	}
+	switch {
 	case result.Outcome == locktable.Staged || result.Outcome == locktable.Waiting && r.Manner == wire.Manner_SHADOW:
 	case result.Outcome == locktable.Waiting:
 		s.beganToWait(b, &result, r)
 	default:
 		s.tell(b, s.answer(b, r.Id, req.Table, r.Manner, &result))
-		if first && result.Outcome == locktable.Refused && result.Why == held.OverMemory {
+		if hasNoRoom {
 			s.release(b) // as if there had been no room to begin it, or refusals would use up what is left
 		}
 	}
@@ -75,10 +80,12 @@ func (s *shard) beginFor(ss *Session, r *wire.Request) *branch {
 func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.Status, why string) {
 	reply := s.newAnswer(r.Id, status)
 	reply.Text = why
-	if b != nil {
-		reply.Weight = s.weigh(b)
+	if b == nil {
+		s.o.send(ss, reply)
+		return
 	}
-	s.o.send(ss, reply)
+	reply.Weight = b.weight()
+	s.tell(b, reply)
 }
 
 // oldestCall bounds the age that a client can claim for a call, and so keeps times from overflowing.
@@ -195,7 +202,7 @@ func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
 // answer words a lock table's result for the client.
 func (s *shard) answer(b *branch, id uint64, table keyspace.Table, manner wire.Manner, result *locktable.Result) *wire.Reply {
 	reply := s.newAnswer(id, wire.Status_OK)
-	reply.Weight, reply.Entries = s.weigh(b), uint64(result.Entries)
+	reply.Weight, reply.Entries = b.weight(), uint64(result.Entries)
 	reply.Retreats, reply.Passes = uint32(result.Retreats), result.Passes
 	switch result.Outcome {
 	case locktable.Granted:
@@ -208,6 +215,7 @@ func (s *shard) answer(b *branch, id uint64, table keyspace.Table, manner wire.M
 		}
 		if result.Coarsened {
 			s.counts.Coarsenings++
+			s.mirror(b)
 		}
 	case locktable.Conflict:
 		reply.Status = wire.Status_CONFLICT

@@ -59,7 +59,7 @@ type Owner struct {
 	leaseEnd        atomic.Int64 // a clock.Time, like the next two
 	slowUntil       atomic.Int64
 	overloadedUntil atomic.Int64
-	settlements     atomic.Int64 // branches that are
+	spare           atomic.Int64 // the lock memory of the copies that it keeps as a standby
 
 	agenda  agenda
 	rations rations
@@ -122,10 +122,11 @@ func (o *Owner) Receive(ss *Session, r *wire.Request, now clock.Time) {
 		o.pong(ss, r.Id)
 	case wire.Op_LOOKUP:
 		o.lookup(ss, r)
-	case wire.Op_RESUME, wire.Op_LOCK, wire.Op_UNDO, wire.Op_RELEASE, wire.Op_PROGRESS:
+	case wire.Op_RESUME, wire.Op_LOCK, wire.Op_UNDO, wire.Op_RELEASE, wire.Op_PROGRESS, wire.Op_MIRROR:
 		if !o.leased(now) {
 			o.refuse(ss, noLease)
 		} else if s := o.shard(int(r.Shard)); s != nil {
+			o.makeRoom(now)
 			s.receive(ss, r, now)
 		}
 	default:

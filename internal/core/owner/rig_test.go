@@ -243,7 +243,7 @@ func (r *rig) wantNothingLeft(peers ...*peer) {
 	r.now = r.now.Add(wire.MaxLease + time.Second)
 	r.pass(time.Second)
 	if stats := r.Stats(r.now); stats.Txns+stats.Waiters+stats.Clients != 0 || r.WantsLongLease(r.now) {
-		r.Fatalf("when all have gone: %+v, %d settlements", stats, r.settlements.Load())
+		r.Fatalf("when all have gone: %+v", stats)
 	}
 	for shard := range r.shards {
 		r.Drop(shard, r.now)

@@ -49,10 +49,11 @@ type Session struct {
 	state  atomic.Int32  // it changes under the Owner's mutex and its own
 
 	mu       sync.Mutex
-	conn     Conn       // nil once closed
-	heard    clock.Time // when its latest request was read
-	theirs   clock.Time // the least that the client's clock read then
-	echo     int64      // what that request said of it
+	conn     Conn          // nil once closed
+	heard    clock.Time    // when its latest request was read
+	theirs   clock.Time    // the least that the client's clock read then
+	echo     int64         // what that request said of it
+	distance time.Duration // likewise of its round trips
 	itsClock clock.Remote
 	credit   credit
 	first    *branch // of those that are bound to it
@@ -76,7 +77,7 @@ func (o *Owner) renew(ss *Session, r *wire.Request, now clock.Time) (renewed, ow
 	}
 	// Trust counts from the least that the client's clock can read now, not from r.Sent. So a queue at this node does not use it up.
 	sent := clock.Time(r.Sent)
-	ss.heard = max(ss.heard, now)
+	ss.heard, ss.distance = max(ss.heard, now), min(max(time.Duration(r.DistanceNs), 0), wire.MaxTrust)
 	ss.echo, ss.theirs = r.Sent, sent.Add(ss.itsClock.Note(sent, ss.heard))
 	if overloaded := ss.credit.spend(r.Cost(), ss.waited, now); overloaded {
 		ss.credit.overloadedUntil = now.Add(overloadRemembered)

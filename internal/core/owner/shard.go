@@ -18,20 +18,25 @@ type shardState uint8
 const (
 	absent shardState = iota
 	serving
-	frozen  // it keeps the branches of an epoch that is over, for the next one to inherit
-	copying // it has a part of what another node serves
-	copied  // it has all that another node has frozen, for the next epoch to inherit
+	frozen   // it keeps the branches of an epoch that is over, for the next one to inherit
+	copying  // it has a part of what another node serves
+	copied   // it has all that another node has frozen, for the next epoch to inherit
+	promoted // it has the mirrored branches of an owner that is being replaced
 )
 
 // A shard is the node's place for one, whether that is here or not.
 type shard struct {
-	o      *Owner
-	number int
-	work   timer
+	o       *Owner
+	number  int
+	work    timer
+	tending timer
 
 	mu       sync.Mutex
 	now      clock.Time // of the step under way; it never goes back
 	workAt   clock.Time // work is set to run by then, or 0
+	tendAt   clock.Time // likewise
+	self     string     // this node's incarnation, and
+	record   Record     // the shard's, as Steer was last told
 	state    shardState
 	epoch    uint64
 	fence    int64
@@ -43,9 +48,10 @@ type shard struct {
 	branches   map[deadlock.TxnID]*branch
 	list       []*branch // the same, in an order that a replay repeats
 	idle       idleRound
-	stream     *stream // to another node, if any
-	lastStream uint64  // its number
-	intake     intake  // while it is a copy
+	streams    []*stream // to its standby, its candidate and its next owner
+	lastStream uint64
+	unswept    int // the branches at the front of list whose debts are to be looked at
+	intake     intake
 
 	counts     Counts // since the node started, like the times
 	times      WaitTimes
@@ -65,7 +71,7 @@ type shard struct {
 
 func newShard(o *Owner, number int) *shard {
 	s := &shard{o: o, number: number}
-	s.work.run = s.onTime
+	s.work.run, s.tending.run = s.onTime, s.tend
 	return s
 }
 
@@ -95,6 +101,7 @@ func (s *shard) unlock() {
 			s.o.agenda.set(&s.work, s.workAt)
 		}
 	}
+	s.pump()
 	s.mu.Unlock()
 }
 
@@ -162,6 +169,10 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 		s.answerRelease(ss, b, r)
 	case wire.Op_PROGRESS:
 		s.noteProgress(b, r)
+	case wire.Op_MIRROR:
+		if b != nil {
+			s.answerMirror(b)
+		}
 	}
 }
 
@@ -186,7 +197,11 @@ func (s *shard) newNotice(kind wire.Kind, b *branch) *wire.Reply {
 
 // tell sends the client of b a reply about it. Nothing is said in an epoch that is over: the client asks again in the next.
 func (s *shard) tell(b *branch, r *wire.Reply) {
-	if s.state == serving {
+	switch {
+	case s.state != serving:
+	case s.owesNothing(b):
 		s.o.send(b.session, r)
+	default:
+		s.oweReply(b, r)
 	}
 }

@@ -1,168 +1,239 @@
 package owner
 
 import (
-	"errors"
-	"fmt"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/held"
-	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
-// A stream keeps a copy of a shard on another node (copy.go). A move runs one while the shard still serves, so that
-// the shard is frozen only for what has come since:
+// A stream keeps a copy of a shard's branches on another node (copy.go). A standby's has the mirrored branches, and a move's has all.
+// This file decides what goes into it, and send.go gets that there.
 //
-//		BeginStream, NextChanges until CaughtUp, Freeze, NextChanges until Complete, EndStream
-//
-//	 1. A branch enters the stream with its head and an image of its locks. From then on each of its changes follows, and its end.
-//	 2. An image is taken only when nothing is queued. So it goes before the changes that are made while it is read.
-//	 3. Clients ask again for what was waiting, and queues go by age. Only the last pass has waits, which become shadows (carry.go).
-//	 4. Once the shard is frozen, one more pass takes in the remaining branches, and how long each client had been silent.
-//	    It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
-//	 5. What is queued is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
+//  1. A branch enters with its head and an image of its locks. From then on each of its changes follows, and its end.
+//  2. A large image is read only while nothing else is queued, so it holds up no other branch. Its own branch's changes wait behind it.
+//  3. Only after those does a head say that the branch is mirrored. So a copy that is promoted keeps no part of a branch,
+//     and no key that another of its branches has been granted since.
+//  4. Clients ask again for what was waiting, and queues go by age. Only a move's last pass has waits, which become shadows (carry.go).
+//  5. That pass comes once the shard is frozen. It takes in the remaining branches, and how long each client had been silent.
+//     It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
+//  6. What is queued or unanswered is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
 type stream struct {
-	number   uint64
-	position uint64
-	failure  error
+	to      string
+	number  uint64
+	phase   phase
+	since   clock.Time // when it last began to fill
+	whole   bool       // it is a move's
+	heed    heed
+	failure string // unless empty, it carries nothing more
 
-	image   *held.Image
-	imageOf deadlock.TxnID
-	queue   []*wire.Entry
+	members map[*branch]*member
+	imaging []*member
+	queue   []item
+	queued  uint64 // all items so far
+	goal    uint64 // how many of those it had when it was full
 	charged int64
 
 	left  int                   // the branches that the present pass has yet to visit, from the back of the list
 	heard map[uint64]clock.Time // by client, as far as it has been sent; nil until the last pass
+	window
 }
 
-// A Lag says how far a copy is behind once it has taken a batch.
-type Lag uint8
+// A phase says how far a stream has come. It starts over when a move begins, and again at the freeze.
+type phase uint8
 
-// Only a frozen shard's copy can be Complete.
 const (
-	Behind Lag = iota
-	CaughtUp
-	Complete
+	filling  phase = iota // some branches have yet to enter
+	full                  // all are queued
+	caughtUp              // the copy has all that was queued then
 )
 
+// A heed says whether answers wait for a stream.
+type heed uint8
+
 const (
-	// batchBytes take about a millisecond to send and to replay, which makes a round trip for each a small cost.
-	batchBytes = 512 << 10
+	ignored heed = iota
+	awaited      // the record may come to name it
+	named        // the record has named it
+)
+
+// A member is a branch in a stream.
+type member struct {
+	branch *branch
+	acked  uint64      // the copy has so many of branch.changes
+	image  *held.Image // until it has been read
+	behind []item      // that image
+}
+
+// An item is a queued entry. Once it is acknowledged, the copy has so many changes of a member.
+type item struct {
+	entry   *wire.Entry
+	bytes   int64
+	of      *member
+	changes uint64
+}
+
+const (
 	// mostQueued is a second of the quickest settlement's changes.
 	mostQueued = 64 << 20
 	// entryBytes is what an entry takes beside its change or its head.
-	entryBytes = 128
+	entryBytes = 160
+
+	tooFarBehind = "its copy is too far behind for this node's lock memory"
 )
 
-var errStreamBehind = errors.New("the copy is too far behind for the node's lock memory")
+// handedStream is the number of the stream with which an epoch begins after a move. Its copy is what the owner before has kept.
+// The epoch's other streams count on from there.
+func handedStream(epoch uint64) uint64 { return epoch << wire.FenceCountBits }
 
-// BeginStream starts a stream of a shard that is being served, in place of any other.
-func (o *Owner) BeginStream(number int, now clock.Time) error {
-	s := o.shards[number]
-	s.lock(now)
-	defer s.mu.Unlock()
-	if s.state != serving {
-		return fmt.Errorf("shard %d is not served here", number)
+// streamTo returns nil if there is none. No node has two.
+func (s *shard) streamTo(node string) *stream {
+	for _, st := range s.streams {
+		if st.to == node {
+			return st
+		}
 	}
-	s.endStream()
-	s.lastStream++
-	s.stream = &stream{number: s.lastStream}
 	return nil
 }
 
-// EndStream forgets the shard's stream, if it has one.
-func (o *Owner) EndStream(number int, now clock.Time) {
-	s := o.shards[number]
-	s.look(now, s.endStream)
+func (s *shard) beginStream(to string) *stream {
+	s.lastStream = max(s.lastStream, handedStream(s.epoch)) + 1
+	st := &stream{to: to, number: s.lastStream, members: map[*branch]*member{}}
+	s.streams = append(s.streams, st)
+	s.beginPass(st)
+	return st
 }
 
-func (s *shard) endStream() {
-	if s.stream != nil {
-		s.o.config.Memory.Free(s.stream.charged)
-		s.stream = nil
+func (s *shard) beginPass(st *stream) { st.phase, st.since, st.left = filling, s.now, len(s.list) }
+
+// fail lets go of all that st has queued. Its members stay, since answers may have to wait until the record has dropped it.
+func (s *shard) fail(st *stream, why string) {
+	if st.failure == "" {
+		s.o.config.Memory.Free(st.charged)
+		for _, m := range st.imaging {
+			if m.image != nil { // so the copy will never keep it
+				m.image, m.behind, m.acked = nil, nil, allChanges
+			}
+		}
+		st.failure, st.charged, st.left, st.imaging, st.queue, st.window = why, 0, 0, nil, nil, window{}
+		s.stir()
 	}
 }
 
-// NextChanges returns the stream's next batch, for the copy's TakeChanges. It must not run beside Open, Freeze or Drop of that shard.
-func (o *Owner) NextChanges(number int, now clock.Time) (_ *wire.Changes, lag Lag, _ error) {
-	s := o.shards[number]
-	s.lock(now)
-	defer s.mu.Unlock()
-	st := s.stream
-	if st == nil {
-		return nil, lag, fmt.Errorf("shard %d has no stream", number)
-	}
-	batch := &wire.Changes{Shard: uint32(number), Epoch: s.epoch, Stream: st.number, Position: st.position}
-	st.position++
-	s.beginPass()
-	for bytes, steps := 0, 1; bytes < batchBytes && lag == Behind && st.failure == nil; steps++ {
-		var e *wire.Entry
+// fill does a slice of the work of bringing branches into st.
+func (s *shard) fill(st *stream) {
+	for effort := s.o.slice; effort > 0 && st.failure == "" && st.hasToFill(); effort-- {
 		switch st.left = min(st.left, len(s.list)); {
-		case st.image != nil:
-			e = st.readImage()
-		case len(st.queue) > 0:
-			e = s.dequeue()
 		case st.left > 0:
 			st.left--
-			e = s.visit(s.list[st.left])
-		case st.heard != nil:
-			lag, batch.Last = Complete, true
+			effort -= s.visit(st, s.list[st.left])
+		case len(st.imaging) == 0:
+			if st.phase == filling {
+				s.noteFull(st)
+			}
+		case st.imaging[0].image != nil:
+			effort -= s.readImage(st, st.imaging[0])
 		default:
-			lag = CaughtUp
+			if st.imaging = fifo.Delete(st.imaging, 0); len(st.imaging) == 0 && st.whole && st.heard == nil {
+				st.left = len(s.list) // or those that have begun meanwhile would be left for the freeze
+			}
 		}
-		if e != nil {
-			batch.Entries, bytes = append(batch.Entries, e), bytes+e.SizeVT()
-		}
-		s.endSlice(steps)
-	}
-	return batch, lag, st.failure
-}
-
-// beginPass starts over at the freeze, and before that whenever a pass has ended.
-func (s *shard) beginPass() {
-	switch st := s.stream; {
-	case st.heard != nil:
-	case s.state == frozen:
-		st.left, st.heard = len(s.list), map[uint64]clock.Time{}
-	case st.left == 0:
-		st.left = len(s.list)
 	}
 }
 
-// visit returns what the copy lacks of b before its image, or nil.
-func (s *shard) visit(b *branch) *wire.Entry {
-	st := s.stream
-	isNew := !s.streams(b)
+func (st *stream) hasToFill() bool { return st.phase == filling || st.left+len(st.imaging) > 0 }
+
+// noteFull is where answers begin to wait for a candidate. So by the time that it has caught up, it has every change that was answered.
+func (s *shard) noteFull(st *stream) {
+	if st.phase, st.goal, st.owesBatch = full, st.queued, true; !st.whole {
+		st.heed = max(st.heed, awaited)
+	}
+}
+
+// visit queues what the copy lacks of b, and returns the effort.
+func (s *shard) visit(st *stream, b *branch) (effort int) {
+	if st.members[b] == nil && (st.whole || b.mirrored) {
+		effort = s.enter(st, b)
+	}
+	if st.heard == nil {
+		return effort
+	}
 	heard, known := st.heard[b.id.Client]
-	heardLater := st.heard != nil && (!known || b.heard > heard)
-	repeatsVerdict := st.heard != nil && b.verdict != nil
-	if !isNew && !heardLater && !repeatsVerdict && b.carried == nil {
-		return nil
+	if heardLater := !known || b.heard > heard; heardLater || b.verdict != nil || b.carried != nil || b.draw != nil {
+		heard = max(heard, b.heard)
+		e := s.headOf(b, st.members[b])
+		st.heard[b.id.Client], e.Waits, e.Silence = heard, b.carried, &wire.Silence{Ns: int64(s.frozenAt.Sub(heard))}
+		st.push(s.charge(st, e))
 	}
-	e := entryOf(b.id)
-	e.Waits = b.carried
-	if isNew || repeatsVerdict {
-		b.inStream, e.Head = st.number, s.headOf(b)
-	}
-	if isNew && b.locks != nil {
-		b.locks.Held.Mirrored = true
-		st.image, st.imageOf = b.locks.Held.Image(s.now), b.id
-	}
-	if heardLater {
-		st.heard[b.id.Client], e.Silence = b.heard, &wire.Silence{Ns: int64(s.frozenAt.Sub(b.heard))}
-	}
-	return e
+	return effort
 }
 
-func (st *stream) readImage() *wire.Entry {
-	c := st.image.Next()
-	if c == nil {
-		st.image = nil
-		return nil
+// enter returns the effort.
+func (s *shard) enter(st *stream, b *branch) (effort int) {
+	m := &member{branch: b}
+	if st.members[b] = m; !b.mirrored {
+		m.acked = b.changes
 	}
-	return changeEntry(st.imageOf, c)
+	if b.locks != nil {
+		b.locks.Held.Mirrored, m.image = true, b.locks.Held.Image(s.now)
+	}
+	if st.push(s.charge(st, s.headOf(b, m))); m.image != nil {
+		effort = s.readImage(st, m)
+	}
+	if st.failure != "" {
+		delete(st.members, b)
+	} else if m.image != nil {
+		st.imaging = append(st.imaging, m)
+	}
+	return effort
+}
+
+// readImage queues a slice of the image of m, and returns the effort.
+func (s *shard) readImage(st *stream, m *member) (effort int) {
+	for b := m.branch; m.image != nil && effort < s.o.slice; {
+		if c := m.image.Next(); c != nil {
+			it := s.charge(st, changeEntry(b.id, c))
+			st.push(it)
+			effort += 1 + int(it.bytes*defaultSlice/batchBytes)
+			continue
+		}
+		st.push(m.behind...)
+		if m.image, m.behind = nil, nil; b.mirrored {
+			s.enqueue(st, m, s.headOf(b, m))
+		}
+	}
+	return effort
+}
+
+// enqueue is for news of a member.
+func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
+	it := s.charge(st, e)
+	if m.image != nil {
+		m.behind = append(m.behind, it)
+		return
+	}
+	it.of, it.changes = m, m.branch.changes
+	if st.push(it); e.Head.GetMirrored() {
+		s.tellMirrored(st, m.branch)
+	}
+}
+
+// charge fails st if there is no room for e.
+func (s *shard) charge(st *stream, e *wire.Entry) item {
+	bytes := int64(entryBytes + e.SizeVT())
+	if st.failure != "" || st.charged+bytes > mostQueued || !s.o.config.Memory.Reserve(bytes) {
+		s.fail(st, tooFarBehind)
+	} else {
+		st.charged += bytes
+	}
+	return item{entry: e, bytes: bytes}
+}
+
+func (st *stream) push(items ...item) {
+	if st.failure == "" {
+		st.queue, st.queued = append(st.queue, items...), st.queued+uint64(len(items))
+	}
 }
 
 func entryOf(id deadlock.TxnID) *wire.Entry { return &wire.Entry{Client: id.Client, Txn: id.Seq} }
@@ -173,57 +244,16 @@ func changeEntry(id deadlock.TxnID, c *held.Change) *wire.Entry {
 	return e
 }
 
-func (s *shard) headOf(b *branch) *wire.Head {
+func (s *shard) headOf(b *branch, m *member) *wire.Entry {
 	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease)}
+	h.Mirrored = b.mirrored && m != nil && m.image == nil
 	if d := b.draw; d != nil {
 		h.Drawn, h.Caller = d.bytes, d.by[1].caller
 	}
 	if v := b.verdict; v != nil {
 		h.Verdict = &wire.Verdict{GraceNs: int64(v.deadline.Sub(s.now)), Cycle: v.cycle, Text: v.reason, Freed: b.locks == nil}
 	}
-	return h
-}
-
-// streams reports whether b has entered the present stream.
-func (s *shard) streams(b *branch) bool { return s.stream != nil && b.inStream == s.stream.number }
-
-// mirrorChange is held.Config.Changed.
-func (s *shard) mirrorChange(locks *held.Branch, c *held.Change) {
-	if b := branchOf(locktable.BranchOf(locks.Holding(c.Table()))); s.streams(b) {
-		s.enqueue(changeEntry(b.id, c))
-	}
-}
-
-func (s *shard) mirrorHead(b *branch) {
-	if s.streams(b) {
-		e := entryOf(b.id)
-		e.Head = s.headOf(b)
-		s.enqueue(e)
-	}
-}
-
-func (s *shard) mirrorEnd(b *branch) {
-	if s.streams(b) {
-		e := entryOf(b.id)
-		e.End = true
-		s.enqueue(e)
-	}
-}
-
-func (s *shard) enqueue(e *wire.Entry) {
-	st, bytes := s.stream, int64(entryBytes+e.SizeVT())
-	if st.failure != nil || st.charged+bytes > mostQueued || !s.o.config.Memory.Reserve(bytes) {
-		st.failure = errStreamBehind
-		return
-	}
-	st.queue, st.charged = append(st.queue, e), st.charged+bytes
-}
-
-func (s *shard) dequeue() *wire.Entry {
-	st := s.stream
-	e := st.queue[0]
-	bytes := int64(entryBytes + e.SizeVT())
-	st.queue, st.charged = fifo.Delete(st.queue, 0), st.charged-bytes
-	s.o.config.Memory.Free(bytes)
+	e := entryOf(b.id)
+	e.Head = h
 	return e
 }

@@ -256,7 +256,7 @@ func TestAStreamThatNobodyReadsFailsAndItsShardServesOn(t *testing.T) {
 		p.ok(lockOf(1, call, keys...))
 		p.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: call, LastCall: call})
 	}
-	if _, _, err := from.NextChanges(0, from.now); !errors.Is(err, errStreamBehind) {
+	if _, _, err := from.NextChanges(0, from.now); err == nil || err.Error() != tooFarBehind {
 		t.Fatalf("got %v", err)
 	}
 	p.ok(releaseOf(1))

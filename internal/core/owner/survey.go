@@ -109,7 +109,7 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 }
 
 func (s *shard) survey(v *Survey) {
-	if len(s.list) == 0 || v.Table != nil && !v.Table.IsSharded() && v.Table.Shard(len(s.o.shards)) != s.number {
+	if len(s.list) == 0 || s.standsBy() || v.Table != nil && !v.Table.IsSharded() && v.Table.Shard(len(s.o.shards)) != s.number {
 		v.left = 0
 		return
 	}

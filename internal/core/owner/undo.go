@@ -39,7 +39,7 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 		}
 	}
 	reply := s.newAnswer(r.Id, wire.Status_OK)
-	reply.Weight, reply.Retained = s.weigh(b), retained
+	reply.Weight, reply.Retained = b.weight(), retained
 	reply.Blocker, reply.WaitedNs = withdrawn.blocker, withdrawn.waitedNs
 	reply.Retreats, reply.Passes = withdrawn.retreats, withdrawn.passes
 	s.tell(b, reply)

@@ -19,7 +19,7 @@ type verdict struct {
 func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) (has bool) {
 	for _, s := range o.shards {
 		s.lock(now)
-		if b := s.branches[id]; b != nil && b.locks != nil {
+		if b := s.branches[id]; b != nil && b.locks != nil && !s.standsBy() {
 			has = true
 			if s.state == serving {
 				s.condemn(b, nil, reason)
@@ -42,7 +42,8 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
 	s.tellVictim(b)
 	b.session.mu.Unlock()
 
-	s.mirrorHead(b)
+	s.unmirror(b)
+	s.streamHead(b)
 	s.o.agenda.set(&b.verdict.timer, b.verdict.deadline)
 	if cycle != nil {
 		s.counts.Deadlocks++
@@ -64,7 +65,10 @@ func (s *shard) sentence(b *branch, cycle *wire.Cycle, reason string, deadline c
 	v.timer.run = func(now clock.Time) {
 		s.lock(now)
 		if s.state == serving && b.verdict == v {
-			s.empty(b)
+			s.owe(b, func() (more bool) {
+				s.empty(b)
+				return false
+			})
 		}
 		s.unlock()
 	}
@@ -83,8 +87,7 @@ func (s *shard) empty(b *branch) {
 	if locks := b.locks; locks != nil {
 		s.locks.Release(locks, s.now)
 		b.locks, locks.Data = nil, nil // b lives on, and must not be used again with them
-		s.weigh(b)
-		s.mirrorHead(b)
+		s.streamHead(b)
 	}
 }
 

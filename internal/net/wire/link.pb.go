@@ -312,6 +312,8 @@ const (
 	// The transaction must end: it is on a cycle, or else text says why. The shard ignores its LOCKs from now on,
 	// and frees its locks at the deadline.
 	Kind_VICTIM Kind = 10
+	// A standby is getting the transaction's locks in this shard, so they are worth waiting for if the node is lost.
+	Kind_MIRRORED Kind = 11
 )
 
 // Enum value maps for Kind.
@@ -328,6 +330,7 @@ var (
 		8:  "WANTED",
 		9:  "RECALL",
 		10: "VICTIM",
+		11: "MIRRORED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -341,6 +344,7 @@ var (
 		"WANTED":           8,
 		"RECALL":           9,
 		"VICTIM":           10,
+		"MIRRORED":         11,
 	}
 )
 
@@ -500,7 +504,9 @@ type Request struct {
 	Progress Progress `protobuf:"varint,36,opt,name=progress,proto3,enum=rowlock.wire.Progress" json:"progress,omitempty"`
 	Blocker  *Blocker `protobuf:"bytes,37,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	// With any request: a reply has come with less than half of its trust left, so the client could do with a longer one.
-	ShortTrust    bool `protobuf:"varint,38,opt,name=short_trust,json=shortTrust,proto3" json:"short_trust,omitempty"`
+	ShortTrust bool `protobuf:"varint,38,opt,name=short_trust,json=shortTrust,proto3" json:"short_trust,omitempty"`
+	// With any request, if it is long: a round trip on this link. A shard's next owner gives the client a few of those to find it.
+	DistanceNs    int64 `protobuf:"varint,51,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +812,13 @@ func (x *Request) GetShortTrust() bool {
 		return x.ShortTrust
 	}
 	return false
+}
+
+func (x *Request) GetDistanceNs() int64 {
+	if x != nil {
+		return x.DistanceNs
+	}
+	return 0
 }
 
 type Hello struct {
@@ -1430,7 +1443,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xa9\b\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xca\b\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1474,7 +1487,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bprogress\x18$ \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x12/\n" +
 	"\ablocker\x18% \x01(\v2\x15.rowlock.wire.BlockerR\ablocker\x12\x1f\n" +
 	"\vshort_trust\x18& \x01(\bR\n" +
-	"shortTrust\"\x98\x01\n" +
+	"shortTrust\x12\x1f\n" +
+	"\vdistance_ns\x183 \x01(\x03R\n" +
+	"distanceNs\"\x98\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1577,7 +1592,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STUCK_DEEP\x10\x05\x12\v\n" +
-	"\aYIELDED\x10\x06*\x92\x01\n" +
+	"\aYIELDED\x10\x06*\xa0\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1596,7 +1611,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06RECALL\x10\t\x12\n" +
 	"\n" +
 	"\x06VICTIM\x10\n" +
-	"*i\n" +
+	"\x12\f\n" +
+	"\bMIRRORED\x10\v*i\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x11\n" +

@@ -23,6 +23,10 @@ const (
 	// then still leaves 300 ms in which to connect again.
 	RenewEvery = 200 * time.Millisecond
 
+	// LongestDoubt is how long a client waits to hear of locks that may have outlived their owner. It covers a failover that
+	// must first wait for etcd to elect a leader, and for a restarted coordinator's forgotten promises.
+	LongestDoubt = 10 * time.Second
+
 	// MaxTrust is how long after a session's last request its client may trust its locks, whatever the leases.
 	// A reply gives that less the drift of the clocks.
 	MaxTrust = 800 * time.Millisecond

@@ -1,0 +1,231 @@
+package owner
+
+import (
+	"math"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
+)
+
+// A mirrored branch outlives its owner, because the shard's standby has it too.
+//
+//  1. A branch is mirrored once it coarsens, or its client says so. Any other pays one comparison for all this.
+//  2. Replies about it leave in order, once every stream that the record names, or may yet name, has the changes that came before them.
+//     Only VICTIM and MIRRORED leave at once.
+//  3. Before it ends, or as it becomes a victim, it stops being mirrored, which is such a change. Its keys are freed only after that.
+//  4. A branch does not wait for a stream that it has not entered, and enters none that has failed or is silent.
+//
+// So a copy that is promoted has every answered change of its branches, and no branch whose keys were freed. It may have a key that
+// was being given back, but that request is unanswered, and comes again. A branch that it lacks is reported lost, and so aborted.
+type mirroring struct {
+	mirrored bool
+	changes  uint64 // to it while it was mirrored, with the beginnings and ends of that
+	marked   uint64 // the change by which it was last mirrored
+	debts    []debt
+	unread   Unread // what the replies among those are charged to
+}
+
+// A debt is something to be done once the standbys have so many changes of a branch.
+type debt struct {
+	changes uint64
+	bytes   int64
+	pay     func() (more bool) // it does a slice
+}
+
+const (
+	allChanges = math.MaxUint64
+	// debtBytes is what a reply that waits takes beside its encoded size.
+	debtBytes = 512
+)
+
+// mirror may be called from the lock table.
+func (s *shard) mirror(b *branch) {
+	if b.isEnding() || b.mirrored {
+		return
+	}
+	b.mirrored = true
+	b.changes++
+	b.marked = b.changes
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil {
+			s.enqueue(st, m, s.headOf(b, m))
+		} else if st.failure == "" && !s.isSilent(st) {
+			s.enter(st, b)
+		}
+	}
+}
+
+// answerMirror tells a client again what it may have missed in another session or epoch.
+func (s *shard) answerMirror(b *branch) {
+	if st := s.streamTo(s.record.Standby); b.mirrored && st != nil && st.members[b] != nil {
+		s.tellMirrored(st, b)
+	}
+	s.mirror(b)
+}
+
+func (s *shard) tellMirrored(st *stream, b *branch) {
+	if onlyForMove := st.whole && st.heed == ignored; !onlyForMove && s.state == serving {
+		s.o.send(b.session, &wire.Reply{Kind: wire.Kind_MIRRORED, Txn: b.id.Seq, Shard: uint32(s.number)})
+	}
+}
+
+// unmirror begins the end of b, and reports whether its keys may be freed at once.
+func (s *shard) unmirror(b *branch) bool {
+	if b.mirrored {
+		b.mirrored = false
+		b.changes++
+		s.streamHead(b)
+	}
+	return s.owesNothing(b)
+}
+
+// streamHead is for a branch that is not mirrored. A copy that is still getting its image has never been told otherwise.
+func (s *shard) streamHead(b *branch) {
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil {
+			if s.enqueue(st, m, s.headOf(b, m)); m.image != nil && m.acked < b.changes {
+				m.acked = b.changes
+				s.reviewDebts()
+			}
+		}
+	}
+}
+
+// streamChange is held.Config.Changed.
+func (s *shard) streamChange(locks *held.Branch, c *held.Change) {
+	b := branchOf(locktable.BranchOf(locks.Holding(c.Table())))
+	if b.mirrored {
+		b.changes++
+	}
+	var e *wire.Entry
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil {
+			if e == nil {
+				e = changeEntry(b.id, c)
+			}
+			s.enqueue(st, m, e)
+		}
+	}
+}
+
+// streamEnd leaves out what is left of an image.
+func (s *shard) streamEnd(b *branch) {
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil {
+			for _, it := range m.behind {
+				st.charged -= it.bytes
+				s.o.config.Memory.Free(it.bytes)
+			}
+			e := entryOf(b.id)
+			e.End, m.image, m.behind = true, nil, nil
+			st.push(s.charge(st, e))
+			delete(st.members, b)
+		}
+	}
+}
+
+// isCopied reports whether every copy that could be promoted with b has so many of its changes.
+func (s *shard) isCopied(b *branch, changes uint64) bool {
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil && st.heed != ignored && m.acked < changes {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *shard) owesNothing(b *branch) bool {
+	return b.changes == 0 || len(b.debts) == 0 && s.isCopied(b, b.changes)
+}
+
+// owe has pay called once the standbys have all changes to b so far, and its earlier debts are paid.
+func (s *shard) owe(b *branch, pay func() (more bool)) {
+	b.debts = append(b.debts, debt{changes: b.changes, pay: pay})
+	s.payDebts(b)
+}
+
+// oweFor is owe for what a client waits for, and must wait. It sends a PONG meanwhile.
+// Otherwise a slow standby would make the client take all of this node's shards to be away.
+func (s *shard) oweFor(ss *Session, b *branch, bytes int64, pay func() (more bool)) {
+	if !s.o.ChargeUnread(&b.unread, ss.Caller, bytes) {
+		s.o.refuse(ss, "the node has no lock memory left for answers that wait for a standby")
+		return
+	}
+	b.debts = append(b.debts, debt{b.changes, bytes, pay})
+	s.o.pong(ss, 0)
+}
+
+func (s *shard) oweReply(b *branch, r *wire.Reply) {
+	ss, kept := b.session, clone(r)
+	s.oweFor(ss, b, int64(debtBytes+r.SizeVT()), func() (more bool) {
+		s.o.send(ss, kept)
+		return false
+	})
+}
+
+// clone copies a message that is only lent. Unlike proto.Clone it copies strings too, whose bytes can be a connection's buffer.
+func clone[T any, M interface {
+	*T
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}](m M) M {
+	kept := M(new(T))
+	if encoded, err := m.MarshalVT(); err != nil || kept.UnmarshalVT(encoded) != nil {
+		panic("owner: a message cannot be read back")
+	}
+	return kept
+}
+
+// payDebts pays a slice of those of b that are due, and leaves the rest to a sweep. Without a lease all waits.
+func (s *shard) payDebts(b *branch) (effort int) {
+	for ; len(b.debts) > 0 && s.state == serving && s.isCopied(b, b.debts[0].changes); effort++ {
+		if effort == s.o.slice || !s.o.leased(s.now) || b.debts[0].pay() {
+			s.unswept = max(s.unswept, b.place+1)
+			s.tendBy(s.now)
+			return s.o.slice
+		}
+		s.dropDebts(b, min(1, len(b.debts))) // it has none left if it has ended
+	}
+	return effort
+}
+
+// dropDebts forgets the first n.
+func (s *shard) dropDebts(b *branch, n int) {
+	for range n {
+		if bytes := b.debts[0].bytes; bytes > 0 {
+			s.o.ChargeUnread(&b.unread, "", -bytes)
+		}
+		b.debts = fifo.Delete(b.debts, 0)
+	}
+}
+
+// reviewDebts follows when any may have become due.
+func (s *shard) reviewDebts() {
+	s.unswept = len(s.list)
+	s.tendBy(s.now)
+}
+
+func (s *shard) sweepDebts() {
+	for effort := s.o.slice; effort > 0 && min(s.unswept, len(s.list)) > 0; effort-- {
+		s.unswept = min(s.unswept, len(s.list)) - 1
+		effort -= s.payDebts(s.list[s.unswept])
+	}
+	if s.unswept = min(s.unswept, len(s.list)); s.unswept > 0 {
+		s.tendBy(s.now)
+	}
+}
+
+// Mirrored reports whether the standby that the record names has acknowledged a transaction's branch, and so would keep it.
+func (o *Owner) Mirrored(number int, id deadlock.TxnID) (is bool) {
+	s := o.shards[number]
+	s.look(0, func() {
+		if b, st := s.branches[id], s.streamTo(s.record.Standby); b != nil && b.mirrored && st != nil && st.heed == named {
+			m := st.members[b]
+			is = m != nil && m.acked >= b.marked && m.acked != allChanges
+		}
+	})
+	return is
+}

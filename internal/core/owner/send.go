@@ -1,0 +1,220 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
+	"rowlock/internal/net/wire"
+)
+
+// A window is the batches of a stream that have yet to be acknowledged. Any may be lost. While the copy owes an answer it is probed,
+// and if it then says that it has missed one, all go again.
+type window struct {
+	position  uint64 // of the first
+	batches   []batch
+	bytes     int64
+	acked     uint64 // items
+	owesBatch bool   // one is to go even if it is empty, since its answer will show that the copy has caught up
+
+	lookAt   clock.Time // for an answer, or 0
+	silences int        // how many looks in a row have found none
+	renewals int        // how many of those have found the node's lease renewed
+	leaseEnd int64      // at the last
+}
+
+type batch struct {
+	changes *wire.Changes
+	items   []item
+}
+
+const (
+	// batchBytes are replayed in about a tenth of a millisecond.
+	batchBytes = 32 << 10
+	// A window carries 500 MB a second between zones. Once it has all its batches, further changes share the next.
+	windowBytes, windowBatches = 512 << 10, 64
+
+	probeEvery = wire.LongAfter / 2
+	// An idle copy of mirrored branches is asked now and then whether it is still there.
+	probeIdleEvery = time.Second
+
+	// standbyPatience is how long answers wait for a silent standby. It outlasts one retransmission by TCP.
+	standbyPatience = 3 * wire.LongAfter
+	// frozenPatience is a third of a client's lease, and copyPatience is for a stream that holds up nobody.
+	frozenPatience, copyPatience = wire.DefaultLease / 3, 2 * time.Second
+	// A silence counts only if the coordinators have answered so often meanwhile. One answer may have been under way.
+	// Otherwise an owner that is being cut off would drop the standby that is about to be needed.
+	renewalsInSilence = 2
+)
+
+// pump ends each step of a shard that has streams. It sends what the step has queued, and has tend do the rest.
+func (s *shard) pump() {
+	var due clock.Time
+	for _, st := range s.streams {
+		if st.hasRoom() && (len(st.queue) > 0 || st.owesBatch) {
+			s.sendBatch(st)
+		}
+		if due = earlier(due, st.lookAt); st.hasRoom() && (len(st.queue) > 0 || st.hasToFill()) {
+			due = s.now
+		}
+	}
+	s.tendBy(due)
+}
+
+func (st *stream) hasRoom() bool {
+	return st.to != "" && st.failure == "" && st.bytes < windowBytes && len(st.batches) < windowBatches
+}
+
+func (s *shard) tendBy(due clock.Time) {
+	if due != 0 && (s.tendAt == 0 || due < s.tendAt) {
+		s.tendAt = due
+		s.o.agenda.set(&s.tending, due)
+	}
+}
+
+// tend does a slice of what a shard's streams, its debts, or its being a copy, have left to do.
+func (s *shard) tend(now clock.Time) {
+	s.lock(now)
+	s.tendAt = 0
+	for _, st := range s.streams {
+		if st.to != "" && s.isDue(st.lookAt) {
+			s.probe(st)
+		}
+		if st.hasRoom() {
+			s.fill(st)
+		}
+	}
+	if s.isCopy() {
+		s.tidyCopy()
+	}
+	s.sweepDebts()
+	s.unlock()
+}
+
+func (s *shard) newChanges(st *stream) *wire.Changes {
+	return &wire.Changes{
+		Shard: uint32(s.number), Epoch: s.epoch, Stream: st.number, Position: st.position + uint64(len(st.batches)),
+		Revision: s.record.Revision, Whole: st.whole,
+	}
+}
+
+func (s *shard) sendBatch(st *stream) { s.o.config.Send(st.to, s.nextBatch(st)) }
+
+func (s *shard) nextBatch(st *stream) *wire.Changes {
+	b, bytes := batch{changes: s.newChanges(st)}, int64(0)
+	for len(st.queue) > 0 && len(b.items) < s.o.slice && bytes < batchBytes {
+		it := st.queue[0]
+		st.queue, bytes = fifo.Delete(st.queue, 0), bytes+it.bytes
+		b.items, b.changes.Entries = append(b.items, it), append(b.changes.Entries, it.entry)
+	}
+	if len(st.queue) == 0 {
+		b.changes.Last, st.owesBatch = st.owesBatch && st.phase == full && st.heard != nil, false
+	}
+	if len(st.batches) == 0 && st.silences == 0 {
+		st.lookAt, st.leaseEnd = s.now.Add(probeEvery), s.o.leaseEnd.Load()
+	}
+	st.batches, st.bytes = append(st.batches, b), st.bytes+bytes
+	return b.changes
+}
+
+// probe counts looks and not time, so that the node does not blame its own pause on the copy.
+func (s *shard) probe(st *stream) {
+	wasSilent, leaseEnd := s.isSilent(st), s.o.leaseEnd.Load()
+	if owed := len(st.batches)+st.silences > 0; owed && leaseEnd != st.leaseEnd {
+		st.renewals++
+	}
+	st.silences, st.leaseEnd, st.lookAt = st.silences+1, leaseEnd, s.now.Add(probeEvery)
+	if !wasSilent && s.isSilent(st) {
+		s.stir()
+	}
+	probe := s.newChanges(st)
+	probe.Probe = true
+	s.o.config.Send(st.to, probe)
+}
+
+func (s *shard) isSilent(st *stream) bool {
+	silence := time.Duration(st.silences) * probeEvery
+	switch {
+	case st.heard != nil:
+		return silence >= frozenPatience
+	case st.heed == ignored:
+		return silence >= copyPatience
+	}
+	return silence >= standbyPatience && st.renewals >= renewalsInSilence
+}
+
+// TakeAck sends the answers and frees the keys that were waiting for a copy.
+func (o *Owner) TakeAck(ack *wire.Ack, now clock.Time) {
+	s := o.shard(int(ack.Shard))
+	if s == nil {
+		return
+	}
+	s.lock(now)
+	for _, st := range s.streams {
+		if st.number == ack.Stream {
+			s.takeAck(st, ack)
+		}
+	}
+	s.unlock()
+}
+
+func (s *shard) takeAck(st *stream, ack *wire.Ack) {
+	if ack.Discarded != "" { // no epoch can begin with that copy, so nobody need wait for the record to drop it
+		s.fail(st, ack.Discarded)
+		st.members = nil
+		s.reviewDebts()
+	}
+	if st.failure != "" || ack.Position < st.position || ack.Position > st.position+uint64(len(st.batches)) {
+		return
+	}
+	if ack.Position > st.position || len(st.batches) == 0 {
+		s.advance(st, ack.Position)
+	}
+	if ack.Missed {
+		for _, b := range st.batches {
+			s.o.config.Send(st.to, b.changes)
+		}
+	}
+}
+
+// advance notes that the copy is there, and has the batches before position.
+func (s *shard) advance(st *stream, position uint64) {
+	if s.isSilent(st) && st.heard == nil {
+		st.left = len(s.list) // for those that have been marked meanwhile
+		s.stir()
+	}
+	var members []*member
+	for ; st.position < position; st.position++ {
+		items, bytes := st.batches[0].items, int64(0)
+		for _, it := range items {
+			if bytes += it.bytes; it.of != nil && it.changes > it.of.acked {
+				it.of.acked, members = it.changes, append(members, it.of)
+			}
+		}
+		s.o.config.Memory.Free(bytes)
+		st.batches, st.bytes, st.charged, st.acked = fifo.Delete(st.batches, 0), st.bytes-bytes, st.charged-bytes, st.acked+uint64(len(items))
+	}
+	s.expectAnswer(st)
+	if st.phase == full && st.acked >= st.goal && (st.heard == nil || len(st.batches) == 0 && !st.owesBatch) {
+		st.phase = caughtUp
+		s.stir()
+	} else if s.isOverdue(st) {
+		s.stir()
+	}
+	for i, m := range members {
+		if i == defaultSlice {
+			s.reviewDebts()
+			break
+		}
+		s.payDebts(m.branch)
+	}
+}
+
+func (s *shard) expectAnswer(st *stream) {
+	st.lookAt, st.silences, st.renewals, st.leaseEnd = 0, 0, 0, s.o.leaseEnd.Load()
+	if len(st.batches) > 0 {
+		st.lookAt = s.now.Add(probeEvery)
+	} else if len(st.members) > 0 {
+		st.lookAt = s.now.Add(probeIdleEvery)
+	}
+}
