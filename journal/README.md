@@ -91,6 +91,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [leases-on-the-link](leases-on-the-link.md) | *carried over:* every reply is a renewal |
 | [doubt](doubt.md) | *carried over:* a release in doubt waits for the owner, and doubt ends with the lease |
 | [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
+| [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
 | [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |

@@ -37,6 +37,8 @@ So the call PEEKs for the union, and the calls of one table take turns. That is 
 - Calls whose guess is refused are counted one for each round trip, and have no edges meanwhile. The earlier client counted many at once.
 - One step merges at most about 100,000 integers, or 8 MB of long keys. Beyond that the other calls' keys count in full, so a call that overlaps them can be refused although it would fit.
 
+*Both have since ended: see [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md).*
+
 **The requests of a `LockAll` in one table are one part.** They have one grant, so each of them reports the whole of its `Waited`, whichever key was in the way.
 
 **Pools for branches and requests.** Without them a short transaction takes 3.8 to 4.0 µs and makes six allocations of 1.2 KB in all. With them it takes 2.6 to 2.8 µs

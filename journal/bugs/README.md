@@ -27,7 +27,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A planned move aborts a client on the longest routes, though it has connected to the next owner](a-move-aborts-a-client-on-the-longest-routes.md) |
 |  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
-|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -50,10 +49,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A feed that falls 200 ms behind its searcher never catches up](a-slow-feed-never-catches-up.md) |
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
-|  | [A call on a sharded table can be refused although it fits, beside very large concurrent calls](a-recount-of-huge-concurrent-calls-refuses-one-that-fits.md) |
 |  | [A waiter that a range stops makes nobody yield for its other keys](a-waiter-behind-a-range-makes-nobody-yield.md) |
-|  | [A call that already waits is refused if its edges do not fit in lock memory](a-wait-whose-edges-do-not-fit-is-refused.md) |
-|  | [A `LockAvailable` that is repeated after a break keeps the range of its lost grant](a-repeated-lockavailable-keeps-the-range-of-its-lost-grant.md) |
 
 ## Physical limits
 
@@ -428,6 +424,12 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
 |  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
+|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
+|  | [A call on a sharded table can be refused although it fits, beside very large concurrent calls](a-recount-of-huge-concurrent-calls-refuses-one-that-fits.md) |
+|  | [A `LockAvailable` that is repeated after a break keeps the range of its lost grant](a-repeated-lockavailable-keeps-the-range-of-its-lost-grant.md) |
+|  | [A call that already waits is refused if its edges do not fit in lock memory](a-wait-whose-edges-do-not-fit-is-refused.md) |
+|  | [A `LockAvailable` that asked again for a skipped key passed a sharded table's limit](a-skipped-key-passed-a-sharded-tables-limit.md) |
+|  | [A `LockAvailable` that met the limit in a later round left a range](a-lockavailable-that-met-the-limit-left-a-range.md) |
 |  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |

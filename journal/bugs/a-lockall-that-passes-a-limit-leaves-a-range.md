@@ -28,4 +28,9 @@ The first two show that an owner which answers in one round trip must forget key
 
 **Test.** `TestALockAllThatPassesALimitLeavesNoRange` in `lab/sim/world/grant_test.go`.
 
-**In the third core.** A part that would coarsen goes last, so a call that is over a limit is refused before it has a range. `TestALockAllThatPassesALimitLeavesNoRange` passes. It is still open if the call coarsens in two tables, and another call of its transaction uses up the room in the second meanwhile: `TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange`. Both are in `lab/sim/world`.
+**In the third core.** A part that would coarsen goes last, so a call that is over a limit is refused before it has a range. `TestALockAllThatPassesALimitLeavesNoRange` passes.
+Before it coarsens, the call [keeps its room in every table](../admitting-calls-at-a-limit.md), so a concurrent call can no longer use that up: `TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange`.
+
+One case is open. The call's shared keys may fit only because its range is to reach a key of a concurrent call, and so absorbs them. If that key is given back, they no longer fit.
+To refuse the call beforehand would be a false `ErrLimit` whenever the other call succeeds, and to wait for that call would break rule 10.1. A fix would have the request carry the bounds that it was admitted with.
+The test is `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange`. All three are in `lab/sim/world`.

@@ -1,6 +1,6 @@
 # A failed call keeps its range if that fitted only by absorbing other locks
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -8,7 +8,7 @@ Ids: none (found later). State: open.
 
 **Cause.** A range can be taken back because it absorbs nothing until its call has returned. Here the range and the keys together would pass the bound, so it absorbs them at once and is final (`putOffAbsorbing` in `locktable/revocable.go`). To free it then would free those keys.
 
-**Fix.** None can keep the bound. Until an owner hears how the call has ended it must be able to end in either state, so it needs both the range and all that this absorbs. To set those locks aside retains just as much.
+**Fix.** It was long thought that none could keep the bound. Until an owner hears how the call has ended it must be able to end in either state, so it needs both the range and all that this absorbs. To set those locks aside retains just as much.
 A further round trip only moves the doubt to its own answer. To coarsen instead breaks rule 6, and cannot be done in a sharing mode. To refuse the call is a false `ErrLimit` each time, in place of a range that is left only after a lost answer.
 
 Keeping both was tried for a while, with the range's ends left uncounted. That [passed the bound](concurrent-ranges-passed-the-bound.md), which is one of the four promises, and was undone.
@@ -17,4 +17,6 @@ Keeping both was tried for a while, with the range's ends left uncounted. That [
 
 **Test.** `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` in `internal/core/locktable/revocable_test.go`.
 
-**In the third core.** A range may borrow the two endpoints that the bound allows, so this needs a holding that is at its limit, has a coarsened range already, and gains nothing by coarsening. `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` is now in `lab/sim/world`, and still fails.
+**In the third core.** A range may borrow the two endpoints that the bound allows, so this needs a holding that is at its limit, has a coarsened range already, and gains nothing by coarsening.
+The argument above overlooks the client. The range needs the room of just two entries, so [its client keeps those](../admitting-calls-at-a-limit.md) while the call is open, and its UNDO or its repeat brings them back.
+That costs such a range a second round trip, and one beside an earlier open call is refused. `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` is now in `lab/sim/world`, and passes.

@@ -1,6 +1,6 @@
 # A call on a sharded table can be refused although it fits, beside very large concurrent calls
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** [the author of the client's recount](../a-clients-state.md), by reading.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** One step merges only so many keys. The rest of the other calls' keys count in full.
 
-**What a fix needs.** The merge would have to go in slices.
+**Fix.** Each call's frames are sorted already, so a heap merges them in slices (`holder/union.go`), whatever their size.
 
-**Test.** None.
+**Cost.** None.
+
+**Test.** `TestHugeConcurrentCallsForTheSameKeysOfAShardedTableFit` in `lab/sim/world`.

@@ -1,6 +1,6 @@
 # A `LockAvailable` that is repeated after a break keeps the range of its lost grant
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside, once.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** A repeat replaces its call's records, but a coarsened range stays.
 
-**What a fix needs.** The repeat would have to return the keys of the first grant, which a coarsened range does not remember.
+**Fix.** An owner coarsens only for a choice that a repeat would make too: the first candidates, or all that it was offered. Otherwise it answers with its choice, and the client asks for just those keys.
 
-**Test.** None.
+**Cost.** A second round trip, for a call that both skips a held key and coarsens.
+
+**Test.** `TestARepeatedLockAvailableReturnsTheKeysOfItsLostRange` in `lab/sim/world`.

@@ -44,6 +44,7 @@ type call struct {
 	recalls    []recall
 	blockers   []need  // those that an audit has found at an owner
 	wasGranted bool    // an owner has had a record of it
+	coarsened  bool    // a part that was allowed to coarsen has been granted, and there is such a range
 	mustFail   bool    // an Unlock has gone ahead beside it
 	void       Promise // unless empty, any record or wait of it breaks this
 

@@ -172,7 +172,7 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && c.op != lockAvailable && r.greeted[t.client] < c.began {
 		r.fail(WonRace, "%s: %v", c, c.Err)
 	}
-	if errors.Is(c.Err, holder.ErrLimit) && t.coarse != c.coarse && r.Memory == ampleMemory && c.op != lockAvailable && c.wasAlone() && r.calm(t.client, t.began) {
+	if errors.Is(c.Err, holder.ErrLimit) && (c.coarsened || t.coarse != c.coarse && c.wasAlone()) && r.Memory == ampleMemory && r.calm(t.client, t.began) {
 		r.fail(Whole, "%s is over the limit, and leaves a range", c)
 	}
 	c.void = Whole

@@ -90,11 +90,12 @@ type run struct {
 	seed   uint64
 	counts Counts
 
-	txns    []*txn // by sequence number, from 1
-	open    []*txn // those that have not ended, or still have something at an owner
-	closing map[*world.Client]bool
-	greeted map[*world.Client]time.Duration // when each last began a session
-	workers []int                           // by client: how many are still at work
+	txns       []*txn // by sequence number, from 1
+	open       []*txn // those that have not ended, or still have something at an owner
+	closing    map[*world.Client]bool
+	greeted    map[*world.Client]time.Duration // when each last began a session
+	mayCoarsen map[lockID]*call                // the parts of calls that have several
+	workers    []int                           // by client: how many are still at work
 
 	slowRoute  *world.Fault
 	lastReturn time.Duration // of a call that is no scan's
@@ -121,7 +122,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{
 		seed: seed, profile: newProfile(random),
-		closing: map[*world.Client]bool{}, greeted: map[*world.Client]time.Duration{},
+		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
 		victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)

@@ -66,6 +66,11 @@ type ask struct {
 	carried      *ask // the shadow that a move has made of it
 }
 
+type lockID struct {
+	client *world.Client
+	id     uint64
+}
+
 // A hold is the sum of one transaction's records in one table of a shard.
 type hold struct {
 	claim
@@ -106,6 +111,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		t.asks = map[uint64]*ask{}
 	}
 	t.asks[m.Id] = a
+	if a.spans && !m.ExactOnly && m.Manner <= wire.Manner_TRY {
+		r.mayCoarsen[lockID{c, m.Id}] = a.call
+	}
 	r.dependOn(t, a.shard)
 	r.checkCallsWeight(a, int(m.Retreats))
 	r.checkReturn(t, a)
@@ -118,8 +126,12 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 }
 
 // Replied is for world.Observer. It comes in the middle of a step, so the views are as they were before that.
-func (r *run) Replied(_ *world.Node, _ *world.Client, m *wire.Reply) {
+func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 	switch t := r.txn(m.Txn); m.Kind {
+	case wire.Kind_ANSWER:
+		if call := r.mayCoarsen[lockID{c, m.Id}]; call != nil && m.Coarsened {
+			call.coarsened = true
+		}
 	case wire.Kind_RECALL:
 		r.counts.Recalls++
 	case wire.Kind_QUEUED:
@@ -279,16 +291,6 @@ func (r *run) checkView(v *view) {
 	r.checkRights(v)
 }
 
-// rangesOver returns the later ranges over keys of c. One that has room only in place of those is recorded as of c.
-func (c *call) rangesOver(table int) (all claim) {
-	for _, q := range c.txn.made[c.earlier:] {
-		if q.table == table && q.isRange() && slices.ContainsFunc(c.requests, func(o *request) bool { return o.table == table && o.keys&q.keys != 0 }) {
-			all.add(q.claim())
-		}
-	}
-	return all
-}
-
 // checkRights requires that each record and each wait is what some call has asked for, and still has a right to.
 func (r *run) checkRights(v *view) {
 	for i := range v.records {
@@ -302,9 +304,6 @@ func (r *run) checkRights(v *view) {
 			r.fail(c.void, "%s has left %v", c, l.claim)
 		default:
 			allowed, c.wasGranted = c.claimIn(l.table), true
-			if l.form == held.Explicit && t.coarsened && t.entries[l.table] > tb.limits.ExactLimit {
-				allowed.add(c.rangesOver(l.table))
-			}
 		}
 		if extra := l.beyond(allowed); extra != 0 {
 			r.fail(OnlyAsked, "%s holds %v in table %d by call %d", t, extra, l.table, l.number)

@@ -41,6 +41,7 @@ func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 		h.floor = a.floor()
 		return false
 	}
+	s.Restore(h, a.Call, a.Displaced)
 	changed = s.Undo(h, a.Call, a.Call, nil)
 	for s.looks = 0; h.floor < a.floor() && s.looks < mostLooks; {
 		first, last := h.floor, a.floor()-1
@@ -84,18 +85,16 @@ func (s *Store) Grant(h *Holding, a *Ask, p *Plan, now clock.Time) {
 	}
 	for i := range p.adds {
 		c := &p.adds[i]
-		add := Change{op: opAdd, form: c.Form, mode: c.Mode, first: p.call}
+		add := Change{op: opAdd, form: c.Form, mode: c.Mode, first: a.Call}
 		if c.Form == Explicit {
-			add.savepoint, add.keys = a.Savepoint, endsOf(c.Range)
+			add.savepoint, add.keys, add.weight = a.Savepoint, endsOf(c.Range), p.displacedWeight
 			s.make(h, add, now)
+			s.displace(h, p.Displaced, now)
 		}
 		for keys := c.Keys; len(keys) > 0; keys = keys[len(add.keys):] {
 			add.keys = s.recordful(keys)
 			s.make(h, add, now)
 		}
-	}
-	if p.Absorbs {
-		s.make(h, Change{op: opAbsorb, first: p.call, last: p.call}, now)
 	}
 	if h.Coarsened() && weight != h.tally.weight() {
 		s.make(h, Change{op: opWeigh, weight: max(h.tally.folded+weight-h.tally.weight(), 1)}, now)

@@ -73,11 +73,22 @@ func TestRangeRelievesACoarsenedHoldingAtItsLimitWithinItsBound(t *testing.T) {
 	expect(t, r.lock(b, shared, keysFrom(0, 100, 1)...), Fits)
 	expect(t, r.lock(b, shared, key(100)), OverLimit)
 	expect(t, r.lockRange(b, shared, 99, 300), OverLimit)
-	expect(t, r.lockRange(b, shared, 0, 1000), Fits)
-	h := b.Holding(testTable)
-	must(t, h.Entries() == 4 && b.Weight() == 203, "it has %+v", h.Summary())
+	must(t, r.plan.Displaced == nil, "one key is to make room for a range")
+	expect(t, r.lockRange(b, shared, 0, 1000), OverLimit)
+	h, displaced := b.Holding(testTable), r.plan.Displaced
+	r.ask.Claims, r.ask.Displaced = r.claims[:], displaced
+	expect(t, r.finish(h), Fits)
+	must(t, h.Entries() == 102 && b.Weight() == 203 && h.Holds(key(1000)), "it has %+v", h.Summary())
+	tooMany := Change{op: opAdd, mode: shared, first: 2, keys: keysFrom(500, 3, 1)}
+	outside := Change{op: opAdd, mode: shared, first: 2, keys: keysFrom(1001, 1, 1)}
+	tooStrong := Change{op: opAdd, mode: exclusive, first: 2, keys: keysFrom(500, 1, 1)}
+	for _, wrong := range [][]byte{tooMany.Append(nil), outside.Append(nil), tooStrong.Append(nil), {1}} {
+		r.Restore(h, r.calls, Displaced{wrong})
+		must(t, h.Entries() == 102, "%x has been put back", wrong)
+	}
+	r.Restore(h, r.calls, displaced)
 	r.Undo(h, r.calls, r.calls, nil)
-	must(t, h.Holds(key(0)), "the failure of its call has taken the keys of an earlier one")
+	must(t, h.Holds(key(0)) && !h.Holds(key(1000)) && h.Entries() == 102 && b.Weight() == 201, "the failure of its call has left %+v", h.Summary())
 	r.Undo(h, 2, r.calls, nil)
 	must(t, h.Entries() == 2, "a rollback has left %+v", h.Summary())
 }

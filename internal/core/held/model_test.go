@@ -217,6 +217,10 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 	h, p := c.holding, &m.plan
 	m.store.Plan(h, &c.ask, p)
 	after := m.checkPlan(x.naive[h.Table.ID], c)
+	if p.Displaced != nil {
+		m.checkDisplacing(x, c)
+		return false
+	}
 	if p.Status == Fits && (m.checkConflicts(x, h, after) || pick(m, false, false, false, true)) {
 		must(m.t, m.store.Keep(h, &c.ask) == Fits, "a call cannot wait")
 		x.waiting, c.waited = append(x.waiting, c), true
@@ -236,6 +240,24 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 	return p.Status == Fits
 }
 
+// checkDisplacing grants a range that fits only in place of some entries, and takes it back. The next check requires that nothing has changed.
+func (m *model) checkDisplacing(x *modelTxn, c *modelCall) {
+	h, p, a := c.holding, &m.plan, &c.ask
+	defer m.store.Discard(a)
+	before := x.naive[h.Table.ID]
+	a.Displaced = p.Displaced
+	m.store.Plan(h, a, p)
+	must(m.t, p.Status == Fits, "a range that brings what it displaces is %v", p.Status)
+	m.store.Grant(h, a, p, 1)
+	after := describe(h)
+	must(m.t, after.fits(h.Table.ID, m.limits) && after.entries() == p.Entries && after.weight() == before.weight()+2, "%v has become %v", before, after)
+	for _, i := range slices.Concat(before.items, c.asked) {
+		must(m.t, after.has(func(o item) bool { return o.does(i) }), "%v is not held", i)
+	}
+	m.store.Restore(h, a.Call, a.Displaced)
+	m.store.Undo(h, a.Call, a.Call, nil)
+}
+
 func (c *modelCall) isFolded() bool {
 	return slices.ContainsFunc(c.ask.Claims, func(c Claim) bool { return c.Form == Coarsened })
 }
@@ -249,10 +271,6 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 		must(m.t, fits == (p.Status == Fits), "the plan is %v for %v", p.Status, after.items)
 	} else if p.Status != Fits {
 		must(m.t, !fits || m.limits.KeepGaps || c.waited, "a folded call is refused, and would leave %v", after.items)
-	} else if p.Absorbs {
-		var ok bool
-		after, ok = n.inPlaceOfKeys(&c.ask, c.asked[0])
-		must(m.t, ok && after.fits(table, m.limits), "%v does not fit", after.items)
 	} else {
 		must(m.t, folded || p.Coarsens == (len(cover) > 0), "a plan coarsens into %v, and not like %v", p.cover, cover)
 		after = exact.withCover(p.cover)

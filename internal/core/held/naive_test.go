@@ -206,27 +206,8 @@ func (n naive) grant(a *Ask, asked []item, table keyspace.Table, l Limits) (afte
 		}
 	}
 	c = n.coarsen(exact, table, l)
-	if after = exact.withCover(c); !after.fits(table, l) {
-		if relieved, ok := n.inPlaceOfKeys(a, asked[0]); ok && relieved.fits(table, l) {
-			return relieved, true, nil
-		}
-	}
+	after = exact.withCover(c)
 	return after, after.fits(table, l) || len(c) == 0 && !lent && after.entries() == n.entries(), c
-}
-
-// inPlaceOfKeys returns n with an explicit range that has absorbed at once, as of the latest call below the floor that it takes from.
-func (n naive) inPlaceOfKeys(a *Ask, r item) (after naive, ok bool) {
-	r.call = 0
-	for _, i := range n.items {
-		if i.form != Coarsened && r.savepoint <= i.call && i.call < a.Floor && r.does(i) {
-			r.call = max(r.call, i.call)
-		}
-	}
-	after = naive{append(slices.Clone(n.items), r), n.folded}
-	weight := after.weight()
-	after.absorb(r)
-	after.items[len(after.items)-1].absorbed = weight - after.weight()
-	return after, r.form == Explicit && r.call > 0 && n.has(isCoarsened)
 }
 
 // sorted returns items in an order that follows from them alone.

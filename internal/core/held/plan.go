@@ -30,7 +30,8 @@ type Ask struct {
 	Call, Floor, Savepoint uint64
 	Total                  int
 	// They are borrowed, unless they came by Stage or Keep has been called. Stage folds keys into claims that are Coarsened.
-	Claims []Claim
+	Claims    []Claim
+	Displaced Displaced
 
 	kept *kept
 }
@@ -44,25 +45,26 @@ type Plan struct {
 	Limit  int // with OverLimit and OverRecords
 	// Need is what no other branch may hold in a conflicting mode: what this one lacks, and the ranges that it would coarsen into.
 	// Of a coarsened range that only widens, it has the flanks. It is set with OverMemory too.
-	Need     []Claim
-	Coarsens bool
-	Absorbs  bool // the grant takes the place of records at once: see fitsInPlaceOfKeys
-	Entries  int  // after the grant
-	Retained int  // likewise: see Holding.Retained
+	Need      []Claim
+	Coarsens  bool
+	Displaced Displaced // by the grant; with OverLimit, what the Ask must bring to fit
+	Entries   int       // after the grant
+	Retained  int       // likewise: see Holding.Retained
 
-	call   uint64  // that its records name
 	adds   []Claim // to be recorded
 	folded []Claim // of the ask, and not absorbed so far
 	cover  cover
 	tally  tally
 	weight int64          // what the grant adds
 	keys   []keyspace.Key // the space for adds
+
+	displacedWeight int64
 }
 
 // Plan works out what a would need now. It changes nothing, and uses the space of p again. It checks a.
 func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
 	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained = Fits, 0, false, nil, h.Entries(), h.Retained()
-	p.Need, p.keys, p.tally, p.call, p.Absorbs = emptied(p.Need), emptied(p.keys), h.tally, a.Call, false
+	p.Need, p.keys, p.tally, p.Displaced, p.displacedWeight = emptied(p.Need), emptied(p.keys), h.tally, nil, 0
 	if !a.valid(h.Table.ID) {
 		p.Status = Invalid
 		return
@@ -124,7 +126,7 @@ func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
 	fits := p.fits(table, limits) || s.fitsOnceAbsorbed(h, a, p, limits)
 	if !fits && !table.IsSharded() {
 		s.coarsen(h, a, p, limits)
-		fits = p.fits(table, limits) || s.fitsInPlaceOfKeys(h, a, p, limits)
+		fits = p.fits(table, limits) || s.fitsByDisplacing(h, a, p, limits)
 	}
 	// Past a limit that has been lowered, what adds no entry is granted. But it must not keep a lent range from absorbing its keys.
 	switch {
@@ -156,28 +158,6 @@ func (s *Store) fitsOnceAbsorbed(h *Holding, a *Ask, p *Plan, limits Limits) boo
 	after := s.tallyAfter(h, &c, c.losses(h))
 	after.addRanges(add.Mode, Explicit, 1)
 	return after.fits(h.Table.ID, limits)
-}
-
-// fitsInPlaceOfKeys is the last resort of an explicit range, where a coarsened one has the two endpoints. It absorbs its keys at once.
-// Earlier calls rely on it from then on, so it is recorded as of one of those, and stays if its own call fails.
-func (s *Store) fitsInPlaceOfKeys(h *Holding, a *Ask, p *Plan, limits Limits) bool {
-	if len(a.Claims) != 1 || a.Claims[0].Form != Explicit || !h.Coarsened() {
-		return false
-	}
-	r, call := &a.Claims[0], uint64(0)
-	c := absorbingCut(r.Mode, r.Range, a.Savepoint)
-	losses := c.losses(h)
-	for _, l := range losses {
-		if l.record.call < a.floor() {
-			call = max(call, l.record.call)
-		}
-	}
-	after := s.tallyAfter(h, &c, losses)
-	if after.addRanges(r.Mode, Explicit, 1); call == 0 || !after.fits(h.Table.ID, limits) {
-		return false
-	}
-	p.adds, p.cover, p.tally, p.call, p.Absorbs = append(emptied(p.adds), *r), nil, after, call, true
-	return true
 }
 
 // hasOpenRange reports whether h has an explicit range that has yet to absorb anything.

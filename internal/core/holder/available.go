@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -62,6 +63,9 @@ func (c *Call) planRound(shards int, peek bool) {
 	case c.missing() == 0:
 		keys = nil
 	case !a.table.IsSharded():
+		if c.seenFree > 0 {
+			keys = keys[:min(len(keys), c.seenFree, c.missing())]
+		}
 		c.packFor(a.table.Shard(shards), a.mode, keys)
 	default:
 		if c.seenFree > 0 {
@@ -80,18 +84,39 @@ func (c *Call) planRound(shards int, peek bool) {
 }
 
 // nextPick begins another round if the present one is over. It reports whether that is a peek, which has been sent.
-func (h *Holder) nextPick(c *Call) (peek bool) {
+// A part that has been granted keeps no room for the keys that it skipped. So a round guesses anew whenever it is about to ask.
+func (h *Holder) nextPick(c *Call) (peeks bool) {
 	switch peeked := len(c.parts) > 0 && c.parts[0].keys == 0; {
 	case len(c.Picked) > 0 && len(c.taken) == 0:
 		h.startOver(c)
+		h.beginRound(c, false)
 	case peeked:
-		peek = c.endPeek()
+		peeks = h.beginRound(c, c.endPeek())
 	case len(c.parts) > 0 && int(c.count[held]) == len(c.parts):
-		peek = c.endRound()
-	default:
-		return false
+		peeks = h.beginRound(c, c.endRound())
 	}
-	return h.beginRound(c, peek)
+	if !peeks && c.asks[0].basis == guessed {
+		c.guess()
+	}
+	return peeks
+}
+
+// turnDown fails a call that an owner has refused. But ErrLimit says that nothing has changed, so a LockAvailable that may have
+// coarsened in an earlier round ends with the keys that it has.
+func (h *Holder) turnDown(c *Call, err error) {
+	if c.op != pickOp || !c.coarsened || !errors.Is(err, ErrLimit) {
+		h.fail(c, err)
+		return
+	}
+	c.limit = len(c.Picked)
+	h.beginRound(c, false)
+}
+
+// takeAsPeek is for an owner that will not coarsen for keys that it has chosen among others. The next round names just those.
+func (c *Call) takeAsPeek(p *part, free []uint32) {
+	if p.keys, p.picked = 0, slices.Clone(free); len(free) > 0 {
+		c.round = min(c.round, int(slices.Max(free))+1)
+	}
 }
 
 func (h *Holder) beginRound(c *Call, peek bool) (peeks bool) {

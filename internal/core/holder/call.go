@@ -187,7 +187,7 @@ func (h *Holder) fail(c *Call, err error) {
 		return
 	}
 	h.stopAwaiting(c)
-	h.dropReports(c)
+	h.dropPeeks(c)
 	h.giveBackRounds(c)
 	for i := range c.parts {
 		h.giveBack(c, &c.parts[i])
@@ -196,7 +196,7 @@ func (h *Holder) fail(c *Call, err error) {
 	c.txn.forgetTableLocks(c.first, c.first)
 	c.state, c.since, c.Err, c.Picked = failing, h.now, err, nil
 	c.txn.others.push(&c.place, c) // only now may a floor pass it
-	h.leaveRecount(c)
+	h.leaveCounts(c)
 	h.report(c.txn)
 	h.step(c)
 }

@@ -69,6 +69,8 @@ type Holder struct {
 	endings []ending
 	opening []*route // open, with branches that have yet to repeat their requests
 
+	recounts list[*recount] // those that Work has to begin or to merge
+
 	branches pool[branch]
 	requests pool[request]
 	scratch  wire.Request
@@ -146,7 +148,9 @@ const defaultSlice = 256
 func (h *Holder) slice() int { return cmp.Or(h.config.Slice, defaultSlice) }
 
 // Busy reports whether Work has something to do.
-func (h *Holder) Busy() bool { return h.failed.len+len(h.endings)+len(h.opening) > 0 || h.hasToAge() }
+func (h *Holder) Busy() bool {
+	return h.failed.len+h.recounts.len+len(h.endings)+len(h.opening) > 0 || h.hasToAge()
+}
 
 // Work does one slice of each kind of work that was too much for its step.
 func (h *Holder) Work(now clock.Time) {
@@ -157,6 +161,9 @@ func (h *Holder) Work(now clock.Time) {
 		h.opening = slices.Delete(h.opening, 0, 1)
 	}
 	h.ageSome()
+	if h.recounts.len > 0 {
+		h.continueRecount(h.recounts.oldest())
+	}
 	for n := h.slice(); n > 0 && h.failed.len > 0; n-- {
 		c := h.failed.oldest()
 		c.place.leave()

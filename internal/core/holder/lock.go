@@ -17,7 +17,11 @@ type locking struct {
 	coarsened     bool  // a grant has left a range, which it cannot give back
 	awaited       *part // while it is awaiting
 	reports       int   // how many of its requests are for one
-	miscounted    *ask  // whose guess at a sharded table's sum has been refused
+	uncounted     int   // how many of its asks wait for a count
+	keepsRoom     bool  // see keepRoom
+	// Txn.demand when it began, and when the oldest call began that was open then.
+	demandBefore struct{ own, others int64 }
+	displaced    [][]byte // see wire.Reply
 	queuing
 
 	retreats uint32
@@ -45,7 +49,10 @@ func (h *Holder) startLock(c *Call) {
 	c.first, c.number, c.savepoint, c.weight = t.lastCall+1, t.lastCall+1, t.savepoint, t.Locked()
 	t.began = cmp.Or(t.began, h.now)
 	t.lastCall += 1 + uint64(len(c.candidates))
-	if t.locking.push(&c.place, c); t.awaits == nil || !h.await(c) {
+	t.locking.push(&c.place, c)
+	c.demandBefore.own = t.demand
+	c.demandBefore.others = t.locking.oldest().demandBefore.own
+	if t.awaits == nil || !h.await(c) {
 		h.begin(c)
 	}
 }
@@ -120,11 +127,16 @@ func (h *Holder) stepLock(c *Call) {
 
 // nextRound tries all the parts that c lacks at once. After a refusal it gives back those that come later, and only then waits.
 func (h *Holder) nextRound(c *Call) {
-	if c.miscounted != nil && !h.recount(c) || c.op == pickOp && h.nextPick(c) {
+	if c.op == pickOp && c.uncounted == 0 && h.nextPick(c) {
 		return
 	}
 	next := c.firstIn((*part).isIdle)
+	if next != nil && next.coarsens && !c.keepsRoom {
+		c.keepRoom()
+	}
 	switch p := c.refused; {
+	case c.uncounted > 0:
+		h.awaitCount(c)
 	case next == nil:
 		h.succeed(c)
 	case p != nil:
@@ -204,7 +216,7 @@ func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 // Under a longer one every call that waits casts them at once, while its client still can.
 func (h *Holder) castShadows(c *Call) {
 	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
-	if c.count[idle] == 0 || c.op != lockOp || c.miscounted != nil || t.lockCalls == 1 && !c.coarsened && !atOnce {
+	if c.count[idle] == 0 || c.op != lockOp || c.uncounted > 0 || t.lockCalls == 1 && !c.coarsened && !atOnce {
 		return
 	}
 	if !atOnce && h.now.Sub(c.since) < wire.LongAfter {

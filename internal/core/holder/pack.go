@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sort"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -33,7 +34,7 @@ type ask struct {
 	table keyspace.Table
 	mode  keyspace.Mode // of one of its requests
 	shape wire.Shape
-	sum
+	admission
 }
 
 // A frame is as many of a part's keys in one mode as fit a request.
@@ -42,6 +43,16 @@ type frame struct {
 	mode   keyspace.Mode
 	keys   int
 	packed []byte
+}
+
+func (f *frame) isRange() bool { return f.keys == 0 }
+
+// askIn returns that of c in a table, or nil.
+func (c *Call) askIn(table keyspace.Table) *ask {
+	if i := sort.Search(len(c.asks), func(i int) bool { return c.asks[i].table >= table }); i < len(c.asks) && c.asks[i].table == table {
+		return &c.asks[i]
+	}
+	return nil
 }
 
 // keysPerFrame is about how many integers fit one. Work on so many keys is a short step, and a Call that is used again keeps room for no more.
@@ -259,11 +270,13 @@ func (c *Call) packFor(shard int, mode keyspace.Mode, keys []keyspace.Key) {
 	}
 }
 
+func packedSize(k keyspace.Key) int { return k.Len() + 2 }
+
 // fitInAFrame returns how many of the first keys do.
 func fitInAFrame(keys []keyspace.Key) int {
 	size := 1
 	for n, k := range keys {
-		if size += k.Len() + 2; size > wire.MaxKeyBytes {
+		if size += packedSize(k); size > wire.MaxKeyBytes {
 			return n
 		}
 	}

@@ -1,8 +1,8 @@
 package holder
 
 import (
+	"bytes"
 	"cmp"
-	"math"
 	"time"
 
 	"rowlock/internal/net/wire"
@@ -88,7 +88,14 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	m.Call, m.Floor, m.Savepoint, m.AgeNs = c.number, t.locking.oldest().first, c.savepoint, int64(h.now.Sub(c.since))
 	m.Born, m.Weight, m.Label, m.Priority = t.Born, c.weight, t.Label, t.Priority
 	m.Retreats, m.Passes, m.Traced = c.retreats, c.passes, c.Traced
-	m.ExactOnly = len(c.parts) > 1 && !p.coarsens
+	if q.frame == 0 {
+		q.floor = m.Floor
+	}
+	if q.recount == nil {
+		m.ExactOnly, m.Displaced = len(c.parts) > 1 && !p.coarsens, c.displaced
+	} else if f.isRange() {
+		m.Shape = wire.Shape_RANGE
+	}
 	// A call's own parts do not make it go first, or calls that span shards would not be served in the order of their ages.
 	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
 	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1
@@ -110,6 +117,7 @@ func (h *Holder) giveBack(c *Call, p *part) {
 		return
 	}
 	u := undo{first: c.number, last: c.number, scope: oneTable, table: p.ask.table, ofRange: p.ask.shape == wire.Shape_RANGE}
+	u.displaced = c.displaced
 	if p.ask.tally != nil && (p.state == trying || p.state == waiting) {
 		u.reserved = p.keys
 	}
@@ -140,7 +148,7 @@ func (h *Holder) giveBackIn(c *Call, br *branch) bool {
 	return h.giveBackHeld(c, func(p *part) bool { return p.branch == br }) || inRounds
 }
 
-func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
+func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply) {
 	if c.state == awaiting {
 		return
 	}
@@ -148,31 +156,45 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 	if c.set(p, idle); was == waiting {
 		c.waitEnded(reply)
 		p.ask.Waited += time.Duration(reply.WaitedNs)
+	} else if was == trying {
+		p.ask.room = int(reply.Room)
 	}
 	switch {
 	case reply.Status == wire.Status_OK && was == peeking:
-		c.peeked(p, reply)
+		p.picked = append(p.picked[:0], reply.Picked...)
 	case reply.Status == wire.Status_OK:
 		c.set(p, held)
 		h.granted(c, p, reply)
+	case reply.Status == wire.Status_WOULD_COARSEN && c.op == pickOp:
+		c.takeAsPeek(p, reply.Picked)
 	case reply.Status == wire.Status_WOULD_COARSEN:
 		p.coarsens = true
 	case reply.Status == wire.Status_CONFLICT && c.op == lockOp:
 		if c.refused == nil || p.before(c.refused) {
 			c.refused = p
 		}
-	case was == peeking && c.miscounted != nil && c.miscounted.tally.sharers > 0:
-		c.miscounted.tally.total = math.MaxInt32 // they do not even fit in one shard, which may be the others' doing
+	case len(reply.Displaced) > 0:
+		c.displaced = nil
+		for _, b := range reply.Displaced {
+			c.displaced = append(c.displaced, bytes.Clone(b))
+		}
+	case reply.Status == wire.Status_OVER_LIMIT && floor <= c.txn.displacer && c.number != c.txn.displacer:
+		// It may name a key that has been displaced, and could not yet rely on the range. So it asks again.
 	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
-		h.fail(c, refusal(p.ask.table, reply))
+		h.turnDown(c, refusal(p.ask.table, reply))
 	}
 }
 
 func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
 	a := p.ask
 	if reply.Coarsened {
-		c.coarsened = true
 		h.mirror(c.txn)
+	}
+	if c.displaced != nil {
+		c.txn.displacer = c.number
+	}
+	if c.op == pickOp && a.basis == counted {
+		a.basis = guessed // see nextPick
 	}
 	p.branch.retain(a.tally, int(reply.Entries))
 	if a.tally == nil {
@@ -182,7 +204,7 @@ func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
 		return
 	}
 	if !a.table.IsSharded() {
-		a.Fence = reply.Fence
+		a.Fence, c.coarsened = reply.Fence, c.coarsened || reply.Coarsened
 		return
 	}
 	if a.Fences == nil {

@@ -1,45 +1,67 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
-// A call whose guess has been refused gives back its parts, and PEEKs for its own keys together with those of all the calls that
-// have been admitted. The answers add up to what the transaction would retain if all were granted. If that fits, it tries once more.
+// A call that no guess admits (admit.go) gives back its parts, and is counted: it PEEKs for its own keys together with those of all
+// the open calls that have been admitted. The answers say what the transaction would retain if all were granted. If that fits, it asks again.
 //
 // The calls of one table take turns, since one that will be refused must take no room from another. A round trip for each would
 // hide a cycle for seconds, so those that wait for their turn share the count. If they do not all fit, half as many share the next.
+//
+//	in Holder.recounts ──► merging, in slices ──► peeking ──► in Holder.recounts again, for the calls that are left
 
-// A recount is the part of a tally that serves that.
+// A recount is the turns of one transaction's calls in one table.
 type recount struct {
-	counter *Call // whose turn it is, or nil
-	sharers int
-	own     int // how many parts it has beside those of its PEEKs
-	total   int
-	added   int // how much of that is not held yet
+	txn       *Txn
+	table     keyspace.Table
+	inHolder  place[*recount]
+	mostCalls int // that share the next count
+	guard     guard
+	count
 }
 
-// mostMerged is how many bytes of keys one step may merge. Beyond that, those of the other calls count as if they were all new.
-const mostMerged = 8 << 20
+// A count is one turn.
+type count struct {
+	counter  *Call // the oldest that is counted, whose requests the PEEKs are; nil between two turns
+	calls    int   // that are counted
+	admitted int   // the other calls in the union
+	union    union
+	ranges   []frame
+	peeks    int // that are out
+	refusal  error
 
-// miscount reports whether a refusal may be only that of a guess, and if so notes it.
-func (c *Call) miscount(a *ask, reply *wire.Reply) bool {
-	if a.tally == nil || a.basis == exact || reply.Status != wire.Status_OVER_LIMIT || reply.Text != "" {
-		return false
-	}
-	a.tally.limit, c.miscounted = int(reply.Entries), a
-	return true
+	// Of a sharded table.
+	total int
+	added int // how much of that is not held yet
 }
 
-// recount takes c one step further, and reports whether it may ask again.
-func (h *Holder) recount(c *Call) (fits bool) {
-	a, y := c.miscounted, c.miscounted.tally
-	if y.counter == c {
-		return h.endRecount(c)
+func (t *Txn) recountOf(table keyspace.Table) *recount {
+	if t.recounts == nil {
+		t.recounts = map[keyspace.Table]*recount{}
 	}
+	if t.recounts[table] == nil {
+		t.recounts[table] = &recount{txn: t, table: table, mostCalls: wire.MaxWaiting}
+	}
+	return t.recounts[table]
+}
+
+// asks yields the open calls that have begun to ask for something in the table, the oldest first.
+func (r *recount) asks(yield func(*Call, *ask) bool) {
+	for c := range r.txn.locking.all {
+		if a := c.askIn(r.table); a != nil && c.state != awaiting && !yield(c, a) {
+			return
+		}
+	}
+}
+
+// awaitCount is all that c does while it has an ask that has yet to be counted.
+func (h *Holder) awaitCount(c *Call) {
 	c.refused = nil
 	for i := range c.parts {
 		h.giveBack(c, &c.parts[i])
@@ -47,33 +69,57 @@ func (h *Holder) recount(c *Call) (fits bool) {
 	switch {
 	case c.busy():
 	case c.op == pickOp && c.seenFree == 0: // only the keys that it can have count
-		c.miscounted = nil
-		return !h.beginRound(c, true)
-	case y.withdrawing > 0 && !slices.ContainsFunc(c.txn.branches, h.withdrawsInVain):
-		h.watch(c.txn) // those keys would count twice
-	case y.counter == nil:
-		y.recount = recount{counter: c, own: len(c.parts), total: y.entries + y.beside()}
-		c.shareRecount(y)
-		h.peek(c, a)
-		return !c.busy() && h.endRecount(c) // a LockTable may have nothing to ask
-	}
-	return false
-}
-
-// awaitsRecount reports whether c has nothing left to do but wait for a recount of y.
-func (c *Call) awaitsRecount(y *tally) bool {
-	return c.miscounted != nil && c.miscounted.tally == y && !c.busy()
-}
-
-// shareRecount chooses the calls that are counted with c.
-func (c *Call) shareRecount(y *tally) {
-	for o := range c.txn.locking.all {
-		if !o.awaitsRecount(y) {
-			continue
+		h.beginRound(c, true)
+	default:
+		for i := range c.asks {
+			if a := &c.asks[i]; a.basis == uncounted {
+				a.basis = ready
+				h.nextTurn(c.txn.recountOf(a.table))
+			}
 		}
-		if o.miscounted.basis = guessed; o != c && y.sharers < y.mostSharers {
-			o.miscounted.basis = sharing
-			y.sharers++
+	}
+}
+
+func (h *Holder) nextTurn(r *recount) {
+	if r.counter == nil && r.inHolder.in == nil {
+		h.recounts.push(&r.inHolder, r)
+	}
+}
+
+// continueRecount does one slice of r.
+func (h *Holder) continueRecount(r *recount) {
+	if r.inHolder.leave(); r.counter == nil && r.txn.state == active {
+		h.beginCount(r)
+	}
+	switch {
+	case r.counter == nil || r.txn.state != active:
+	case r.union.merge(32 * keyWork * h.slice()):
+		h.peek(r)
+	default:
+		h.recounts.push(&r.inHolder, r)
+	}
+}
+
+func (h *Holder) beginCount(r *recount) {
+	t := r.txn
+	// Keys that are being withdrawn would count twice.
+	y := t.tallies[r.table]
+	tooEarly := y != nil && y.withdrawing > 0 && !slices.ContainsFunc(t.branches, h.withdrawsInVain)
+	for c, a := range r.asks {
+		switch {
+		case a.basis != ready:
+		case tooEarly:
+			a.basis = uncounted
+			h.watch(t)
+		case r.calls < r.mostCalls:
+			a.basis, r.counter, r.calls = counting, cmp.Or(r.counter, c), r.calls+1
+			r.include(c, a)
+		}
+	}
+	for c, a := range r.asks {
+		if r.counter != nil && a.isAdmitted() {
+			r.admitted++
+			r.include(c, a)
 		}
 	}
 }
@@ -84,125 +130,107 @@ func (h *Holder) withdrawsInVain(br *branch) bool {
 	return br.route.isAway(h.now) && slices.ContainsFunc(append(br.out.snapshot(), br.unsent.snapshot()...), reserves)
 }
 
-// peek gives c a further part for each shard in question.
-func (h *Holder) peek(c *Call, a *ask) {
-	y, t := a.tally, c.txn
-	var union Call
-	if others := t.admittedFrames(y); len(others) > 0 && !union.merge(len(h.routes), a.table, append(others, c.framesOf(a)...)) {
-		for _, f := range others {
-			y.total += f.keys
-		}
-	}
-	if len(union.parts) == 0 {
-		union.frames = c.framesOf(a)
-		union.divide(&ask{table: a.table}, 0)
-	}
-	c.parts = append(c.parts, union.parts...)
-	c.count[idle] += int32(len(union.parts))
-	for i := y.own; i < len(c.parts); i++ {
-		p := &c.parts[i]
-		p.branch = h.branch(t, p.shard)
-		y.total -= p.branch.shareOf(y).entries
-		h.ask(c, p, wire.Manner_PEEK)
-	}
-}
-
-func (c *Call) framesOf(a *ask) (frames []frame) {
+// include adds what a may yet be granted to the count.
+func (r *recount) include(c *Call, a *ask) {
+	var frames []frame
 	for i := range c.parts {
-		if p := &c.parts[i]; p.ask == a && a.shape != wire.Shape_RANGE {
+		switch p, whole := &c.parts[i], a.tally == nil; {
+		case p.ask != a:
+		case whole && a.shape == wire.Shape_RANGE:
+			r.ranges = append(r.ranges, p.frames...)
+		case whole && a.shape == wire.Shape_PICK && a.basis != counting: // its owner has picked by the time that it reads the PEEK
+		case p.keys > 0:
 			frames = append(frames, p.frames...)
 		}
 	}
-	return frames
+	if c.packed = nil; len(frames) > 0 { // the count can outlive c
+		r.union.unread = append(r.union.unread, frames)
+	}
 }
 
-// admittedFrames returns the keys of the open calls that the limit lets through, or that share the recount.
-func (t *Txn) admittedFrames(y *tally) (frames []frame) {
-	for c := range t.locking.all {
-		for i := range c.asks {
-			if a := &c.asks[i]; a.tally == y && a.keys > 0 && (a.basis == sharing || a != c.miscounted && a.total <= y.limit) {
-				frames = append(frames, c.framesOf(a)...)
-			}
+func (h *Holder) peek(r *recount) {
+	all, y := Call{packing: packing{frames: append(r.union.frames, r.ranges...)}}, r.txn.tallies[r.table]
+	if all.divide(&ask{table: r.table}, 0); y != nil {
+		r.total = y.entries + y.beside()
+	}
+	for i := range all.parts {
+		br := h.branch(r.txn, all.parts[i].shard)
+		if y != nil {
+			r.total -= br.shareOf(y).entries
 		}
+		q := h.request(br, wire.Op_LOCK)
+		q.part, q.manner, q.recount = &all.parts[i], wire.Manner_PEEK, r
+		h.sendFor(r.counter, q)
 	}
-	return frames
+	if r.peeks = len(all.parts); r.peeks == 0 { // a LockTable may have nothing to ask
+		h.endCount(r)
+	}
 }
 
-// merge makes c ask for the keys of all the frames, and reports whether they are few enough.
-func (c *Call) merge(shards int, table keyspace.Table, frames []frame) bool {
-	size := 0
-	for _, f := range frames {
-		size += len(f.packed) + 64*f.keys // sorting a key costs as much as copying so many bytes
+func (h *Holder) countAnswered(r *recount, br *branch, reply *wire.Reply) {
+	if y := r.txn.tallies[r.table]; reply.Status != wire.Status_OK {
+		r.refusal = refusal(r.table, reply)
+	} else if y != nil {
+		r.total += int(reply.Entries)
+		r.added += int(reply.Entries) - br.shareOf(y).entries
 	}
-	if size > mostMerged {
-		return false
+	if r.peeks--; r.peeks == 0 {
+		h.endCount(r)
 	}
-	requests := make([]Request, keyspace.NumModes)
-	for i, mode := range keyspace.Modes {
-		requests[i] = Request{Table: table, Mode: mode}
-	}
-	for _, f := range frames {
-		r := &requests[f.mode.Index()]
-		r.Keys, _ = keyspace.Unpack(r.Keys, f.packed) // they were packed here
-	}
-	return c.SetLockAll(shards, requests) == nil
 }
 
-func (c *Call) peeked(p *part, reply *wire.Reply) {
-	if c.miscounted == nil {
-		p.picked = append(p.picked[:0], reply.Picked...)
-		return
+func (h *Holder) endCount(r *recount) {
+	n, y := r.count, r.txn.tallies[r.table]
+	calls, stillAdmitted := h.endTurn(r)
+	if y != nil && (n.calls > 1 && n.total > y.limit || n.totalFor(n.counter.askIn(r.table)) > y.limit) {
+		n.refusal = cmp.Or(n.refusal, overLimit(r.table, y.limit))
 	}
-	y := c.miscounted.tally
-	y.total += int(reply.Entries)
-	y.added += int(reply.Entries) - p.branch.shareOf(y).entries
-}
-
-func (h *Holder) endRecount(c *Call) (fits bool) {
-	a, y := c.miscounted, c.miscounted.tally
-	c.count[idle] = int32(y.own)
-	c.parts = slices.Delete(c.parts, y.own, len(c.parts))
 	switch {
-	case y.total > y.limit && y.sharers > 0:
-		y.counter, y.mostSharers = nil, y.sharers/2
-		return h.recount(c)
-	case y.totalFor(a) > y.limit:
-		h.fail(c, overLimit(a.table, y.limit))
-		return false
-	}
-	a.basis, a.total, y.mostSharers = exact, y.totalFor(a), min(2*y.mostSharers+1, wire.MaxWaiting)
-	var sharers []*Call
-	for o := range c.txn.locking.all {
-		if b := o.miscounted; o.awaitsRecount(y) && b.basis == sharing {
-			b.basis, b.total, o.miscounted, sharers = exact, y.totalFor(b), nil, append(sharers, o)
+	case n.refusal == nil:
+		r.mostCalls = min(2*r.mostCalls, wire.MaxWaiting)
+		for _, c := range calls {
+			a := c.askIn(r.table)
+			a.basis, a.total = counted, n.totalFor(a)
+			c.uncounted--
 		}
+		for _, c := range calls {
+			h.step(c)
+		}
+	case n.calls > 1:
+		r.mostCalls = n.calls / 2
+	case stillAdmitted >= n.admitted: // otherwise it may be the doing of a call that has failed since
+		h.turnDown(n.counter, n.refusal)
+		h.step(n.counter)
 	}
-	h.leaveRecount(c)
-	for _, o := range sharers {
-		h.step(o)
-	}
-	return true
 }
 
-// totalFor returns what a recount that has ended lets a say.
-func (y *tally) totalFor(a *ask) int {
-	if y.added <= 0 && a.shape != wire.Shape_RANGE {
+// totalFor returns what a count that has ended lets a say.
+func (n *count) totalFor(a *ask) int {
+	if n.added <= 0 && a.shape != wire.Shape_RANGE {
 		return 0 // to ask again for what is held changes nothing, even if the limit has been lowered
 	}
-	return y.total
+	return n.total
 }
 
-// leaveRecount passes the turn on, if c has it.
-func (h *Holder) leaveRecount(c *Call) {
-	a := c.miscounted
-	if c.miscounted = nil; a == nil || a.tally.counter != c {
-		return
+// endTurn returns the calls that were being counted, which are ready for the next turn, and how many others are admitted now.
+func (h *Holder) endTurn(r *recount) (calls []*Call, admitted int) {
+	for c, a := range r.asks {
+		if a.basis == counting {
+			a.basis, calls = ready, append(calls, c)
+		} else if a.isAdmitted() {
+			admitted++
+		}
 	}
-	a.tally.counter = nil
-	for next := range c.txn.locking.all {
-		if next.awaitsRecount(a.tally) {
-			h.step(next)
-			return
+	r.count = count{}
+	h.nextTurn(r)
+	return calls, admitted
+}
+
+// leaveCounts passes on the turns of a call that fails.
+func (h *Holder) leaveCounts(c *Call) {
+	for i := 0; c.uncounted > 0 && i < len(c.asks); i++ {
+		if r := c.txn.recounts[c.asks[i].table]; r != nil && r.counter == c {
+			h.endTurn(r)
 		}
 	}
 }

@@ -81,9 +81,10 @@ func (t *Txn) isOpen(call uint64) bool {
 	return false
 }
 
-func (h *Holder) dropReports(c *Call) {
+// dropPeeks forgets the reports and the counts that c has asked for.
+func (h *Holder) dropPeeks(c *Call) {
 	for q := range c.requests.all {
-		if q.report != nil {
+		if q.op == wire.Op_LOCK {
 			h.forget(q)
 		}
 	}

@@ -19,12 +19,14 @@ type request struct {
 	inCall place[*request] // unless it is the LOCK of a part, which knows it
 
 	// LOCK.
-	part   *part
-	report *ask // in place of a part
-	manner wire.Manner
-	frame  int             // the next to leave
-	unread place[*request] // see noteRead
-	left   clock.Time
+	part    *part
+	report  *ask     // in place of a part
+	recount *recount // whose part it is, and not its call's
+	floor   uint64   // as its first frame had it
+	manner  wire.Manner
+	frame   int             // the next to leave
+	unread  place[*request] // see noteRead
+	left    clock.Time
 
 	undo undo
 }
@@ -35,6 +37,7 @@ type undo struct {
 	scope       scope
 	table       keyspace.Table
 	keys        []byte
+	displaced   [][]byte
 	ofRange     bool // see branch.failedRanges
 	reserved    int  // under the table's exact limit, for keys that may be granted before it arrives
 }
@@ -121,7 +124,7 @@ func (h *Holder) transmit(q *request) {
 		q.frame, m.Mirror = q.frame+1, br.txn.Mirrored()
 		br.state = max(br.state, asked)
 	case wire.Op_UNDO:
-		m.Call, m.LastCall, m.Keys = u.first, u.last, u.keys
+		m.Call, m.LastCall, m.Keys, m.Displaced = u.first, u.last, u.keys, u.displaced
 		m.Table, m.InTable, m.OnlyWaits = uint64(u.table), u.scope != allTables, u.scope == waitsInTable
 	}
 	if !m.More {
@@ -216,7 +219,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		return
 	}
 	br, c, t := q.branch, q.call, q.branch.txn
-	op, p, report, u := q.op, q.part, q.report, q.undo
+	op, p, report, recount, floor, u := q.op, q.part, q.report, q.recount, q.floor, q.undo
 	wasNewcomer := br.isNewcomer()
 	h.forget(q)
 	if br.route.backlogs.len() > 0 {
@@ -230,8 +233,10 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	case wire.Op_LOCK:
 		if br.weigh(reply.Weight); report != nil {
 			h.reportAnswered(c, report, br, reply)
+		} else if recount != nil {
+			h.countAnswered(recount, br, reply)
 		} else {
-			h.partAnswered(c, p, reply)
+			h.partAnswered(c, p, floor, reply)
 		}
 	case wire.Op_UNDO:
 		for _, r := range reply.Retained {

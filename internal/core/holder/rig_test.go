@@ -107,6 +107,9 @@ func (r *rig) confirm(requests ...*wire.Request) {
 // want reads all that has been sent but for renewals and lookups, and checks it against short descriptions.
 func (r *rig) want(descriptions ...string) (requests []*wire.Request) {
 	r.Helper()
+	for r.Busy() {
+		r.Work(r.clock)
+	}
 	var got []string
 	for _, q := range r.conn.unread {
 		if r.conn.echo = q.Sent; q.Op != wire.Op_LOOKUP && (q.Op != wire.Op_PING || q.Id != 0) {

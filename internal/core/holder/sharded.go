@@ -4,13 +4,10 @@ import (
 	"slices"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/net/wire"
 )
 
 // A sharded table's exact limit holds for the sum over its shards, which only the client knows. So every part carries a bound on
-// that sum: what the transaction retains, and all that its open calls may yet be granted. The latest call thus vouches for the earlier ones.
-//
-// The bound is a guess, which takes each key of each call for a new one. Only if that is refused is the true sum worth finding: see recount.go.
+// that sum: what the transaction retains, and all that its open calls may yet be granted. See admit.go.
 //
 // LockTable leaves a range in every shard, and counts as one range. The limit has room for one beside it,
 // and each further one, such as an upgrade, takes two entries.
@@ -22,8 +19,6 @@ type tally struct {
 	withdrawing int // and of those that may be before their UNDO arrives
 	locks       []tableLock
 	limit       int // as the latest refusal gave it
-	mostSharers int // in the next recount
-	recount
 }
 
 // A tableLock is a LockTable that is open or has succeeded.
@@ -59,23 +54,6 @@ func (br *branch) retain(y *tally, entries int) {
 	}
 }
 
-// A sum is what an ask knows of its tally.
-type sum struct {
-	tally *tally
-	keys  int // the ask's own
-	total int // what its owners check against the limit; 0 if it adds nothing
-	basis basis
-}
-
-// A basis is what a total rests on.
-type basis uint8
-
-const (
-	guessed basis = iota
-	sharing       // its guess has been refused, and it is in another call's recount
-	exact
-)
-
 // reserve adds the keys of p to its tally, or with a sign of -1 takes them off. Once it is held, its owner has counted them.
 func (p *part) reserve(sign int) {
 	if y := p.ask.tally; y != nil && p.state != held {
@@ -95,32 +73,12 @@ func (t *Txn) addWithdrawing(table keyspace.Table, keys int) {
 	}
 }
 
-// admit reserves room for the parts of c, and guesses its totals.
-func (c *Call) admit() {
-	t := c.txn
-	for i := range c.asks {
-		if a := &c.asks[i]; a.table.IsSharded() {
-			a.sum = sum{tally: t.tallyOf(a.table)}
-		}
-	}
-	for i := range c.parts {
-		if p := &c.parts[i]; p.ask.tally != nil {
-			p.reserve(+1)
-			p.ask.keys += p.keys
-			p.ask.total = p.ask.tally.most()
-		}
-	}
-	if len(c.asks) == 1 && c.asks[0].tally != nil && c.asks[0].shape == wire.Shape_RANGE {
-		c.admitTableLock(&c.asks[0])
-	}
-}
-
 func (t *Txn) tallyOf(table keyspace.Table) *tally {
 	if t.tallies == nil {
 		t.tallies = map[keyspace.Table]*tally{}
 	}
 	if t.tallies[table] == nil {
-		t.tallies[table] = &tally{mostSharers: wire.MaxWaiting}
+		t.tallies[table] = new(tally)
 	}
 	return t.tallies[table]
 }

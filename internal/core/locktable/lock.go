@@ -16,6 +16,7 @@ type Request struct {
 	Manner                 wire.Manner
 	Mode                   keyspace.Mode
 	Keys                   []keyspace.Key // only borrowed
+	Displaced              held.Displaced // likewise
 	Frame                  uint32
 	More                   bool
 	Began                  clock.Time // the call, by its age
@@ -46,9 +47,10 @@ type Result struct {
 	Outcome   Outcome
 	Why       held.Status
 	Limit     int
-	Holding   *held.Holding // nil if it could not be opened
-	Entries   int           // for PEEK, those that a grant would leave
-	Coarsened bool          // this grant made a replacement
+	Displaced held.Displaced // see held.Plan
+	Holding   *held.Holding  // nil if it could not be opened
+	Entries   int            // for PEEK, those that a grant would leave
+	Coarsened bool           // this grant made a replacement
 	Picked    []uint32
 	Retreats  int
 	Passes    bool
@@ -76,7 +78,7 @@ func (r *Request) valid() bool {
 		return keyspace.Ascending(r.Keys) && (oneFrame || len(r.Keys) > 0)
 	case wire.Shape_RANGE:
 		// A sharded table has its keys in no order, so a range must be all of them.
-		return oneFrame && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
+		return (oneFrame || r.Manner == wire.Manner_PEEK) && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
 	case wire.Shape_PICK:
 		return oneFrame && r.Limit >= 0 && r.Manner != wire.Manner_SHADOW && r.Manner != wire.Manner_AWAIT
 	}
@@ -145,6 +147,7 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		s.withdraw(h, r.Call, r.Call, nil)
 	}
 	w := s.arrival(h, r)
+	w.ask.Displaced = r.Displaced
 	if b.waits > 0 {
 		s.noteArrival(w)
 	}
@@ -190,8 +193,13 @@ func (s *Shard) stage(w *Wait, r *Request, res *Result) (whole bool) {
 	if !s.admit(w, res) {
 		return false
 	}
-	if status, limit := s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys); status != held.Fits {
-		res.refuse(status, limit)
+	if r.Shape == wire.Shape_RANGE {
+		res.Why = s.store.StageRange(w.Holding, &w.ask, r.Mode, r.span())
+	} else {
+		res.Why, res.Limit = s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys)
+	}
+	if res.Why != held.Fits {
+		res.Outcome = Refused
 		return false
 	}
 	if w.frames++; r.More {
@@ -241,6 +249,7 @@ func (s *Shard) planFor(w *Wait, res *Result) bool {
 	switch s.store.Plan(w.Holding, &w.ask, p); {
 	case p.Status != held.Fits && (p.Status != held.OverMemory || w.place == arriving): // a wait has paid: see decide
 		res.refuse(p.Status, p.Limit)
+		res.Displaced = p.Displaced
 	case p.Coarsens && w.exactOnly:
 		res.Outcome = WouldCoarsen
 	default:
@@ -347,7 +356,7 @@ func (s *Shard) grant(w *Wait, res *Result) {
 	if h.table.waiting > 0 {
 		s.noteGain(h, p.Need, w.Call)
 	}
-	if s.reviewWaits(h, restlessWaits); p.Absorbs {
+	if s.reviewWaits(h, restlessWaits); p.Displaced != nil {
 		s.noteAbsorbed(h)
 	}
 }

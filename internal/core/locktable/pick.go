@@ -33,12 +33,14 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 		res.refuse(held.Invalid, 0)
 		return
 	}
-	if s.try(w, res); res.Outcome == Conflict {
+	// If the answer is lost, a repeat could take a key that this has skipped in place of one that set the range's bounds.
+	w.exactOnly = len(r.Keys) > r.Limit && len(picked) > 0 && int(picked[len(picked)-1]) >= len(picked)
+	if s.try(w, res); res.Outcome == Conflict || res.Outcome == WouldCoarsen && w.anyObstacle(s.plan.Need, new(obstacle)) {
 		picked = s.pickExact(w, r, picked)
 		s.picks.all(w, r, picked)
 		s.try(w, res)
 	}
-	if res.Outcome == Granted {
+	if res.Outcome == Granted || res.Outcome == WouldCoarsen {
 		res.Picked = picked
 	}
 }

@@ -115,7 +115,7 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
 		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-min(max(time.Duration(r.AgeNs), 0), oldestCall)),
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
-		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight,
+		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced,
 	}
 	if r.Manner == wire.Manner_AWAIT {
 		if holder := s.branches[deadlock.IDOf(r.Blocker.GetWait().GetHolder())]; holder != nil {
@@ -203,10 +203,12 @@ func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
 func (s *shard) answer(b *branch, id uint64, table keyspace.Table, manner wire.Manner, result *locktable.Result) *wire.Reply {
 	reply := s.newAnswer(id, wire.Status_OK)
 	reply.Weight, reply.Entries = b.weight(), uint64(result.Entries)
-	reply.Retreats, reply.Passes = uint32(result.Retreats), result.Passes
+	reply.Retreats, reply.Passes, reply.Picked = uint32(result.Retreats), result.Passes, result.Picked
+	if manner == wire.Manner_TRY && result.Holding != nil && !table.IsSharded() {
+		reply.Room = uint32(result.Holding.Room())
+	}
 	switch result.Outcome {
 	case locktable.Granted:
-		reply.Picked = result.Picked
 		if manner != wire.Manner_PEEK && manner != wire.Manner_AWAIT {
 			reply.Fence = s.nextFence()
 		}
@@ -243,7 +245,7 @@ func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, r
 		reply.Text = fmt.Sprintf("a transaction may have %d records of keys in table %s, and each call that has not returned "+
 			"makes one for each of its keys; name a key in fewer calls", result.Limit, table)
 	case result.Why == held.OverLimit:
-		reply.Status, reply.Entries = wire.Status_OVER_LIMIT, uint64(result.Limit)
+		reply.Status, reply.Entries, reply.Displaced = wire.Status_OVER_LIMIT, uint64(result.Limit), result.Displaced
 	case result.Why == held.Invalid:
 		reply.Status, reply.Text = wire.Status_INVALID, "the call is malformed, or its keys or frames are out of order"
 		return

@@ -113,6 +113,7 @@ const (
 	// The two ends of a range.
 	Shape_RANGE Shape = 1
 	// Candidates in the caller's order, in one frame. The first that are free are taken, up to limit. It never waits.
+	// If it has a choice, skips one and would coarsen, it is answered WOULD_COARSEN: a repeat could choose others, and the range would stay.
 	Shape_PICK Shape = 2
 )
 
@@ -172,6 +173,7 @@ const (
 	// It takes and reserves nothing, and is answered once the holder that blocker names is out of its way. A transaction that has yielded waits so.
 	Manner_AWAIT Manner = 4
 	// It takes nothing, and is answered at once with the entries that a grant would leave, or for PICK with what is free.
+	// Its last frames may be ranges.
 	Manner_PEEK Manner = 5
 )
 
@@ -491,6 +493,8 @@ type Request struct {
 	Traced bool `protobuf:"varint,29,opt,name=traced,proto3" json:"traced,omitempty"`
 	// With holder: its earlier calls have left it nothing, and it has no other out. It passes gates, but does not go first.
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
+	// With a range's LOCK, and the UNDO of its call: what its latest refusal gave.
+	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	// LOCK: it is a MIRROR too.
 	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// UNDO. Without in_table it is for all of the shard's tables, and with only_waits it frees nothing.
@@ -751,6 +755,13 @@ func (x *Request) GetEmptyHanded() bool {
 	return false
 }
 
+func (x *Request) GetDisplaced() [][]byte {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
+}
+
 func (x *Request) GetMirror() bool {
 	if x != nil {
 		return x.Mirror
@@ -938,8 +949,12 @@ type Reply struct {
 	Routes  []*Route `protobuf:"bytes,18,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The transaction has a coarsened range in the table.
 	Coarsened bool `protobuf:"varint,19,opt,name=coarsened,proto3" json:"coarsened,omitempty"`
-	// PICK: the positions of the keys taken.
+	// PICK: the positions of the keys taken, or with WOULD_COARSEN of those that would be.
 	Picked []uint32 `protobuf:"varint,20,rep,packed,name=picked,proto3" json:"picked,omitempty"`
+	// TRY: how far the entries that cannot be coarsened are from the table's limit.
+	Room uint32 `protobuf:"varint,61,opt,name=room,proto3" json:"room,omitempty"`
+	// OVER_LIMIT: the range fits in place of these entries. The client keeps them while its call is open, so that they can be put back.
+	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	// UNDO: what the transaction retains in each sharded table that this has changed.
 	Retained []*Retained `protobuf:"bytes,21,rep,name=retained,proto3" json:"retained,omitempty"`
 	// RESUME: the transactions that have no branch here, or whose locks have been freed.
@@ -1155,6 +1170,20 @@ func (x *Reply) GetCoarsened() bool {
 func (x *Reply) GetPicked() []uint32 {
 	if x != nil {
 		return x.Picked
+	}
+	return nil
+}
+
+func (x *Reply) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Reply) GetDisplaced() [][]byte {
+	if x != nil {
+		return x.Displaced
 	}
 	return nil
 }
@@ -1443,7 +1472,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xca\b\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe8\b\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1476,7 +1505,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05total\x18\x1b \x01(\rR\x05total\x12\x14\n" +
 	"\x05limit\x18\x1c \x01(\rR\x05limit\x12\x16\n" +
 	"\x06traced\x18\x1d \x01(\bR\x06traced\x12!\n" +
-	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x16\n" +
+	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x1c\n" +
+	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x16\n" +
 	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1b\n" +
 	"\tlast_call\x18\x1f \x01(\x04R\blastCall\x12\x19\n" +
 	"\bin_table\x18  \x01(\bR\ainTable\x12\x1d\n" +
@@ -1500,7 +1530,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"wantRoutes\x12\x1d\n" +
 	"\n" +
 	"pool_token\x18\n" +
-	" \x01(\fR\tpoolToken\"\xb0\b\n" +
+	" \x01(\fR\tpoolToken\"\xe2\b\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1529,7 +1559,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\acluster\x18\x11 \x01(\v2\x15.rowlock.wire.ClusterR\acluster\x12+\n" +
 	"\x06routes\x18\x12 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12\x1c\n" +
 	"\tcoarsened\x18\x13 \x01(\bR\tcoarsened\x12\x16\n" +
-	"\x06picked\x18\x14 \x03(\rR\x06picked\x122\n" +
+	"\x06picked\x18\x14 \x03(\rR\x06picked\x12\x12\n" +
+	"\x04room\x18= \x01(\rR\x04room\x12\x1c\n" +
+	"\tdisplaced\x18< \x03(\fR\tdisplaced\x122\n" +
 	"\bretained\x18\x15 \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x12\n" +
 	"\x04lost\x18\x16 \x03(\x04R\x04lost\x12\x1a\n" +
 	"\bretreats\x18\x17 \x01(\rR\bretreats\x12\x16\n" +

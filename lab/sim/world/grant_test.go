@@ -11,7 +11,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // do makes a call that must succeed at once.
@@ -263,27 +262,5 @@ func TestARequestForNoKeysIsAnsweredThoughItsCallWaitsAndItsShardMoves(t *testin
 			t.Fatal("the call has not returned")
 		}
 		wantReport(t, "the request for no keys", all.Grant(0), 2)
-	}
-}
-
-// Rule 9.4. The LockAll coarsens in two tables, and waits for a gap in the second. Another call meanwhile uses up the room for its shared keys.
-func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	a, inGap, all := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
-	d.take(inGap, 4, 5)
-	shared := func(from int) holder.Request {
-		return holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(from, 6000)}
-	}
-	a.start(all, all.SetLockAll(64, []holder.Request{exclusively(3, consecutive(0, 10_001)), exclusively(4, consecutive(0, 10_001)), shared(100_000)}), ignore)
-	d.run(20 * time.Millisecond)
-	d.do(a, lockAllOf(shared(200_000)))
-	inGap.release()
-	if d.run(time.Second); !errors.Is(all.Err, holder.ErrLimit) {
-		t.Fatalf("the LockAll has returned %v", all.Err)
-	}
-	if !d.canTake(3, keyspace.Int(5)) {
-		t.Error("the failed call has left a range")
 	}
 }

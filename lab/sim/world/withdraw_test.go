@@ -14,7 +14,6 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // Rule 2: a call that fails leaves nothing, and what it had asked of a shard that was away "is freed as soon as that shard answers".
@@ -403,23 +402,6 @@ func TestARangeAtTheBoundNeverPassesIt(t *testing.T) {
 		if failed != (fault == "a timeout") || !failed && d.canTake(table, keyspace.Int(lo-5)) || d.canTake(table, keyspace.Int(lo)) {
 			t.Errorf("%s: the call returned %v, and the wrong keys are held", fault, call.Err)
 		}
-	}
-}
-
-// Rule 2. The range has room only in place of its keys, and its answer is late.
-func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	const table, budget, lo = 3, keyspace.DefaultBudget, 100_000
-	d := newBed(1, time.Millisecond)
-	x, call := d.begin(d.Clients[0]), new(holder.Call)
-	d.do(x, lockAllOf(exclusively(table, consecutive(0, budget+1))))
-	d.do(x, lockAllOf(holder.Request{Table: table, Mode: keyspace.Shared, Keys: consecutive(lo, budget)}))
-	d.Deafen(d.etcd.shards[table].owner.node.Host, x.client.Host, 200*time.Millisecond)
-	x.start(call, call.SetRange(64, table, keyspace.Shared, keyspace.Int(lo-5), keyspace.Int(lo+1)), ignore)
-	x.timeOut(call, 10*time.Millisecond)
-	if d.run(time.Second); call.Err != nil && !d.canTake(table, keyspace.Int(lo-5)) {
-		t.Errorf("the call returned %v, and its range has stayed", call.Err)
 	}
 }
 

@@ -1,0 +1,249 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
+)
+
+func (d *bed) setLimits(limits held.Limits) {
+	for _, n := range d.Nodes {
+		n.Owner.SetLimits(func(keyspace.Table) held.Limits { return limits })
+	}
+}
+
+// launch starts a call, and returns where its outcome will be.
+func (t *txn) launch(set func(*holder.Call) error) (*holder.Call, *error) {
+	call, outcome := new(holder.Call), errStillOut
+	t.start(call, set(call), func(err error) { outcome = err })
+	return call, &outcome
+}
+
+// Rules 9.4 and 9.6. A LockAll coarsens in table 3, and waits for a gap in table 4, where it needs room for 6,000 shared keys.
+func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
+	t.Parallel()
+	shared := func(from, n int) holder.Request {
+		return holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(from, n)}
+	}
+	for name, c := range map[string]struct {
+		other          holder.Request
+		otherWaits     bool // since before the LockAll
+		ofAll, ofOther error
+	}{
+		"a later call does not fit":        {other: shared(200_000, 6000), ofOther: holder.ErrLimit},
+		"a later call just fits":           {other: shared(104_000, 6000)},
+		"an earlier call leaves no room":   {other: shared(200_000, 6000), otherWaits: true, ofAll: holder.ErrLimit},
+		"an earlier call leaves just room": {other: shared(104_000, 6000), otherWaits: true},
+	} {
+		d := newBed(1, time.Millisecond)
+		a, inGap, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+		d.take(inGap, 4, 5)
+		var ofOther *error
+		if c.otherWaits {
+			d.do(inWay, lockAllOf(exclusively(4, c.other.Keys[5999:])))
+			_, ofOther = a.launch(lockAllOf(c.other))
+		}
+		_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 10_001)), exclusively(4, consecutive(0, 10_001)), shared(100_000, 6000)))
+		if d.run(20 * time.Millisecond); !c.otherWaits {
+			_, ofOther = a.launch(lockAllOf(c.other))
+		}
+		inWay.release()
+		if d.run(50 * time.Millisecond); !errors.Is(*ofOther, c.ofOther) {
+			t.Errorf("%s: the other call: %v", name, *ofOther)
+		}
+		inGap.release()
+		if d.run(time.Second); !errors.Is(*ofAll, c.ofAll) {
+			t.Errorf("%s: the LockAll: %v", name, *ofAll)
+		}
+		if *ofAll != nil && !d.canTake(3, keyspace.Int(5)) {
+			t.Errorf("%s: the failed call has left a range", name)
+		}
+	}
+}
+
+// Rule 9.4. The LockAll's shared keys fit only inside a range that reaches the key of another call, which is then withdrawn.
+func TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	a, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(inWay, 4, 5)
+	d.take(inWay, 5, 0)
+	other, _ := a.launch(lockAllOf(exclusively(4, consecutive(1000, 1)), exclusively(5, consecutive(0, 1))))
+	d.run(5 * time.Millisecond)
+	reads := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(100, 11)}
+	_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 11)), reads))
+	a.timeOut(other, 20*time.Millisecond)
+	d.run(50 * time.Millisecond)
+	inWay.release()
+	if d.run(time.Second); *ofAll != nil && !d.canTake(3, keyspace.Int(5)) {
+		t.Errorf("it has left a range, and returned %v", *ofAll)
+	}
+}
+
+// Rule 9.4. The first round's shared keys make the exclusive ones coarsen, and the second round's do not fit.
+func TestALockAvailableThatHasCoarsenedDoesNotFailForTheLimit(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 2000})
+	x := d.begin(d.Clients[0])
+	d.do(x, lockAllOf(exclusively(3, consecutive(0, 1000))))
+	call, outcome := x.launch(func(c *holder.Call) error {
+		return c.SetAvailable(64, 3, keyspace.Shared, 3000, consecutive(5000, 3000))
+	})
+	if d.run(time.Second); *outcome != nil || len(call.Picked) <= 1000 || d.entries(x, 3) != 2+len(call.Picked) {
+		t.Errorf("it has picked %d keys, and %d entries are retained: %v", len(call.Picked), d.entries(x, 3), *outcome)
+	}
+}
+
+func TestARangeTakesNoRoomFromALockAllThatHasCoarsened(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	a, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(inGap, 4, 5)
+	reads := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(100, 7)}
+	_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 11)), reads))
+	for i, want := range []error{nil, holder.ErrLimit} {
+		d.run(20 * time.Millisecond)
+		ends := consecutive(200+10*i, 2)
+		_, ofRange := a.launch(func(c *holder.Call) error { return c.SetRange(64, 4, keyspace.Shared, ends[0], ends[1]) })
+		if d.run(20 * time.Millisecond); !errors.Is(*ofRange, want) {
+			t.Errorf("range %d: %v", i, *ofRange)
+		}
+	}
+	inGap.release()
+	if d.run(time.Second); *ofAll != nil {
+		t.Errorf("the LockAll: %v", *ofAll)
+	}
+}
+
+// Rule 9.4: their keys are far more than one step can merge.
+func TestHugeConcurrentCallsForTheSameKeysOfAShardedTableFit(t *testing.T) {
+	t.Parallel()
+	const limit = 150_000
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: limit})
+	x, inWay, keys := d.begin(d.Clients[0]), d.begin(d.Clients[1]), consecutive(0, limit)
+	first := keys[slices.IndexFunc(keys, func(k keyspace.Key) bool { return spread.ShardOf(k, 64) == 0 })]
+	d.do(inWay, lockAllOf(exclusively(spread, []keyspace.Key{first})))
+	_, ofFirst := x.launch(lockAllOf(exclusively(spread, keys)))
+	d.run(200 * time.Millisecond)
+	_, ofSecond := x.launch(lockAllOf(exclusively(spread, keys)))
+	d.run(200 * time.Millisecond)
+	inWay.release()
+	if d.run(time.Second); *ofFirst != nil || *ofSecond != nil {
+		t.Errorf("the first call: %v; the second: %v", *ofFirst, *ofSecond)
+	}
+}
+
+// Rule 9.2. A LockAvailable skips a key, and a Lock is admitted in its place. Then a shard that is away makes the first call ask for that key again.
+func TestALockAvailableThatAsksAgainForASkippedKeyKeepsToTheLimit(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 2})
+	x, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.do(other, lockAllOf(exclusively(spread, []keyspace.Key{keyIn(0, 0), keyIn(2, 0)})))
+	d.Deafen(x.client.Host, d.etcd.shards[1].owner.node.Host, 400*time.Millisecond)
+	_, ofPick := x.launch(func(c *holder.Call) error {
+		return c.SetAvailable(64, spread, keyspace.Exclusive, 2, []keyspace.Key{keyIn(0, 0), keyIn(1, 0)})
+	})
+	d.run(10 * time.Millisecond)
+	_, ofLock := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(2, 0)})))
+	d.run(300 * time.Millisecond)
+	other.release()
+	d.run(2 * time.Second)
+	entries := d.entriesIn(0, x, spread) + d.entriesIn(1, x, spread) + d.entriesIn(2, x, spread)
+	if entries != 1 || *ofLock != nil || !errors.Is(*ofPick, holder.ErrLimit) {
+		t.Errorf("%d keys are held; the Lock: %v; the LockAvailable: %v", entries, *ofLock, *ofPick)
+	}
+}
+
+// Rule 7.1. Key 3 is held when the call first comes, and is free by the time of its repeat.
+func TestARepeatedLockAvailableReturnsTheKeysOfItsLostRange(t *testing.T) {
+	t.Parallel()
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 1})
+	x, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(other, table, 3)
+	candidates := []keyspace.Key{keyspace.Int(3), keyspace.Int(6), keyspace.Int(18), keyspace.Int(20)}
+	call, outcome := x.launch(func(c *holder.Call) error { return c.SetAvailable(64, table, keyspace.Exclusive, 2, candidates) })
+	for d.entries(x, table) == 0 {
+		d.Step()
+	}
+	d.sever(x.client)
+	other.release()
+	if d.run(time.Second); *outcome != nil || !slices.Equal(call.Picked, candidates[1:3]) {
+		t.Fatalf("it has picked %v: %v", call.Picked, *outcome)
+	}
+	wantReport(t, "the repeat", call.Grant(0), 2, keyspace.Range{Lo: candidates[1], Hi: candidates[2]})
+}
+
+// atTheBound returns a transaction that has a coarsened range in table 3, and a full budget of shared keys from 100 on.
+func (d *bed) atTheBound() *txn {
+	d.setLimits(held.Limits{Budget: 10})
+	x := d.begin(d.Clients[0])
+	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
+	d.do(x, lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100, 10)}))
+	return x
+}
+
+func overTheSharedKeys(c *holder.Call) error {
+	return c.SetRange(64, 3, keyspace.Shared, keyspace.Int(95), keyspace.Int(105))
+}
+
+func (d *bed) runUntilHeld(x *txn, table int, key int64) {
+	for !d.holding(table, x, keyspace.Table(table)).Holds(keyspace.Int(key)) {
+		d.Step()
+	}
+}
+
+// Rules 2.2 and 9.2. The range has room only in place of its keys, and its grant is late or lost.
+func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	for _, timesOut := range []bool{true, false} {
+		d := newBed(1, time.Millisecond)
+		x := d.atTheBound()
+		call, outcome := x.launch(overTheSharedKeys)
+		d.runUntilHeld(x, 3, 95)
+		if d.sever(x.client); timesOut {
+			x.timeOut(call, 0)
+		}
+		for end := d.Now + time.Second; d.Now < end; d.Step() {
+			if n := d.entries(x, 3); n != 12 {
+				t.Fatalf("%d entries are retained", n)
+			}
+		}
+		if failed := *outcome != nil; failed != timesOut || d.canTake(3, keyspace.Int(95)) != failed {
+			t.Errorf("the call returned %v, which is not what became of its range", *outcome)
+		}
+		for _, k := range consecutive(100, 10) {
+			if d.canTake(3, k) {
+				t.Errorf("the call returned %v, and key %v is lost", *outcome, k)
+			}
+		}
+	}
+}
+
+// Rule 1.2.
+func TestAskingAgainForKeysThatARangeHasDisplacedIsGranted(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	x := d.atTheBound()
+	_, ofRange := x.launch(overTheSharedKeys)
+	d.runUntilHeld(x, 3, 95)
+	_, ofKeys := x.launch(lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100, 10)}))
+	if d.run(time.Second); *ofRange != nil || *ofKeys != nil {
+		t.Errorf("the range: %v; the keys: %v", *ofRange, *ofKeys)
+	}
+}
