@@ -366,6 +366,26 @@ func TestAWaitWhoseEdgesDoNotFitIsRefused(t *testing.T) {
 	r.finish()
 }
 
+// Rule 11.2 of the contract.
+func TestShortTransactionsWaitAndDeadlockThoughOthersEdgesFillMemory(t *testing.T) {
+	r := newRig(t, setup{memory: 4 << 20})
+	r.holders(200)
+	for i := range 200 {
+		r.lock(r.begin(), 0, span(keyspace.Shared, -i, 200-i))
+		r.run(soon)
+	}
+	r.run(time.Second)
+	refused, a, b := r.refused, r.begin(), r.begin()
+	r.lock(a, 0, write(1000))
+	r.lock(b, 0, write(1001))
+	r.lock(a, 0, write(1001))
+	r.lock(b, 0, write(1000))
+	if r.run(time.Second); refused == 0 || r.refused > refused || len(r.victims) != 1 {
+		t.Errorf("%d waits for ranges were refused, and %d of short transactions; there are %d victims", refused, r.refused-refused, len(r.victims))
+	}
+	r.finish()
+}
+
 func TestStandingWaitersCostNothingAndAHandOverOneEdge(t *testing.T) {
 	r := newRig(t, setup{})
 	for range 500 {

@@ -61,13 +61,16 @@ func (m *Memory) notePeak(used int64) {
 	}
 }
 
+// ShortEntries is the most that a transaction can have and still be among the last to be refused memory.
+const ShortEntries = 32
+
 // ceiling returns how full m may be for a transaction to grow to the given number of entries.
 // The larger it is, the sooner it is refused, so each size leaves room for all smaller ones.
 // The last 4% are for links, and for growth that was estimated too low.
 func (m *Memory) ceiling(entries int) int64 {
 	percent := int64(80)
 	switch {
-	case entries <= 32:
+	case entries <= ShortEntries:
 		percent = 96
 	case entries <= 256:
 		percent = 88

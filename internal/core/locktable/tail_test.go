@@ -164,7 +164,10 @@ func TestATailThatComesForwardLeavesRoomForShortTransactions(t *testing.T) {
 		r := newRig(t, keyspace.DefaultBudget, 8<<20, withoutGates)
 		r.config.Done = func(_ *Wait, res Result) { t.Fatalf("a call that waited was answered %+v", res) }
 		r.open(Granted, ints(-1)...)
+		const forTwoMore = 4 << 10 // or it is chance whether the last call that fitted has left that much
+		r.memory.Reserve(forTwoMore)
 		r.fill(exclusive, others)
+		r.memory.Free(forTwoMore)
 		before := r.memory.Used()
 		r.lockAs(Granted, asHolder(asRange(r.request(exclusive, ints(0, 1<<62)...))))
 		if r.drain(); r.memory.Used() > before+r.memory.Limit()/100 {

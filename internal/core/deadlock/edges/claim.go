@@ -92,7 +92,7 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 	if isNew {
 		bytes += p.bytes()
 	}
-	if !r.charge(bytes) {
+	if !r.charge(w, bytes) {
 		return false
 	}
 	if isNew {
@@ -101,7 +101,7 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 		r.claims[table] = x
 		x.insert(c)
 	}
-	fits := !isNew || r.findHolders(c, w.Holding, max(r.cfg.Slice/cap(w.needs), r.cfg.Slice/8))
+	fits := !isNew || r.findHolders(c, w, max(r.cfg.Slice/cap(w.needs), r.cfg.Slice/8))
 	w.needs = append(w.needs, need{wait: w, claim: c})
 	n := &w.needs[len(w.needs)-1]
 	c.needs.Push(n, &n.inClaim)
@@ -110,10 +110,10 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 
 // findHolders gives a new claim its edges. One leads to the waiter itself if that is in the way, since others may come to share c.
 // A range can have 100,000 holders. If there are more than most, Work asks every holding of the table, which can be done in slices.
-func (r *Reporter) findHolders(c *claim, own *held.Holding, most int) bool {
-	need, fits := c.asNeed(), true
+func (r *Reporter) findHolders(c *claim, w *wait, most int) bool {
+	own, need, fits := w.Holding, c.asNeed(), true
 	add := func(_ *held.Claim, l held.Lock) bool {
-		fits = fits && r.addHold(c, l.Holding)
+		fits = fits && r.addHold(c, l.Holding, w)
 		return fits && c.holds.Len() <= most
 	}
 	r.store.Conflicts(own, need, add)

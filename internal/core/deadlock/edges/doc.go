@@ -18,6 +18,7 @@
 //     So one that is new or slow catches up in slices, and costs no more than the edges themselves.
 //  4. Reports are hints. Every edge that lasts is reported, but one that has ended may linger until a check fails on it.
 //  5. Edges are charged to lock memory. A wait whose edges do not fit is refused, which ends any cycle that it was on.
+//     Those of short transactions have a reserve that no other can use.
 //
 // # Orders
 //

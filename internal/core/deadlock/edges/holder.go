@@ -125,18 +125,18 @@ func (h *holder) blocking(c *claim) *held.Holding {
 
 // block notes that h has come into the way of c, unless c has been abandoned since it was found.
 func (r *Reporter) block(c *claim, h *held.Holding) {
-	if c.needs.Len() > 0 && !r.addHold(c, h) {
+	if c.needs.Len() > 0 && !r.addHold(c, h, c.needs.First().wait) {
 		r.abandon(c)
 	}
 }
 
 // addHold reports whether the edge fits in memory.
-func (r *Reporter) addHold(c *claim, holding *held.Holding) bool {
+func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 	b := locktable.BranchOf(holding)
 	if b.Doomed() || r.holds[holdKey{c, r.holders[b]}] != nil {
 		return true
 	}
-	if c.holds.Len() > 0 && !r.charge(holdBytes) {
+	if c.holds.Len() > 0 && !r.charge(payer, holdBytes) {
 		return false
 	}
 	h := &hold{holdKey: holdKey{c, r.holderOf(b)}}

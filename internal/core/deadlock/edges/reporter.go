@@ -61,6 +61,7 @@ type Reporter struct {
 
 	rested      clock.Time // no work is due before this
 	bytes, peak int64
+	reserve     reserve
 	found       []*claim // scratch
 }
 
@@ -71,7 +72,7 @@ func New(cfg Config) *Reporter {
 	}
 	return &Reporter{
 		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, herds: map[uint64]*herd{}, claims: map[keyspace.Table]*index{},
-		holders: map[*locktable.Branch]*holder{}, holds: map[holdKey]*hold{},
+		holders: map[*locktable.Branch]*holder{}, holds: map[holdKey]*hold{}, reserve: reserve{byClient: map[uint64]int64{}},
 	}
 }
 
@@ -135,29 +136,4 @@ func (r *Reporter) Close() { r.refund(r.bytes) }
 func (r *Reporter) number() uint64 {
 	r.numbered++
 	return r.numbered
-}
-
-// What things are charged, with their share of maps and feeds. Each claim has paid for one hold, so that no hand-over needs memory.
-const (
-	waitBytes  = 256
-	needBytes  = 64
-	holdBytes  = 384
-	claimBytes = 224 + holdBytes
-	keyBytes   = 24
-)
-
-// charge is rule 5. When memory is scarce a shard still gets a little, out of the half of the last 4% that links can spare.
-func (r *Reporter) charge(bytes int64) bool {
-	m := r.cfg.Memory
-	if m.AboveScarce()+bytes > 0 && (r.bytes+bytes > m.Limit()/64 || m.Left()-bytes < -m.Limit()/50) || !m.Reserve(bytes) {
-		return false
-	}
-	r.bytes += bytes
-	r.peak = max(r.peak, r.bytes)
-	return true
-}
-
-func (r *Reporter) refund(bytes int64) {
-	r.bytes -= bytes
-	r.cfg.Memory.Free(bytes)
 }

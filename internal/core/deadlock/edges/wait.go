@@ -18,6 +18,8 @@ type wait struct {
 	due      clock.Time // when it is next looked at, or 0 if it is not in the agenda
 	place    int        // in the agenda
 	followed bool       // a reported wait has been parked behind it
+	short    bool       // as of its latest report
+	reserved int64      // see reserve
 	herd     *herd
 	inHerd   list.Link[wait]
 	*reported
@@ -130,15 +132,16 @@ func (r *Reporter) reportDue(most int, now clock.Time) (work int) {
 
 // report brings the edges of w up to date, and reports whether they fit in memory.
 func (r *Reporter) report(w *wait, to audience) bool {
-	if w.reported == nil {
-		if !r.charge(waitBytes) {
+	need := w.Need()
+	if w.short = w.isShort(need); w.reported == nil {
+		if !r.charge(w, waitBytes) {
 			return false
 		}
 		w.reported = &reported{waits: edge{of: w}, behind: behind{wait: w.number}}
 		w.behind.of = &w.behind
 		r.waits[w.number] = w
 	}
-	if !r.setNeeds(w, pieces(w.Need())) {
+	if !r.setNeeds(w, pieces(need)) {
 		return false
 	}
 	for i := range w.needs {
@@ -199,7 +202,9 @@ func (r *Reporter) withdraw(w *wait) {
 	r.retract(&w.waits)
 	r.retract(&w.behind.edge)
 	r.dropNeeds(w.needs)
-	r.refund(waitBytes)
+	if r.refund(waitBytes); w.reserved > 0 {
+		r.reserve.take(w, -w.reserved)
+	}
 	delete(r.waits, w.number)
 	w.reported = nil
 }
