@@ -15,15 +15,15 @@ import (
 // The latest thus vouches for the others, in whatever order they are granted. A guess decides that nearly always, and costs nothing:
 // it takes each key of each call for a new one. Only if that is too many are they counted (recount.go).
 
-// An admission is what lets an ask go ahead.
-type admission struct {
+// A fit is how an ask is known to fit its table.
+type fit struct {
 	basis basis
 	tally *tally // of a sharded table
 	total int    // what its owners check against the limit; 0 if it adds nothing
 	room  int    // of a whole table: see wire.Reply
 }
 
-// A basis is what an admission rests on. Each round of LockAvailable begins again.
+// A basis is what a fit rests on. Each round of LockAvailable begins again.
 //
 //	guessed ──► uncounted ──► ready ◄──► counting ──► counted
 type basis uint8
@@ -65,7 +65,7 @@ func (c *Call) admit() {
 	c.uncounted = 0
 	for i := range c.asks {
 		a := &c.asks[i]
-		if a.admission = (admission{}); a.table.IsSharded() {
+		if a.fit = (fit{}); a.table.IsSharded() {
 			a.tally = t.tallyOf(a.table)
 		}
 	}

@@ -34,7 +34,7 @@ type ask struct {
 	table keyspace.Table
 	mode  keyspace.Mode // of one of its requests
 	shape wire.Shape
-	admission
+	fit
 }
 
 // A frame is as many of a part's keys in one mode as fit a request.
