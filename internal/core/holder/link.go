@@ -40,6 +40,7 @@ type session struct {
 	generation uint64
 	welcomed   bool
 	slowness   time.Duration     // how long connecting took
+	quickest   time.Duration     // of its round trips
 	owedSince  clock.Time        // 0 unless an answer is due and nothing has come
 	resuming   map[uint64]*route // by the id of each RESUME that is out
 	renewal
@@ -74,6 +75,7 @@ func (l *Link) silent(now clock.Time) bool { return l.owes(silentAfter, now) }
 // If it too is answered late, that is how long the way has become. The first quicker answer shortens it again.
 func (l *Link) echoed(echo, now clock.Time) {
 	took := now.Sub(echo)
+	l.quickest = min(cmp.Or(l.quickest, took), max(took, 1))
 	if l.stirred != 0 && echo >= l.stirred || took < l.roundTrip {
 		l.roundTrip = took
 	}
@@ -104,7 +106,7 @@ func (h *Holder) write(l *Link, m *wire.Request) {
 	l.sent = max(h.now, l.sent+1)
 	m.Sent = int64(l.sent)
 	m.ShortTrust, l.short = l.short, false
-	if far := l.distance(); far >= wire.LongAfter/2 {
+	if far := max(l.quickest, l.roundTrip); far >= wire.LongAfter/2 {
 		m.DistanceNs = int64(far)
 	}
 	l.spent += m.Cost()

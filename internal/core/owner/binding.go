@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 )
 
 // bind puts b under the lease of ss, and reports whether ss is still open. The mutex of b's shard is held.
@@ -53,7 +54,9 @@ func (ss *Session) inherit(b *branch) {
 const tripsToResume = 5
 
 // leaseElsewhere returns the lease that a shard's next owner is to give the branches of ss.
-func (ss *Session) leaseElsewhere() time.Duration { return ss.lease + tripsToResume*ss.distance }
+func (ss *Session) leaseElsewhere() time.Duration {
+	return max(ss.lease, 2*wire.RenewEvery+tripsToResume*ss.distance)
+}
 
 func (ss *Session) link(b *branch) {
 	b.session, b.lease, b.prev, b.next = ss, ss.leaseElsewhere(), nil, ss.first

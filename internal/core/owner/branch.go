@@ -18,7 +18,7 @@ type head struct {
 	label    string
 	priority int64
 	born     int64
-	lease    time.Duration // its client's, with the time that it needs to find another owner
+	lease    time.Duration // its client's, or if longer the time that it needs to find another owner
 	verdict  *verdict      // nil unless it is a victim
 }
 

@@ -50,7 +50,7 @@ func (o *Owner) NextChanges(number int, now clock.Time) (_ *wire.Changes, lag La
 	if s.state == frozen && st.heard == nil {
 		st.heard = map[uint64]clock.Time{}
 		s.beginPass(st)
-	} else if st.phase != filling && st.heard == nil {
+	} else if (st.phase != filling || st.position == 0) && st.heard == nil {
 		s.beginPass(st)
 	}
 	all := s.newChanges(st)
