@@ -30,7 +30,7 @@ func (r *rig) wantShadows(want ...uint64) {
 }
 
 func TestAWaitUnderALongLeaseIsAShadowInEachEpochUntilItsClientResumes(t *testing.T) {
-	from, to := newRig(t, Config{}), newReceiver(t, Config{})
+	from := newRig(t, Config{})
 	holder, patient, hasty := from.connectPatiently(1), from.connectPatiently(2), from.connect(3)
 	holder.ok(lockOf(1, 1, 1))
 	hasty.waits(lockOf(1, 9, 1))
@@ -41,8 +41,7 @@ func TestAWaitUnderALongLeaseIsAShadowInEachEpochUntilItsClientResumes(t *testin
 	from.open(0, true)
 	from.wantShadows(2)
 
-	to.epochs[0] = from.epochs[0]
-	from.move(to)
+	to := from.moveTo(256 << 20)
 	holder = to.connectPatiently(1)
 	holder.ok(releaseOf(1))
 	holder.ok(lockOf(2, 1, 1, 2)) // the shadow has neither been granted these nor reserved them

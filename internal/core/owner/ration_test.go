@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -158,18 +157,11 @@ func TestWhatAnOwnerKeepsIsCharged(t *testing.T) {
 
 // moveTo returns another node, to which the only shard has moved.
 func (r *rig) moveTo(memory int64) *rig {
-	to := newRig(r.TB, Config{Memory: held.NewMemory(memory)})
-	to.Drop(0, to.now)
-	r.must(errors.Join(r.BeginStream(0, r.now), r.Freeze(0, r.now)))
-	for complete := false; !complete; {
-		batch, _, err := r.NextChanges(0, r.now)
-		r.must(err)
-		complete, err = to.TakeChanges(batch, to.now)
-		r.must(err)
-	}
-	to.epochs[0] = r.epochs[0]
-	to.open(0, true)
-	return to
+	s := newSite(r.TB)
+	s.join(r)
+	to := s.join(newRig(r.TB, Config{Memory: held.NewMemory(memory)}))
+	s.move(to)
+	return to.rig
 }
 
 // After each move the caller fills its ration with new clients, and the earlier ones make no call.

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,52 +13,27 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// newReceiver returns a node that has no shard, and whose clock is far from the sender's.
-func newReceiver(t *testing.T, config Config) *rig {
-	r := newRig(t, config)
-	r.Drop(0, r.now)
-	r.now = r.now.Add(10 * time.Minute)
-	return r
+// newMove returns a site whose first node is to hand its shard to the second.
+func newMove(t *testing.T) (_ *site, from, to *node) {
+	s := newSite(t, Config{}, Config{})
+	return s, s.nodes[0], s.nodes[1]
 }
 
-func (r *rig) nextBatch() (*wire.Changes, Lag) {
-	r.Helper()
-	batch, lag, err := r.NextChanges(0, r.now)
-	r.must(err)
-	return batch, lag
+// beginMove has the owner stream its shard, and keeps it from the freeze until finishMove.
+func (s *site) beginMove() {
+	s.record.Next = "B"
+	s.record.Revision++
+	s.steer(s.nodes[0])
+	s.nodes[0].adrift = true
 }
 
-// copyUntil returns how many bytes that has taken.
-func (r *rig) copyUntil(until Lag, to *rig) (bytes int) {
-	r.Helper()
-	for {
-		batch, lag := r.nextBatch()
-		complete, err := to.TakeChanges(batch, to.now)
-		if r.must(err); complete != (lag == Complete) {
-			r.Fatalf("the copy is complete: %v, with a lag of %d", complete, lag)
-		}
-		if bytes += batch.SizeVT(); lag == until {
-			return bytes
-		}
-	}
-}
-
-// finishMove returns how many bytes were sent while the shard was frozen.
-func (r *rig) finishMove(to *rig) int {
-	r.Helper()
-	r.must(r.Freeze(0, r.now))
-	bytes := r.copyUntil(Complete, to)
-	r.wantCopiedTo(to)
-	r.Drop(0, r.now)
-	to.open(0, true)
-	return bytes
-}
-
-func (r *rig) move(to *rig) {
-	r.Helper()
-	r.must(r.BeginStream(0, r.now))
-	r.copyUntil(CaughtUp, to)
-	r.finishMove(to)
+func (s *site) finishMove() {
+	s.Helper()
+	from, to := s.nodes[0], s.nodes[1]
+	from.adrift = false
+	s.stepUntil(func() bool { return s.record.Owner == to.name })
+	from.wantCopiedTo(to.rig)
+	s.settle()
 }
 
 func (r *rig) contents() (lines []string) {
@@ -90,16 +64,19 @@ func withBudget(r *rig, budget int) *rig {
 func TestACopyFollowsEveryChangeOfItsShard(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		from, to := withBudget(newRig(t, Config{}), 4), newReceiver(t, Config{})
-		p, calls := from.connect(1), map[uint64]uint64{}
+		s, from, to := newMove(t)
+		p, calls := withBudget(from.rig, 4).connect(1), map[uint64]uint64{}
 		for step := range 120 {
 			txn := 1 + random.Uint64N(5)
 			switch n := random.IntN(20); {
 			case step == 30:
-				from.must(from.BeginStream(0, from.now))
+				s.beginMove()
 			case n == 0 && step > 30:
-				from.copyUntil(CaughtUp, to)
-				from.wantCopiedTo(to)
+				from.shards[0].lock(from.now)
+				from.shards[0].beginPass(from.shards[0].streams[0]) // for the branches that have begun since
+				from.shards[0].unlock()
+				s.settle()
+				from.wantCopiedTo(to.rig)
 			case n == 1:
 				from.Kill(p.id(txn), "why", from.now)
 				from.pass(time.Duration(random.IntN(2))*time.Second, p)
@@ -115,43 +92,41 @@ func TestACopyFollowsEveryChangeOfItsShard(t *testing.T) {
 				p.send(lock)
 			}
 		}
-		from.finishMove(to)
-		from.wantNothingLeft(p)
-		to.wantNothingLeft()
+		s.finishMove()
+		s.wantNothingLeft(p)
 	}
 }
 
 func TestAShardIsFrozenOnlyForWhatCameAfterItWasCopied(t *testing.T) {
 	const calls, each = 200, 1000
-	from, to := withBudget(newRig(t, Config{}), 2*calls*each), newReceiver(t, Config{})
-	p := from.connect(1)
+	s, from, _ := newMove(t)
+	p := withBudget(from.rig, 2*calls*each).connect(1)
 	for call := range int64(calls) {
 		p.ok(lockOf(1, uint64(call+1), span(call*each, each)...))
 	}
-	from.must(from.BeginStream(0, from.now))
-	batch, lag := from.nextBatch()
-	if _, err := to.TakeChanges(batch, to.now); err != nil || lag != Behind {
-		t.Fatalf("the first batch left a lag of %d: %v", lag, err)
+	s.beginMove()
+	if from.pass(0); len(s.mail) == 0 || from.shards[0].streams[0].phase != filling {
+		t.Fatal("the image is not under way")
 	}
 	// These change records that the image has sent, and some that it has yet to.
 	p.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 1, LastCall: calls, InTable: true, Keys: packed(3, calls*each-1)})
 	p.ok(lockOf(1, calls+1, -1))
-	from.copyUntil(CaughtUp, to)
+	s.settle()
 	p.ok(lockOf(2, 1, -2))
-	if bytes := from.finishMove(to); bytes > 200 {
-		t.Errorf("%d bytes were sent while it was frozen", bytes)
+	if s.finishMove(); s.frozenBytes > 200 {
+		t.Errorf("%d bytes were sent while it was frozen", s.frozenBytes)
 	}
 }
 
 func TestAMoveCarriesWhatIsLeftOfEachLease(t *testing.T) {
-	from, to := newRig(t, Config{}), newReceiver(t, Config{})
+	s, from, to := newMove(t)
 	dead, live := from.connect(1), from.connect(2)
 	dead.ok(lockOf(1, 1, 5))
 	live.ok(lockOf(1, 1, 6))
-	from.must(from.BeginStream(0, from.now))
-	from.copyUntil(CaughtUp, to)
+	s.beginMove()
+	s.settle()
 	from.pass(time.Second, live)
-	from.finishMove(to)
+	s.finishMove()
 
 	other := to.connect(3)
 	forDead, forLive := other.waits(lockOf(1, 1, 5)), other.waits(lockOf(2, 1, 6))
@@ -168,12 +143,12 @@ func TestAMoveCarriesWhatIsLeftOfEachLease(t *testing.T) {
 }
 
 func TestAMoveCarriesAVictimsVerdictAndDeadline(t *testing.T) {
-	from, to := newRig(t, Config{}), newReceiver(t, Config{})
+	s, from, to := newMove(t)
 	victim := from.connect(1)
 	victim.ok(lockOf(1, 1, 5))
 	from.Kill(victim.id(1), "why", from.now)
 	from.pass(300*ms, victim)
-	from.move(to)
+	s.move(to)
 
 	back, other := to.connect(1), to.connect(2)
 	back.ok(resumeOf(1))
@@ -188,16 +163,13 @@ func TestAMoveCarriesAVictimsVerdictAndDeadline(t *testing.T) {
 }
 
 func TestASlowBatchDoesNotLengthenAVictimsTime(t *testing.T) {
-	from, to := newRig(t, Config{}), newReceiver(t, Config{})
+	s, from, to := newMove(t)
 	victim := from.connect(1)
 	victim.ok(lockOf(1, 1, 5))
 	from.Kill(victim.id(1), "why", from.now)
-	from.must(from.BeginStream(0, from.now))
-	batch, _ := from.nextBatch()
-	from.pass(500*ms, victim)
-	_, err := to.TakeChanges(batch, to.now)
-	from.must(err)
-	from.finishMove(to)
+	s.beginMove()
+	from.pass(500*ms, victim) // the first batch is on its way
+	s.finishMove()
 
 	other := to.connect(2)
 	call := other.waits(lockOf(1, 1, 5))
@@ -206,59 +178,70 @@ func TestASlowBatchDoesNotLengthenAVictimsTime(t *testing.T) {
 }
 
 func TestABatchThatIsOutOfTurnLeavesTheCopyAsItWas(t *testing.T) {
-	from, to := newRig(t, Config{}), newReceiver(t, Config{})
-	p := from.connect(1)
-	p.ok(lockOf(1, 1, 5))
-	from.must(from.BeginStream(0, from.now))
-	abandoned, _ := from.nextBatch()
-	p.ok(lockOf(2, 1, 6))
-	from.must(from.BeginStream(0, from.now))
-	first, _ := from.nextBatch()
-	from.must(from.Freeze(0, from.now))
-	last, _ := from.nextBatch()
-
-	for i, step := range []struct {
-		batch           *wire.Changes
-		taken, complete bool
-	}{{last, false, false}, {first, true, false}, {first, false, false}, {abandoned, false, false}, {last, true, true}, {abandoned, false, true}, {first, false, true}} {
-		if complete, err := to.TakeChanges(step.batch, to.now); (err == nil) != step.taken || complete != step.complete {
-			t.Fatalf("step %d: complete %v, %v", i, complete, err)
+	_, _, to := newMove(t)
+	batch := func(stream, position, txn uint64) *wire.Changes {
+		return &wire.Changes{
+			Epoch: 1, Revision: 9, Stream: handedStream(1) + stream, Position: position, Last: position == 1,
+			Entries: []*wire.Entry{{Txn: txn, Head: &wire.Head{}}},
 		}
-		if !step.complete && to.Open(0, 2, true, to.now) == nil {
+	}
+	abandoned, first, last := batch(1, 0, 9), batch(2, 0, 1), batch(2, 1, 2)
+	for i, step := range []struct {
+		batch *wire.Changes
+		has   int
+	}{{last, 0}, {first, 1}, {first, 1}, {abandoned, 1}, {last, 2}, {abandoned, 2}, {first, 2}} {
+		ack := to.TakeBatch(step.batch, to.now)
+		if len(to.contents()) != step.has || (ack == nil) != (step.batch == abandoned) || ack != nil && int(ack.Position) != step.has {
+			t.Fatalf("step %d: the answer is %v, and the copy has %q", i, ack, to.contents())
+		}
+		if step.has < 2 && to.Open(0, 2, true, to.now) == nil {
 			t.Fatalf("step %d: a part of the shard was opened", i)
 		}
 	}
-	from.wantCopiedTo(to)
+	to.must(to.Open(0, 2, true, to.now))
+}
+
+func (s *site) wantMoveOff(epoch uint64) {
+	s.Helper()
+	if r := s.record; r.Owner != "A" || r.Epoch != epoch || r.Next != "" || s.nodes[1].config.Memory.Used() != 0 {
+		s.Fatalf("the record is %+v, and the receiver is charged %d bytes", r, s.nodes[1].config.Memory.Used())
+	}
 }
 
 func TestACopyThatDoesNotFitIsGivenUpWhole(t *testing.T) {
-	from, to := withBudget(newRig(t, Config{}), 1<<20), newReceiver(t, Config{Memory: held.NewMemory(256 << 10)})
-	p := from.connect(1)
-	for call := range int64(50) {
-		p.ok(lockOf(1, uint64(call+1), span(call*1000, 1000)...))
-	}
-	from.must(from.BeginStream(0, from.now))
-	batch, _ := from.nextBatch()
-	if _, err := to.TakeChanges(batch, to.now); !errors.Is(err, errNoRoom) || to.config.Memory.Used() != 0 {
-		t.Fatalf("got %v, and %d bytes are charged", err, to.config.Memory.Used())
-	}
+	s := newSite(t, Config{}, Config{Memory: held.NewMemory(256 << 10)})
+	s.lockMany(withBudget(s.nodes[0].rig, 1<<20).connect(1), 1, 50)
+	s.propose(nil, s.nodes[1])
+	s.wantMoveOff(1)
 }
 
 func TestAStreamThatNobodyReadsFailsAndItsShardServesOn(t *testing.T) {
-	from := newRig(t, Config{})
+	s, from, _ := newMove(t)
 	p := from.connect(1)
 	p.ok(lockOf(1, 1, -1))
-	from.must(from.BeginStream(0, from.now))
-	from.nextBatch()
+	s.beginMove()
 	keys := span(0, 2000)
 	for call := uint64(2); call < 2+mostQueued/(8*2000); call++ {
 		p.replies = nil
 		p.ok(lockOf(1, call, keys...))
 		p.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: call, LastCall: call})
 	}
-	if _, _, err := from.NextChanges(0, from.now); err == nil || err.Error() != tooFarBehind {
-		t.Fatalf("got %v", err)
-	}
+	from.adrift = false
+	s.settle()
+	s.wantMoveOff(1)
 	p.ok(releaseOf(1))
-	from.wantNothingLeft(p)
+	s.wantNothingLeft(p)
+}
+
+func TestAnOwnerTakesTheNextEpochItselfIfItsReceiverFallsSilentAtTheFreeze(t *testing.T) {
+	s, from, to := newMove(t)
+	p := from.connect(1)
+	p.ok(lockOf(1, 1, 1))
+	s.beginMove()
+	s.settle()
+	from.adrift, to.deaf = false, true
+	s.pass(frozenPatience)
+	s.wantMoveOff(2)
+	p.ok(releaseOf(1))
+	s.wantNothingLeft(p)
 }
