@@ -1,69 +1,92 @@
 package sim
 
 import (
-	"rowlock/internal/core/held"
+	"slices"
+
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/internal/core/owner"
-	"rowlock/internal/net/wire"
 )
 
-// The oracle replays every change of a shard into a spare owner, as a standby would, and compares the two.
-
-type copyState uint8
-
-const (
-	noCopy copyState = iota
-	streaming
-)
-
-func (r *run) newSpare() *owner.Owner {
-	if !r.copies {
-		return nil
-	}
-	spare := owner.New(owner.Config{Shards: r.Shards, Memory: held.NewMemory(ampleMemory), Slice: r.Slice})
-	spare.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 1} }) // a replay must not depend on them
-	return spare
+// A branch is one transaction's in one shard.
+type branch struct {
+	txn    *txn
+	digest uint64
 }
 
-// checkCopy follows each look at a shard. A move takes the stream for itself, and is judged when the shard opens.
+func (s *sight) has(t *txn) bool {
+	return slices.ContainsFunc(s.branches, func(b branch) bool { return b.txn == t })
+}
+
+// checkCopy follows each look at a shard. Whenever nothing is under way to its standby, that must have just the mirrored branches.
 func (r *run) checkCopy(shard int) {
 	v := &r.views[shard]
-	n, now := v.node, v.node.Clock()
-	if !r.copies || !v.open || n.Leaving(shard) {
-		v.copy = noCopy
+	if !v.open {
 		return
 	}
-	if v.copy == noCopy || r.OneIn(100) { // a new stream begins with images
-		r.spare.Drop(shard, now)
-		must(n.Owner.BeginStream(shard, now))
-		v.copy = streaming
+	record := v.node.Record(shard)
+	v.stream, v.mirrored = record.Stream, v.mirrored[:0]
+	standby, idle := v.node.Standby(shard)
+	if standby == nil {
+		return
 	}
-	for changed, lag := false, owner.Behind; lag == owner.Behind; {
-		var batch *wire.Changes
-		var err error
-		if batch, lag, err = n.Owner.NextChanges(shard, now); err != nil && r.Memory < ampleMemory {
-			v.copy = noCopy
-			n.Owner.EndStream(shard, now)
-			return
-		} else if err == nil {
-			_, err = r.spare.TakeChanges(batch, now)
+	for _, b := range v.branches {
+		if v.node.Owner.Mirrored(shard, b.txn.id()) {
+			v.mirrored = append(v.mirrored, b.txn)
 		}
-		if err != nil {
-			r.fail(Copied, "shard %d: %v", shard, err)
+	}
+	if !idle || standby.Record(shard).Stream != record.Stream || r.Record(shard) != record || r.disturbed(r.Now, v.node.Host|standby.Host) {
+		return
+	}
+	var copied sight
+	standby.Owner.Txns(shard, func(b *locktable.Branch) {
+		copied.branches = append(copied.branches, branch{r.txn(b.ID.Seq), digestOf(b)})
+	})
+	if len(copied.branches) == 0 && r.Memory < ampleMemory { // it may have been discarded
+		return
+	}
+	r.counts.Compared += len(v.mirrored)
+	for _, b := range v.branches {
+		if slices.Contains(v.mirrored, b.txn) && !slices.Contains(copied.branches, b) {
+			r.fail(Copied, "%s has other locks of %s in shard %d than its standby %s", v.node.Name, b.txn, shard, standby.Name)
 		}
-		if changed = changed || len(batch.Entries) > 0; lag != owner.Behind && (changed || v.compared != v.digest) {
-			r.compareCopy(shard)
+	}
+	for _, b := range copied.branches {
+		if !v.has(b.txn) {
+			r.fail(Copied, "%s has ended in shard %d, but not at its standby %s", b.txn, shard, standby.Name)
 		}
 	}
 }
 
-func (r *run) compareCopy(shard int) {
+// checkOpening compares a shard that has just been opened with what it was when it was last seen.
+func (r *run) checkOpening(shard int, was *view) {
 	v := &r.views[shard]
-	v.compared = 0
-	r.spare.Txns(shard, func(b *locktable.Branch) { v.compared += digestOf(b) })
-	if r.counts.Compared++; v.compared != v.digest {
-		r.fail(Copied, "the copy of shard %d differs from what %s has", shard, v.node.Name)
+	n, record := v.node, v.node.OpenedUnder(shard)
+	if record.Inherit && v.digest != was.digest {
+		r.fail(Copied, "%s opens shard %d with other locks than were frozen", n.Name, shard)
+	}
+	for _, w := range v.waits {
+		if !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
+			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that was frozen", n.Name, shard, w.call)
+		}
+	}
+	for _, b := range v.branches {
+		if !was.has(b.txn) {
+			r.fail(NoRevival, "%s opens shard %d with %s", n.Name, shard, b.txn)
+		}
+		if !record.Inherit {
+			r.counts.Survived++
+		}
+	}
+	for _, b := range was.branches {
+		b.txn.dropped = b.txn.dropped || !v.has(b.txn)
+	}
+	if record.From != was.stream || len(v.branches) == 0 && r.Memory < ampleMemory {
+		return
+	}
+	for _, t := range was.mirrored {
+		if was.has(t) && (!v.has(t) || t.lost != nil && t.lost.at == r.Now && !t.dropped) {
+			r.fail(Survives, "%s is promoted, and opens shard %d without the locks of %s", n.Name, shard, t)
+		}
 	}
 }
 

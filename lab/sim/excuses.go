@@ -55,7 +55,7 @@ func (r *run) mayBeUnavailable(c *call) bool {
 	switch {
 	case strings.Contains(why, "overloaded"):
 		return r.mayBeShed(c)
-	case c.mustAwaitShards() && !strings.Contains(why, "older than their lease"):
+	case r.mustAwaitShards(c) && !strings.Contains(why, "older than their lease"):
 		return false
 	}
 	// Any node may be asked the way to a shard.
@@ -63,8 +63,11 @@ func (r *run) mayBeUnavailable(c *call) bool {
 }
 
 // mustAwaitShards is rule 18.7.
-func (c *call) mustAwaitShards() bool {
+func (r *run) mustAwaitShards(c *call) bool {
 	t := c.txn
+	if t.Mirrored() && (len(r.Faults) == 0 || r.Now-r.Faults[0].From < fast(longestDoubt)-aftermath) {
+		return true
+	}
 	holds := slices.ContainsFunc(t.made, func(q *request) bool { return q.succeeded() })
 	return c.locks() && (!holds || t.MayYield && t.Priority <= 0 && t.mayHaveYielded < mostYields)
 }
@@ -98,7 +101,7 @@ func (r *run) troubleSince(c *call) time.Duration {
 // from one for most of its lease. Trouble with the coordinators counts only for as long as it has left a shard of t unserved.
 func (r *run) mayBeAborted(t *txn) bool {
 	lease := t.client.Lease
-	if !r.outlasted(t.began, t.hosts, lease) {
+	if r.mustSurvive(t) || !r.outlasted(t.began, t.hosts, lease) {
 		return false
 	}
 	unserved, _ := r.outageSince(t.began, t.shards)

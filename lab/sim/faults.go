@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
@@ -19,6 +18,7 @@ func (r *run) planFaults() {
 	sometime(r.kills, r.kill)
 	sometime(r.hangups, r.hangUpUnused)
 	sometime(r.searchFaults, r.harmSearch)
+	sometime(r.standbyFaults, func() { r.harmStandby(r.Rand.IntN(r.Shards)) })
 	if r.faults > 0 && r.OneIn(4) {
 		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
 	}
@@ -165,6 +165,10 @@ func (r *run) replace(c *world.Client) {
 }
 
 func (r *run) move() {
+	if r.OneIn(10) {
+		r.WearOut(r.Rand.IntN(r.Shards))
+		return
+	}
 	var underWay time.Duration
 	if r.OneIn(8) {
 		underWay = r.Between(0, 3*time.Second) // longer than an owner ever promises
@@ -181,6 +185,18 @@ func (r *run) moveSuddenly(n *world.Node) {
 	if v := &r.views[shard]; v.node == n && to != n && v.open && len(v.holds) > 0 {
 		r.suddenMoves--
 		r.MoveAtOnce(oneOf(r.Rand, 0, 0, 0, r.Between(0, 100*ms)), shard, to, r.harmMove)
+	}
+}
+
+// ambushStandby follows each step of a shard's owner. It strikes while a batch is under way, or a standby is about to be named.
+func (r *run) ambushStandby(shard int) {
+	n := r.views[shard].node
+	if r.standbyAmbushes == 0 || r.Now < warmUp || r.Now > r.length {
+		return
+	}
+	if standby, idle := n.Standby(shard); standby != nil && !idle && r.OneIn(r.moveOdds) || n.Record(shard).Candidate != "" && r.OneIn(8) {
+		r.standbyAmbushes--
+		r.After(r.Between(0, 2*r.Latency), func() { r.harmStandby(shard) })
 	}
 }
 
@@ -210,7 +226,37 @@ func (r *run) kill() {
 		n.After(0, func() {
 			n.Touch()
 			r.killing = t
-			n.Owner.Kill(deadlock.TxnID{Client: t.client.Holder.ID(), Seq: t.Seq}, "killed", n.Clock())
+			n.Owner.Kill(t.id(), "killed", n.Clock())
 		})
+	}
+}
+
+// harmStandby does to a shard what only one with a standby can suffer.
+func (r *run) harmStandby(shard int) {
+	v := &r.views[shard]
+	standby, _ := v.node.Standby(shard)
+	switch r.Rand.IntN(8) {
+	case 0:
+		r.StallStreams(shard, r.faultLength())
+	case 1:
+		r.CutStreams(shard)
+	case 2:
+		r.ReplaceStandby(shard)
+	case 3:
+		r.LoseZone(v.node.Zone, r.OneIn(2), r.faultLength())
+	case 4, 5:
+		r.harm(v.node)
+	default:
+		if standby == nil {
+			return
+		}
+		if r.OneIn(3) {
+			r.LoseQuorum(r.faultLength())
+		}
+		if r.OneIn(3) {
+			r.Partition(v.node.Host, standby.Host, r.faultLength())
+		} else {
+			r.harm(standby)
+		}
 	}
 }

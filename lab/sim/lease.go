@@ -48,6 +48,7 @@ func (r *run) ambushCommit(t *txn) time.Duration {
 }
 
 // auditDoubt looks for a transaction that lives on, though its client has had no word for a whole lease from a shard where it has locks.
+// It has longer if a standby has them, or the shard is moving.
 func (r *run) auditDoubt() {
 	const noticed = 3 * holder.TickEvery
 	for _, t := range r.open {
@@ -56,8 +57,11 @@ func (r *run) auditDoubt() {
 			continue
 		}
 		for shard := range r.views {
-			// The client's clock may be slow.
-			if silence := r.Now - r.lastHeard(c, shard); silence > c.Lease+c.Lease/50+noticed && r.believesIn(t, shard) {
+			patience := c.Lease
+			if t.toldCopied[shard] != 0 || r.toldLeft[c]&(1<<shard) != 0 {
+				patience = max(patience, longestDoubt)
+			}
+			if silence := r.Now - r.lastHeard(c, shard); silence > slow(patience)+noticed && r.believesIn(t, shard) {
 				r.fail(DoubtEnds, "%s lives on under a lease of %v, and shard %d has been silent for %v", t, c.Lease, shard, silence)
 			}
 		}

@@ -32,6 +32,7 @@ type work struct {
 	length, think      time.Duration
 	operations         []operation     // with repeats, to draw from
 	modes              []keyspace.Mode // likewise
+	durableOdds        int             // one transaction in so many asks to be mirrored, or none
 
 	repeats                             bool // requests often name the keys of the one before, in its mode
 	overlap, timeouts, anyLease, yields bool
@@ -42,7 +43,8 @@ type trouble struct {
 	faults, searchFaults, moves, kills, hangups      int
 	ambushes, commitAmbushes, orderAmbushes, detours int
 	suddenMoves, moveOdds                            int // each comes straight after a step of the shard's owner, of one in so many
-	surveys, copies                                  bool
+	standbyFaults, standbyAmbushes                   int
+	surveys                                          bool
 }
 
 const ampleMemory = 1 << 30
@@ -81,6 +83,7 @@ func newCluster(random *rand.Rand) world.Config {
 		Nodes: 2 + random.IntN(3), Shards: 1 + random.IntN(5), Memory: ampleMemory, Aliases: random.IntN(4) == 0,
 		Latency: oneOf(random, ms/20, ms/2, 2*ms), Jitter: oneOf(random, ms/20, ms, 5*ms),
 		Slice: rarely(random, 4, 1, 2, 3, 4), MostCredit: rarely(random, 6, 1, 2, 3000),
+		Standbys: random.IntN(5) > 0, Zones: rarely(random, 3, 2, 3),
 		Lateness: rarely(random, 12, 25*ms), IdleLimit: rarely(random, 8, 300*ms, time.Second),
 	}
 	if random.IntN(6) == 0 {
@@ -98,7 +101,7 @@ func newWork(random *rand.Rand) work {
 	w := work{
 		clients: 2 + random.IntN(3), perClient: 1 + random.IntN(3), think: oneOf(random, 3*ms, 30*ms, 150*ms),
 		overlap: random.IntN(3) > 0, timeouts: random.IntN(2) == 0, anyLease: random.IntN(2) == 0, yields: random.IntN(2) == 0,
-		operations: []operation{lock, lock, lock, lock},
+		operations: []operation{lock, lock, lock, lock}, durableOdds: oneOf(random, 0, 1, 2, 5),
 	}
 	w.length = warmUp + min(4*time.Second, 500*ms+50*w.think)
 	if random.IntN(25) == 0 {
@@ -127,7 +130,10 @@ func (p *profile) addTrouble(random *rand.Rand) {
 		faults: oneOf(random, 0, 1, 1, 2, 4, 8), searchFaults: rarely(random, 4, 1, 1, 4), ambushes: rarely(random, 3, 1, 2, 3, 4),
 		moves: rarely(random, 2, 1, 2, 3, 4), suddenMoves: rarely(random, 4, 4, 16, 48), moveOdds: oneOf(random, 10, 50, 200),
 		kills: rarely(random, 5, 3), hangups: rarely(random, 8, 4, 20),
-		orderAmbushes: rarely(random, 4, 1, 1, 2, 4), surveys: random.IntN(4) == 0, copies: random.IntN(2) == 0,
+		orderAmbushes: rarely(random, 4, 1, 1, 2, 4), surveys: random.IntN(4) == 0,
+	}
+	if p.cluster.Standbys {
+		p.standbyFaults, p.standbyAmbushes = rarely(random, 3, 1, 1, 3), rarely(random, 3, 1, 1, 2, 6)
 	}
 	if p.anyLease && p.faults > 0 {
 		p.commitAmbushes = random.IntN(3)

@@ -7,7 +7,7 @@
 //
 //	what a seed does    profile.go, workload.go, lasting.go, faults.go
 //	what the oracle sees    view.go, graph.go
-//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, surveys.go
+//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, mirrors.go, surveys.go
 //	what a fault may cost    excuses.go
 //
 // A run ends at the first [Promise] that is broken, and its seed repeats it exactly:
@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/owner"
 	"rowlock/lab/sim/meter"
 	"rowlock/lab/sim/world"
 )
@@ -64,6 +63,9 @@ const (
 	Picks       Promise = "LockAvailable takes the first keys that are free, and no others"
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
 	Copied      Promise = "a copy of a shard has just what its owner has"
+	Survives    Promise = "a mirrored transaction outlives its owner"
+	NoRevival   Promise = "no transaction that has ended comes back"
+	Unmirrored  Promise = "a short transaction waits for no standby"
 	Surveyed    Promise = "a survey shows only what is there"
 	Live        Promise = "every call ends once the faults stop"
 	Clean       Promise = "nothing is left at the end"
@@ -95,6 +97,7 @@ type run struct {
 	closing    map[*world.Client]bool
 	greeted    map[*world.Client]time.Duration // when each last began a session
 	mayCoarsen map[lockID]*call                // the parts of calls that have several
+	toldLeft   map[*world.Client]uint64        // the shards that each has been told have left, and has not asked since
 	workers    []int                           // by client: how many are still at work
 
 	slowRoute  *world.Fault
@@ -103,7 +106,6 @@ type run struct {
 	views   []view // by shard
 	scratch sight
 	version int // counts changes to the views
-	spare   *owner.Owner
 
 	victims  map[string]*txn // by the calls of their cycles
 	verdicts []verdict       // whose locks are still there
@@ -123,11 +125,11 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r := &run{
 		seed: seed, profile: newProfile(random),
 		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
-		victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
+		toldLeft: map[*world.Client]uint64{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
-	r.OnReport, r.OnOrder, r.spare = r.reported, r.ordered, r.newSpare()
+	r.OnReport, r.OnOrder = r.reported, r.ordered
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -202,6 +204,8 @@ func (r *run) audit() {
 	r.auditYields()
 	r.auditIdlers()
 	r.auditDoubt()
+	r.auditMirrors()
+	r.auditShortCalls()
 	r.auditSlowRoute()
 	for what, s := range r.suspected {
 		if s.last != r.Now {

@@ -23,7 +23,8 @@ type Counts struct {
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
 	Yields, Returned, Idlers             int // calls that yielded, retries that came back, and those whom the idle limit ended
 	KeptOut                              int // times that an audit has found a call outside a gate
-	Compared                             int // times that a copy was compared with its shard
+	Compared                             int // times that a mirrored branch was compared with its copy
+	Survived                             int // branches that a promoted standby has kept
 	Simulated                            time.Duration
 	LongestCycle                         time.Duration // of those that met no more than one failover, to the nearest audit
 }
@@ -33,7 +34,7 @@ func (c *Counts) all() []*int {
 	return []*int{
 		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
 		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.Returned, &c.Idlers,
-		&c.KeptOut, &c.Compared,
+		&c.KeptOut, &c.Compared, &c.Survived,
 	}
 }
 
@@ -46,10 +47,10 @@ func (c *Counts) add(o Counts) {
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy\n"+
+	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy, %d branches kept in failovers\n"+
 		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields, %d returns\n"+
 		"%d victims, %d recalls, %d queues reordered, %d idlers, %d other aborts, %d calls unavailable, %d releases in doubt; longest cycle %v",
-		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared,
+		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared, c.Survived,
 		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.Returned,
 		c.Victims, c.Recalls, c.Passes, c.Idlers, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(ms))
 }

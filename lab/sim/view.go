@@ -23,8 +23,8 @@ type view struct {
 	lastAsks []*ask // those that waited when it was last seen open
 	holds    []hold
 	edges    []*edge
-	copy     copyState
-	compared uint64 // the digest of the copy
+	stream   uint64 // the one that was named when it was last seen open
+	mirrored []*txn // and those that the standby had then
 }
 
 func (v *view) served() bool { return v.open && v.node.Leased() }
@@ -34,10 +34,11 @@ func (v *view) stale() bool { return v.node == nil || v.node.Dead || !v.open }
 
 // A sight is what has been read off a lock table.
 type sight struct {
-	records []record
-	waits   []wait
-	doomed  []*txn
-	digest  uint64 // of its branches and their records, in any order
+	branches []branch
+	records  []record
+	waits    []wait
+	doomed   []*txn
+	digest   uint64 // of its branches and their records, in any order
 }
 
 // A record is a range, or some keys, that one call has added in one table.
@@ -105,6 +106,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
 	}
+	if v := &r.views[m.Shard]; v.open && m.Epoch == v.node.OpenedUnder(int(m.Shard)).Epoch {
+		r.toldLeft[c] &^= 1 << m.Shard
+	}
 	t := r.txn(m.Txn)
 	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight, nil}
 	if t.asks == nil {
@@ -134,6 +138,10 @@ func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 		}
 	case wire.Kind_RECALL:
 		r.counts.Recalls++
+	case wire.Kind_MIRRORED:
+		t.noteCopied(int(m.Shard), r.Now)
+	case wire.Kind_LEFT:
+		r.toldLeft[c] |= 1 << m.Shard
 	case wire.Kind_QUEUED:
 		t.wasStuck = t.wasStuck || m.Long
 	}
@@ -142,21 +150,16 @@ func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 // Opened is for world.Observer.
 func (r *run) Opened(n *world.Node, shard int) {
 	v := &r.views[shard]
-	v.node, v.openedAt, v.owners, v.copy = n, r.Now, v.owners|n.Host, noCopy
+	v.node, v.openedAt, v.owners = n, r.Now, v.owners|n.Host
 	for _, t := range r.open {
 		if t.shards&(1<<shard) != 0 {
 			t.hosts |= n.Host
 		}
 	}
-	frozen, waited := v.digest, slices.Clone(v.lastAsks)
-	if r.look(shard); n.Inherited(shard) && v.digest != frozen {
-		r.fail(Copied, "%s opens shard %d with other locks than were frozen", n.Name, shard)
-	}
-	for _, w := range v.waits {
-		if !slices.ContainsFunc(waited, func(a *ask) bool { return a.asShadow() == w.ask }) {
-			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that was frozen", n.Name, shard, w.call)
-		}
-	}
+	was := *v
+	was.branches, was.lastAsks = slices.Clone(v.branches), slices.Clone(v.lastAsks)
+	r.look(shard)
+	r.checkOpening(shard, &was)
 }
 
 // asShadow returns what a is once a move has carried it.
@@ -176,6 +179,7 @@ func (r *run) NodeStepped(n *world.Node) {
 		if r.views[shard].node == n && n.Touched(shard) {
 			r.look(shard)
 			r.checkCopy(shard)
+			r.ambushStandby(shard)
 		}
 	}
 	r.killing = nil
@@ -186,9 +190,9 @@ func (r *run) NodeStepped(n *world.Node) {
 // look brings the view of a shard up to date, and checks it if it has changed.
 func (r *run) look(shard int) {
 	v, s := &r.views[shard], &r.scratch
-	*s = sight{records: s.records[:0], waits: s.waits[:0], doomed: s.doomed[:0]}
-	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open && !v.node.Leaving(shard) { // a lease can end during a freeze
-		*s = sight{append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
+	*s = sight{branches: s.branches[:0], records: s.records[:0], waits: s.waits[:0], doomed: s.doomed[:0]}
+	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open && !v.node.Keeps(shard) { // a lease can end during a freeze
+		*s = sight{append(s.branches[:0], v.branches...), append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
 	}
 	if v.open {
 		v.lastAsks = v.lastAsks[:0]
@@ -222,7 +226,9 @@ func (r *run) read(b *locktable.Branch) {
 			s.add(record{claimOf(spanOf(l.Keys), l.Mode), t, placeOf(h.Table.ID), l.Call, l.Form})
 		}
 	}
-	if s.digest += digestOf(b); b.Doomed() {
+	digest := digestOf(b)
+	s.branches = append(s.branches, branch{t, digest})
+	if s.digest += digest; b.Doomed() {
 		s.doomed = append(s.doomed, t)
 	}
 	for w := range b.Waits {

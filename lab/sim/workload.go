@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -19,6 +20,7 @@ type txn struct {
 	belief
 	standing
 	conduct
+	mirroring
 	client *world.Client
 	began  time.Duration
 	hosts  world.Hosts // those that it depends on: its client, etcd, and the owners of the shards that it has asked
@@ -40,6 +42,8 @@ type txn struct {
 }
 
 func (t *txn) String() string { return fmt.Sprintf("%s.%d", t.client.Name, t.Seq) }
+
+func (t *txn) id() deadlock.TxnID { return deadlock.TxnID{Client: t.client.Holder.ID(), Seq: t.Seq} }
 
 // txn returns nil for 0. Sequence numbers are unique in a run, so the client does not matter.
 func (r *run) txn(seq uint64) *txn {
@@ -74,6 +78,7 @@ func (r *run) begin(c *world.Client, last *txn) {
 		t.inherit(last)
 	}
 	t.Label = oneOf(r.Rand, "", "", "transfer", longestLabel)
+	t.Durable = r.durableOdds > 0 && r.OneIn(r.durableOdds)
 	t.hasty = r.overlap && r.OneIn(6)
 	r.next(t)
 }

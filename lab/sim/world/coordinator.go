@@ -8,6 +8,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock/search"
 	"rowlock/internal/core/lease"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/meter"
 )
@@ -51,7 +52,7 @@ func (c *coordinator) follow(p placement) {
 	c.revision = p.revision
 	followed := lease.Placement{List: p.list, Unused: true, Joining: p.joining == c.Name}
 	for _, s := range p.shards {
-		followed.Epochs, followed.Unused = append(followed.Epochs, s.epoch), followed.Unused && s.epoch == 0
+		followed.Epochs, followed.Unused = append(followed.Epochs, s.Epoch), followed.Unused && s.Epoch == 0
 	}
 	c.grantor.Follow(followed, c.Clock())
 	for _, in := range p.members {
@@ -193,6 +194,9 @@ func (w *World) Recover(others bool) {
 	}
 	for _, in := range e.members {
 		in.ended, in.failover = true, f
+	}
+	for shard, s := range e.shards {
+		e.put(shard, assignment{Record: owner.Record{Revision: s.Revision, Owner: s.Owner, Epoch: s.Epoch}})
 	}
 	e.members, e.joining = nil, ""
 	e.list = lease.List{Group: e.list.Group + "'", Version: e.list.Version + 1}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/lease"
+	"rowlock/internal/core/owner"
 )
 
 // etcd stands for the store and the controller: always right, and not always there.
@@ -13,11 +14,11 @@ type etcd struct {
 	Process
 	placement
 	running      []*coordinator
-	addresses    int // that coordinators have had
-	incarnations int
-	latest       []uint64 // by shard: the highest epoch that has been opened
-	openers      []Hosts  // and where
-	moves        []*Fault // by shard: the move under way
+	addresses    int                     // that coordinators have had
+	incarnations map[string]*incarnation // by id: all that there have been
+	latest       []uint64                // by shard: the highest epoch that has been opened
+	openers      []Hosts                 // and where
+	moves        []*Fault                // by shard: the move under way
 }
 
 // An incarnation is a node from when it joins until the coordinators end it.
@@ -41,21 +42,24 @@ type placement struct {
 }
 
 type assignment struct {
-	owner   *incarnation
-	epoch   uint64
-	inherit bool
+	owner.Record
+	owner *incarnation
+	move  *move // while it has a Next
 }
 
 func (e *etcd) start(w *World) {
 	e.Process = w.newProcess("etcd", Etcd, func() {})
 	e.shards, e.latest, e.moves = make([]assignment, w.Shards), make([]uint64, w.Shards), make([]*Fault, w.Shards)
-	e.openers = make([]Hosts, w.Shards)
+	e.openers, e.incarnations = make([]Hosts, w.Shards), map[string]*incarnation{}
 	e.revision, e.list, e.setting = 1, lease.List{Group: "g", Version: 1}, lease.Default
 	for range 3 {
 		e.coordinators = append(e.coordinators, e.newAddress())
 	}
 	for _, name := range e.coordinators {
 		e.startCoordinator(name).follow(e.snapshot())
+	}
+	if w.Standbys {
+		e.After(proposeEvery, e.proposeStandbys)
 	}
 }
 
@@ -68,9 +72,8 @@ func (e *etcd) request(n *Node, f func() (answer func())) {
 }
 
 func (e *etcd) join(n *Node) *incarnation {
-	e.incarnations++
-	in := &incarnation{id: fmt.Sprint(e.incarnations), node: n}
-	e.members = append(e.members, in)
+	in := &incarnation{id: fmt.Sprintf("%s/%d", n.Name, len(e.incarnations)), node: n}
+	e.members, e.incarnations[in.id] = append(e.members, in), in
 	e.publish()
 	e.After(10*time.Millisecond, func() { e.assign(e.members) })
 	return in
@@ -85,7 +88,7 @@ func (e *etcd) end(v verdict, by *coordinator) {
 	}
 	hosts := e.members[i].node.Host
 	for shard, s := range e.shards {
-		if s.owner == e.members[i] && s.inherit && e.latest[shard] < s.epoch {
+		if s.owner == e.members[i] && s.Inherit && e.latest[shard] < s.Epoch {
 			hosts |= e.openers[shard] // the locks that were on their way from there are lost too
 		}
 	}
@@ -100,29 +103,66 @@ func (e *etcd) end(v verdict, by *coordinator) {
 	e.assign(fit)
 }
 
-// assign finds owners among the given members for the shards that have none.
+// assign takes the incarnations that have ended out of all records. A shard with no owner and no standby goes to one of the given members.
 func (e *etcd) assign(members []*incarnation) {
 	first := e.world.Rand.IntN(max(1, len(members)))
 	for shard, s := range e.shards {
-		if s.epoch == 0 {
+		if s.Epoch == 0 {
 			first = 0 // so that a test knows where its tables are
 		}
+		for _, id := range []*string{&s.Standby, &s.Candidate, &s.Next} {
+			if *id != "" && e.incarnations[*id].ended {
+				*id = ""
+			}
+		}
+		if s.Standby == "" {
+			s.Stream = 0
+		}
 		if len(members) > 0 && (s.owner == nil || s.owner.ended) {
-			e.shards[shard] = assignment{owner: members[(first+shard)%len(members)], epoch: s.epoch + 1}
+			s.Record = s.Failover(members[(first+shard)%len(members)].id)
+		}
+		if s != e.shards[shard] {
+			e.put(shard, s)
 		}
 	}
 	e.publish()
 }
 
-// swap gives a shard and its state to a living incarnation, if the shard is still as it was.
-func (e *etcd) swap(shard int, was assignment, to *incarnation) {
-	if e.shards[shard] == was && !was.owner.ended {
-		if to.ended {
-			to = was.owner
-		}
-		e.shards[shard] = assignment{owner: to, epoch: was.epoch + 1, inherit: true}
-		e.publish()
+func (e *etcd) put(shard int, s assignment) {
+	if s.Next == "" {
+		s.move = nil
 	}
+	s.Revision, s.owner = s.Revision+1, e.incarnations[s.Owner]
+	e.shards[shard] = s
+	if w := e.world; w.Trace != nil {
+		w.Logf("the record of shard %d is %s", shard, showRecord(s.Record))
+	}
+}
+
+// swap is a node's write, on the condition that the record is still as that has seen it.
+func (e *etcd) swap(by *Node, shard int, r owner.Record) {
+	s := e.shards[shard]
+	if s.Revision != r.Revision || s.owner.ended {
+		return
+	}
+	s.Record = r
+	e.put(shard, s)
+	if e.publish(); s.move != nil {
+		s.move.between(by, s.move.to.node)
+	}
+}
+
+// frozen notes that n has stopped serving the epoch of s, or is about to.
+func (e *etcd) frozen(n *Node, shard int, s assignment) {
+	if e.latest[shard] != s.Epoch || e.moves[shard] != nil {
+		return
+	}
+	hosts := n.Host
+	if s.move != nil {
+		hosts |= s.move.to.node.Host
+	}
+	e.world.Logf("%s freezes shard %d", n.Name, shard)
+	e.moves[shard] = e.world.note(Moving, hosts, Everyone, Forever)
 }
 
 func (e *etcd) snapshot() placement {

@@ -30,7 +30,7 @@ func (s *stranger) Send(r *wire.Reply) {
 func (*stranger) Close() {}
 
 func (d *bed) stranger(shard int) *stranger {
-	s := &stranger{node: d.etcd.shards[shard].owner.node, shard: shard, epoch: d.etcd.shards[shard].epoch, asked: map[uint64][]*wire.Request{}}
+	s := &stranger{node: d.etcd.shards[shard].owner.node, shard: shard, epoch: d.etcd.shards[shard].Epoch, asked: map[uint64][]*wire.Request{}}
 	s.session = owner.NewSession(s)
 	s.send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: slices.Repeat([]byte{7}, wire.TokenLen), Generation: 1, LeaseNs: int64(time.Minute)}})
 	d.run(time.Millisecond)

@@ -1,25 +1,16 @@
 package world
 
-import (
-	"time"
+import "time"
 
-	"rowlock/internal/core/owner"
-	"rowlock/internal/net/wire"
-)
+// longestHold is within an owner's patience with a copy that holds up nobody.
+const longestHold = 1500 * time.Millisecond
 
-// As in package shards: how long a sender waits for the answer to a batch once it has frozen the shard, and before.
-const movePatience, copyPatience = 500 * time.Millisecond, 2 * time.Second
-
-// A move is one planned hand-over, as its sender sees it.
+// A move is one planned hand-over. The owner's core does all of it, once the node has agreed.
 type move struct {
-	shard    int
-	was      assignment
-	from, to *Node
-	underWay time.Duration // of each batch before the freeze, beside the network's time
+	to       *incarnation
+	underWay time.Duration // how much longer it takes to come to the freeze
 	between  func(from, to *Node)
-	answered int // batches
-	frozen   bool
-	decided  bool
+	agreed   bool
 }
 
 // Move hands a shard to a node with its holders, if its owner is in a state to do so.
@@ -30,158 +21,53 @@ func (w *World) Move(shard int, to *Node, between func(from, to *Node)) {
 
 // MoveSlowly is Move for a shard that takes so much longer to copy.
 func (w *World) MoveSlowly(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
-	if m := w.planMove(underWay, shard, to, between); m != nil {
-		w.Post(&w.etcd.Process, &m.from.Process, m.begin)
+	e, next := &w.etcd, to.incarnation
+	s := e.shards[shard]
+	if s.owner == nil || s.owner.ended || s.Next != "" || next == nil || next.ended || next == s.owner {
+		return
 	}
+	s.Next, s.move = next.id, &move{to: next, underWay: underWay, between: between}
+	e.put(shard, s)
+	e.publish()
 }
 
 // MoveAtOnce is MoveSlowly with the order already at the owner, which begins in its next step.
 func (w *World) MoveAtOnce(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) {
-	if m := w.planMove(underWay, shard, to, between); m != nil {
-		m.from.After(0, m.begin)
+	w.MoveSlowly(underWay, shard, to, between)
+	if in, p := w.etcd.shards[shard].owner, w.etcd.snapshot(); in != nil {
+		in.node.After(0, func() { in.node.follow(p) })
 	}
 }
 
-func (w *World) planMove(underWay time.Duration, shard int, to *Node, between func(from, to *Node)) *move {
-	was := w.etcd.shards[shard]
-	if was.owner == nil || was.owner.node == to {
-		return nil
-	}
-	return &move{shard: shard, was: was, from: was.owner.node, to: to, underWay: underWay, between: between}
-}
-
-// Leaving reports whether n has begun to move a shard, and so has a stream of it.
-func (n *Node) Leaving(shard int) bool { return n.leaving[shard] != nil }
-
-func (m *move) begin() {
-	n, w := m.from, m.from.world
-	if !m.isOn() || w.etcd.latest[m.shard] != m.was.epoch || n.Leaving(m.shard) || n.busyWith[m.shard] != nil {
+// agreeToMove follows each Steer of a shard that n serves.
+func (n *Node) agreeToMove(shard int) {
+	w, m := n.world, n.shards[shard].steered.move
+	if m == nil || m.agreed {
 		return
 	}
-	if n.Owner.BeginStream(m.shard, n.Clock()) == nil {
-		w.Logf("%s begins to copy shard %d to %s, %v away", n.Name, m.shard, m.to.Name, m.underWay)
-		n.leaving[m.shard] = m
-		m.sendBatch()
-	}
-}
-
-// isOn reports whether the sender still has the shard in the epoch that is to end.
-func (m *move) isOn() bool {
-	return m.from.incarnation == m.was.owner && m.from.epochs[m.shard] == m.was.epoch && !m.decided
-}
-
-func (m *move) sendBatch() {
-	n, w := m.from, m.from.world
-	var batch *wire.Changes
-	var lag owner.Lag
-	var err error
-	n.inSlices(m.shard, func() { batch, lag, err = n.Owner.NextChanges(m.shard, n.Clock()) }, func() {
-		if err != nil {
-			m.fail()
+	m.agreed = true
+	hold := min(m.underWay, longestHold)
+	n.After(m.underWay-hold, func() {
+		s := n.shards[shard].steered
+		if s.move != m {
 			return
 		}
-		encoded, sent, underWay, patience := must(batch.MarshalVT()), m.answered, m.underWay, m.underWay+copyPatience
-		if m.frozen {
-			underWay, patience = 0, movePatience
+		w.Logf("%s begins to copy shard %d to %s, %v away", n.Name, shard, m.to.node.Name, hold)
+		st := n.streamTo(m.to, shard)
+		if st.batches.held = max(st.batches.held, w.Now+hold); hold > 0 && (s.Next == s.Standby || s.Next == s.Candidate) {
+			st.note(hold)
 		}
-		n.After(underWay, func() { w.Post(&n.Process, &m.to.Process, func() { m.takeBatch(encoded, lag) }) })
-		n.After(patience, func() {
-			if m.answered == sent {
-				m.fail()
-			}
+		n.Owner.BeginMove(shard, n.Clock())
+	})
+}
+
+// WearOut has the owner of a shard begin the next epoch, as when it has used half of its fences.
+func (w *World) WearOut(shard int) {
+	if in := w.etcd.shards[shard].owner; in != nil {
+		n := in.node
+		n.After(0, func() {
+			n.shards[shard].worn = n.epochs[shard]
+			n.stir(shard)
 		})
-		m.between(m.from, m.to)
-	})
-}
-
-func (m *move) takeBatch(encoded []byte, lag owner.Lag) {
-	n, w := m.to, m.to.world
-	var batch wire.Changes
-	must(0, batch.UnmarshalVT(encoded))
-	if n.incarnation == nil || n.epochs[m.shard] > batch.Epoch || n.busyWith[m.shard] != nil {
-		return
 	}
-	if n.arriving[m.shard] == nil {
-		n.drop(m.shard)
-	}
-	var err error
-	n.inSlices(m.shard, func() { _, err = n.Owner.TakeChanges(&batch, n.Clock()) }, func() {
-		w.Logf("%s takes batch %d of shard %d: %v", n.Name, batch.Position, m.shard, err)
-		in := n.incarnation
-		if err == nil {
-			n.epochs[m.shard], n.arriving[m.shard] = batch.Epoch, m
-		}
-		w.Post(&n.Process, &m.from.Process, func() { m.takeAnswer(err, lag, in) })
-		m.between(m.from, m.to)
-	})
-}
-
-func (m *move) takeAnswer(err error, lag owner.Lag, receiver *incarnation) {
-	m.answered++
-	switch {
-	case err != nil || !m.isOn():
-		m.fail()
-	case lag == owner.Complete:
-		m.decide(receiver)
-	case lag == owner.CaughtUp:
-		m.freeze()
-	default:
-		m.sendBatch()
-	}
-}
-
-func (m *move) freeze() {
-	n, w := m.from, m.from.world
-	w.Logf("%s freezes shard %d for %s", n.Name, m.shard, m.to.Name)
-	if m.frozen = true; w.etcd.latest[m.shard] == m.was.epoch {
-		w.etcd.moves[m.shard] = w.note(Moving, n.Host|m.to.Host, Everyone, Forever)
-	}
-	n.inSlices(m.shard, func() {
-		must(0, n.Owner.Freeze(m.shard, n.Clock()))
-		n.grantee.Forget(m.shard)
-	}, m.sendBatch)
-}
-
-// fail keeps the shard where it is: in the next epoch if it has been frozen, and otherwise in this one.
-func (m *move) fail() {
-	if m.frozen {
-		m.decide(m.was.owner)
-		return
-	}
-	m.decided = true
-	m.endStream()
-	m.from.world.Post(&m.from.Process, &m.to.Process, func() {
-		if m.to.arriving[m.shard] == m && m.to.busyWith[m.shard] == nil {
-			m.to.drop(m.shard)
-		}
-	})
-}
-
-func (m *move) endStream() {
-	if n := m.from; n.leaving[m.shard] == m {
-		delete(n.leaving, m.shard)
-		n.Owner.EndStream(m.shard, n.Clock())
-	}
-}
-
-// decide names the next owner, and keeps asking etcd until it has answered.
-func (m *move) decide(next *incarnation) {
-	if m.decided {
-		return
-	}
-	m.decided = true
-	m.endStream()
-	n, e, answered := m.from, &m.from.world.etcd, false
-	var ask func()
-	ask = func() {
-		if !answered {
-			e.request(n, func() func() {
-				e.swap(m.shard, m.was, next)
-				m.between(m.from, m.to)
-				return func() { answered = true }
-			})
-			n.After(100*time.Millisecond, ask)
-		}
-	}
-	ask()
 }

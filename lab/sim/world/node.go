@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,12 +11,12 @@ import (
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/sim/meter"
 )
 
 // A Node is a process that runs an owner, as packages server and node do.
 type Node struct {
 	Process
+	Zone    int
 	Owner   *owner.Owner
 	Request wire.Request // the one being handled, if any
 
@@ -25,14 +26,13 @@ type Node struct {
 	unanswered  map[*coordinator]int // requests for its lease
 	askAt       clock.Time           // when it next asks, or 0
 	placement   placement            // as it last heard
-	epochs      []uint64             // by shard: of the state that it has, or 0
-	inherited   []bool               // by shard: it was last opened with the branches of the epoch before
-	touched     uint64               // the shards that the present step may have changed, modulo 64
+	epochs      []uint64             // by shard: the one that it last opened, or 0 if the shard has gone elsewhere
+	shards      []helm
+	streams     map[int][]*stream // by shard
+	touched     uint64            // the shards that the present step may have changed, modulo 64
 	memory      *held.Memory
-	busyWith    map[int]func() // the shards that are being frozen, copied or opened, and how to finish that at once
-	leaving     map[int]*move
-	arriving    map[int]*move // the move of which it has a copy
-	suspend     func()        // set while that runs
+	busyWith    map[int]func() // the shards that are being steered or opened, and how to finish that at once
+	suspend     func()         // set while that runs
 
 	alarm        clock.Time // when it next works, or 0
 	surveying    bool
@@ -41,12 +41,15 @@ type Node struct {
 }
 
 func (w *World) startNode(machine int) {
-	n := &Node{epochs: make([]uint64, w.Shards), inherited: make([]bool, w.Shards), unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, leaving: map[int]*move{}, arriving: map[int]*move{}}
+	n := &Node{
+		Zone: machine % cmp.Or(w.Zones, len(w.Nodes)), epochs: make([]uint64, w.Shards), shards: make([]helm, w.Shards),
+		unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, streams: map[int][]*stream{},
+	}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.memory = held.NewMemory(w.Memory)
 	n.Owner = owner.New(owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
-		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Between: n.between,
+		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
 	})
 	n.Owner.SetLimits(w.Limits)
 	w.Nodes[machine], w.started = n, append(w.started, n)
@@ -81,9 +84,6 @@ func (n *Node) Touched(shard int) bool { return n.touched>>(shard%64)&1 != 0 }
 
 // Touch says that the present step may have changed any shard.
 func (n *Node) Touch() { n.touched = ^uint64(0) }
-
-// Inherited reports whether n last opened the shard with the branches of the epoch before.
-func (n *Node) Inherited(shard int) bool { return n.inherited[shard] }
 
 // Leased reports whether n runs, and may grant.
 func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.grantee.Until() }
@@ -164,7 +164,9 @@ func (n *Node) ask() {
 					n.checkOnce()
 				}
 				n.Owner.SetLease(n.grantee.Until(), n.Clock())
-				n.open()
+				for shard := range n.shards {
+					n.open(shard)
+				}
 			})
 		})
 	}
@@ -183,47 +185,13 @@ func (n *Node) follow(p placement) {
 	var routes []*wire.Route
 	for shard, s := range p.shards {
 		if s.owner != nil {
-			routes = append(routes, &wire.Route{Shard: uint32(shard), Epoch: s.epoch, Addr: s.owner.node.Name})
+			routes = append(routes, &wire.Route{Shard: uint32(shard), Epoch: s.Epoch, Addr: s.owner.node.Name})
 		}
 	}
 	n.Owner.SetRoutes(routes)
 	for shard, s := range p.shards {
-		meter.End() // a real node takes a step for each shard
-		switch {
-		case s.epoch <= n.epochs[shard] || n.busyWith[shard] != nil:
-		case s.owner != n.incarnation:
-			n.drop(shard)
-		default:
-			if !s.inherit && n.epochs[shard] != 0 {
-				n.drop(shard)
-			}
-			n.grantee.Claim(shard, s.epoch, s.inherit)
+		if s.Revision != n.shards[shard].steered.Revision {
+			n.stir(shard)
 		}
 	}
-}
-
-// open starts to serve the shards that the lease has come to cover.
-func (n *Node) open() {
-	for shard, s := range n.placement.shards {
-		if s.epoch > n.epochs[shard] && s.owner == n.incarnation && n.grantee.Covers(shard) && n.busyWith[shard] == nil {
-			n.world.Logf("%s opens shard %d at epoch %d, inherit=%t", n.Name, shard, s.epoch, s.inherit)
-			n.inSlices(shard, func() { must(0, n.Owner.Open(shard, s.epoch, s.inherit, n.Clock())) }, func() {
-				delete(n.arriving, shard)
-				n.epochs[shard], n.inherited[shard] = s.epoch, s.inherit
-				n.world.etcd.opened(n, shard, s.epoch)
-			})
-		}
-	}
-}
-
-func (n *Node) drop(shard int) {
-	if finish := n.busyWith[shard]; finish != nil {
-		finish()
-	}
-	delete(n.leaving, shard)
-	delete(n.arriving, shard)
-	n.touch(shard)
-	n.Owner.Drop(shard, n.Clock())
-	n.grantee.Forget(shard)
-	n.epochs[shard] = 0
 }

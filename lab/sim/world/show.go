@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 )
 
@@ -123,4 +124,29 @@ func (w *World) showOrder(o *wire.Order) string {
 		l.add(true, "wait %d>%s", h.Wait, w.showTxn(&wire.TxnID{Client: h.Client, Seq: h.Seq}))
 	}
 	return strings.Join(l, " ")
+}
+
+func showRecord(r owner.Record) string {
+	return fmt.Sprintf("%s@%d inherit=%t from %x, standby %q of %x, candidate %q, next %q", r.Owner, r.Epoch, r.Inherit, r.From, r.Standby, r.Stream, r.Candidate, r.Next)
+}
+
+func showBatch(b *wire.Changes, ack *wire.Ack) string {
+	s := fmt.Sprintf("BATCH %d@%d stream %x at %d whole=%t last=%t", b.Shard, b.Epoch, b.Stream, b.Position, b.Whole, b.Last)
+	if b.Probe {
+		s = "PROBE of " + s
+	}
+	for _, e := range b.Entries {
+		switch {
+		case e.Head != nil:
+			s += fmt.Sprintf(" [.%d mirrored=%t victim=%t waits %d]", e.Txn, e.Head.Mirrored, e.Head.Verdict != nil, len(e.Waits))
+		case e.End:
+			s += fmt.Sprintf(" [.%d ends]", e.Txn)
+		default:
+			s += fmt.Sprintf(" [.%d changes]", e.Txn)
+		}
+	}
+	if ack == nil {
+		return s + "; ignored"
+	}
+	return s + fmt.Sprintf("; has %d missed=%t %s", ack.Position, ack.Missed, ack.Discarded)
 }

@@ -37,7 +37,9 @@ func (n *Node) inSlices(shard int, long, then func()) {
 		}
 		delete(n.busyWith, shard)
 		then()
-		n.follow(n.placement) // the shard may have gone elsewhere
+		if n.shards[shard].stirred {
+			n.After(0, func() { n.steer(shard) })
+		}
 	}
 	resume()
 }
@@ -51,5 +53,5 @@ func (n *Node) between() clock.Time {
 	return n.Clock()
 }
 
-// Moving reports whether the node is part of the way through freezing, copying or opening a shard.
+// Moving reports whether the node is part of the way through freezing, dropping or opening a shard.
 func (n *Node) Moving() bool { return len(n.busyWith) > 0 }

@@ -28,6 +28,8 @@ import (
 // Config describes a cluster.
 type Config struct {
 	Nodes, Shards   int
+	Zones           int           // machine i is in zone i mod Zones. With 0, each is in its own
+	Standbys        bool          // the controller proposes them. Otherwise a shard gets one only by a move
 	Latency, Jitter time.Duration // one way
 	Memory          int64
 	Limits          func(keyspace.Table) held.Limits
