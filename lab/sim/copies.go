@@ -34,6 +34,9 @@ func (r *run) checkCopy(shard int) {
 			v.mirrored = append(v.mirrored, b.txn)
 		}
 	}
+	if r.Memory < ampleMemory { // either end may have given the stream up
+return
+}
 	if !idle || standby.Record(shard).Stream != record.Stream || r.Record(shard) != record || r.disturbed(r.Now, v.node.Host|standby.Host) {
 		return
 	}
@@ -41,9 +44,6 @@ func (r *run) checkCopy(shard int) {
 	standby.Owner.Txns(shard, func(b *locktable.Branch) {
 		copied.branches = append(copied.branches, branch{r.txn(b.ID.Seq), digestOf(b)})
 	})
-	if len(copied.branches) == 0 && r.Memory < ampleMemory { // it may have been discarded
-		return
-	}
 	r.counts.Compared += len(v.mirrored)
 	for _, b := range v.branches {
 		if slices.Contains(v.mirrored, b.txn) && !slices.Contains(copied.branches, b) {
@@ -63,6 +63,11 @@ func (r *run) checkOpening(shard int, was *view) {
 	n, record := v.node, v.node.OpenedUnder(shard)
 	if record.Inherit && v.digest != was.digest {
 		r.fail(Copied, "%s opens shard %d with other locks than were frozen", n.Name, shard)
+	}
+	for _, given := range r.verdicts {
+		if given.shard == shard && record.Inherit && v.has(given.txn) && !slices.Contains(v.doomed, given.txn) {
+			r.fail(Copied, "%s opens shard %d without the verdict on %s", n.Name, shard, given.txn)
+		}
 	}
 	for _, w := range v.waits {
 		if !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
@@ -93,9 +98,6 @@ func (r *run) checkOpening(shard int, was *view) {
 // digestOf is the same for two branches that have the same locks by the same calls, however those are divided into records.
 func digestOf(b *locktable.Branch) uint64 {
 	digest := uint64(b.Held.Weight()) + keyspace.Mix(uint64(b.Born+b.Priority)) + uint64(len(b.Label))<<32
-	if b.Doomed() {
-		digest++
-	}
 	for _, h := range b.Held.Holdings() {
 		for l := range h.Locks {
 			kind := uint64(placeOf(h.Table.ID)) | uint64(l.Form)<<8 | uint64(l.Mode)<<16 | l.Call<<24

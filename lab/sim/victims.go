@@ -48,17 +48,19 @@ type verdict struct {
 
 // judgeVerdict follows when an owner makes t a victim. Some edges must have made the cycle that it names, all at one instant.
 func (r *run) judgeVerdict(t *txn, shard int) {
+	n := r.views[shard].node
+	history := n.Owner.Deadlocks()
+	last := len(history) - 1
+	if t != r.killing && (last < 0 || history[last].At != n.Clock() || history[last].Cycle[0].Waiter.Seq != t.Seq) {
+		return // it has been released or reaped, and waits for the standby to hear of that
+	}
 	// The last one was given to a shard that has forgotten t since.
 	r.verdicts = slices.DeleteFunc(r.verdicts, func(v verdict) bool { return v.txn == t && v.shard == shard })
 	r.verdicts, t.condemned = append(r.verdicts, verdict{t, shard, r.Now}), true
 	if t == r.killing {
 		return
 	}
-	history := r.views[shard].node.Owner.Deadlocks()
-	if len(history) == 0 {
-		r.fail(RealCycle, "%s is doomed in shard %d", t, shard)
-	}
-	report := history[len(history)-1].Error
+	report := history[last].Error
 	r.checkReport(t, report)
 	var cycles [][]*edge
 	r.findCycles(report.Cycle, nil, 0, stands, func(c []*edge) { cycles = append(cycles, slices.Clone(c)) })

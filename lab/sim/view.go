@@ -200,7 +200,7 @@ func (r *run) look(shard int) {
 			v.lastAsks = append(v.lastAsks, w.ask)
 		}
 	}
-	if v.digest == s.digest && slices.Equal(v.waits, s.waits) {
+	if v.digest == s.digest && slices.Equal(v.waits, s.waits) && len(v.doomed) == len(s.doomed) {
 		return
 	}
 	v.sight, *s = *s, v.sight

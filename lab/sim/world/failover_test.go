@@ -192,7 +192,7 @@ func TestALongMoveNeitherShortensNorLengthensALease(t *testing.T) {
 		for !granted {
 			d.Step()
 		}
-		if lasted := d.Now - since; held.Cause() == nil || lasted < away.Lease-wire.RenewEvery || lasted > away.Lease+100*time.Millisecond {
+		if lasted := d.Now - since; held.Trusted(away.Clock()) || lasted < away.Lease-wire.RenewEvery || lasted > away.Lease+100*time.Millisecond {
 			t.Errorf("cut off at %v, its lock lasted %v, and it has ended with %v", cut, lasted, held.Cause())
 		}
 	}

@@ -53,7 +53,7 @@ func (n *Node) obey(shard int, order owner.Order) {
 	case owner.KeepLease:
 		n.agreeToMove(shard)
 		if r := s.Record; order.Write == nil && h.worn == r.Epoch {
-			r.Epoch, r.Inherit, r.From = r.Epoch+1, true, 0
+			r.Epoch, r.Inherit, r.From, r.Next = r.Epoch+1, true, 0, ""
 			order.Write = &r
 			e.frozen(n, shard, s)
 		}
