@@ -151,7 +151,7 @@ func (s *shard) surveyBranch(v *Survey, b *branch) (found bool) {
 		v.item++
 		return true
 	}
-	if !v.Waits {
+	if !v.Waits || s.state != serving { // those of a shard that is being dropped name branches that have gone
 		return false
 	}
 	first, i := v.item, len(holdings)
