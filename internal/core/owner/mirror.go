@@ -39,6 +39,8 @@ const (
 	allChanges = math.MaxUint64
 	// debtBytes is what a reply that waits takes beside its encoded size.
 	debtBytes = 512
+	// A node's first few are part of its fixed size. A link that is refused for one repeats its requests, and would be refused for ever.
+	unchargedDebts, unchargedDebtBytes = 512, 8 << 10
 )
 
 // mirror may be called from the lock table.
@@ -143,6 +145,7 @@ func (s *shard) owesNothing(b *branch) bool {
 
 // owe has pay called once the standbys have all changes to b so far, and its earlier debts are paid.
 func (s *shard) owe(b *branch, pay func() (more bool)) {
+	s.o.debts.Add(1)
 	b.debts = append(b.debts, debt{changes: b.changes, pay: pay})
 	s.payDebts(b)
 }
@@ -150,10 +153,13 @@ func (s *shard) owe(b *branch, pay func() (more bool)) {
 // oweFor is owe for what a client waits for, and must wait. It sends a PONG meanwhile.
 // Otherwise a slow standby would make the client take all of this node's shards to be away.
 func (s *shard) oweFor(ss *Session, b *branch, bytes int64, pay func() (more bool)) {
-	if !s.o.ChargeUnread(&b.unread, ss.Caller, bytes) {
+	if s.o.debts.Load() < unchargedDebts && bytes <= unchargedDebtBytes {
+		bytes = 0
+	} else if !s.o.ChargeUnread(&b.unread, ss.Caller, bytes) {
 		s.o.refuse(ss, "the node has no lock memory left for answers that wait for a standby")
 		return
 	}
+	s.o.debts.Add(1)
 	b.debts = append(b.debts, debt{b.changes, bytes, pay})
 	s.o.pong(ss, 0)
 }
@@ -199,6 +205,7 @@ func (s *shard) dropDebts(b *branch, n int) {
 			s.o.ChargeUnread(&b.unread, "", -bytes)
 		}
 		b.debts = fifo.Delete(b.debts, 0)
+		s.o.debts.Add(-1)
 	}
 }
 
