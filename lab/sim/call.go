@@ -51,6 +51,7 @@ type call struct {
 	// Its transaction as it was when it began.
 	rollbacks, yielded, earlier int // the last counts requests
 	weight                      int64
+	mirrored                    bool
 	coarse                      [maxTables]claim
 	busySince                   time.Duration // when the oldest call began that it had out; they may yield as one
 
@@ -226,7 +227,7 @@ func (r *run) start(c *call) {
 	}
 	c.Data, c.Traced, c.began, t.calls = c, t.Seq%8 == 0, r.Now, append(t.calls, c)
 	c.rollbacks, c.yielded, c.earlier, c.weight = t.rollbacks, t.yielded, len(t.made), t.Locked()
-	c.coarse, c.busySince = t.coarse, t.calls[0].began
+	c.coarse, c.busySince, c.mirrored = t.coarse, t.calls[0].began, t.Mirrored()
 	switch {
 	case c.locks():
 		t.noteAsked(c)

@@ -35,8 +35,8 @@ func (r *run) checkCopy(shard int) {
 		}
 	}
 	if r.Memory < ampleMemory { // either end may have given the stream up
-return
-}
+		return
+	}
 	if !idle || standby.Record(shard).Stream != record.Stream || r.Record(shard) != record || r.disturbed(r.Now, v.node.Host|standby.Host) {
 		return
 	}

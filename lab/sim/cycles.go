@@ -44,6 +44,7 @@ func (n timedNeed) String() string {
 }
 
 // An outage is the time up to an audit that has found some shards without an owner, or their owner without a searcher.
+// To its mirrored transactions, an owner that has lost both its standby and etcd is as good as none.
 type outage struct {
 	from, to             time.Duration
 	unserved, unsearched uint64
@@ -132,7 +133,7 @@ func onCycles(needs []timedNeed) (kept []timedNeed) {
 func (r *run) noteOutage() {
 	o := outage{from: r.audited, to: r.Now}
 	for shard := range r.views {
-		if v := &r.views[shard]; !v.served() || v.openedAt > o.from {
+		if v := &r.views[shard]; !v.served() || v.openedAt > o.from || v.node.CannotDrop(shard) {
 			o.unserved |= 1 << shard
 		} else if !v.node.Searched(slowestFeed) {
 			o.unsearched |= 1 << shard

@@ -65,7 +65,7 @@ func (r *run) mayBeUnavailable(c *call) bool {
 // mustAwaitShards is rule 18.7.
 func (r *run) mustAwaitShards(c *call) bool {
 	t := c.txn
-	if t.Mirrored() && (len(r.Faults) == 0 || r.Now-r.Faults[0].From < fast(longestDoubt)-aftermath) {
+	if c.mirrored && (len(r.Faults) == 0 || r.Now-r.Faults[0].From < fast(longestDoubt)-aftermath) {
 		return true
 	}
 	holds := slices.ContainsFunc(t.made, func(q *request) bool { return q.succeeded() })

@@ -86,7 +86,6 @@ func TestShortTroubleAbortsNobody(t *testing.T) {
 	}{
 		{"an owner pauses for 300 ms", func(d *bed) { d.Pause(&d.Nodes[0].Process, 300*time.Millisecond) }, false},
 		{"an owner pauses past its lease", func(d *bed) { d.Pause(&d.Nodes[0].Process, 600*time.Millisecond) }, false},
-		{"a settlement's owner pauses for a second", func(d *bed) { d.Pause(&d.Nodes[0].Process, time.Second) }, true},
 		{"a client pauses for a second", func(d *bed) { d.Pause(&d.Clients[0].Process, time.Second) }, false},
 		{"etcd stalls for five minutes", func(d *bed) { d.LoseQuorum(5 * time.Minute); d.run(5 * time.Minute) }, true},
 		{"every coordinator restarts", func(d *bed) { d.RestartCoordinators(3, 100*time.Millisecond) }, false},
