@@ -15,7 +15,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		{"the coordinators' decisions do no I/O", "./internal/cluster/membership", "Imports", `^(net|os|syscall|io|log|math/rand|crypto)(/|$)|etcd|internal/clock`},
 		{"the client has no server in it", ".", "Deps", `etcd|grpc|^net/http|internal/(core/(locktable|owner)|node|cluster)|^rowlock/lab`},
 		{"the client has none of its add-ons in it", ".", "Deps", `pgx|opentelemetry`},
-		{"a node has no laboratory in it", "./internal/node", "Deps", `^rowlock/lab`},
+		{"a node has no laboratory in it", "./server ./rowlocktest", "Deps", `^rowlock/lab`},
 		{"the operator's binary has no simulator, no faults and no peers in it", "./cmd/rowlock", "Deps", `^rowlock/lab/(sim|chaos|peer|echo|compare)|pgx|rueidis|chromedp`},
 	} {
 		out, err := exec.Command("go", append([]string{"list", "-f", `{{join .` + rule.list + ` "\n"}}`}, strings.Fields(rule.packages)...)...).Output()

@@ -128,6 +128,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
+| [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
@@ -157,6 +158,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins, many runs and starved cores: what two searches found, and what remains |
+| [embedding](embedding.md) | a node inside a program or a test, its start in 55 ms, and the ways to install |
 | [ci-in-lanes](ci-in-lanes.md) | groups of packages side by side on cores of their own, and what two cores cannot carry |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |
 | [checking-queues](checking-queues.md) | holding real processes to the rules of queues and yielding |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,7 +23,9 @@ A coordinator stays one: see "rowlock move-coordinator".`,
 	}
 	undo := cmd.Flags().Bool("undo", false, "let the node take its share again")
 	adminCommand(cmd, 5*time.Minute, func(ctx context.Context, t target, args []string) error {
-		if len(args) == 1 {
+		if len(args) == 0 && len(*t.addrs) > 1 {
+			return errors.New("--addr has several addresses, so name the node to drain")
+		} else if len(args) == 1 {
 			s, err := t.Status(ctx, t.addr)
 			if err != nil {
 				return err

@@ -9,10 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node"
 	"rowlock/internal/node/api"
 )
 
-const defaultAddr = "127.0.0.1:7400"
+const defaultAddr = node.DefaultAddr
 
 // clusterFlags adds the flags that describe a new cluster. Those left out stay zero.
 func clusterFlags(cmd *cobra.Command, shards, budget, exactLimit *int) {
@@ -40,15 +41,16 @@ func certsFlag(cmd *cobra.Command) *string {
 // A target is the node that a command talks to.
 type target struct {
 	api.Client
-	addr string
-	json bool
+	addrs *addrList
+	addr  string // the one of those that was chosen
+	json  bool
 }
 
 // adminCommand adds to root a command that talks to a running node, and gives up after timeout.
 func adminCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx context.Context, t target, args []string) error) {
 	var t target
 	certs := certsFlag(cmd)
-	cmd.Flags().StringVar(&t.addr, "addr", defaultAddr, "the address of a node (or $ROWLOCK_ADDR)")
+	t.addrs = addrFlag(cmd)
 	cmd.Flags().BoolVar(&t.json, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&timeout, "timeout", timeout, "how long to wait for the answer")
 	if cmd.Args == nil {
@@ -64,6 +66,7 @@ func adminCommand(cmd *cobra.Command, timeout time.Duration, run func(ctx contex
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
+		t.addr = t.addrs.choose(ctx, t.Client)
 		return run(ctx, t, args)
 	}
 	root.AddCommand(cmd)

@@ -11,13 +11,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"rowlock/internal/node"
 )
 
 // Each command lives in a file of its own, whose init adds it to root.
 var root = &cobra.Command{
 	Use:                "rowlock",
 	Short:              "A distributed row lock manager that keeps huge transactions small",
-	Version:            version(),
+	Version:            node.Version(),
 	SilenceErrors:      true,
 	SilenceUsage:       true,
 	DisableSuggestions: true,

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	var addr string
+	var addrs *addrList
 	var certs *string
 	cmd := &cobra.Command{
 		Use:   "shell --addr ADDR",
@@ -26,7 +26,7 @@ func init() {
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), 5*time.Second)
 			defer cancel()
-			client, err := rowlock.Dial(ctx, []string{addr}, rowlock.WithCerts(*certs))
+			client, err := rowlock.Dial(ctx, *addrs, rowlock.WithCerts(*certs))
 			if err != nil {
 				return err
 			}
@@ -34,7 +34,6 @@ func init() {
 			return shell.Run(cmd.Context(), client, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}
-	cmd.Flags().StringVar(&addr, "addr", defaultAddr, "the address of a node (or $ROWLOCK_ADDR)")
-	certs = certsFlag(cmd)
+	addrs, certs = addrFlag(cmd), certsFlag(cmd)
 	root.AddCommand(cmd)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -9,19 +8,16 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// build is what Go has recorded of the source: nothing but "(devel)" unless it was built in a clone.
+// build is what Go has recorded of the source: nothing, unless it was built in a clone.
 var build = func() map[string]string {
 	facts := map[string]string{}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		facts["version"] = info.Main.Version
 		for _, s := range info.Settings {
 			facts[s.Key] = s.Value
 		}
 	}
 	return facts
 }()
-
-func version() string { return cmp.Or(build["version"], "(unknown)") }
 
 func init() {
 	commit := "not recorded"

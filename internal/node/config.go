@@ -14,6 +14,9 @@ import (
 	"rowlock/internal/cluster/record"
 )
 
+// DefaultAddr is where a node listens, and a command looks for one, unless they are told otherwise.
+const DefaultAddr = "127.0.0.1:7400"
+
 // DefaultLockMemory applies if a Config leaves that out.
 const DefaultLockMemory = 2 << 30
 
@@ -65,6 +68,10 @@ type Config struct {
 
 	Version string // of the program
 	Log     *slog.Logger
+	// Listening, if set, is called once the ports are open, and again after each forced recovery.
+	Listening func(*Live)
+
+	chosen freePorts
 }
 
 // external reports whether the cluster has an external etcd, and so no coordinators.

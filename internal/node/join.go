@@ -32,6 +32,10 @@ var errOutranked = errors.New("its raft group did not know that the coordinators
 func (n *node) discover(ctx context.Context) error {
 	if n.id() == "" && n.cfg.Single {
 		_, err := n.commands().Init(ctx, api.Init{Coordinators: []string{n.self.Addr}, Shards: n.cfg.Shards, Defaults: n.cfg.Defaults, Closed: true})
+		// Its own etcd is milliseconds away, and a dial that came too early would back off for far longer.
+		for end := time.Now().Add(searchEvery); err == nil && !n.supervisor.Votes() && time.Now().Before(end); {
+			err = clock.Sleep(ctx, time.Millisecond)
+		}
 		return err
 	}
 	remind := time.Now().Add(coordinator.WarnAfter)

@@ -30,7 +30,7 @@ var errAlone = errors.New("no other node can take its shards")
 func (n *node) leave(ctx context.Context) {
 	n.stopping.Store(true)
 	in := n.incarnation()
-	if in == nil {
+	if in == nil || n.cfg.Single {
 		return
 	}
 	n.log.Info("stopping: handing over")

@@ -41,7 +41,7 @@ func openNetwork(cfg Config) (_ *network, err error) {
 		listeners = listeners[:2]
 	}
 	for i, l := range listeners {
-		if *l, err = listen(*cfg.Listen.all()[i]); err != nil {
+		if *l, err = cfg.chosen.listen(*cfg.Listen.all()[i]); err != nil {
 			n.close()
 			return nil, err
 		}

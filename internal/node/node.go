@@ -83,7 +83,11 @@ type node struct {
 
 // Run runs a node until ctx ends, and then hands over what it can before it returns.
 func Run(ctx context.Context, cfg Config) error {
-	if err := cfg.complete(); err != nil {
+	cfg.chosen = freePorts{}
+	defer cfg.chosen.close()
+	if err := cfg.choosePorts(); err != nil {
+		return err
+	} else if err := cfg.complete(); err != nil {
 		return err
 	}
 	release, err := folder.Claim(cfg.Dir)
@@ -190,6 +194,7 @@ func (n *node) run(ctx context.Context) error {
 	public.Mount(routes)
 	n.acceptCallers(routes)
 	defer n.finishRequests(ctx)
+	n.tellListening()
 
 	n.tasks.Go(func() {
 		// Coordinators that were given up, and all return, would start their old cluster. Only another node can tell them of its successor.

@@ -33,7 +33,7 @@ func (n *node) routes() *http.ServeMux {
 	// What operators read.
 	mux.Handle("GET /healthz", answer(func(*http.Request) (string, error) { return "ok", nil }))
 	mux.Handle("GET /readyz", answer(func(*http.Request) (string, error) { return "ok", n.ready() }))
-	mux.Handle("GET /metrics", metrics.Handler(n.metrics))
+	mux.Handle("GET /metrics", metrics.Handler(n.metrics, n.log))
 	mux.Handle("GET /{$}", console.Handler())
 	mux.Handle("GET /console/", console.Handler())
 	mux.Handle("GET /v1/stats", answer(n.getStats))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/url"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -16,13 +17,13 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
-	"rowlock/internal/logqueue"
 	"rowlock/internal/net/certs"
 )
 
@@ -116,7 +117,22 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 		return nil, m.err()
 	}
 	m.ports = openPorts(m.Server)
+	if newGroup != "" && len(peers) == 1 {
+		m.electItself()
+	}
 	return m, nil
+}
+
+// electItself spares an only member its election timeout. Raft ignores that until the member has applied its own addition.
+func (m *member) electItself() {
+	ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
+	defer cancel()
+	node := private[raft.Node](reflect.ValueOf(m.Server).Elem().FieldByName("r"), "Node")
+	for !m.ready() && clock.Sleep(ctx, time.Millisecond) == nil {
+		if m.Server.Lead() == 0 {
+			_ = node.Campaign(ctx) // or else the timeout does it
+		}
+	}
 }
 
 // secure makes etcd dial its peers with TLS.
@@ -136,7 +152,8 @@ func quietLogger(log *slog.Logger, f *failure) *zap.Logger {
 		level = zapcore.InfoLevel
 	}
 	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
-	return zap.New(zapcore.NewCore(encoder, logqueue.Stderr, level), zap.WithFatalHook(f), zap.WithPanicHook(f)).Named("etcd")
+	lines := zapcore.AddSync(slog.NewLogLogger(log.Handler(), slog.LevelDebug).Writer())
+	return zap.New(zapcore.NewCore(encoder, lines, level), zap.WithFatalHook(f), zap.WithPanicHook(f)).Named("etcd")
 }
 
 // members lists none once the member has failed. etcd holds their lock while it writes them, and may never let go of it then.

@@ -13,7 +13,6 @@ package inspect
 import (
 	"context"
 	"fmt"
-	"log"
 	"log/slog"
 	"runtime/debug"
 	"slices"
@@ -60,7 +59,7 @@ const (
 )
 
 // askAll calls ask for all nodes at once. It returns the answers, those who gave them, and the names of the rest.
-func askAll[T any](ctx context.Context, nodes []api.NodeStatus, within time.Duration, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, unanswered []string) {
+func askAll[T any](ctx context.Context, log *slog.Logger, nodes []api.NodeStatus, within time.Duration, ask func(context.Context, string) (T, error)) (answers []T, from []api.NodeStatus, unanswered []string) {
 	all, errs := make([]T, len(nodes)), make([]error, len(nodes))
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, askedAtOnce)
@@ -69,7 +68,7 @@ func askAll[T any](ctx context.Context, nodes []api.NodeStatus, within time.Dura
 		wg.Go(func() {
 			defer func() {
 				if p := recover(); p != nil { // net/http recovers only on the request's own goroutine
-					log.Printf("panic in a question to %s: %v\n%s", n.Name, p, debug.Stack())
+					log.Error("panic in a question to another node", "to", n.Name, "panic", p, "stack", string(debug.Stack()))
 					errs[i] = fmt.Errorf("panic: %v", p)
 				}
 				<-slots
@@ -92,7 +91,7 @@ func askAll[T any](ctx context.Context, nodes []api.NodeStatus, within time.Dura
 }
 
 func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts api.Parts, q api.Query) ([]api.Report, []api.NodeStatus, api.Coverage) {
-	reports, from, unanswered := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (api.Report, error) {
+	reports, from, unanswered := askAll(ctx, in.config.Log, nodes, reportWithin, func(ctx context.Context, addr string) (api.Report, error) {
 		return in.config.Peers.Report(ctx, addr, parts, q)
 	})
 	c := api.Coverage{Unanswered: unanswered, Unfinished: []string{}}

@@ -53,7 +53,7 @@ func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
 // tellOwners returns the nodes where the transaction still has something, and the owners of the shards that no node has answered for.
 func (in *Inspector) tellOwners(ctx context.Context, k api.Kill, m *placement.Map, memberList placement.MemberList) (remaining, unanswered []string) {
 	nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool { return len(n.Shards) == 0 })
-	answers, from, _ := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (api.KilledHere, error) {
+	answers, from, _ := askAll(ctx, in.config.Log, nodes, reportWithin, func(ctx context.Context, addr string) (api.KilledHere, error) {
 		return in.config.Peers.KillHere(ctx, addr, k)
 	})
 	remaining, unanswered = []string{}, []string{}

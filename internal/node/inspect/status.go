@@ -117,7 +117,7 @@ func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList
 
 // addStats fills in what each node says of itself.
 func (in *Inspector) addStats(ctx context.Context, s *api.Status) {
-	answers, from, unanswered := askAll(ctx, s.Nodes, statsWithin, in.config.Peers.Stats)
+	answers, from, unanswered := askAll(ctx, in.config.Log, s.Nodes, statsWithin, in.config.Peers.Stats)
 	byAddr := map[string]*api.Stats{}
 	for i := range answers {
 		byAddr[from[i].Addr] = &answers[i]

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestARemovedCoordinatorIsNotTakenAtItsWord(t *testing.T) {
 func TestAPanicInAQuestionCostsOnlyItsAnswer(t *testing.T) {
 	nodes := []api.NodeStatus{{}, {}}
 	nodes[1].Name, nodes[1].Addr = "n1", "broken"
-	answers, _, unanswered := askAll(t.Context(), nodes, time.Minute, func(_ context.Context, addr string) (bool, error) {
+	answers, _, unanswered := askAll(t.Context(), slog.New(slog.DiscardHandler), nodes, time.Minute, func(_ context.Context, addr string) (bool, error) {
 		if addr == "broken" {
 			panic("planted")
 		}

@@ -13,7 +13,7 @@ package metrics
 import (
 	"bytes"
 	"errors"
-	"log"
+	"log/slog"
 	"net/http"
 	"runtime"
 	"runtime/debug"
@@ -53,9 +53,9 @@ type Node struct {
 
 // Handler serves /metrics. Scrapes that overlap share one call of read, and one page. That is made before any of it is sent,
 // and is not compressed, so a scrape that is left unread holds nothing but its bytes.
-func Handler(read func() Node) http.Handler {
+func Handler(read func() Node, log *slog.Logger) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(read), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(Collector(read, log), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	var scrapes singleflight.Group
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		page, err, _ := scrapes.Do("", func() (any, error) { return render(registry) })
@@ -77,20 +77,28 @@ func render(registry *prometheus.Registry) ([]byte, error) {
 	return page.Bytes(), err
 }
 
-type collector func() Node
+// Collector has the node's own metrics, and none of its process.
+func Collector(read func() Node, log *slog.Logger) prometheus.Collector { return collector{read, log} }
 
-// Describe says nothing, which leaves the registry to check each scrape.
-func (collector) Describe(chan<- *prometheus.Desc) {}
+type collector struct {
+	read func() Node
+	log  *slog.Logger
+}
 
-func (read collector) Collect(ch chan<- prometheus.Metric) {
+// Describe names one metric, by which a registry can remove the collector, or refuse a second. It checks the rest in each scrape.
+func (collector) Describe(ch chan<- *prometheus.Desc) { ch <- scrape }
+
+var scrape = prometheus.NewDesc("rowlock_scrape", "", nil, nil)
+
+func (c collector) Collect(ch chan<- prometheus.Metric) {
 	// The registry calls this on a goroutine of its own, where a panic would end the node.
 	defer func() {
 		if p := recover(); p != nil {
-			log.Printf("panic in a scrape of the metrics: %v\n%s", p, debug.Stack()) // where net/http reports one
-			ch <- prometheus.NewInvalidMetric(prometheus.NewDesc("rowlock_scrape", "", nil, nil), errors.New("the scrape panicked; see the node's log"))
+			c.log.Error("panic in a scrape of the metrics", "panic", p, "stack", string(debug.Stack()))
+			ch <- prometheus.NewInvalidMetric(scrape, errors.New("the scrape panicked; see the node's log"))
 		}
 	}()
-	n, out := read(), sink(ch)
+	n, out := c.read(), sink(ch)
 	out.add(prometheus.GaugeValue, "build_info", "The node's name and version.", 1,
 		prometheus.Labels{"node": n.Name, "version": n.Version, "goversion": runtime.Version()})
 	out.flag("ready", "Whether /readyz succeeds.", n.Ready)

@@ -3,6 +3,7 @@ package metrics_test
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -164,7 +165,7 @@ func TestAPanicInAScrapeCostsOnlyThatScrape(t *testing.T) {
 			panic("planted")
 		}
 		return metrics.Node{}
-	})
+	}, slog.New(slog.DiscardHandler))
 	for _, want := range []int{http.StatusInternalServerError, http.StatusOK} {
 		page := httptest.NewRecorder()
 		if handler.ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil)); page.Code != want {
