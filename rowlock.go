@@ -32,9 +32,10 @@
 //
 // # Failures
 //
-// Locks are held under a lease that the client renews by itself. They are not replicated: when an owner fails, or
-// the client cannot reach it for a whole lease, the transactions that held locks there are aborted. [Txn.Err] and
-// [Txn.Done] tell of that before anyone else is granted the locks, and [Txn.Validate] is the gate before a commit.
+// Locks are held under a lease that the client renews by itself. A long transaction is mirrored to each shard's standby, and
+// outlives the loss of an owner: see [WithDurable]. Any other that held locks there is aborted, and so is one whose client cannot
+// reach an owner for a whole lease. [Txn.Err] tells of that before anyone else is granted the locks, and [Txn.Validate] is the gate
+// before a commit.
 // No check can stop a process that is paused right after it; [Grant.Fence] lets the storage refuse its writes.
 package rowlock
 

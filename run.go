@@ -15,7 +15,7 @@ import (
 // How long Run waits for a release, whatever its context says. A shard that is away for longer gets it in the background.
 const (
 	releaseAfterFailure = 250 * time.Millisecond // longer than a busy owner takes
-	releaseAfterSuccess = 3 * time.Second        // longer than a failover, and than any doubt under the default lease
+	releaseAfterSuccess = 3 * time.Second        // longer than a failover
 )
 
 // Run calls f in a new transaction and releases it, even if f panics. If f fails with ErrDeadlock, ErrAborted

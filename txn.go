@@ -235,7 +235,8 @@ func ended(state *holder.Txn) {
 //
 // It is ErrUnavailable while the transaction is in doubt: an owner has been silent, and has yet to say whether it kept
 // the locks. That is no reason to give up. Call Validate, which waits for the answer, as lock calls and Release do.
-// If the doubt outlasts the client's lease, the transaction is aborted.
+// If the doubt outlasts the client's lease, the transaction is aborted. Locks that a standby has, or whose shard is being moved,
+// get at least 10 s.
 func (t *Txn) Err() error {
 	if t.state.Safe(clock.Now()) {
 		return nil

@@ -40,6 +40,11 @@ export interface TxnOptions {
    * by itself, so turn it on there if yours does.
    */
   mayYield?: boolean;
+  /**
+   * Whether standbys keep its locks too from the first, and not only once it coarsens or has worked for a second. It is off by default
+   * because each call then waits for one more round trip between nodes (journal/mirroring.md). Set it for work that is costly to repeat.
+   */
+  durable?: boolean;
   /** An earlier attempt at the same work, whose age it keeps. `run` sets this itself. */
   retryOf?: Txn;
   /** Withdraws all its calls, and ends the retries of `run`. */

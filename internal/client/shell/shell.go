@@ -33,7 +33,8 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   unlock TABLE KEY...    go back to the last savepoint for just these keys
   validate               ask the owners whether every lock has been held without a break
   release                end the transaction; the next lock begins another
-  begin [LABEL]          begin one with a label; "begin --yield [LABEL]" begins one that may yield
+  begin [LABEL]          begin one with a label; "begin --yield [LABEL]" begins one that may yield,
+                         and "begin --durable [LABEL]" one that outlives the loss of an owner from its first lock
   retry                  release, and begin another attempt; after a yield, its first lock waits for the obstacle to go
   sleep DURATION         do nothing for a while, such as 2s
   help, quit             Ctrl-C withdraws a waiting call, and Ctrl-D quits
@@ -159,11 +160,11 @@ func (s *shell) begin(args []string) error {
 	if s.txn != nil {
 		return errors.New("a transaction is open: release it first")
 	}
-	mayYield := len(args) > 0 && args[0] == "--yield"
-	if mayYield {
-		args = args[1:]
+	flags := map[string]rowlock.TxnOption{"--yield": rowlock.WithYield(true), "--durable": rowlock.WithDurable()}
+	for s.options = nil; len(args) > 0 && flags[args[0]] != nil; args = args[1:] {
+		s.options = append(s.options, flags[args[0]])
 	}
-	s.options = []rowlock.TxnOption{rowlock.WithLabel(cmp.Or(strings.Join(args, " "), "shell")), rowlock.WithYield(mayYield)}
+	s.options = append(s.options, rowlock.WithLabel(cmp.Or(strings.Join(args, " "), "shell")))
 	s.start(s.options)
 	return nil
 }

@@ -122,6 +122,7 @@ func (h *Holder) hearOf(r *route, a *wire.Route) {
 func (h *Holder) left(l *Link, reply *wire.Reply) {
 	if int(reply.Shard) < len(h.routes) {
 		if r := &h.routes[reply.Shard]; r.link == l && r.epoch == reply.Epoch {
+			r.left = true
 			h.shut(sought, r)
 		}
 	}

@@ -35,6 +35,9 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 		rowlock.WithPriority(int(r.Priority)), rowlock.WithLabel(label), rowlock.WithLockTimeout(millis(r.LockTimeoutMs)),
 		rowlock.WithYield(r.MayYield),
 	}
+	if r.Durable {
+		opts = append(opts, rowlock.WithDurable())
+	}
 	yielded := false
 	if r.RetryOf != "" {
 		if earlier, _ := g.sessions.find(ctx, r.RetryOf); earlier != nil {

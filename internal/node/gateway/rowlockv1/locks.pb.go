@@ -214,7 +214,11 @@ type BeginRequest struct {
 	// is off by default because the caller must retry. Set it if yours does.
 	MayYield bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	// Ignored. A victim keeps its locks for as long as its trust goes, whatever its caller knows.
-	Acknowledges  bool `protobuf:"varint,7,opt,name=acknowledges,proto3" json:"acknowledges,omitempty"`
+	Acknowledges bool `protobuf:"varint,7,opt,name=acknowledges,proto3" json:"acknowledges,omitempty"`
+	// Have each shard's standby keep its locks too from the first, so that it outlives the loss of any one node but this one.
+	// Otherwise that begins once it coarsens, or has held locks for a second without waiting. It is off by default because each call
+	// then waits for one more round trip between nodes (journal/mirroring.md). Set it for work that is costly to start again.
+	Durable       bool `protobuf:"varint,8,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +298,13 @@ func (x *BeginRequest) GetMayYield() bool {
 func (x *BeginRequest) GetAcknowledges() bool {
 	if x != nil {
 		return x.Acknowledges
+	}
+	return false
+}
+
+func (x *BeginRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
 	}
 	return false
 }
@@ -2132,7 +2143,7 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x06_bytes\"I\n" +
 	"\x05Range\x12\x1f\n" +
 	"\x02lo\x18\x01 \x01(\v2\x0f.rowlock.v1.KeyR\x02lo\x12\x1f\n" +
-	"\x02hi\x18\x02 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\"\xdf\x01\n" +
+	"\x02hi\x18\x02 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\"\xf9\x01\n" +
 	"\fBeginRequest\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\rR\aleaseMs\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
@@ -2140,7 +2151,8 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0flock_timeout_ms\x18\x04 \x01(\rR\rlockTimeoutMs\x12\x19\n" +
 	"\bretry_of\x18\x05 \x01(\tR\aretryOf\x12\x1b\n" +
 	"\tmay_yield\x18\x06 \x01(\bR\bmayYield\x12\"\n" +
-	"\facknowledges\x18\a \x01(\bR\facknowledges\"J\n" +
+	"\facknowledges\x18\a \x01(\bR\facknowledges\x12\x18\n" +
+	"\adurable\x18\b \x01(\bR\adurable\"J\n" +
 	"\rBeginResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
