@@ -119,12 +119,17 @@ func (h *Holder) hearOf(r *route, a *wire.Route) {
 	}
 }
 
+// left handles LEFT. A nearer node may have told of the next epoch already.
 func (h *Holder) left(l *Link, reply *wire.Reply) {
-	if int(reply.Shard) < len(h.routes) {
-		if r := &h.routes[reply.Shard]; r.link == l && r.epoch == reply.Epoch {
-			r.left = true
-			h.shut(sought, r)
-		}
+	if int(reply.Shard) >= len(h.routes) {
+		return
+	}
+	r := &h.routes[reply.Shard]
+	if r.link == l && r.epoch == reply.Epoch {
+		r.left = true
+		h.shut(sought, r)
+	} else if r.state != open && r.epoch == reply.Epoch+1 {
+		r.left = true
 	}
 }
 

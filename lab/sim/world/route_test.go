@@ -474,7 +474,6 @@ func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 
 // The client knows the shard's next owner only once the present one names it. The last two routes are the longest that are served.
 func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) { moveFromFarClient(t, roundTrip, false) })
@@ -487,7 +486,6 @@ func TestAPlannedMoveAbortsNoFarClientThatHasNoConnectionToTheNextOwner(t *testi
 
 // The client has used the next owner, and its connection there is open but idle.
 func TestAPlannedMoveAbortsNoFarClientThatIsConnectedToTheNextOwner(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
 	from, to, c := d.etcd.shards[shard].owner.node, d.etcd.shards[4].owner.node, d.AddClient(holder.DefaultLease)
