@@ -25,8 +25,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
-|  | [A planned move aborts a client on the longest routes, though it has connected to the next owner](a-move-aborts-a-client-on-the-longest-routes.md) |
-|  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -86,6 +84,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A planned move aborts a client on the longest routes, though it has connected to the next owner](a-move-aborts-a-client-on-the-longest-routes.md) |
+|  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 | a1 | [Fifty small calls took a node past its memory](grants-repeated-ranges-that-were-not-charged.md) |
 | a3, o1 | [Requests of the public API succeeded after a rival had been granted the lock](requests-succeeded-after-a-rival-had-the-lock.md) |
 | a4 | [A caller's trust moved past the instant at which a rival was granted its lock](trust-moved-past-a-rivals-grant.md) |

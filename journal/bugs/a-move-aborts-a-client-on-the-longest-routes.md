@@ -1,16 +1,14 @@
 # A planned move aborts a client on the longest routes, though it has connected to the next owner
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
 **How it showed.** While [far clients were told to connect beforehand](a-planned-move-aborts-a-far-client.md), a drain still aborted 16 of 16 idle holders at round trips of 750 ms, and 8 of 16 at 700 ms, under the default lease. None was aborted at 600 ms, without a drain, or under a lease of 4 s. That breaks P79, since routes of up to about 0.8 s are served.
 The simulator agrees if the connection to the next owner is idle: of ten moves at different moments, none aborted the holder at 650 ms, five did at 700 ms, and all at 750 ms. A client that held a lock at the next owner was not aborted even at 800 ms.
 
-**Cause.** It has not been traced. By reading, the news of the move and the first answer of the next owner take more of the lease than is left.
+**Cause.** The news of the move, and the answer to `RESUME`, took more of the lease than was left.
 
-**Fix.** To connect beforehand was not enough, and nothing else has been tried. The sender could vouch for the locks until far clients have heard the next owner, much as it does during a heavy move.
+**Fix.** [That for a client with no connection](a-planned-move-aborts-a-far-client.md).
 
-**Cost.** None.
-
-**Test.** `TestNorOneThatHasConnectedToTheNextOwnerBeforehand` in `lab/sim/world/route_test.go`. The client of `TestNorOneOnTheLongestRouteThatIsServed` has no connection to the next owner, so it passes only when both bugs are fixed.
+**Test.** `TestAPlannedMoveAbortsNoFarClientThatIsConnectedToTheNextOwner` in `lab/sim/world`.
