@@ -1,10 +1,13 @@
-// Package balance decides which node should own which shard. It does no I/O.
+// Package balance decides which node should own which shard, and which should be its standby. It does no I/O.
 //
 // # Rules
 //
 //  1. Shards are spread by count, in proportion to capacity, except that no node gets a second shard while another has none.
 //  2. Load overrides count where it is high and clearly uneven.
 //  3. No move raises the busier of its two nodes, so under a steady load the moves come to an end.
+//  4. Among nodes that these rules find equal, a shard goes to the machine that has the fewest, and then to such a zone.
+//  5. A standby is as far from its owner as can be. Among those, the standbys of one owner are spread evenly, and then those of
+//     one zone, so that a loss leaves the shards about even (standbys.go).
 //
 // With two equal nodes, and each shard's calls a second:
 //
@@ -15,6 +18,8 @@ package balance
 import (
 	"cmp"
 	"slices"
+
+	"rowlock/internal/cluster/record"
 )
 
 const (
@@ -32,6 +37,7 @@ const (
 
 // A Node may own shards.
 type Node struct {
+	Place    record.Place
 	Capacity float64 // with 0 it is never given any
 	Leaving  bool    // it is to own none
 	Cordoned bool    // it keeps what it has, and gets no more
@@ -43,6 +49,13 @@ type Shard struct {
 	Load   float64
 	Pinned bool  // it may not move, or be given an owner, just now
 	Tried  []int // nodes that have failed to take it, which Place tries last
+}
+
+// A Standby is the Node that a shard has as such, or is getting, or else Nobody.
+type Standby struct {
+	Node   int
+	Pinned bool  // it may not change just now
+	Tried  []int // nodes that have failed to keep a copy, which are tried last
 }
 
 // Nobody owns a shard that is new, or whose owner is gone.
@@ -57,10 +70,33 @@ type plan struct {
 	owned  [][]int // by node
 	load   []float64
 	moves  []Move
+
+	machines, zones places
 }
 
+// places counts the shards on each machine, or in each zone.
+type places struct {
+	of     []int // by node
+	shards []int // by place
+}
+
+func placesOf[K comparable](nodes []Node, key func(record.Place) K) places {
+	p, numbers := places{of: make([]int, len(nodes)), shards: make([]int, len(nodes))}, map[K]int{}
+	for i, n := range nodes {
+		if _, known := numbers[key(n.Place)]; !known {
+			numbers[key(n.Place)] = i
+		}
+		p.of[i] = numbers[key(n.Place)]
+	}
+	return p
+}
+
+func (p places) at(node int) int    { return p.shards[p.of[node]] }
+func (p places) add(node, more int) { p.shards[p.of[node]] += more }
+
 func newPlan(nodes []Node, shards []Shard) *plan {
-	p := &plan{nodes: nodes, shards: slices.Clone(shards), owned: make([][]int, len(nodes)), load: make([]float64, len(nodes))}
+	p := &plan{nodes: nodes, shards: slices.Clone(shards), owned: make([][]int, len(nodes)), load: make([]float64, len(nodes)),
+		machines: placesOf(nodes, func(p record.Place) record.Place { return p }), zones: placesOf(nodes, func(p record.Place) string { return p.Zone })}
 	for i := range p.shards {
 		s := &p.shards[i]
 		if s.Load < idle {
@@ -68,21 +104,33 @@ func newPlan(nodes []Node, shards []Shard) *plan {
 		}
 		if s.Owner != Nobody {
 			p.owned[s.Owner] = append(p.owned[s.Owner], i)
-			p.load[s.Owner] += s.Load
+			p.weigh(*s, 1)
 		}
 	}
 	return p
+}
+
+// weigh adds a shard to its owner's figures, or with -1 takes it off.
+func (p *plan) weigh(s Shard, sign int) {
+	p.load[s.Owner] += float64(sign) * s.Load
+	p.machines.add(s.Owner, sign)
+	p.zones.add(s.Owner, sign)
+}
+
+// byCrowding is rule 4, were a's places given more shards (or fewer).
+func (p *plan) byCrowding(a, more, b int) int {
+	return cmp.Or(p.machines.at(a)+more-p.machines.at(b), p.zones.at(a)+more-p.zones.at(b))
 }
 
 func (p *plan) move(shard, to int) {
 	s := &p.shards[shard]
 	if from := s.Owner; from != Nobody {
 		p.owned[from] = slices.DeleteFunc(p.owned[from], func(i int) bool { return i == shard })
-		p.load[from] -= s.Load
+		p.weigh(*s, -1)
 	}
 	s.Owner, s.Pinned = to, true
 	p.owned[to] = append(p.owned[to], shard)
-	p.load[to] += s.Load
+	p.weigh(*s, 1)
 	p.moves = append(p.moves, Move{shard, to})
 }
 
@@ -98,20 +146,21 @@ func (p *plan) utilization(node int, more float64) float64 {
 
 // best returns the node that should take a shard with the given load, or Nobody.
 func (p *plan) best(load float64, except ...int) int {
-	best := Nobody
-	for i, n := range p.nodes {
-		if n.Leaving || n.Cordoned || n.Capacity == 0 || slices.Contains(except, i) {
-			continue
-		}
-		if best == Nobody {
-			best = i
-			continue
-		}
+	return p.first(func(a, b int) int {
 		byLoad := 0
 		if load > 0 {
-			byLoad = cmp.Compare(p.utilization(i, load), p.utilization(best, load))
+			byLoad = cmp.Compare(p.utilization(a, load), p.utilization(b, load))
 		}
-		if cmp.Or(byLoad, cmp.Compare(p.share(i, 0), p.share(best, 0)), cmp.Compare(p.nodes[best].Capacity, n.Capacity)) < 0 {
+		return cmp.Or(byLoad, cmp.Compare(p.share(a, 0), p.share(b, 0)), cmp.Compare(p.nodes[b].Capacity, p.nodes[a].Capacity), p.byCrowding(a, 0, b))
+	}, except)
+}
+
+// first returns the first in the given order of the nodes that take more, or Nobody.
+func (p *plan) first(order func(a, b int) int, except []int) int {
+	best := Nobody
+	for i := range p.nodes {
+		n := &p.nodes[i]
+		if !n.Leaving && !n.Cordoned && n.Capacity > 0 && !slices.Contains(except, i) && (best == Nobody || order(i, best) < 0) {
 			best = i
 		}
 	}
@@ -154,14 +203,15 @@ func ByCount(nodes []Node, shards []Shard) []Move {
 	for {
 		from, to := Nobody, p.best(0)
 		for i := range nodes {
-			if !exhausted[i] && (from == Nobody || p.share(i, -1) > p.share(from, -1)) {
+			if !exhausted[i] && (from == Nobody || cmp.Or(cmp.Compare(p.share(i, -1), p.share(from, -1)), p.byCrowding(i, 0, from)) > 0) {
 				from = i
 			}
 		}
-		if from == Nobody || to == Nobody || p.share(from, -1) <= p.share(to, 0) {
+		if from == Nobody || to == Nobody || cmp.Or(cmp.Compare(p.share(from, -1), p.share(to, 0)), p.byCrowding(from, -1, to)) <= 0 {
 			return p.moves
 		}
-		if shard, ok := p.lightest(from); ok && p.harmless(shard, to) {
+		demotes := p.share(from, -1) == p.share(to, 0) && nodes[to].Capacity < nodes[from].Capacity
+		if shard, ok := p.lightest(from); ok && !demotes && p.harmless(shard, to) {
 			p.move(shard, to)
 		} else {
 			exhausted[from] = true
