@@ -70,6 +70,14 @@ groups:
         annotations:
           summary: Only {{ $value }} shards are served. Run "rowlock status".
 
+      - alert: RowlockShardWithoutStandby
+        # A node that is alone has none to miss.
+        expr: sum(rowlock_shards_without_standby) > 0 and on () count(up{job="rowlock"}) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $value }} shards have no standby, so the loss of their owner would abort their settlements. Run "rowlock status".'
+
       - alert: RowlockNoQuorum
         expr: max(rowlock_quorum) == 0
         for: 15s

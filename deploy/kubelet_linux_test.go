@@ -208,7 +208,8 @@ func (k *kubelet) start(p *pod) {
 
 // command is also what "kubectl exec" would run.
 func (k *kubelet) command(p *pod, args ...string) *exec.Cmd {
-	fields := map[string]string{"metadata.name": p.name, "metadata.namespace": namespace, "status.podIP": p.ip}
+	fields := map[string]string{"metadata.name": p.name, "metadata.namespace": namespace, "status.podIP": p.ip,
+		"spec.nodeName": "machine-of-" + p.name, "metadata.labels['topology.kubernetes.io/zone']": "zone-" + p.name[len(p.name)-1:]}
 	cmd := &exec.Cmd{Path: k.entrypoint, Args: []string{k.entrypoint}, Dir: "/"}
 	var known []string
 	for _, v := range p.Env {

@@ -38,16 +38,17 @@ func printStatus(out io.Writer, s api.Status) error {
 		fmt.Fprintln(out, "keepers:", names(s.Keepers.All()))
 		printAwaitedKeepers(out, s)
 	}
+	printZones(out, s.Nodes)
 	printVersions(out, s.Nodes)
 	fmt.Fprintln(out)
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "NODE\tADDR\tSHARDS\tTXNS\tWAITERS\tLOCK MEMORY\tROLE")
+	fmt.Fprintln(w, "NODE\tADDR\tSHARDS\tSTANDBY OF\tTXNS\tWAITERS\tLOCK MEMORY\tROLE")
 	for _, n := range s.Nodes {
 		if n.Stats == nil {
-			fmt.Fprintf(w, "%s\t%s\t%d\t-\t-\t-\tDID NOT ANSWER\n", n.Name, n.Addr, len(n.Shards))
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t-\t-\t-\tDID NOT ANSWER\n", n.Name, n.Addr, len(n.Shards), len(n.StandbyOf))
 			continue
 		}
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\t%s\n", n.Name, n.Addr, len(n.Shards),
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\t%s\t%s\n", n.Name, n.Addr, len(n.Shards), len(n.StandbyOf),
 			n.Stats.Txns, n.Stats.Waiters, humanize.IBytes(uint64(n.Stats.Memory)), roles(n))
 	}
 	printJams(w, s.Jams)
@@ -61,6 +62,19 @@ func printAwaitedKeepers(out io.Writer, s api.Status) {
 		if s.Quorum && len(s.Keepers.Nodes) == 3 && !listed && !slices.Contains(s.Keepers.GivenUp, k.Addr) {
 			fmt.Fprintf(out, "a full start would wait for the keeper %s: start it, or if its folder is gone for good, run \"rowlock give-up %[1]s\"\n", k.Name)
 		}
+	}
+}
+
+func printZones(out io.Writer, nodes []api.NodeStatus) {
+	members, shards := map[string][]string{}, map[string]int{}
+	for _, n := range nodes {
+		if n.Zone != "" {
+			members[n.Zone] = append(members[n.Zone], n.Name)
+			shards[n.Zone] += len(n.Shards)
+		}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(members)) {
+		fmt.Fprintf(out, "zone %q: %d shards on %s\n", zone, shards[zone], strings.Join(members[zone], ", "))
 	}
 }
 
@@ -112,7 +126,7 @@ func roles(n api.NodeStatus) string {
 	}
 	add(n.Stats.LeaseMs == 0, "NO LEASE")
 	add(n.Draining, "draining")
-	add(len(n.Shards) == 0 && !n.Draining, "standby")
+	add(len(n.Shards)+len(n.StandbyOf) == 0 && !n.Draining, "spare")
 	add(n.Coordinator, "coordinator")
 	add(n.Leader, "etcd leader")
 	add(n.Controller, "controller")

@@ -35,6 +35,9 @@ spec:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            # Empty unless pods get their node's topology labels: see "Zones and standbys" in docs/operations.md.
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: DOMAIN, value: rowlock.$(NAMESPACE).svc}
             # These two also serve "kubectl exec POD -- /rowlock status".
             - {name: ROWLOCK_CERTS, value: /etc/rowlock/certs}
@@ -44,6 +47,8 @@ spec:
             - --dir=/var/lib/rowlock
             - --name=$(POD)
             - --cluster=$(NAMESPACE)
+            - --zone=$(ZONE)
+            - --machine=$(MACHINE)
             - --listen=[$(POD_IP)]:7400
             - --advertise=$(ROWLOCK_ADDR)
             - --join=rowlock-coordinator-0.$(DOMAIN):7400,rowlock-coordinator-1.$(DOMAIN):7400,rowlock-coordinator-2.$(DOMAIN):7400

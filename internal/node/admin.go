@@ -49,7 +49,7 @@ func (n *node) getOwner(r *http.Request) (api.Owner, error) {
 	if s.Epoch == 0 {
 		return api.Owner{}, fmt.Errorf("shard %d has no owner yet", shard)
 	}
-	return api.Owner{Shard: shard, Node: s.Owner.Name, Epoch: s.Epoch}, nil
+	return api.Owner{Shard: shard, Node: s.Owner.Name, Epoch: s.Epoch, Standby: s.Standby.Name}, nil
 }
 
 func (n *node) getTables(r *http.Request) (record.Tables, error) {

@@ -588,7 +588,7 @@ func TestTwoNodesOfOneNameAreKeptApart(t *testing.T) {
 
 	// A machine that is being replaced may keep its name meanwhile, but a command must then be told which is meant.
 	c.command("drain", "n1", "--addr", first.addr)
-	third.run(as("n1")...).awaitReady(3)
+	third.run(append(as("n1"), "--scratch")...).awaitReady(3) // or the two that are killed below could be a majority of the keepers
 	localtest.WantMistake(t, "drain n1 --addr "+first.addr, "are both called n1")
 	c.command("drain", third.addr, "--addr", first.addr)
 

@@ -73,7 +73,7 @@ func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) err
 	return nil
 }
 
-// awaitEmpty returns nil once a draining incarnation owns nothing and is being offered nothing.
+// awaitEmpty returns nil once a draining incarnation is named in no shard's record.
 func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error {
 	fewest, progress := -1, time.Now()
 	for {
@@ -83,19 +83,33 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 			fewest = -1 // the moves get their full time once etcd is back
 		}
 		m, _ := in.View.Map()
-		owned := len(m.Owned(in.ID))
-		if owned == 0 && !slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Next.ID == in.ID }) {
+		owned, others := duties(m, in.ID)
+		if owned+others == 0 {
 			return nil
 		}
-		if fewest < 0 || owned < fewest || n.agent.Load().Copying() {
-			fewest, progress = owned, time.Now()
+		// A shard that it hands over leaves it as the standby, so that is half of the work.
+		if left := 2*owned + others; fewest < 0 || left < fewest || n.agent.Load().Copying() {
+			fewest, progress = left, time.Now()
 		} else if time.Since(progress) > progressWithin {
-			return fmt.Errorf("%d shards have not moved in %v; the node keeps trying, and its log says why", owned, progressWithin)
+			return fmt.Errorf("%d shards have not moved in %v, and %d have found no other standby; the node keeps trying, and the owners' logs say why",
+				owned, progressWithin, others)
 		}
 		if err := clock.Sleep(ctx, drainPollEvery); err != nil {
 			return err
 		}
 	}
+}
+
+// duties counts the shards that an incarnation owns, and the others whose records name it.
+func duties(m *placement.Map, id string) (owned, others int) {
+	for _, s := range m.Shards {
+		if s.Owner.ID == id {
+			owned++
+		} else if s.Names(id) {
+			others++
+		}
+	}
+	return owned, others
 }
 
 // backsLeases reports whether other nodes' leases rest on this one, beside an external etcd.

@@ -148,7 +148,7 @@ func TestAMoveToASilentNodeAbortsNobody(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Shards: 3})
 	check := c.occupy(3)
-	c.must(c.Signal(3, syscall.SIGSTOP)) // the standby, and so the first choice
+	c.must(c.Signal(3, syscall.SIGSTOP)) // it owns nothing, and so is the first choice
 	c.must(c.admin.Drain(t.Context(), c.addr(1), api.Drain{}))
 	check()
 }
@@ -583,7 +583,7 @@ func TestShardsStartSpreadByCapacity(t *testing.T) {
 			t.Errorf("%s has %d shards after %d moves, want %d after none", n.Name, len(n.Shards), n.Stats.Moves, want)
 		}
 	}
-	if o := c.owner(0, 16); o != (api.Owner{Shard: 0, Node: "n2", Epoch: 1}) {
+	if o := c.owner(0, 16); o != (api.Owner{Shard: 0, Node: "n2", Epoch: 1, Standby: "n0"}) {
 		t.Errorf("table 16 is at %+v", o)
 	}
 }

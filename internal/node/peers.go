@@ -3,15 +3,14 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
-	"strconv"
 
-	"rowlock/internal/cluster/placement"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/shards"
 )
 
-// Other nodes' requests that are not JSON. Each is decoded here, and handed to the package that deals with it.
+// Other nodes' requests to one incarnation. Each is handed to the package that deals with it.
 
 // serveLease takes a coordinator's connection, and keeps it for as long as the incarnation that it is for lasts.
 func (n *node) serveLease(w http.ResponseWriter, r *http.Request) {
@@ -27,24 +26,32 @@ func (n *node) serveLease(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (n *node) receiveShard(r *http.Request) (none struct{}, err error) {
-	query := r.URL.Query()
-	a := n.agent.Load()
-	if a == nil || a.In.ID != query.Get("to") {
-		return none, errors.New("the move is for another incarnation")
+var errOtherIncarnation = errors.New("the request is for another incarnation")
+
+// agentOf returns the agent of the incarnation with the given ID, if that is this node's.
+func (n *node) agentOf(id string) (*shards.Agent, error) {
+	if a := n.agent.Load(); a != nil && a.In.ID == id {
+		return a, nil
 	}
-	shard, badShard := strconv.Atoi(query.Get("shard"))
-	epoch, badEpoch := strconv.ParseUint(query.Get("epoch"), 10, 64)
-	if badShard != nil || badEpoch != nil || shard < 0 || shard >= a.In.Cluster().Shards {
-		return none, api.Invalid(errors.New("no such shard or epoch"))
-	}
-	var batch []byte
-	if r.PathValue("step") == "stage" {
-		if batch, err = io.ReadAll(http.MaxBytesReader(nil, r.Body, n.cfg.LockMemory)); err != nil {
-			return none, err
-		}
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), placement.CallLimit)
-	defer cancel()
-	return none, a.Receive(ctx, shard, epoch, batch)
+	return nil, errOtherIncarnation
 }
+
+func (n *node) considerOffer(ctx context.Context, offer api.Offer) (none struct{}, err error) {
+	a, err := n.agentOf(offer.To)
+	if err != nil {
+		return none, err
+	}
+	return none, a.Consider(ctx, offer)
+}
+
+func (n *node) serveStreams(w http.ResponseWriter, r *http.Request) {
+	if a, err := n.agentOf(r.FormValue("to")); err != nil {
+		http.Error(w, err.Error(), http.StatusGone)
+	} else if link, err := api.AcceptStreams(w); err == nil {
+		a.ServeStreams(link)
+	}
+}
+
+// The lock server outlives an incarnation, and has a shard only once there has been one.
+func (n *node) stir(shard int)                      { n.agent.Load().Stir(shard) }
+func (n *node) send(to string, batch *wire.Changes) { n.agent.Load().Send(to, batch) }

@@ -69,7 +69,8 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("GET /v1/overdue", answer(n.getOverdue))
 	mux.Handle("POST /v1/hello", accept(n.greeter.Hello))
 	mux.Handle("POST /v1/plan", acceptUpTo(maxPeerRequest, commands.Take))
-	mux.Handle("POST /v1/handover/{step}", answer(n.receiveShard))
+	mux.Handle("POST /v1/node/offer", accept(n.considerOffer))
+	mux.HandleFunc("POST /v1/node/streams", n.serveStreams)
 	n.mountCore(mux)
 	mux.Handle("POST /v1/node/kill", accept(inspector.KillHere))
 	mux.HandleFunc("GET /v1/node/report/{parts}", func(w http.ResponseWriter, r *http.Request) {

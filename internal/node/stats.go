@@ -109,7 +109,7 @@ func (n *node) ready() error {
 
 func (n *node) metrics() metrics.Node {
 	out := metrics.Node{
-		Name: n.self.Name, Version: n.cfg.Version, Server: n.server.Load(), LockMemory: n.cfg.LockMemory,
+		Name: n.self.Name, Zone: n.cfg.Place.Zone, Version: n.cfg.Version, Server: n.server.Load(), LockMemory: n.cfg.LockMemory,
 		Ready: n.ready() == nil, Draining: n.draining(), Coordinator: n.supervisor.Votes(), Leader: n.supervisor.Leads(),
 	}
 	if n.network.certs != nil {
@@ -121,7 +121,10 @@ func (n *node) metrics() metrics.Node {
 	if in := n.incarnation(); in != nil {
 		m, _ := in.View.Map()
 		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(in.ID)), len(m.Coordinators.Nodes)
-		out.HighestEpoch = m.HighestEpoch()
+		out.HighestEpoch, out.Standbys = m.HighestEpoch(), map[int]string{}
+		for _, shard := range m.Owned(in.ID) {
+			out.Standbys[shard] = m.Shards[shard].Standby.Name
+		}
 		out.LeaseLeft, out.Quorum = n.lease.Left(), in.HasQuorum()
 	}
 	return out

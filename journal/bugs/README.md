@@ -10,6 +10,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |

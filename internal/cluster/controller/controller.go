@@ -13,10 +13,12 @@
 //  5. A node that is stopping waits only seconds. So its shards' earlier failures are forgotten, and the pause
 //     grows only once every receiver has been tried.
 //  6. If no other node could take them, the shards of a node that is stopping go to one that is only drained.
+//  7. Beside that, it nominates a standby for each shard that has none, or could have a better one, and dismisses those that have
+//     ended. One that is draining is dismissed unless another is on its way (standbys.go).
 //
 // For example, a node dies and returns:
 //
-//	it is overdue       one write ends its incarnation, and gives its shards, empty, to the nodes that have the fewest
+//	it is overdue       one write ends its incarnation, and promotes its shards' standbys; the next round nominates new ones
 //	it joins again      nothing happens for a second, in case others are joining too
 //	then                the fullest nodes are asked to hand shards over to it, locks and all
 package controller
@@ -24,6 +26,7 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -47,6 +50,8 @@ type controller struct {
 	joined         int64      // the newest member's revision
 	membersChanged clock.Time // when one last came or went
 	moved          clock.Time // when a shard last changed hands
+	incomplete     clock.Time // when a new cluster last lacked some of its grantors
+	reviewed       clock.Time // when better standbys were last looked for
 	shards         []history
 	cordoned       map[string]clock.Time // by ID: until when, after a move to it failed
 }
@@ -77,6 +82,7 @@ type round struct {
 	now      clock.Time
 	overdue  map[string]record.Member // by ID: those that this round ends
 	members  []record.Member          // the rest
+	listed   int64                    // the map's version when they were read
 	index    map[string]int           // by ID
 	fit      []bool                   // by index: it asks for its lease on time, and its node has no newer incarnation
 	fitNodes int
@@ -100,8 +106,10 @@ func (c *controller) round(ctx context.Context) error {
 	for _, lost := range overdue {
 		changes = append(changes, placement.End(lost))
 	}
-	if awaitsFounders := m.HighestEpoch() == 0 && r.fitNodes < c.cluster.Expect; !awaitsFounders {
-		changes = append(changes, c.place(r)...)
+	if m.HighestEpoch() > 0 || c.isFounded(r) {
+		byShard := c.place(r)
+		c.placeStandbys(r, byShard)
+		changes = slices.AppendSeq(changes, maps.Values(byShard))
 	}
 	if changes = append(changes, placement.NotePlaced(m)...); len(changes) == 0 {
 		return nil
@@ -115,6 +123,18 @@ func (c *controller) round(ctx context.Context) error {
 	return c.service.Refresh(ctx)
 }
 
+// grantorsWait lets grantors that have just been chosen see a map without shards.
+const grantorsWait = 3 * roundEvery
+
+// isFounded reports whether a new cluster's shards may be placed. Beside an external etcd its grantors are chosen first:
+// if that came afterwards, a failover would have to wait for the leases of the list before.
+func (c *controller) isFounded(r round) bool {
+	if r.External() && r.fitNodes >= granting.MostChosen && (len(r.Chosen.Nodes) < granting.MostChosen || r.Chosen.Unsettled) {
+		c.incomplete = r.now
+	}
+	return r.fitNodes >= c.cluster.Expect && (c.incomplete == 0 || r.now.Sub(c.incomplete) >= grantorsWait)
+}
+
 // inStep reports whether the map has every change that the member list has, and can name no member that the list does not.
 // Only shards name members. To want the same version would stop all moves for as long as settings keep changing.
 func inStep(m *placement.Map, memberList placement.MemberList) bool {
@@ -123,7 +143,7 @@ func inStep(m *placement.Map, memberList placement.MemberList) bool {
 }
 
 func (c *controller) observe(memberList placement.MemberList, m *placement.Map, overdue map[string]record.Member) round {
-	r := round{Map: m, now: clock.Now(), overdue: overdue, index: map[string]int{}, floor: c.cluster.Floor}
+	r := round{Map: m, now: clock.Now(), overdue: overdue, listed: memberList.Version, index: map[string]int{}, floor: c.cluster.Floor}
 	r.members = slices.DeleteFunc(slices.Clone(memberList.Members), func(m record.Member) bool { return overdue[m.ID].ID != "" })
 	if len(overdue) > 0 {
 		c.membersChanged = r.now

@@ -28,6 +28,9 @@ type history struct {
 	target   string // the ID to which a move was proposed
 	failures failures
 	reported bool // as out of epochs
+
+	nominee         string // the ID that was last nominated as its standby
+	standbyFailures failures
 }
 
 // failures are the moves of a shard that have failed under one owner, since that last began or ceased to drain or to stop.
@@ -43,19 +46,20 @@ type ownerState struct {
 	draining, stopping bool
 }
 
-func (f *failures) note(receiver string, now clock.Time) {
-	untried := !slices.Contains(f.receivers, receiver)
-	if untried {
+// note reports whether this is the receiver's first failure.
+func (f *failures) note(receiver string) (untried bool) {
+	if untried = !slices.Contains(f.receivers, receiver); untried {
 		f.receivers = append(f.receivers, receiver)
 	}
-	f.pinned = now.Add(firstBackoff << f.doublings)
-	if hurried := untried && f.owner.stopping; !hurried {
-		f.doublings = min(f.doublings+1, maxDoublings)
-	}
+	return untried
 }
 
-// place is rule 3.
-func (c *controller) place(r round) []placement.Change {
+func (f *failures) backOff(now clock.Time, mostDoublings int) {
+	f.pinned, f.doublings = now.Add(firstBackoff<<f.doublings), min(f.doublings+1, mostDoublings)
+}
+
+// place is rule 3. It returns the changes by shard.
+func (c *controller) place(r round) map[int]placement.Change {
 	c.reviewMoves(r)
 	c.reportOutOfEpochs(r)
 	if changes := c.raise(r); len(changes) > 0 {
@@ -80,21 +84,31 @@ func (c *controller) place(r round) []placement.Change {
 			moves = balance.ByLoad(nodes, shards)
 		}
 	}
-	var changes []placement.Change
-	orphans := 0
+	return c.carryOut(r, shards, moves)
+}
+
+// carryOut returns the changes for the moves, and for the promotions that the model has counted as done.
+func (c *controller) carryOut(r round, shards []balance.Shard, moves []balance.Move) map[int]placement.Change {
+	changes := map[int]placement.Change{}
+	for i, s := range r.Shards {
+		if _, ok := r.heir(s); ok {
+			changes[i] = placement.Promote(i, s, r.overdue[s.Owner.ID], r.floor)
+		}
+	}
+	promoted, orphans := len(changes), 0
 	for _, move := range moves {
 		old, to := r.Shards[move.Shard], r.members[move.To].Owner()
 		if orphan(shards[move.Shard]) {
 			orphans++
-			changes = append(changes, placement.Assign(move.Shard, old, r.overdue[old.Owner.ID], to, r.floor))
+			changes[move.Shard] = placement.Assign(move.Shard, old, r.overdue[old.Owner.ID], to, r.floor)
 		} else {
 			c.shards[move.Shard].target = to.ID
-			changes = append(changes, placement.Propose(move.Shard, old, to))
+			changes[move.Shard] = placement.Propose(move.Shard, old, to)
 		}
 	}
-	if len(moves) > 0 {
+	if len(changes) > 0 {
 		c.moved = r.now
-		go c.log.Info("placing shards", "empty", orphans, "planned_moves", len(moves)-orphans) // a failover waits for no disk
+		go c.log.Info("placing shards", "promoted", promoted, "empty", orphans, "planned_moves", len(moves)-orphans) // a failover waits for no disk
 	}
 	return changes
 }
@@ -112,10 +126,11 @@ func placeOnDrained(r round, nodes []balance.Node, shards []balance.Shard) []bal
 }
 
 // raise is for a node that turns up after old folders have started etcd, and remembers higher epochs than they did.
-func (c *controller) raise(r round) (changes []placement.Change) {
+func (c *controller) raise(r round) map[int]placement.Change {
+	changes := map[int]placement.Change{}
 	for i, s := range r.Shards {
 		if _, alive := r.index[s.Owner.ID]; alive && s.Epoch <= r.forgotten && !s.OutOfEpochs(r.floor) {
-			changes = append(changes, placement.Raise(i, s, r.floor))
+			changes[i] = placement.Raise(i, s, r.floor)
 		}
 	}
 	if len(changes) > 0 {
@@ -139,7 +154,11 @@ func (c *controller) reviewMoves(r round) {
 			continue
 		}
 		if s.Owner.ID != h.target {
-			h.failures.note(h.target, r.now)
+			most := maxDoublings
+			if untried := h.failures.note(h.target); untried && h.failures.owner.stopping {
+				most = h.failures.doublings
+			}
+			h.failures.backOff(r.now, most)
 			c.cordoned[h.target] = r.now.Add(cordonFor)
 		}
 		h.target = ""
@@ -165,25 +184,23 @@ func (c *controller) reportOutOfEpochs(r round) {
 func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 	nodes := make([]balance.Node, len(r.members))
 	for i, m := range r.members {
-		nodes[i] = balance.Node{Capacity: m.Capacity, Leaving: m.Draining, Cordoned: !r.fit[i] || c.cordoned[m.ID] != 0}
+		nodes[i] = balance.Node{Place: m.Place, Capacity: m.Capacity, Leaving: m.Draining, Cordoned: !r.fit[i] || c.cordoned[m.ID] != 0}
 	}
 	shards := make([]balance.Shard, len(r.Shards))
 	for i, s := range r.Shards {
 		owner, alive := r.index[s.Owner.ID]
-		if !alive {
+		if heir, ok := r.heir(s); ok {
+			shards[i] = balance.Shard{Owner: heir, Load: c.shards[i].load, Pinned: true}
+			continue
+		} else if !alive {
 			shards[i] = balance.Shard{Owner: balance.Nobody, Load: c.shards[i].load, Pinned: s.OutOfEpochs(r.floor)}
 			continue
 		}
-		pinned := !r.fit[owner] || s.Next.ID != "" || r.now < c.shards[i].failures.pinned || s.OutOfEpochs(r.floor)
+		pinned := !r.fit[owner] || s.Incoming().ID != "" || r.now < c.shards[i].failures.pinned || s.OutOfEpochs(r.floor)
 		if next, ok := r.index[s.Next.ID]; ok {
 			owner = next // count a move under way as done
 		}
-		shards[i] = balance.Shard{Owner: owner, Load: c.shards[i].load, Pinned: pinned}
-		for _, id := range c.shards[i].failures.receivers {
-			if node, ok := r.index[id]; ok {
-				shards[i].Tried = append(shards[i].Tried, node)
-			}
-		}
+		shards[i] = balance.Shard{Owner: owner, Load: c.shards[i].load, Pinned: pinned, Tried: r.nodes(c.shards[i].failures.receivers)}
 	}
 	return nodes, shards
 }

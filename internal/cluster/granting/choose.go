@@ -22,7 +22,8 @@ const (
 	heartbeatLimit = lease.Max
 	// reviewWithin is for four calls in a row. With chooseEvery it stays below the 2 s after which a keep-alive's age is rounded up to the limit.
 	reviewWithin = heartbeatLimit / 2
-	mostChosen   = 3
+	// MostChosen is how many grantors the nodes choose, if there are so many.
+	MostChosen = 3
 )
 
 // A chooser keeps the list of grantors in a cluster that has an external etcd, and so no coordinators that an operator has named.
@@ -103,10 +104,10 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 			nodes = append(nodes, member.Node)
 		}
 	}
-	if len(nodes) < mostChosen {
+	if len(nodes) < MostChosen {
 		return nodes[:min(len(nodes), 1)], nil
 	}
-	return nodes[:mostChosen], nil
+	return nodes[:MostChosen], nil
 }
 
 func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record.Node, err error) {

@@ -28,8 +28,17 @@ func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
 // Assign gives a shard, empty, to a live owner, under an epoch above floor. The old owner's incarnation must have ended, and
 // then lost is zero; or lost is that owner, and is given to End in the same write. It may still have a lease: the new one waits for its own.
 func Assign(shard int, old record.Shard, lost record.Member, to record.Owner, floor uint64) Change {
-	return replace(shard, old, record.Shard{Owner: to, Epoch: max(old.Epoch, floor) + 1},
-		exists(memberPrefix+to.ID), notWrittenAfter(memberPrefix+old.Owner.ID, lost.Revision))
+	return failOver(shard, old, lost, record.Shard{Owner: to}, floor)
+}
+
+// Promote is Assign to the shard's standby, which begins with the mirrored branches of its copy.
+func Promote(shard int, old record.Shard, lost record.Member, floor uint64) Change {
+	return failOver(shard, old, lost, record.Shard{Owner: old.Standby, From: old.Stream}, floor)
+}
+
+func failOver(shard int, old record.Shard, lost record.Member, s record.Shard, floor uint64) Change {
+	s.Epoch = max(old.Epoch, floor) + 1
+	return replace(shard, old, s, exists(memberPrefix+s.Owner.ID), notWrittenAfter(memberPrefix+old.Owner.ID, lost.Revision))
 }
 
 // Raise has a shard's owner begin it again, empty, under an epoch above floor. Its locks have fences that were used before.
@@ -47,14 +56,38 @@ func End(lost record.Member) Change {
 // Propose asks a shard's owner to hand it over. With the zero Owner, it withdraws the request.
 func Propose(shard int, old record.Shard, to record.Owner) Change {
 	s := old
-	s.Next = to
+	s.Next, s.Candidate = to, record.Owner{}
 	return replace(shard, old, s)
 }
 
-// HandOver gives a frozen shard, locks and all, to a live owner that has its state. Only the
-// shard's owner may make this change, and it may name itself, in which case the shard need not be frozen yet.
+// Nominate asks a shard's owner to copy it to a node, and then to name that as its standby.
+func Nominate(shard int, old record.Shard, candidate record.Owner) Change {
+	s := old
+	s.Next, s.Candidate = record.Owner{}, candidate
+	return replace(shard, old, s)
+}
+
+// Dismiss takes an incarnation other than the owner out of a shard's record. Only then may the owner stop waiting for it.
+func Dismiss(shard int, old record.Shard, id string) Change {
+	s := old
+	if s.Standby.ID == id {
+		s.Standby, s.Stream = record.Owner{}, 0
+	}
+	if s.Incoming().ID == id {
+		s.Next, s.Candidate = record.Owner{}, record.Owner{}
+	}
+	return replace(shard, old, s)
+}
+
+// Rewrite is for a shard's owner alone, which thereby names a standby, dismisses one, or hands the shard over. Its owner must be live.
+func Rewrite(shard int, old, s record.Shard) Change {
+	return replace(shard, old, s, exists(memberPrefix+s.Owner.ID))
+}
+
+// HandOver is the Rewrite that begins the next epoch with the same locks and the same standby.
+// If the owner names itself, the shard need not be frozen yet.
 func HandOver(shard int, old record.Shard, to record.Owner) Change {
-	return replace(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true}, exists(memberPrefix+to.ID))
+	return Rewrite(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true, Standby: old.Standby, Stream: old.Stream})
 }
 
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.

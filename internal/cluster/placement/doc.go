@@ -20,8 +20,8 @@
 // # Rules
 //
 //  1. A shard's record is only ever replaced by a compare-and-swap on its revision, and each new owner gets a higher epoch.
-//  2. A shard is given away empty only if its owner's incarnation has ended, or ends in the same write. Only the owner
-//     itself gives it away with its locks. Either way, the receiver must be a member.
+//  2. A shard is taken from its owner only if that incarnation has ended, or ends in the same write. Only the owner itself gives it
+//     away with all its locks, or names a standby. Dismissals, moves and failovers swap the same record, so they have one order.
 //  3. An incarnation that has ended changes no shard, and never comes back: its node joins again under a new ID.
 //  4. A write may be repeated or arrive late (see package store). So its outcome is learnt by reading, never from an error.
 //  5. No key of the map is ever deleted. An incarnation that sees one deleted, or a damaged record, believes that etcd no more.
@@ -31,8 +31,9 @@
 //
 // Shard 7 is A's under epoch 4, and A, whose record was last written at revision 90, is overdue. One transaction of etcd does:
 //
-//	End(A)          if members/A is no newer than 90, delete it
-//	Assign(7, B)    if that is so, shards/7 is unchanged and B is a member, write {owner B, epoch 5}
+//	End(A)        if members/A is no newer than 90, delete it
+//	Promote(7)    if that is so, shards/7 is unchanged and its standby B is a member, write {owner B, epoch 5, B's copy}
 //
+// A shard without a standby goes to any node, empty. A new raft group has no shards' records, and so names no standby.
 // If A comes back first, it writes its record again, and the transaction does nothing however late it arrives.
 package placement

@@ -558,3 +558,26 @@ func TestANodeDoesNotResignWithAShardThatItHasNotHeardOf(t *testing.T) {
 		t.Errorf("it resigned: %v, %v", resigned, err)
 	}
 }
+
+// Either order is safe. To do both would promote a copy that has missed changes.
+func TestAStandbyIsEitherDismissedOrPromoted(t *testing.T) {
+	for _, first := range []string{"dismissed", "promoted"} {
+		t.Run(first, func(t *testing.T) {
+			etcd := newCluster(t)
+			a, b := join(t, etcd), join(t, etcd)
+			s := a.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
+			s = a.shard(Rewrite(0, s, record.Shard{Owner: s.Owner, Epoch: s.Epoch, Standby: b.owner(), Stream: 7}))
+			members := b.memberList().Members
+			lost := members[slices.IndexFunc(members, func(m record.Member) bool { return m.ID == a.ID })]
+			writes, want := [][]Change{{Dismiss(0, s, b.ID)}, {End(lost), Promote(0, s, lost, 0)}}, record.Shard{Owner: a.owner(), Epoch: 1}
+			if first == "promoted" {
+				slices.Reverse(writes)
+				want = record.Shard{Owner: b.owner(), Epoch: 2, From: 7}
+			}
+			want.Revision = b.shard(writes[0]...).Revision
+			if got := b.shard(writes[1]...); got != want {
+				t.Errorf("the shard is %+v, want %+v", got, want)
+			}
+		})
+	}
+}

@@ -105,14 +105,29 @@ type Owner struct {
 // Owner returns m as a shard's record names it.
 func (m Member) Owner() Owner { return Owner{m.ID, m.Name, m.Addr} }
 
-// A Shard says who may serve one shard. The zero Shard has never been placed.
+// A Shard says who may serve one shard, and who takes over. The zero Shard has never been placed.
 type Shard struct {
 	Owner   Owner  `json:"owner"`
 	Epoch   uint64 `json:"epoch"`
-	Inherit bool   `json:"inherit,omitempty"` // the locks of the epoch before are still held
-	Next    Owner  `json:"next,omitzero"`     // the owner should hand it over to this one
+	Inherit bool   `json:"inherit,omitempty"` // the owner before has handed it over, with all its locks
+	From    uint64 `json:"from,omitempty"`    // it begins with the mirrored branches in its owner's copy of this stream
+
+	Standby Owner  `json:"standby,omitzero"`
+	Stream  uint64 `json:"stream,omitempty"` // the standby's copy has every change to a mirrored branch that has been answered
+
+	// At most one of these is set.
+	Candidate Owner `json:"candidate,omitzero"` // the owner should make this one its standby
+	Next      Owner `json:"next,omitzero"`      // the owner should hand it over to this one
 
 	Revision int64 `json:"-"`
+}
+
+// Incoming returns the node to which the owner is asked to copy the shard, if any.
+func (s Shard) Incoming() Owner { return cmp.Or(s.Next, s.Candidate) }
+
+// Names reports whether the incarnation with the given ID is to have the shard, or a copy of it.
+func (s Shard) Names(id string) bool {
+	return id == s.Owner.ID || id == s.Standby.ID || id == s.Candidate.ID || id == s.Next.ID
 }
 
 // Check says why no node could have written s, if that is so. No record is written for a shard that has never been placed.

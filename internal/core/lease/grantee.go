@@ -52,11 +52,12 @@ type coordinator struct {
 }
 
 type claim struct {
-	shard    int
-	epoch    uint64
-	first    bool
-	served   bool
-	promises promises
+	shard     int
+	epoch     uint64
+	inherited bool // as claimed: promises to an heir do not do for a table that then begins empty
+	first     bool
+	served    bool
+	promises  promises
 }
 
 // promises holds the end of each coordinator's latest, on this node's clock, and the furthest that a majority's have ever reached.
@@ -106,12 +107,12 @@ func (g *Grantee) find(shard int) (int, bool) {
 
 // Claim asks from now on for an epoch of a shard, which begins empty unless it is inherited. The node must serve no other epoch of it.
 func (g *Grantee) Claim(shard int, epoch uint64, inherited bool) {
-	if i, found := g.find(shard); found && g.claims[i].epoch == epoch {
+	if i, found := g.find(shard); found && g.claims[i].epoch == epoch && g.claims[i].inherited == inherited {
 		return
 	}
 	g.Forget(shard)
 	i, _ := g.find(shard)
-	g.claims, g.due = slices.Insert(g.claims, i, &claim{shard: shard, epoch: epoch, first: !inherited}), 0
+	g.claims, g.due = slices.Insert(g.claims, i, &claim{shard: shard, epoch: epoch, inherited: inherited, first: !inherited}), 0
 }
 
 // Forget stops asking for a shard, which the node must have stopped serving.

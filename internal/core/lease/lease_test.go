@@ -121,3 +121,18 @@ func TestACoordinatorDoesNotBlameOthersForItsOwnTrouble(t *testing.T) {
 		t.Errorf("after a lease and its grace, %q are overdue", overdue)
 	}
 }
+
+// The node was handed the shard, and has lost its copy before it could open it.
+func TestAClaimThatNoLongerInheritsWaitsForAFirstLease(t *testing.T) {
+	b := newBench()
+	b.run(Max, "a", "b", "c")
+	b.Claim(0, 2, true)
+	b.run(ms, "a", "b", "c")
+	b.Claim(0, 2, false)
+	if b.run(Default/2, "a", "b", "c"); b.Covers(0) {
+		t.Error("an empty table is served while the epoch before has its lease")
+	}
+	if b.run(Default, "a", "b", "c"); !b.Covers(0) {
+		t.Error("it is never served")
+	}
+}

@@ -21,6 +21,8 @@ type Status struct {
 	Shards  int `json:"shards"`
 	Serving int `json:"serving"` // shards that their owners confirmed
 	Moving  int `json:"moving"`
+	// WithoutStandby lists the shards that have none. If such a shard's owner is lost, so are its mirrored transactions.
+	WithoutStandby []int `json:"without_standby"`
 	// LowestFence is no higher than any fence that a shard grants from now on. It is 0 until all have been placed.
 	LowestFence int64 `json:"lowest_fence,string"`
 
@@ -31,6 +33,17 @@ type Status struct {
 	Unanswered   []string            `json:"unanswered"` // names of nodes
 }
 
+// MayHaveStandbys reports whether more than one node takes shards.
+func (s Status) MayHaveStandbys() bool {
+	takers := 0
+	for _, n := range s.Nodes {
+		if n.Capacity > 0 && !n.Draining {
+			takers++
+		}
+	}
+	return takers > 1
+}
+
 // NodeStatus is one node's part of a Status.
 type NodeStatus struct {
 	record.Place
@@ -38,8 +51,9 @@ type NodeStatus struct {
 	Addr        string  `json:"addr"`
 	HTTP        string  `json:"http"`
 	Capacity    float64 `json:"capacity"`
-	Shards      []int   `json:"shards"`  // that it owns; a node with none is a standby
-	Scratch     bool    `json:"scratch"` // it is never a keeper
+	Shards      []int   `json:"shards"`     // that it owns
+	StandbyOf   []int   `json:"standby_of"` // the shards that it would take over
+	Scratch     bool    `json:"scratch"`    // it is never a keeper
 	Draining    bool    `json:"draining"`
 	Coordinator bool    `json:"coordinator"` // it votes in etcd
 	Leader      bool    `json:"leader"`      // it leads etcd
@@ -54,9 +68,10 @@ func (c Client) Status(ctx context.Context, addr string) (Status, error) {
 
 // Owner says where a whole table lives.
 type Owner struct {
-	Shard int    `json:"shard"`
-	Node  string `json:"node"`
-	Epoch uint64 `json:"epoch"`
+	Shard   int    `json:"shard"`
+	Node    string `json:"node"`
+	Epoch   uint64 `json:"epoch"`
+	Standby string `json:"standby,omitempty"`
 }
 
 // Owner asks the node at addr who owns a table, given as its String.

@@ -1,9 +1,7 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"net/url"
 
@@ -58,13 +56,25 @@ func (c Client) Take(ctx context.Context, addr string, r membership.Request) (me
 	return post[membership.Report](ctx, c, addr, "/v1/plan", r)
 }
 
-// HandOver gives a batch of a shard's changes in an epoch to its next owner, and returns nil once that has replayed them.
-// With no batch it only asks whether the next owner is ready for one.
-func (c Client) HandOver(ctx context.Context, to record.Owner, shard int, epoch uint64, batch []byte) error {
-	step := "stage"
-	if batch == nil {
-		step = "offer"
-	}
-	path := fmt.Sprintf("/v1/handover/%s?shard=%d&epoch=%d&to=%s", step, shard, epoch, url.QueryEscape(to.ID))
-	return c.do(ctx, http.MethodPost, to.Addr, path, bytes.NewReader(batch), &struct{}{})
+// An Offer asks whether a move of a shard between two incarnations may begin.
+type Offer struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Epoch uint64 `json:"epoch"` // that the next owner would open
 }
+
+// Offer returns nil if the node at addr agrees.
+func (c Client) Offer(ctx context.Context, addr string, o Offer) error {
+	_, err := post[struct{}](ctx, c, addr, "/v1/node/offer", o)
+	return err
+}
+
+const streamsProtocol = "rowlock-streams"
+
+// DialStreams connects an owner to an incarnation that keeps copies of its shards.
+func (c Client) DialStreams(ctx context.Context, to record.Owner) (*Link, error) {
+	return c.Upgrade(ctx, to.Addr, "/v1/node/streams?to="+url.QueryEscape(to.ID), streamsProtocol)
+}
+
+// AcceptStreams is the other end of DialStreams.
+func AcceptStreams(w http.ResponseWriter) (*Link, error) { return AcceptUpgrade(w, streamsProtocol) }

@@ -88,7 +88,7 @@ func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList
 	byAddr := map[string]*api.NodeStatus{}
 	add := func(n record.Node) *api.NodeStatus {
 		if byAddr[n.Addr] == nil {
-			byAddr[n.Addr] = &api.NodeStatus{Name: n.Name, Addr: n.Addr, HTTP: n.HTTP, Shards: []int{}}
+			byAddr[n.Addr] = &api.NodeStatus{Name: n.Name, Addr: n.Addr, HTTP: n.HTTP, Shards: []int{}, StandbyOf: []int{}}
 		}
 		return byAddr[n.Addr]
 	}
@@ -105,6 +105,10 @@ func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList
 		if shard.Epoch > 0 {
 			s := add(record.Node{Name: shard.Owner.Name, Addr: shard.Owner.Addr})
 			s.Shards = append(s.Shards, i)
+		}
+		if shard.Standby.ID != "" {
+			s := add(record.Node{Name: shard.Standby.Name, Addr: shard.Standby.Addr})
+			s.StandbyOf = append(s.StandbyOf, i)
 		}
 	}
 	var nodes []api.NodeStatus
@@ -163,11 +167,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 			}
 		}
 	}
-	for _, shard := range m.Shards {
-		if shard.Next.ID != "" {
-			s.Moving++
-		}
-	}
+	countShards(s, m)
 	lostForGood := slices.IndexFunc(m.Shards, func(s record.Shard) bool { return !alive[s.Owner.ID] && s.OutOfEpochs(floor) })
 
 	note := func(bad bool, format string, args ...any) {
@@ -178,6 +178,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
+	note(len(s.WithoutStandby) > 0 && s.MayHaveStandbys(), "%d shards have no standby", len(s.WithoutStandby))
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
 	note(len(cutOff) > 0, "cannot reach etcd: %s", strings.Join(cutOff, ", "))
@@ -187,6 +188,18 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 		"stop the coordinators and run \"rowlock recover\"", strings.Join(lost, ", "))
 	note(m.Coordinators.Moving(), "%s is taking the place of the coordinator %s", m.Coordinators.Move.To.Name, m.Coordinators.Move.From.Name)
 	return problems
+}
+
+func countShards(s *api.Status, m *placement.Map) {
+	s.WithoutStandby = []int{}
+	for i, shard := range m.Shards {
+		if shard.Next.ID != "" {
+			s.Moving++
+		}
+		if shard.Standby.ID == "" {
+			s.WithoutStandby = append(s.WithoutStandby, i)
+		}
+	}
 }
 
 // lostKeepers names the keepers that do not answer, if those that do are no majority.

@@ -38,7 +38,9 @@ type Node struct {
 	Server        *server.Server // nil until the node has joined
 	LockMemory    int64
 	LeaseLeft     time.Duration
-	Shards, Owned int // in the cluster, and of those this node's
+	Shards, Owned int            // in the cluster, and of those this node's
+	Standbys      map[int]string // by each shard of this node's: its standby's name, or nothing
+	Zone          string
 	Moves         uint64
 	HighestEpoch  uint64    // of any shard in the cluster
 	CertExpires   time.Time // zero without TLS
@@ -114,6 +116,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge("lock_memory_limit_bytes", "The most memory that the node spends on locks.", float64(n.LockMemory))
 	out.counter("moves_total", "Shards that the node has handed over with their locks.", n.Moves)
 	out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires; 0 without TLS.", float64(max(0, n.CertExpires.Unix())))
+	out.standbys(n)
 	out.callers(n)
 	if n.Server != nil {
 		stats := n.Server.Stats()
@@ -127,6 +130,20 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 }
 
 type sink chan<- prometheus.Metric
+
+func (out sink) standbys(n Node) {
+	out.add(prometheus.GaugeValue, "zone_info", "The node's zone.", 1, prometheus.Labels{"zone": strings.ToValidUTF8(n.Zone, "?")})
+	without := 0
+	for shard, standby := range n.Standbys {
+		if standby == "" {
+			without++
+			continue
+		}
+		out.add(prometheus.GaugeValue, "shard_standby_info", "The node that would take the shard over from this one.", 1,
+			prometheus.Labels{"shard": strconv.Itoa(shard), "standby": standby})
+	}
+	out.gauge("shards_without_standby", "The shards of this node that have no standby.", float64(without))
+}
 
 func (out sink) callers(n Node) {
 	out.gauge("http_memory_bytes", "Memory charged to callers over HTTP: their connections, requests and transactions.", float64(n.HTTPMemory))

@@ -38,7 +38,10 @@ type Config struct {
 	MaxTxns    int           // likewise
 	Log        *slog.Logger
 
-	EpochFences int64 // as in owner.Config
+	// These are as in owner.Config.
+	EpochFences int64
+	Stir        func(shard int)
+	Send        func(to string, batch *wire.Changes)
 }
 
 // The owner's figures.
@@ -91,6 +94,7 @@ func New(config Config) *Server {
 	s.owner = owner.New(owner.Config{
 		Cluster: config.Cluster, Former: config.Former, Shards: config.Shards, Memory: s.memory, Seed: rand.Uint64(),
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns, EpochFences: config.EpochFences, Wake: s.kick.Send, Between: s.between,
+		Stir: config.Stir, Send: config.Send,
 	})
 	s.running.Go(s.work)
 	return s
@@ -145,12 +149,6 @@ func (s *Server) SetRoutes(routes []Route) {
 // Open is owner.Owner.Open.
 func (s *Server) Open(shard int, epoch uint64, inherit bool) (err error) {
 	s.Each(func(o *owner.Owner, now clock.Time) { err = o.Open(shard, epoch, inherit, now) })
-	return err
-}
-
-// Freeze is owner.Owner.Freeze.
-func (s *Server) Freeze(shard int) (err error) {
-	s.Each(func(o *owner.Owner, now clock.Time) { err = o.Freeze(shard, now) })
 	return err
 }
 

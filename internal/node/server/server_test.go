@@ -230,7 +230,10 @@ func TestANodeServesWhileOneOfItsShardsChangesItsEpoch(t *testing.T) {
 		r.must(err)
 	}
 	moved := make(chan error, 1)
-	go func() { moved <- errors.Join(r.server.Freeze(1), r.server.Open(1, 2, true)) }()
+	go func() {
+		r.server.Steer(1, "self", owner.Record{Revision: 1, Owner: "self", Epoch: 2, Inherit: true})
+		moved <- r.server.Open(1, 2, true)
+	}()
 	for len(moved) == 0 {
 		r.server.SetLimits(func(rowlock.Table) held.Limits { return held.Limits{Budget: 100} })
 		r.server.Stats()

@@ -7,9 +7,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/held"
@@ -17,6 +15,8 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/renewal"
 	"rowlock/internal/node/server"
+	"rowlock/internal/node/streams"
+	"rowlock/internal/notify"
 )
 
 // Config is what an Agent needs from its node.
@@ -41,8 +41,13 @@ type Agent struct {
 	slots  []slot
 	limit  epochLimit
 	moving chan struct{} // a token for each shard that is being handed over
+	copies atomic.Int32  // of those, the ones that have been vetted
+	sender *streams.Sender
+	writes writes
 
-	copies atomic.Int32
+	stirring sync.Mutex
+	workers  sync.WaitGroup
+	taking   sync.RWMutex // read while a batch is replayed
 
 	publishing sync.Mutex
 	published  *placement.Map
@@ -50,33 +55,14 @@ type Agent struct {
 	tables     record.Tables     // the settings in force
 }
 
-// A slot is what the server has of one shard. Whoever has put a token in mutex may touch the rest.
-type slot struct {
-	mutex chan struct{}
-	used  atomic.Bool // somebody has held the mutex
-	phase phase
-	epoch uint64
-
-	suggested []string // the IDs that this node has itself named as the shard's receiver
-}
-
-type phase int
-
-const (
-	absent  phase = iota
-	serving       // at epoch
-	frozen        // it was served here at epoch
-	copying       // it is served elsewhere at epoch, and a part of it is here
-	staged        // it was served elsewhere at epoch
-)
-
 // New passes the present map's routes and settings on to the lock server, and opens nothing yet.
 func New(cfg Config) *Agent {
 	shards := cfg.In.Cluster().Shards
 	a := &Agent{Config: cfg, ctx: cfg.In.Context(), slots: make([]slot, shards), moving: make(chan struct{}, MovesAtOnce),
 		published: &placement.Map{Shards: make([]record.Shard, shards)}, limit: epochLimit{raising: make(chan struct{}, 1)}}
+	a.sender, a.writes.added = a.newSender(), notify.New()
 	for i := range a.slots {
-		a.slots[i].mutex = make(chan struct{}, 1)
+		a.slots[i].wake = notify.New()
 	}
 	a.latest()
 	return a
@@ -84,15 +70,14 @@ func New(cfg Config) *Agent {
 
 // Run returns once the incarnation has ended and the server holds nothing.
 func (a *Agent) Run() {
-	var workers sync.WaitGroup
-	workers.Go(a.renewEpochs)
+	a.workers.Go(a.renewEpochs)
+	a.workers.Go(a.keepWriting)
 	before := &placement.Map{Shards: make([]record.Shard, len(a.slots))}
 	for a.ctx.Err() == nil {
 		m, changed := a.latest()
-		for i, s := range m.Shards {
-			isOrWasHere := s.Owner.ID == a.In.ID || a.slots[i].used.Load()
-			if isOrWasHere && s.Revision != before.Shards[i].Revision {
-				workers.Go(func() { a.reconcile(i) })
+		for i := range m.Shards {
+			if m.Shards[i].Revision != before.Shards[i].Revision {
+				a.Stir(i)
 			}
 		}
 		before = m
@@ -101,9 +86,12 @@ func (a *Agent) Run() {
 		case <-a.ctx.Done():
 		}
 	}
-	workers.Wait()
+	a.Stir(0) // starts no worker any more, but waits for any call that is about to
+	a.workers.Wait()
+	a.sender.Wait()
+	a.taking.Lock()
+	defer a.taking.Unlock()
 	for i := range a.slots {
-		a.slots[i].mutex <- struct{}{} // and keep it: no late hand-over may stage anything
 		a.drop(i)
 	}
 }
@@ -118,6 +106,7 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 		return m, changed
 	}
 	a.publishSettings(m)
+	a.sender.Reach(a.receivers(m))
 	var routes []server.Route
 	for i, s := range m.Shards {
 		if s.Epoch != old.Shards[i].Epoch {
@@ -197,113 +186,6 @@ func limits(tables record.Tables) func(keyspace.Table) held.Limits {
 	}
 }
 
-func (a *Agent) lock(ctx context.Context, shard int) (unlock func(), err error) {
-	select {
-	case a.slots[shard].mutex <- struct{}{}:
-		a.slots[shard].used.Store(true)
-		return func() { <-a.slots[shard].mutex }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// retryAfter is the pause after a step that failed: a tenth of the default lease, so that one failure adds little to a failover.
-const retryAfter = 50 * time.Millisecond
-
-// reconcile takes steps until the server and the shard's record agree.
-func (a *Agent) reconcile(shard int) {
-	unlock, err := a.lock(a.ctx, shard)
-	if err != nil {
-		return
-	}
-	defer unlock()
-	for a.ctx.Err() == nil {
-		m, _ := a.latest()
-		done, err := a.step(shard, m.Shards[shard])
-		if done {
-			return
-		}
-		if err != nil {
-			clock.Sleep(a.ctx, retryAfter)
-			a.Log.Debug("a shard's step failed", "shard", shard, "err", err)
-		}
-	}
-}
-
-func (a *Agent) step(shard int, s record.Shard) (done bool, err error) {
-	switch slot := &a.slots[shard]; {
-	case s.Owner.ID != a.In.ID:
-		arriving := slot.phase >= copying && slot.epoch == s.Epoch && s.Next.ID == a.In.ID
-		if !arriving {
-			a.drop(shard)
-		}
-		return true, nil
-	case slot.phase == absent || slot.epoch < s.Epoch:
-		return false, a.open(shard, s)
-	case slot.phase == frozen: // the move did not happen: rule 4
-		return false, a.apply(placement.HandOver(shard, s, s.Owner))
-	case s.Next.ID != "":
-		return false, a.handOver(shard, s)
-	}
-	return true, nil
-}
-
-func (a *Agent) open(shard int, s record.Shard) error {
-	slot := &a.slots[shard]
-	inherit := s.Inherit && slot.phase != absent && slot.phase != copying && slot.epoch == s.Epoch-1 // rule 3
-	if !inherit && slot.phase != absent {
-		a.drop(shard)
-	}
-	if slot.phase == serving { // rule 6
-		a.Log.Info("a shard has used half of its epoch's fences, and begins the next", "shard", shard, "epoch", s.Epoch)
-		slot.phase = frozen
-		if err := a.endEpoch(shard); err != nil {
-			return err
-		}
-	}
-	if covered := a.awaitLease(shard, s, inherit); !covered {
-		return nil
-	}
-	if err := a.raiseLimit(a.ctx, s.Epoch); err != nil {
-		return err
-	}
-	if !inherit { // or the owner before has seen to it
-		if err := a.In.Tally(a.ctx); err != nil {
-			return err
-		}
-	}
-	if s.Inherit && !inherit {
-		a.Log.Error("a shard's locks were lost in a move", "shard", shard, "epoch", s.Epoch)
-	}
-	if err := a.Server.Open(shard, s.Epoch, inherit); err != nil {
-		a.Log.Error("cannot open a shard", "shard", shard, "epoch", s.Epoch, "err", err)
-		a.drop(shard)
-		return err
-	}
-	slot.phase, slot.epoch = serving, s.Epoch
-	return nil
-}
-
-// awaitLease waits until the lease covers the shard as s has it, or until s is out of date.
-func (a *Agent) awaitLease(shard int, s record.Shard, inherited bool) (covered bool) {
-	for {
-		m, changed := a.latest()
-		if m.Shards[shard].Revision != s.Revision || a.ctx.Err() != nil {
-			return false
-		}
-		pending := a.Lease.Claim(shard, s.Epoch, inherited)
-		if pending == nil {
-			return true
-		}
-		select {
-		case <-pending:
-		case <-changed:
-		case <-a.ctx.Done():
-			return false
-		}
-	}
-}
-
 // An epochLimit is the highest epoch that an incarnation may open: one that no later raft group can use again.
 type epochLimit struct {
 	highest atomic.Uint64
@@ -336,18 +218,4 @@ func (a *Agent) raiseLimit(ctx context.Context, epoch uint64) error {
 	}
 	a.limit.highest.Store(c.Epoch + record.EpochMargin)
 	return nil
-}
-
-func (a *Agent) drop(shard int) {
-	if slot := &a.slots[shard]; slot.phase != absent {
-		a.Server.Drop(shard)
-		slot.phase, slot.epoch, slot.suggested = absent, 0, nil
-	}
-	a.Lease.Forget(shard)
-}
-
-func (a *Agent) apply(change placement.Change) error {
-	ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
-	defer cancel()
-	return a.In.Apply(ctx, change)
 }

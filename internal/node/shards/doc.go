@@ -1,27 +1,23 @@
-// Package shards makes a node's lock server hold what the shard map says that the node owns. It opens shards, drops them,
-// and moves them to other nodes with their locks.
+// Package shards makes a node's lock server hold what the shard map says: the shards that the node owns, and copies of those
+// whose standby it is. Package owner decides what is to be done for a shard. The agent gives it the record, the lease and the streams.
 //
 // # Rules
 //
-//  1. The agent acts on the map's state, never on its events. So a step that fails is simply taken again.
+//  1. The agent acts on the map's state, never on its events. So a step that fails is simply taken again (steer.go).
 //  2. A shard is opened only once the node's lease covers it, and once no later raft group could issue its epoch again
 //     (rule 5 of package membership). In an external etcd, its record must be in the tally (placement.Incarnation.Tally).
-//  3. A shard keeps its locks only from one epoch to the very next, and only if its record says so.
-//  4. A shard that has been frozen is never served under the same epoch again, because its receiver may have the state.
-//  5. A large shard can take longer to copy than its clients' leases. So it is copied while it serves, and frozen only for what has come since.
-//  6. A shard that has used half of its epoch's fences is handed over to this same node, with no copy, and stops only once
+//  3. A move begins only if both nodes could open the next epoch just now, and only a few run at once (move.go).
+//  4. A shard that has used half of its epoch's fences is handed over to this same node, and stops only once
 //     the map has its next epoch (epoch.go).
 //
-// # A planned move, from A to B
+// # A shard's record, from owner A
 //
-//	controller  names B as Next in the shard's record
-//	A           offers the shard; if B does not accept, withdraws Next and has frozen nothing
-//	A           if it is draining and B says that it is full, names another node that has room instead (room.go)
-//	A           streams its branches to B until the copy has caught up; if that fails, withdraws Next (stream.go)
-//	A           freezes it, and streams the rest
-//	B           replays each batch, and answers
-//	A           swaps the record to (B, epoch+1, inherit), or to (A, epoch+1, inherit) if B did not answer
-//	A or B      whichever the record then names asks for its lease, which waits for nothing, and opens the shard; the other drops it
+//	controller  nominates S                      A, candidate S
+//	A           copies, and names S              A, standby S
+//	controller  proposes a move to B             A, standby S, next B
+//	A           offers the shard to B. If A is draining and B is full, it proposes a node that has room instead (room.go)
+//	A           copies, freezes, sends the rest  B at the next epoch, standby A
+//	controller  finds B overdue                  A at the next epoch, with the mirrored branches
 //
-// Both swaps are conditional on the same revision, so at most one happens.
+// Each line is a swap that is conditional on the record before it.
 package shards

@@ -5,54 +5,97 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/node/api"
 	"rowlock/internal/node/renewal"
 )
 
 const (
 	// MovesAtOnce limits the shards of one node that move together, since their streams share its network and its cores.
 	MovesAtOnce = 8
-	// stageWithin bounds the wait for the receiver, at a third of a client's lease. That is not renewed during a
-	// freeze, and the swap and the opening must fit in what is left of it.
-	stageWithin = 500 * time.Millisecond
+	// answerWithin is how long a node, or etcd, may take to answer before a move. One that is slower would keep the shard frozen too long.
+	answerWithin = 500 * time.Millisecond
 )
 
-// handOver is the sender's half of a move.
-func (a *Agent) handOver(shard int, s record.Shard) error {
-	select {
-	case a.moving <- struct{}{}:
-		defer func() { <-a.moving }()
-	case <-a.ctx.Done():
-		return a.ctx.Err()
+// A move is a proposal that the owner has taken up. It lasts until the record has another epoch or another Next.
+type move struct {
+	to       record.Owner
+	epoch    uint64
+	end      context.CancelFunc
+	verdict  atomic.Pointer[record.Owner] // where the shard should go, if anywhere; nil until that is known
+	begun    bool
+	frozenAt time.Time
+}
+
+// followMove is told the shard's latest record, and what its lease is to cover.
+func (a *Agent) followMove(shard int, s record.Shard, claim owner.Claim) {
+	slot := &a.slots[shard]
+	if m := slot.move; m != nil && (m.epoch != s.Epoch || m.to != s.Next) {
+		if s.Owner == m.to && !m.frozenAt.IsZero() {
+			a.Moves.note(time.Since(m.frozenAt))
+			slot.suggested.forget()
+		}
+		m.end()
+		slot.move = nil
 	}
-	memory := a.memoryOf(shard)
-	if err := a.offer(shard, s); err != nil {
+	switch m := slot.move; {
+	case m == nil:
+		if claim == owner.KeepLease && s.Next.ID != "" {
+			slot.move = a.takeUp(shard, s)
+		}
+	case m.verdict.Load() == nil:
+	case *m.verdict.Load() != m.to:
+		a.writes.add(shard, s, placement.Propose(shard, s, *m.verdict.Load()))
+	case !m.begun:
+		m.begun = true
+		a.Server.BeginMove(shard)
+		a.Stir(shard)
+	case claim == owner.NoLease && m.frozenAt.IsZero():
+		m.frozenAt = time.Now()
+	}
+}
+
+// takeUp has the move wait for its turn, and vets it, beside the shard's worker: that may have to dismiss a standby meanwhile.
+func (a *Agent) takeUp(shard int, s record.Shard) *move {
+	ctx, end := context.WithCancel(a.ctx)
+	m := &move{to: s.Next, epoch: s.Epoch, end: end}
+	a.workers.Go(func() {
+		select {
+		case a.moving <- struct{}{}:
+			defer func() { <-a.moving }()
+		case <-ctx.Done():
+			return
+		}
+		to := a.vet(ctx, shard, s)
+		if to == s.Next {
+			a.copies.Add(1)
+			defer a.copies.Add(-1)
+		}
+		m.verdict.Store(&to)
+		a.Stir(shard)
+		<-ctx.Done()
+	})
+	return m
+}
+
+// vet returns the node to which a move is likely to succeed: the one that was proposed, another, or none.
+func (a *Agent) vet(ctx context.Context, shard int, s record.Shard) record.Owner {
+	if err := a.offer(ctx, s); err != nil {
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
-		return a.apply(placement.Propose(shard, s, record.Owner{}))
+		return record.Owner{}
 	}
 	if a.Draining() {
-		if to, found := a.roomierThan(s.Next, &a.slots[shard], memory); found {
+		if to, found := a.roomierThan(s.Next, &a.slots[shard].suggested, a.memoryOf(shard)); found {
 			a.Log.Info("a shard's receiver has no room for it: trying another", "shard", shard, "full", s.Next.Name, "to", to.Name)
-			return a.apply(placement.Propose(shard, s, to))
+			return to
 		}
 	}
-	frozenAt, err := a.transfer(shard, s)
-	switch {
-	case err != nil && a.slots[shard].phase != frozen:
-		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
-		return a.apply(placement.Propose(shard, s, record.Owner{}))
-	case err != nil:
-		a.Log.Warn("a move failed: keeping the shard", "shard", shard, "to", s.Next.Name, "lock_memory", memory, "why", err)
-		return nil
-	}
-	if err := a.apply(placement.HandOver(shard, s, s.Next)); err != nil {
-		return err
-	}
-	a.Moves.note(time.Since(frozenAt))
-	return nil
+	return s.Next
 }
 
 func (a *Agent) memoryOf(shard int) int64 {
@@ -64,22 +107,17 @@ func (a *Agent) memoryOf(shard int) int64 {
 	return 0
 }
 
-// offer succeeds if the move is likely to succeed, and so worth a freeze.
-func (a *Agent) offer(shard int, s record.Shard) error {
-	if err := a.checkAbleToOpen(a.ctx, s.Epoch+1); err != nil {
+func (a *Agent) offer(ctx context.Context, s record.Shard) error {
+	if err := a.checkAbleToOpen(ctx, s.Epoch+1); err != nil {
 		return err
 	}
-	return a.send(shard, s, nil, stageWithin)
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return a.Peers.Offer(ctx, s.Next.Addr, api.Offer{To: s.Next.ID, From: a.In.ID, Epoch: s.Epoch + 1})
 }
 
 // Copying reports whether a shard is being copied to its next owner, which can take many seconds.
 func (a *Agent) Copying() bool { return a.copies.Load() > 0 }
-
-func (a *Agent) send(shard int, s record.Shard, batch []byte, within time.Duration) error {
-	ctx, cancel := context.WithTimeout(a.ctx, within)
-	defer cancel()
-	return a.Peers.HandOver(ctx, s.Next, shard, s.Epoch, batch)
-}
 
 // checkAbleToOpen returns nil if the node has a lease, may open that epoch, and a call to etcd that is made now is answered soon.
 // Both sides of a move need that, since the sender opens the next epoch if the move fails.
@@ -87,7 +125,7 @@ func (a *Agent) checkAbleToOpen(ctx context.Context, epoch uint64) error {
 	if !a.Lease.InTouch() {
 		return renewal.ErrNoLease
 	}
-	ctx, cancel := context.WithTimeout(ctx, stageWithin)
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	if err := a.raiseLimit(ctx, epoch); err != nil {
 		return err
@@ -96,44 +134,24 @@ func (a *Agent) checkAbleToOpen(ctx context.Context, epoch uint64) error {
 }
 
 // checkWilling lets a drained node take a shard only from one that is stopping. The controller plans that if there is no other.
-func (a *Agent) checkWilling(ctx context.Context, shard int) error {
+func (a *Agent) checkWilling(ctx context.Context, from string) error {
 	if !a.Draining() {
 		return nil
 	}
-	m, _ := a.latest()
 	list, err := placement.ReadMemberList(ctx, a.In.Store())
-	ownerStops := slices.ContainsFunc(list.Members, func(o record.Member) bool { return o.ID == m.Shards[shard].Owner.ID && o.Leaving })
+	ownerStops := slices.ContainsFunc(list.Members, func(o record.Member) bool { return o.ID == from && o.Leaving })
 	if err == nil && (a.Stopping() || !ownerStops) {
 		return errors.New("this node is draining")
 	}
 	return err
 }
 
-// Receive is the receiver's half. With no batch, it answers an offer.
-func (a *Agent) Receive(ctx context.Context, shard int, epoch uint64, batch []byte) error {
-	unlock, err := a.lock(ctx, shard)
-	if err != nil {
+// Consider returns nil if this incarnation is ready to take a shard.
+func (a *Agent) Consider(ctx context.Context, offer api.Offer) error {
+	if err := a.checkWilling(ctx, offer.From); err != nil {
 		return err
 	}
-	defer unlock()
-	proposed := func() bool {
-		m, _ := a.latest()
-		return m.Shards[shard].Epoch == epoch && m.Shards[shard].Next.ID == a.In.ID
-	}
-	if !proposed() {
-		if _, err := a.In.View.Refresh(ctx); err != nil {
-			return err
-		} else if !proposed() {
-			return errors.New("no such move is planned")
-		}
-	}
-	if batch == nil {
-		if err := a.checkWilling(ctx, shard); err != nil {
-			return err
-		}
-		return a.checkAbleToOpen(ctx, epoch+1)
-	}
-	return a.take(shard, epoch, batch)
+	return a.checkAbleToOpen(ctx, offer.Epoch)
 }
 
 // MoveStats counts the shards that a node has handed over, in all its incarnations.

@@ -40,10 +40,10 @@ func TestTheOnlyNodeWithRoomIsNamedAgainAfterAMoveToItHasFailed(t *testing.T) {
 	full := join("full:1", 1<<20).Self().Owner()
 	join("roomy:1", 1<<30)
 
-	var slot slot
+	var suggested suggestions
 	var tried []string
 	for range 3 {
-		to, _ := a.roomierThan(full, &slot, 2<<20)
+		to, _ := a.roomierThan(full, &suggested, 2<<20)
 		tried = append(tried, to.Addr)
 	}
 	// The controller's choice comes in between, since the size is only a guess.

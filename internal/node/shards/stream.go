@@ -1,74 +1,42 @@
 package shards
 
 import (
-	"errors"
-	"time"
+	"context"
 
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/core/owner"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/feeds"
+	"rowlock/internal/node/streams"
 )
 
-const (
-	// longestMove is half of what the systemd unit and the Kubernetes manifests give a node to stop.
-	longestMove = time.Minute
-	// batchWithin is how long one batch may take while the shard still serves. Only the move waits for it.
-	batchWithin = 4 * stageWithin
-)
+func (a *Agent) newSender() *streams.Sender {
+	dial := func(ctx context.Context, to record.Owner) (feeds.Link, error) { return a.Peers.DialStreams(ctx, to) }
+	return streams.NewSender(a.ctx, streams.Config{Dial: dial, TakeAck: a.Server.TakeAck})
+}
 
-// transfer copies the shard to its next owner while it serves, and freezes it only for what has come since.
-func (a *Agent) transfer(shard int, s record.Shard) (frozenAt time.Time, _ error) {
-	if err := a.Server.BeginStream(shard); err != nil {
-		return frozenAt, err
+// receivers returns, by ID, the nodes that have or are to get a copy of one of this node's shards.
+func (a *Agent) receivers(m *placement.Map) map[string]record.Owner {
+	to := map[string]record.Owner{}
+	for _, i := range m.Owned(a.In.ID) {
+		s := &m.Shards[i]
+		to[s.Standby.ID], to[s.Incoming().ID] = s.Standby, s.Incoming()
 	}
-	defer a.Server.EndStream(shard)
-	if err := a.copyAhead(shard, s); err != nil {
-		return frozenAt, err
-	}
-	frozenAt, a.slots[shard].phase = time.Now(), frozen
-	if err := a.endEpoch(shard); err != nil {
-		return frozenAt, err
-	}
-	for {
-		if lag, err := a.sendBatch(shard, s, stageWithin); err != nil || lag == owner.Complete {
-			return frozenAt, err
+	delete(to, "")
+	return to
+}
+
+// Send is owner.Config.Send.
+func (a *Agent) Send(to string, batch *wire.Changes) { a.sender.Send(to, batch) }
+
+// ServeStreams takes another owner's batches, until the link fails or the incarnation ends.
+func (a *Agent) ServeStreams(link feeds.Link) {
+	streams.Serve(a.ctx, link, func(batch *wire.Changes) *wire.Ack {
+		a.taking.RLock()
+		defer a.taking.RUnlock()
+		if a.ctx.Err() != nil {
+			return nil
 		}
-	}
-}
-
-// endEpoch keeps the shard's locks for the next.
-func (a *Agent) endEpoch(shard int) error {
-	defer a.Lease.Forget(shard)
-	return a.Server.Freeze(shard)
-}
-
-func (a *Agent) copyAhead(shard int, s record.Shard) error {
-	a.copies.Add(1)
-	defer a.copies.Add(-1)
-	for began := time.Now(); time.Since(began) < longestMove; {
-		if lag, err := a.sendBatch(shard, s, batchWithin); err != nil || lag == owner.CaughtUp {
-			return err
-		}
-	}
-	return errors.New("its locks change faster than they can be copied")
-}
-
-func (a *Agent) sendBatch(shard int, s record.Shard, within time.Duration) (owner.Lag, error) {
-	batch, lag, err := a.Server.NextChanges(shard)
-	if err != nil {
-		return lag, err
-	}
-	return lag, a.send(shard, s, batch, within)
-}
-
-// take is the other end of transfer.
-func (a *Agent) take(shard int, epoch uint64, batch []byte) error {
-	slot := &a.slots[shard]
-	if slot.phase < copying {
-		a.drop(shard)
-	}
-	complete, err := a.Server.TakeChanges(shard, epoch, batch)
-	if slot.phase, slot.epoch = copying, epoch; complete {
-		slot.phase = staged
-	}
-	return err
+		return a.Server.TakeBatch(batch)
+	})
 }

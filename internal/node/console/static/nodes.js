@@ -17,7 +17,7 @@ export function drawNodes(status, rates) {
 
 function role(node) {
   if (isDown(node)) return node.stats ? 'no lease' : 'no answer';
-  const work = node.draining ? 'draining' : node.shards.length ? `${node.shards.length} shard${node.shards.length > 1 ? 's' : ''}` : 'standby';
+  const work = node.draining ? 'draining' : node.shards.length ? `${node.shards.length} shard${node.shards.length > 1 ? 's' : ''}` : node.standby_of.length ? 'standby' : 'spare';
   return work + (node.leader ? ', etcd leader' : node.coordinator ? ', etcd' : '');
 }
 
@@ -26,8 +26,8 @@ function card(node, calls, most) {
   const facts = s ? [`${rate(calls)} calls/s`, `${count(s.waiters)} waiting`, `${bytes(s.memory)} locks`, `${bytes(s.rss)} RSS`] : [];
   const small = facts.map(fact => html('small', {}, fact));
   return html('div', {
-    class: classes({ node: true, down: isDown(node), standby: !isDown(node) && !node.shards.length }),
-    title: [`${node.name} at ${node.addr}`, role(node), ...facts].join('\n'),
+    class: classes({ node: true, down: isDown(node), idle: !isDown(node) && !node.shards.length }),
+    title: [`${node.name} at ${node.addr}` + (node.zone ? ` in zone ${node.zone}` : ''), role(node), `standby of ${node.standby_of.length} shards`, ...facts].join('\n'),
   },
   html('div', {}, html('b', {}, node.name), html('small', {}, role(node))),
   s && [html('div', {}, small.slice(0, 2)), bar(calls / most.calls, 'blue'), html('div', {}, small.slice(2)), bar(s.memory / most.memory, 'violet')]);
@@ -38,14 +38,15 @@ export function drawShards(status, rates) {
   for (const node of status.nodes) {
     for (const shard of node.stats?.shards ?? []) served.set(shard.shard, { ...shard, node: node.name });
   }
+  const standbys = new Map(status.nodes.flatMap(node => node.standby_of.map(shard => [shard, node.name])));
   const jammed = new Set(status.jams.map(jam => jam.shard));
   const busiest = Math.max(1, ...rates.shards.values());
   byId('shards').className = classes({ dense: status.shards > mostNumberedShards });
   byId('shards').replaceChildren(...Array.from({ length: status.shards }, (_, i) => {
-    const s = served.get(i), calls = rates.shards.get(i) ?? 0;
+    const s = served.get(i), calls = rates.shards.get(i) ?? 0, standby = standbys.has(i) ? `standby on ${standbys.get(i)}` : 'no standby';
     return html('div', {
-      class: classes({ shard: true, down: !s, waiting: s?.waiters > 0, jammed: jammed.has(i) }), style: { '--load': Math.sqrt(calls / busiest) },
-      title: s ? `shard ${i} on ${s.node}, epoch ${s.epoch}\n${rate(calls)} calls/s\n${count(s.txns)} transactions\n${count(s.waiters)} waiting`
+      class: classes({ shard: true, down: !s, alone: s && !standbys.has(i) && status.nodes.length > 1, waiting: s?.waiters > 0, jammed: jammed.has(i) }), style: { '--load': Math.sqrt(calls / busiest) },
+      title: s ? `shard ${i} on ${s.node}, epoch ${s.epoch}\n${standby}\n${rate(calls)} calls/s\n${count(s.txns)} transactions\n${count(s.waiters)} waiting`
         : `shard ${i} is not being served`,
     }, String(i));
   }));

@@ -1,0 +1,196 @@
+package shards
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/notify"
+)
+
+// A slot is the agent's part of one shard. Only the shard's worker touches what follows wake.
+type slot struct {
+	working bool // under Agent.stirring
+	wake    notify.Signal
+	move    *move
+	logged  int64 // the revision at which it last said why it gave up on a node
+
+	suggested suggestions
+}
+
+// Stir is owner.Config.Stir. A shard has a worker only while there is something to do.
+func (a *Agent) Stir(shard int) {
+	a.stirring.Lock()
+	defer a.stirring.Unlock()
+	switch slot := &a.slots[shard]; {
+	case slot.working:
+		slot.wake.Send()
+	case a.ctx.Err() == nil:
+		slot.working = true
+		a.workers.Go(func() { a.work(shard) })
+	}
+}
+
+// retryAfter is the pause after a step that failed: a tenth of the default lease, so that one failure adds little to a failover.
+const retryAfter = 50 * time.Millisecond
+
+// work takes steps until the server and the shard's record agree.
+func (a *Agent) work(shard int) {
+	for a.ctx.Err() == nil {
+		m, _ := a.latest()
+		done, err := a.step(shard, m.Shards[shard])
+		if err != nil {
+			clock.Sleep(a.ctx, retryAfter)
+			a.Log.Debug("a shard's step failed", "shard", shard, "err", err)
+		} else if done && a.rest(&a.slots[shard]) {
+			return
+		}
+	}
+}
+
+// rest reports whether a worker may end: it has not been stirred since it last looked.
+func (a *Agent) rest(slot *slot) bool {
+	a.stirring.Lock()
+	defer a.stirring.Unlock()
+	select {
+	case <-slot.wake:
+	default:
+		slot.working = false
+	}
+	return !slot.working
+}
+
+func (a *Agent) step(shard int, s record.Shard) (done bool, _ error) {
+	order := a.Server.Steer(shard, a.In.ID, toCore(s))
+	if order.Lease == owner.NoLease {
+		a.Lease.Forget(shard)
+	}
+	if order.Write != nil {
+		next := fromCore(*order.Write, s)
+		a.writes.add(shard, s, placement.Rewrite(shard, s, next))
+		if slot := &a.slots[shard]; order.Why != "" && slot.logged != s.Revision {
+			slot.logged = s.Revision
+			go a.Log.Warn("giving up on a shard's copy", "shard", shard, "at", leftOut(s, next).Name, "why", order.Why) // the log may have stalled
+		}
+	}
+	a.followMove(shard, s, order.Lease)
+	if order.Lease == owner.FirstLease || order.Lease == owner.Inherited {
+		return false, a.open(shard, s, order.Lease == owner.Inherited)
+	}
+	return true, nil
+}
+
+func toCore(s record.Shard) owner.Record {
+	return owner.Record{Revision: s.Revision, Owner: s.Owner.ID, Epoch: s.Epoch, Inherit: s.Inherit, From: s.From,
+		Standby: s.Standby.ID, Stream: s.Stream, Candidate: s.Candidate.ID, Next: s.Next.ID}
+}
+
+// fromCore relies on the core naming no node that the record before did not.
+func fromCore(r owner.Record, before record.Shard) record.Shard {
+	node := map[string]record.Owner{}
+	for _, o := range []record.Owner{before.Owner, before.Standby, before.Incoming()} {
+		node[o.ID] = o
+	}
+	return record.Shard{Owner: node[r.Owner], Epoch: r.Epoch, Inherit: r.Inherit, From: r.From,
+		Standby: node[r.Standby], Stream: r.Stream, Candidate: node[r.Candidate], Next: node[r.Next]}
+}
+
+// leftOut returns the node that a write gives up on.
+func leftOut(before, after record.Shard) record.Owner {
+	if before.Standby != after.Standby {
+		return before.Standby
+	}
+	return before.Incoming()
+}
+
+// open is rule 2. It returns early if there is news of the shard.
+func (a *Agent) open(shard int, s record.Shard, inherit bool) error {
+	for pending := a.Lease.Claim(shard, s.Epoch, inherit); pending != nil; pending = a.Lease.Claim(shard, s.Epoch, inherit) {
+		select {
+		case <-pending:
+		case <-a.slots[shard].wake:
+			return nil
+		case <-a.ctx.Done():
+			return nil
+		}
+	}
+	if err := a.raiseLimit(a.ctx, s.Epoch); err != nil {
+		return err
+	}
+	if !inherit { // or the owner before has seen to it
+		if err := a.In.Tally(a.ctx); err != nil {
+			return err
+		}
+	}
+	if s.Inherit && !inherit {
+		a.Log.Error("a shard's locks were lost in a move", "shard", shard, "epoch", s.Epoch)
+	}
+	err := a.Server.Open(shard, s.Epoch, inherit)
+	if err != nil {
+		a.Log.Error("cannot open a shard", "shard", shard, "epoch", s.Epoch, "err", err)
+		a.drop(shard)
+	}
+	return err
+}
+
+func (a *Agent) drop(shard int) {
+	a.Server.Drop(shard)
+	a.Lease.Forget(shard)
+}
+
+// writes are the changes that wait for etcd, the latest for each shard. They go together, since every node hears of each write.
+type writes struct {
+	mu      sync.Mutex
+	changes map[int]placement.Change
+	after   map[int]int64 // the revision that each is to replace
+	added   notify.Signal
+}
+
+func (w *writes) add(shard int, old record.Shard, c placement.Change) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.changes == nil {
+		w.changes, w.after = map[int]placement.Change{}, map[int]int64{}
+	}
+	w.changes[shard], w.after[shard] = c, old.Revision
+	w.added.Send()
+}
+
+func (w *writes) take() (changes map[int]placement.Change, after map[int]int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	changes, after, w.changes, w.after = w.changes, w.after, nil, nil
+	return changes, after
+}
+
+// keepWriting has a shard looked at again, after a pause, if its write has had no effect.
+func (a *Agent) keepWriting() {
+	for {
+		select {
+		case <-a.writes.added:
+		case <-a.ctx.Done():
+			return
+		}
+		changes, after := a.writes.take()
+		if len(changes) == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
+		if err := a.In.Apply(ctx, slices.Collect(maps.Values(changes))...); err != nil {
+			a.Log.Debug("shards' records could not be written", "shards", len(changes), "err", err)
+		}
+		cancel()
+		m, _ := a.In.View.Map()
+		for shard, revision := range after {
+			if m.Shards[shard].Revision == revision {
+				time.AfterFunc(retryAfter, func() { a.Stir(shard) })
+			}
+		}
+	}
+}
