@@ -35,6 +35,7 @@ func auditCommand() *cobra.Command {
 	f.DurationVar(&a.Duration, "duration", time.Minute, "how long to inject faults")
 	f.Float64Var(&a.Rate, "rate", 2000, "the most random transactions a second")
 	f.IntVar(&a.Nodes, "nodes", 5, "node processes")
+	f.IntVar(&a.Zones, "zones", 0, zonesUsage)
 	f.StringSliceVar(&a.Kinds, "kinds", nil, `only these faults; "harmless" for those that may abort nobody, or "none" (default: all but restore)`)
 	// These four check more of the system, by a gain that was not measured. They are off so that a plain audit is light and keeps its
 	// cluster. Turn them on before a release, and after a change to what they cover (journal/checking-the-promises.md).

@@ -21,6 +21,8 @@ import (
 
 const runUsage = "put the short transactions through Run, which yields and retries"
 
+const zonesUsage = "zones; 3 or more add the faults that lose a zone or a coordinator"
+
 func init() {
 	var cfg chaos.Config
 	cmd := scriptCommand(&cfg, func(ctx context.Context) (verdict, error) {
@@ -43,6 +45,7 @@ func init() {
 	f.Float64Var(&cfg.Rate, "rate", 4000, "short transactions a second")
 	f.DurationVar(&cfg.Stalls, "stalls", 0, "how much longer than 2 s a deadlock may stand because this machine is overloaded")
 	f.IntVar(&cfg.Nodes, "nodes", 7, "node processes")
+	f.IntVar(&cfg.Zones, "zones", 0, zonesUsage)
 	f.IntVar(&cfg.Clients, "clients", 0, "client processes (default: one for each 10,000 transactions a second, and at least 3)")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
 	// --sharded and --run check more of the system, by a gain that was not measured. They are off so that a seed keeps its workload.
@@ -51,7 +54,7 @@ func init() {
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
 	f.BoolVar(&cfg.Retry, "run", false, runUsage)
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
-	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand())
+	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand(), zoneCommand())
 	root.AddCommand(cmd)
 }
 

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,10 +27,23 @@ func rollingCommand() *cobra.Command {
 	return cmd
 }
 
+func zoneCommand() *cobra.Command {
+	d := chaos.ZoneLoss{Config: chaos.Config{Nodes: 9}}
+	cmd := drillCommand(&d.Config, func(ctx context.Context) (verdict, error) { return d.Run(ctx) })
+	cmd.Use, cmd.Short = "zone", "Silence a whole zone at peak load, which must fail nobody under Run, and start no settlement over"
+	f := cmd.Flags()
+	f.IntVar(&d.Zones, "zones", 3, "zones")
+	f.IntVar(&d.Settlements, "settlements", 20, "how many settlements run")
+	f.Int64Var(&d.Rows, "rows", 500_000, "of each settlement")
+	f.DurationVar(&d.Silence, "silence", 5*time.Second, "how long the zone is away")
+	f.BoolVar(&d.Leader, "leader", false, "pick the zone of the node that leads etcd")
+	return cmd
+}
+
 func drillCommand(cfg *chaos.Config, run func(context.Context) (verdict, error)) *cobra.Command {
 	cmd := scriptCommand(cfg, run)
 	f := cmd.Flags()
-	f.IntVar(&cfg.Nodes, "nodes", 8, "node processes")
+	f.IntVar(&cfg.Nodes, "nodes", cmp.Or(cfg.Nodes, 8), "node processes")
 	f.Float64Var(&cfg.Rate, "rate", 40_000, "daytime transactions a second")
 	f.Uint64Var(&cfg.Seed, "seed", 1, "of the traffic")
 	return cmd

@@ -121,7 +121,7 @@ var presets = []preset{
 			c.Rows, c.Obstacle, c.WaitingCall, c.OneIn, c.ByBegin = []int64{8_000_000}, heldSettlement, string(workload.OneKey), 1000, beginNone
 			c.FaultAt, c.StallFor, c.Duration = 5*time.Second, 25*time.Second, 40*time.Second
 		}},
-	{"rough-night", "A night through Run, with tables in any order, waiters that hold daytime keys, and an owner killed halfway",
+	{"rough-night", "A night through Run, with tables in any order, waiters that hold daytime keys, and a settlement's owner killed halfway",
 		"elsewhere_p99_us", day, func(c *Config) {
 			c.Rows, c.Inside, c.OneIn, c.NoDay = []int64{8_000_000, 3_000_000}, 0, 1000, true
 			c.AnyOrder, c.ByBegin, c.Fault = true, beginNone, killOwner

@@ -258,13 +258,17 @@ func (d *disturbance) newProber(ctx context.Context) (Conn, error) {
 	return prober, err
 }
 
-// pickVictim returns the lowest table, and so the busiest, whose owner may fail. An owner is spared if it holds a settlement
-// or a convoy's bystanders. So is etcd's leader if there is a choice, since an election would lengthen some runs' stalls.
+// pickVictim returns the lowest table, and so the busiest, whose owner may fail. Where settlements run, that is the owner of one,
+// unless it is to be cut off, which no standby mends. An owner is spared if it holds a convoy's bystanders.
+// So is etcd's leader if there is a choice, since an election would lengthen some runs' stalls.
 func (d *disturbance) pickVictim() (api.NodeStatus, keyspace.Table, error) {
 	status := d.sys.Cluster.status
-	var spared []int
+	var settling, spared []int
 	for _, s := range d.Settlements() {
-		spared = append(spared, s.Table.Shard(status.Shards))
+		settling = append(settling, s.Table.Shard(status.Shards))
+	}
+	if d.Fault == cutOwner {
+		settling, spared = nil, settling
 	}
 	for t := keyspace.Table(0); d.obstacle != nil && t < workload.JournalTable; t++ {
 		spared = append(spared, t.Shard(status.Shards))
@@ -273,7 +277,7 @@ func (d *disturbance) pickVictim() (api.NodeStatus, keyspace.Table, error) {
 		for shard := range status.Shards {
 			for _, n := range status.Nodes {
 				isSpared := slices.ContainsFunc(n.Shards, func(s int) bool { return slices.Contains(spared, s) })
-				if n.Leader == leader && !isSpared && slices.Contains(n.Shards, shard) {
+				if n.Leader == leader && !isSpared && slices.Contains(n.Shards, shard) && (settling == nil || slices.Contains(settling, shard)) {
 					return n, keyspace.Table(shard), nil
 				}
 			}

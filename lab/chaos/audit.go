@@ -19,7 +19,7 @@ import (
 )
 
 // Audit runs traffic.Audit under one fault at a time. The cluster recovers between two, and each is recorded with what it may cost.
-// Of Config it reads the binaries, Dir, Seed, Nodes, Rate, Kinds and Live.
+// Of Config it reads the binaries, Dir, Seed, Nodes, Zones, Rate, Kinds and Live.
 type Audit struct {
 	Config
 	Duration         time.Duration // of the faults
@@ -92,9 +92,15 @@ func (cfg Audit) deck() (deck []auditFault, _ error) {
 	for _, name := range cfg.Kinds {
 		if name != "harmless" && name != "none" && !slices.Contains(AuditKinds(), name) {
 			return nil, fmt.Errorf("no fault is called %q; there are %v", name, AuditKinds())
+		} else if !cfg.canLoseZone() && slices.ContainsFunc(zonedAuditFaults, func(f auditFault) bool { return f.name == name }) {
+			return nil, fmt.Errorf("the fault %s needs at least 3 zones", name)
 		}
 	}
-	for _, f := range auditFaults {
+	faults := auditFaults
+	if cfg.canLoseZone() {
+		faults = slices.Concat(faults, zonedAuditFaults)
+	}
+	for _, f := range faults {
 		byDefault := len(cfg.Kinds) == 0 && f.name != "restore" || cfg.Restore && f.name == "restore"
 		if byDefault || slices.Contains(cfg.Kinds, f.name) || f.harmless && slices.Contains(cfg.Kinds, "harmless") {
 			deck = append(deck, f)
@@ -145,12 +151,7 @@ func (a audit) strike(number int, f auditFault) error {
 	if err != nil {
 		return err
 	}
-	b := &blow{step: step{node: a.dice.IntN(a.Nodes), client: a.dice.IntN(a.Clients), length: workload.Evenly(a.dice, time.Second, 4*time.Second)}}
-	for _, n := range status.Nodes {
-		if n.Name == nodeName(b.node) {
-			b.owned = n.Shards
-		}
-	}
+	b := &blow{before: status, step: step{node: a.dice.IntN(a.Nodes), client: a.dice.IntN(a.Clients), length: workload.Evenly(a.dice, time.Second, 4*time.Second)}}
 	inject := f.plan(a, b)
 	stall := history.Event{Note: fmt.Sprintf("#%d %s %s", number, f.name, b.what), Host: b.host, Details: &history.Details{Harm: &b.harm}}
 	defer a.noteFault(f.name, stall)()

@@ -32,7 +32,7 @@ type auditFault struct {
 // A blow is one fault. Its step has a node, a client and a length of 1 to 4 s, all drawn at random.
 type blow struct {
 	step
-	owned []int // the shards of that node
+	before api.Status
 
 	what string
 	host int32 // if it strikes a client alone
@@ -62,9 +62,12 @@ var auditFaults = []auditFault{
 	{"restore", false, audit.restore},
 }
 
+// zonedAuditFaults are dealt only to a cluster that can lose a zone.
+var zonedAuditFaults = []auditFault{{"lose-zone", false, audit.loseZone}, {"lose-coordinator", false, audit.loseSomeCoordinator}}
+
 // AuditKinds lists the names of an audit's faults.
 func AuditKinds() (names []string) {
-	for _, f := range auditFaults {
+	for _, f := range slices.Concat(auditFaults, zonedAuditFaults) {
 		names = append(names, f.name)
 	}
 	return names
@@ -75,10 +78,16 @@ const restartDelay = 100 * ms
 
 // endsNode notes that b ends or pauses its node, and so takes along the transactions of its public API and, if lost, its shards.
 func (a audit) endsNode(b *blow, lost bool) {
-	b.what, b.harm.Nodes = nodeName(b.node), []string{a.cluster.Nodes()[b.node].HTTP}
-	if lost {
-		b.harm.Shards = b.owned
+	b.what, b.harm.Nodes = nodeName(b.node), append(b.harm.Nodes, a.cluster.Nodes()[b.node].HTTP)
+	var spared []int // the shards whose standbys go on
+	for _, n := range b.before.Nodes {
+		if n.Name == b.what && lost {
+			b.harm.Shards = append(b.harm.Shards, n.Shards...)
+		} else if !slices.Contains(b.harm.Nodes, n.HTTP) {
+			spared = append(spared, n.StandbyOf...)
+		}
 	}
+	b.harm.Standbys = !slices.ContainsFunc(b.harm.Shards, func(shard int) bool { return !slices.Contains(spared, shard) })
 }
 
 func (a audit) endsAll(b *blow) {
@@ -127,7 +136,7 @@ func (a audit) timeFailover(b *blow, inject func() error) func() error {
 		defer client.Close()
 		var late error
 		var timing sync.WaitGroup
-		timing.Go(func() { late = lateFailover(client.awaitShards(ctx, b.owned)) })
+		timing.Go(func() { late = lateFailover(client.awaitShards(ctx, b.harm.Shards)) })
 		err = inject()
 		timing.Wait()
 		return errors.Join(err, late)

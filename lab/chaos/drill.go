@@ -12,7 +12,8 @@ import (
 // A stage is a cluster, and a recorded client in this process.
 type stage struct {
 	*local.Cluster
-	client recordedClient
+	client    recordedClient
+	noteFault func(kind string, stall history.Event) (end func())
 }
 
 // drill conducts a run that has no other client.
@@ -25,7 +26,7 @@ func (c Config) drill(ctx context.Context, act func(stage) error) (*check.Report
 		if err != nil {
 			return err
 		}
-		return errors.Join(act(stage{r.cluster, client}), client.Close())
+		return errors.Join(act(stage{r.cluster, client, r.noteFault}), client.Close())
 	})
 	return r.result.Report, err
 }

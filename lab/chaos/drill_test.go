@@ -5,6 +5,7 @@ package chaos
 import (
 	"io"
 	"testing"
+	"time"
 
 	"rowlock/lab/cores"
 	"rowlock/lab/local/localtest"
@@ -39,6 +40,19 @@ func TestRollingRestartAbortsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !r.Held() || r.Settled != 8_000_000 {
+		t.Error(r)
+	}
+}
+
+func TestASilentZoneFailsNobodyUnderRunAndTheClusterSpreadsOutAgain(t *testing.T) {
+	suite.Long(t)
+	z := ZoneLoss{Config: config(t, 6), Settlements: 6, Rows: 200_000, Silence: 3 * time.Second}
+	z.Zones, z.Budget = 3, 100
+	r, err := z.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Held() || r.Settled != z.Settlements {
 		t.Error(r)
 	}
 }

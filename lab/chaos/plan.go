@@ -61,9 +61,19 @@ var kinds = []kind{
 	{"dead-port", 3, anyNode, 500 * ms, 6000 * ms, (*run).deadPort},
 }
 
+// zonedKinds are dealt only to a cluster that can lose a zone.
+var zonedKinds = []kind{
+	{"kill-zone", 4, mortalNode, 10 * ms, 6000 * ms, (*run).killZone},
+	{"pause-zone", 4, anyNode, 200 * ms, 6000 * ms, (*run).pauseZone},
+	{"isolate-zone", 4, anyNode, 200 * ms, 6000 * ms, (*run).isolateZone},
+	{"lose-coordinator", 4, mortalNode, replacedWithin / 3, replacedWithin, (*run).loseCoordinator},
+}
+
+func (c Config) canLoseZone() bool { return c.Zones >= 3 }
+
 // Kinds lists the names of the faults.
 func Kinds() (names []string) {
-	for _, k := range kinds {
+	for _, k := range slices.Concat(kinds, zonedKinds) {
 		names = append(names, k.name)
 	}
 	return names
@@ -83,8 +93,8 @@ type step struct {
 func (c Config) plan() ([]step, error) {
 	r := rand.New(rand.NewPCG(c.Seed, 0))
 	var deck []kind
-	for _, k := range kinds {
-		if len(c.Kinds) == 0 || slices.Contains(c.Kinds, k.name) {
+	for i, k := range slices.Concat(kinds, zonedKinds) {
+		if wanted := len(c.Kinds) == 0 || slices.Contains(c.Kinds, k.name); wanted && (i < len(kinds) || c.canLoseZone()) {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
 	}
@@ -92,6 +102,9 @@ func (c Config) plan() ([]step, error) {
 		if !slices.Contains(Kinds(), name) {
 			return nil, fmt.Errorf("no fault is called %q; there are %v", name, Kinds())
 		}
+	}
+	if len(deck) == 0 {
+		return nil, fmt.Errorf("the faults %v need at least 3 zones", c.Kinds)
 	}
 	steps, at := make([]step, c.Faults), time.Second
 	for i := range steps {

@@ -30,6 +30,7 @@ type Config struct {
 	Seed   uint64
 
 	Nodes, Clients, Shards, Budget int
+	Zones                          int // with 3 or more, whole zones are lost too, and coordinators for so long that they are replaced
 	Rate                           float64
 	Sharded                        bool // adds traffic on sharded tables
 	Retry                          bool // as in traffic.Client
@@ -152,6 +153,7 @@ func (r *run) startCluster(setup local.Config, settings history.Settings) (err e
 	ctx, cancel := context.WithTimeout(r.ctx, recovery)
 	defer cancel()
 	setup.Binary, setup.Dir, setup.Env, setup.Nodes, setup.Shards, setup.Budget = r.Binary, r.Dir, r.Env, r.Nodes, r.Shards, r.Budget
+	setup.Zones = r.Zones
 	setup.Started = func(n local.Node) { r.notePID(n.Name, n.PID) }
 	if r.cluster, err = local.Start(ctx, setup); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 // A strict history has every fault, with what it may cost. So there each error needs a cause:
 //
 //   - ErrAborted, a fault that takes away one of the transaction's shards or silences its client (rules 17 and 18), or an operator's kill.
+//     A shard whose standby takes over is not taken from a mirrored transaction (survival.go).
 //   - ErrUnavailable, a lost shard, a silent client, or an owner that is overloaded.
 //   - ErrLimit, more keys than the budget (rule 9).
 //
@@ -87,6 +88,7 @@ func (c *Checker) seekCause(t *txn, e *history.Event) {
 	switch cs := &c.causes; {
 	case e.Kind == history.Stall && e.More().Harm != nil:
 		cs.faults = append(cs.faults, &fault{*e.More().Harm, e.Note, e.Host, period{e.At.Earliest, never}})
+		c.shield(cs.faults[len(cs.faults)-1])
 	case e.Kind == history.Unstall:
 		if i := slices.IndexFunc(cs.faults, func(f *fault) bool { return f.note == e.Note && f.to == never }); i >= 0 {
 			cs.faults[i].to = e.At.Latest
@@ -201,17 +203,6 @@ func (c *Checker) judgeAnswer(k *call, e *history.Event, p period) {
 // strikesClient reports whether f keeps t's client from its locks. Through the public API, its node is part of that client.
 func (f *fault) strikesClient(host int32, via string) bool {
 	return f.host == host && f.Aborts || slices.Contains(f.Nodes, via)
-}
-
-func (c *Checker) judgeAbort(t *txn, e *history.Event) {
-	life, shards, host, via := period{t.began, e.At.Latest}, t.shards, t.host, t.via
-	cause := func(f *fault) bool {
-		lost := func(shard int) bool { return slices.Contains(f.Shards, shard) || shard < 0 && len(f.Shards) > 0 }
-		return slices.ContainsFunc(shards, lost) || f.strikesClient(host, via)
-	}
-	if !c.causes.during(life, cause) {
-		c.accuse(AbortCause, fmt.Sprintf("%v, which had asked shards %v, was aborted", t.id, shards), func() bool { return c.causes.starved(life, harmfulStarvation) }, e)
-	}
 }
 
 // judgeRefusal is given an ErrUnavailable, and its call if that was for locks.

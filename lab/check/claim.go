@@ -52,6 +52,8 @@ type holding struct {
 
 	firstCall  call
 	firstCalls [1]*call
+
+	askedRange bool // at any time, so a range in an answer may not be a coarsened one
 }
 
 // A writing is what a holding has asked for in one writing mode.

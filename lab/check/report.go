@@ -38,6 +38,7 @@ const (
 	RefusalCause
 	NeverWaits
 	Scenes
+	Survival
 )
 
 // A Verdict is what the history says of one promise.
@@ -103,6 +104,7 @@ func newReport(strict bool) Report {
 		RefusalCause: {Promise: "a call is refused only for a reason", Unit: "calls for locks"},
 		NeverWaits:   {Promise: "TryLock and LockAvailable never wait", Unit: "such calls"},
 		Scenes:       {Promise: "a scene has its one right outcome", Unit: "scenes"},
+		Survival:     {Promise: "a mirrored transaction outlives its owner", Unit: "such transactions at a lost owner"},
 	}}
 	if !strict {
 		r.Verdicts = r.Verdicts[:AbortCause]

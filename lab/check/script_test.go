@@ -19,7 +19,7 @@ var (
 	promises = map[string]Promise{"exclusion": Exclusion, "bound": Bound, "smallest": Smallest, "outside": Outside,
 		"broken": Broken, "victim": RealVictim, "one": OneVictim, "freed": Freed, "loss": LossReported, "fences": Fences,
 		"passing": Passing, "other": OtherKeys, "yield": RealYield, "late": TimelyYield,
-		"abort": AbortCause, "refusal": RefusalCause, "nowait": NeverWaits, "scene": Scenes}
+		"abort": AbortCause, "refusal": RefusalCause, "nowait": NeverWaits, "scene": Scenes, "survival": Survival}
 	kinds = map[string]history.Kind{"ask": history.Ask, "got": history.Answer, "fails": history.Answer,
 		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
 		"unlock": history.Unlock, "unlocked": history.Unlocked,
@@ -165,6 +165,10 @@ func parseDetail(t *testing.T, e *history.Event, word string) bool {
 		d.Harm, harm.Silence = &harm, milliseconds(t, value)
 	case "aborts":
 		d.Harm, harm.Aborts = &harm, true
+	case "durable":
+		d.Durable = true
+	case "standbys":
+		d.Harm, harm.Standbys = &harm, true
 	case "several":
 		d.Harm, harm.Several = &harm, true
 	case "floods":

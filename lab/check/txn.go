@@ -20,6 +20,8 @@ type txn struct {
 	holds          bool       // it has been granted something
 	holdsSince     clock.Time // and has rolled nothing back since; else never
 	shards         []int      // that it has asked; kept only for a strict history
+	mirrored       clock.Time // from when it certainly is, because it has asked or coarsened; else never
+	outlives       []*fault   // those that took a shard of its when it was mirrored
 	victim         bool
 	onCycle        bool // for certain, as its call failed
 	stuck          bool
@@ -185,7 +187,7 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		return // it has been released, or began before the run-up
 	}
 	if first {
-		t = &txn{id: e.Txn, source: e.Source, host: e.Host, via: e.More().Via, gone: never, holdsSince: never, began: e.At.Earliest}
+		t = &txn{id: e.Txn, source: e.Source, host: e.Host, via: e.More().Via, gone: never, holdsSince: never, mirrored: never, began: e.At.Earliest}
 		if e.Terms != nil {
 			t.terms, t.yields, t.obstacle = *e.Terms, e.Terms.Yields, c.gates.visitors[e.Terms.Obstacle]
 		}
@@ -224,6 +226,7 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 	}
 	for _, span := range e.Ranges {
 		h.noteAsked(span, k.mode, 2)
+		h.askedRange = true
 		h.explicit, h.count = append(h.explicit, c.stakeRange(k, span, k.mode, explicit, nil)), h.count+1
 	}
 	c.anticipateCoarsening(k)
@@ -277,6 +280,7 @@ func (c *Checker) grant(k *call) {
 			c.holdRange(r)
 		}
 	}
+	k.noteMirroring()
 	c.holdKeys(k)
 	c.checkRanges(k)
 	c.checkBound(k)

@@ -123,11 +123,12 @@ func (d Demo) record(ctx context.Context, out io.Writer, dir, path string) (miss
 		return nil, err
 	}
 	defer n.runner.Close()
-	if err := n.chooseDoomed(startCtx); err != nil {
+	if err := n.findDoomed(startCtx); err != nil {
 		return nil, err
 	}
 	traffic.PlantQueues(ctx, n.env) // the night has such waits only by chance, and the checker needs some
-	return d.run(ctx, n), nil
+	missed = d.run(ctx, n)
+	return errors.Join(missed, n.startedOver), nil
 }
 
 func (d Demo) run(ctx context.Context, n *night) error {

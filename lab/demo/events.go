@@ -24,26 +24,17 @@ type night struct {
 	env     *workload.Env
 	runner  *rowlock.Client // for the planted yield, which needs Run. It is not recorded
 
-	doomed      int // the node to kill
-	doomedTable keyspace.Table
+	doomed  int    // the node to kill
+	standby string // of the doomed table
 }
 
-// chooseDoomed picks an owner of a daytime table that has no settlement, which its crash would abort.
-func (n *night) chooseDoomed(ctx context.Context) error {
-	var spared []string
-	for table := range keyspace.Table(64) {
-		owner, err := api.Client{}.Owner(ctx, n.cluster.Seeds()[0], table.String())
-		if err != nil {
-			return err
-		}
-		if table < 2 {
-			spared = append(spared, owner.Node)
-		} else if !slices.Contains(spared, owner.Node) {
-			n.doomed, n.doomedTable = slices.IndexFunc(n.cluster.Nodes(), func(node local.Node) bool { return node.Name == owner.Node }), table
-			return nil
-		}
-	}
-	return errors.New("two nodes own every shard")
+// doomedTable has the larger settlement.
+const doomedTable = keyspace.Table(0)
+
+func (n *night) findDoomed(ctx context.Context) error {
+	owner, err := api.Client{}.Owner(ctx, n.cluster.Seeds()[0], doomedTable.String())
+	n.doomed, n.standby = slices.IndexFunc(n.cluster.Nodes(), func(node local.Node) bool { return node.Name == owner.Node }), owner.Standby
+	return err
 }
 
 func (n *night) await(ctx context.Context, sinceStart time.Duration) {
@@ -77,7 +68,7 @@ func (n *night) plantYield(ctx context.Context, settlement workload.Settlement) 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	const accounts = 1 // its owner is spared
+	const accounts = 1
 	account := rowlock.Int(-1)
 	holding, yielded, refunded := make(chan struct{}), make(chan *rowlock.YieldError, 1), make(chan error, 1)
 	announce := sync.OnceFunc(func() { close(holding) })
@@ -115,28 +106,31 @@ func (n *night) plantYield(ctx context.Context, settlement workload.Settlement) 
 	return nil
 }
 
-// killOwner kills a node on which a transaction holds a key, and has another ask for that key.
+// killOwner kills the settlement's owner while a short transaction holds a key there, and has another ask for that key.
 // The holder must know of its loss by the time that the other is granted it.
 func (n *night) killOwner(ctx context.Context) error {
+	if err := n.findDoomed(ctx); err != nil {
+		return err
+	}
 	name, key := n.cluster.Nodes()[n.doomed].Name, []keyspace.Key{keyspace.Int(-1)}
 	holder, heir := n.env.Clients[0].Begin(workload.Options{}), n.env.Clients[1].Begin(workload.Options{})
 	defer heir.Release(ctx)
 	defer holder.Release(ctx)
-	if _, err := holder.Lock(ctx, n.doomedTable, keyspace.Exclusive, key); err != nil {
+	if _, err := holder.Lock(ctx, doomedTable, keyspace.Exclusive, key); err != nil {
 		return fmt.Errorf("before the crash: %w", err)
 	}
 	if err := n.cluster.Kill(n.doomed); err != nil {
 		return err
 	}
 	killed := clock.Now()
-	n.say("Killed %s, the owner of table %v. Its shards refuse grants until nobody can trust its locks.", name, n.doomedTable)
-	if _, err := heir.Lock(ctx, n.doomedTable, keyspace.Exclusive, key); err != nil {
-		return fmt.Errorf("table %v did not serve again: %w", n.doomedTable, err)
+	n.say("Killed %s, the owner of table %v and its settlement. The standby %s takes over once nobody can trust the old locks.", name, doomedTable, n.standby)
+	if _, err := heir.Lock(ctx, doomedTable, keyspace.Exclusive, key); err != nil {
+		return fmt.Errorf("table %v did not serve again: %w", doomedTable, err)
 	}
 	told := holder.Err()
 	if told == nil {
 		return errors.New("a transaction lost its lock in the crash, and was not told")
 	}
-	n.say("Table %v serves again after %s. A transaction that held a lock there was told:\n%v", n.doomedTable, took(killed, clock.Now()), told)
+	n.say("Table %v serves again after %s. A short transaction that held a lock there was told:\n%v", doomedTable, took(killed, clock.Now()), told)
 	return nil
 }

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -22,11 +23,12 @@ type screen struct {
 	settling chan struct{} // closed once the first settlement holds rows
 	once     sync.Once
 
-	mu         sync.Mutex
-	rows       [2]int64 // of each settlement's latest attempt
-	entries    [2]int
-	bystanders bench.Histogram // that succeeded since the last line
-	failed     int64
+	mu          sync.Mutex
+	rows        [2]int64 // of each settlement's latest attempt
+	entries     [2]int
+	bystanders  bench.Histogram // that succeeded since the last line
+	failed      int64
+	startedOver error // the first settlement to fail
 }
 
 const columns = "%6s  %12s  %16s  %10s  %13s  %6s\n"
@@ -64,7 +66,7 @@ func (s *screen) settled(o workload.Outcome) {
 	defer s.mu.Unlock()
 	s.entries[o.Table] = 0
 	if o.Err != nil {
-		s.rows[o.Table] = 0
+		s.rows[o.Table], s.startedOver = 0, cmp.Or(s.startedOver, fmt.Errorf("the settlement in table %v had to start over: %w", o.Table, o.Err))
 	}
 }
 

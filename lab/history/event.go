@@ -116,9 +116,10 @@ type Event struct {
 // Details are what few events have to say. They are written as JSON, so a new one needs no change to the format.
 type Details struct {
 	// Of an Ask.
-	NoWait bool   `json:",omitempty"` // it is TryLock or LockAvailable
-	Limit  int    `json:",omitempty"` // of LockAvailable
-	Via    string `json:",omitempty"` // the node whose public API it goes through. Of a scene, the node that took no connection
+	NoWait  bool   `json:",omitempty"` // it is TryLock or LockAvailable
+	Durable bool   `json:",omitempty"` // its transaction was begun WithDurable
+	Limit   int    `json:",omitempty"` // of LockAvailable
+	Via     string `json:",omitempty"` // the node whose public API it goes through. Of a scene, the node that took no connection
 
 	// Of an Answer.
 	Picked []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
@@ -139,6 +140,7 @@ type Details struct {
 // A Harm is what a fault may cost besides time. The zero Harm may cost nothing.
 type Harm struct {
 	Shards   []int         `json:",omitempty"` // that may lose their locks
+	Standbys bool          `json:",omitempty"` // each of those has a standby that the fault spares
 	Nodes    []string      `json:",omitempty"` // the addresses of those that end or pause, and take along the transactions of their public API
 	Silence  time.Duration `json:",omitempty"` // for so long the Stall's Host is kept from every node
 	Aborts   bool          `json:",omitempty"` // that may cost the Host its locks

@@ -74,6 +74,7 @@ func (r *Recorder) Close() error {
 // Options are a transaction's. Those that the checker needs to know are spelled out.
 type Options struct {
 	Yield    bool
+	Durable  bool
 	Priority int
 	RetryOf  *Txn
 	Others   []rowlock.TxnOption
@@ -109,8 +110,13 @@ func (r *Recorder) BeginWith(o Options) *Txn {
 	if o.Priority != 0 {
 		options = append(options, rowlock.WithPriority(o.Priority))
 	}
+	if o.Durable {
+		options = append(options, rowlock.WithDurable())
+	}
 	terms.MayYield, terms.Raised, terms.Retry = o.Yield, o.Priority > 0, o.RetryOf != nil
-	return r.wrap(r.client.Begin(options...), terms)
+	t := r.wrap(r.client.Begin(options...), terms)
+	t.durable = o.Durable
+	return t
 }
 
 func (r *Recorder) wrap(txn *rowlock.Txn, terms Terms) *Txn {

@@ -21,6 +21,7 @@ type Txn struct {
 	via       string       // of that node
 	id        TxnID
 	bystander bool
+	durable   bool
 
 	mu                sync.Mutex
 	calls             int
@@ -32,6 +33,9 @@ type Txn struct {
 
 // ID returns the name that errors and operators know it by.
 func (t *Txn) ID() rowlock.TxnID { return rowlock.TxnID(t.id) }
+
+// Recorder returns the one that began it.
+func (t *Txn) Recorder() *Recorder { return t.recorder }
 
 // Yielded reports whether one of its own calls has.
 func (t *Txn) Yielded() bool {
@@ -97,8 +101,8 @@ func (t *Txn) noteAsk(c Call, joins bool) (call int) {
 	if c.Range != nil {
 		e.Ranges = []keyspace.Range{*c.Range}
 	}
-	if noWait := c.NoWait || c.Limit > 0; noWait || t.via != "" {
-		e.Details = &Details{NoWait: noWait, Limit: c.Limit, Via: t.via}
+	if noWait := c.NoWait || c.Limit > 0; noWait || t.via != "" || t.durable {
+		e.Details = &Details{NoWait: noWait, Limit: c.Limit, Via: t.via, Durable: t.durable}
 	}
 	if t.calls == 1 && t.terms != (Terms{}) {
 		e.Terms = new(t.terms)

@@ -1,0 +1,64 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/lab/history"
+)
+
+// A mirrored transaction outlives a fault that leaves each lost shard its standby. A history does not say who is mirrored,
+// so only those count that the contract says must be. That none comes back, and no release is undone, is judged as for any other.
+const (
+	// mirroredAfter is how long a transaction holds locks, without waiting, before it is mirrored.
+	mirroredAfter = time.Second
+	// copiedWithin is how long it may then take until all its shards' standbys have it.
+	copiedWithin = onset
+)
+
+// noteMirroring is given each grant.
+func (k *call) noteMirroring() {
+	t, coarsened := k.txn, len(k.answer.Ranges) > 0 && !k.askedRange
+	if k.ask.More().Durable {
+		t.mirrored = min(t.mirrored, k.answer.At.Latest)
+	} else if coarsened {
+		t.mirrored = min(t.mirrored, k.answer.At.Latest.Add(copiedWithin))
+	}
+}
+
+func (t *txn) isMirroredAt(now clock.Time) bool {
+	rested := len(t.open) == 0 && now.Sub(max(t.active, t.holdsSince)) > mirroredAfter+copiedWithin
+	return t.mirrored < now || rested
+}
+
+// shield notes who must outlive a fault that begins now.
+func (c *Checker) shield(f *fault) {
+	for _, t := range c.txns {
+		if f.Standbys && f.takesAnyOf(t.shards) && t.release == nil && t.isMirroredAt(f.from) {
+			t.outlives = append(t.outlives, f)
+			c.report.Verdicts[Survival].Evidence++
+		}
+	}
+}
+
+// takesAnyOf is given a txn's shards.
+func (f *fault) takesAnyOf(shards []int) bool {
+	return slices.ContainsFunc(shards, func(shard int) bool { return slices.Contains(f.Shards, shard) || shard < 0 && len(f.Shards) > 0 })
+}
+
+func (c *Checker) judgeAbort(t *txn, e *history.Event) {
+	life := period{t.began, e.At.Latest}
+	cause := func(f *fault) bool {
+		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || f.strikesClient(t.host, t.via)
+	}
+	if c.causes.during(life, cause) {
+		return
+	}
+	promise, why := AbortCause, fmt.Sprintf("%v, which had asked shards %v, was aborted", t.id, t.shards)
+	if len(t.outlives) > 0 {
+		promise, why = Survival, why+", though it was mirrored before "+t.outlives[len(t.outlives)-1].note
+	}
+	c.accuse(promise, why, func() bool { return c.causes.starved(life, harmfulStarvation) }, e)
+}
