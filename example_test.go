@@ -150,6 +150,46 @@ func ExampleWithLockTimeout() {
 	// Output: timed out: true alive: true
 }
 
+// A payment is refused a row that the settlement never named, and is told why.
+func ExampleBlockedError() {
+	ctx := context.Background()
+	client := connect(ctx)
+	defer client.Close()
+
+	const accounts = rowlock.Table(121)
+	settlement, payment := client.Begin(rowlock.WithLabel("month-end")), client.Begin()
+	defer settlement.Release(ctx)
+	defer payment.Release(ctx)
+	_, err := settlement.Lock(ctx, accounts, rowlock.Exclusive, rowlock.Int(10), rowlock.Int(20), rowlock.Int(30), rowlock.Int(40))
+	check(err)
+	_, err = payment.TryLock(ctx, accounts, rowlock.Exclusive, rowlock.Int(5), rowlock.Int(25))
+	if blocked, ok := errors.AsType[*rowlock.BlockedError](err); ok {
+		fmt.Println(blocked.Label, "has key", blocked.Key, "in a coarsened range:", blocked.Gap)
+	}
+	// Output: month-end has key 25 in a coarsened range: true
+}
+
+// WHERE name LIKE 'smith%' keeps phantoms out of an index, and a rebuild takes only the ranges that are free.
+func ExampleTxn_LockPrefix() {
+	ctx := context.Background()
+	client := connect(ctx)
+	defer client.Close()
+
+	const byName = rowlock.Table(122)
+	scan, rebuild := client.Begin(), client.Begin()
+	defer scan.Release(ctx)
+	defer rebuild.Release(ctx)
+	_, err := scan.LockPrefix(ctx, byName, rowlock.Shared, []byte("smith"))
+	check(err)
+	for _, from := range []string{"smithson", "smiti"} {
+		_, err := rebuild.TryLockRange(ctx, byName, rowlock.Exclusive, rowlock.Bytes([]byte(from)), rowlock.Bytes([]byte("z")))
+		fmt.Println("from", from, "conflicts:", errors.Is(err, rowlock.ErrConflict))
+	}
+	// Output:
+	// from smithson conflicts: true
+	// from smiti conflicts: false
+}
+
 func ExampleDeadlockError() {
 	ctx := context.Background()
 	client := connect(ctx)

@@ -141,7 +141,7 @@ var (
 	// ErrLimit means that a call would pass a table's exact limit, a node's lock memory, or one of the fixed limits in rule 11 of
 	// docs/contract.md, such as the 4,096 tables that a transaction may use in one shard. It changed nothing.
 	ErrLimit = holder.ErrLimit
-	// ErrConflict means that TryLock would have had to wait.
+	// ErrConflict means that TryLock or TryLockRange would have had to wait. It comes as a *BlockedError.
 	ErrConflict = holder.ErrConflict
 	// ErrUnavailable means that a shard cannot be reached now. Release the transaction, and try again.
 	ErrUnavailable = holder.ErrUnavailable
@@ -154,6 +154,19 @@ var (
 	ErrTimeout = fmt.Errorf("rowlock: lock timeout: %w", context.DeadlineExceeded)
 )
 
+// A BlockedError says who was in the way of a call that would not wait, or whose lock timeout or deadline has passed.
+// Find it with errors.As. There is none if the call was waiting for a shard, or its owner did not answer in time. Its fields are:
+//
+//	Err     ErrConflict, ErrTimeout or context.DeadlineExceeded, which errors.Is finds too
+//	Table   where the call was blocked
+//	Key     the first key at which it met the holder
+//	Mode    what it asked for
+//	Holder  a transaction that was in its way; zero if it waited outside a jammed table
+//	Label   the holder's
+//	Queued  the holder did not have the key, but had a call ahead in its queue, or blocked one
+//	Gap     they met in a coarsened range, the holder's or the one that the call needed, so perhaps only one has named the key
+type BlockedError = holder.BlockedError
+
 // A DeadlockError tells a victim which cycle it was on. Its field Cycle lists the Waits, the victim's first,
 // and Length counts them; of a cycle of hundreds, Cycle has only some.
 type DeadlockError = deadlock.Error
@@ -163,4 +176,5 @@ type DeadlockError = deadlock.Error
 type YieldError = holder.YieldError
 
 // A Wait is one step of a cycle, or of a chain: Waiter (with its Label) asked for Keys of Table in Mode, and Holder has them.
+// If Gap is set they meet in a coarsened range, the holder's or the one that the waiter needs, and so may share no row.
 type Wait = deadlock.Wait

@@ -11,12 +11,14 @@ import (
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 )
 
 // A Txn is a transaction. Its methods may be called concurrently, and several calls may wait at once.
 //
 // When a call's context ends, the call is withdrawn. If the grant won the race it returns nil, and otherwise
 // the context's error; either way the transaction lives on with all that it held before.
+// The error of a deadline comes inside a [BlockedError], so test for it with errors.Is.
 type Txn struct {
 	driver      *driver.Driver
 	client      *Client
@@ -85,6 +87,19 @@ func (t *Txn) LockRange(ctx context.Context, table Table, mode Mode, lo, hi Key)
 	return t.lock(ctx, table, call, call.SetRange(t.driver.Shards(), table, mode, lo, hi))
 }
 
+// TryLockRange is LockRange that fails with ErrConflict instead of waiting for another transaction.
+func (t *Txn) TryLockRange(ctx context.Context, table Table, mode Mode, lo, hi Key) (Grant, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	return t.lock(ctx, table, call, call.SetTryRange(t.driver.Shards(), table, mode, lo, hi))
+}
+
+// LockPrefix is LockRange for every key that begins with prefix, and prefix itself. The empty prefix is the whole table.
+func (t *Txn) LockPrefix(ctx context.Context, table Table, mode Mode, prefix []byte) (Grant, error) {
+	keys := keyspace.Prefix(prefix)
+	return t.LockRange(ctx, table, mode, keys.Lo, keys.Hi)
+}
+
 // LockTable locks every key that a table has or could have. On a whole table it is a range like any other. On a sharded
 // table it is one in every shard, which count as no entries.
 func (t *Txn) LockTable(ctx context.Context, table Table, mode Mode) (Grant, error) {
@@ -142,10 +157,13 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 		return err // nothing is sent for a caller that has already given up
 	}
 	err := t.driver.DoWithin(ctx, &t.state, call, t.lockTimeout)
-	if err == context.DeadlineExceeded && ctx.Err() == nil {
-		return ErrTimeout
+	if err != context.DeadlineExceeded {
+		return err
 	}
-	return err
+	if ctx.Err() == nil {
+		err = ErrTimeout
+	}
+	return call.StoppedBy.Explain(err)
 }
 
 func (t *Txn) grant(table Table, g *holder.Grant) Grant {

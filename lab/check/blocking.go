@@ -143,6 +143,9 @@ func (c *Checker) judgeWait(k *call) {
 	if slices.ContainsFunc(k.table.spans, func(r *claim) bool { return r.txn != k.txn }) {
 		promise = Outside
 	}
+	if k.answer != nil && k.answer.More().Holder != (history.TxnID{}) && !k.mayAwait() {
+		c.agenda.Add(wait.to, func() { c.judgeNamed(k, wait) })
+	}
 	if how := c.howBlocked(k, wait); how != "" {
 		c.report.Waits++
 		c.agenda.Add(wait.to, func() { c.judgeBlocked(k, wait, promise, how) })
@@ -171,6 +174,18 @@ func (c *Checker) judgeBlocked(k *call, wait period, promise Promise, how string
 			}
 		}
 		c.violate(promise, "a call "+how+", though no unreleased transaction had asked for its keys or a range over them", proof...)
+	}
+}
+
+// judgeNamed requires that the holder whom k's error names can have been in its way.
+func (c *Checker) judgeNamed(k *call, wait period) {
+	for b := range k.partBlockers {
+		if b.txn.id == k.answer.More().Holder {
+			return
+		}
+	}
+	if !c.isBlind(wait) {
+		c.violate(Freed, "an error names a holder that had been released, or had asked for nothing in the call's way", k.ask, k.answer)
 	}
 }
 

@@ -141,6 +141,8 @@ func parseDetail(t *testing.T, e *history.Event, word string) bool {
 		for i := 1; i < len(value); i++ {
 			d.Cycle = append(d.Cycle, [2]history.TxnID{{Seq: uint64(value[i-1])}, {Seq: uint64(value[i])}})
 		}
+	case "holder":
+		d.Holder.Seq = uint64(value[0])
 	case "unlisted":
 		d.Unlisted = int(number(t, value))
 	case "ahead":

@@ -14,8 +14,8 @@ type Call struct {
 	Table  keyspace.Table
 	Mode   keyspace.Mode
 	Keys   []keyspace.Key
-	Range  *keyspace.Range // instead of Keys: LockRange, or LockTable if it is keyspace.AllKeys
-	NoWait bool            // TryLock
+	Range  *keyspace.Range // instead of Keys: LockRange, or LockTable or LockPrefix if it is one of theirs
+	NoWait bool            // TryLock or TryLockRange
 	Limit  int             // LockAvailable, if it is above 0
 }
 
@@ -53,8 +53,12 @@ func (t goClient) Do(ctx context.Context, c Call) (Grant, error) {
 	var g rowlock.Grant
 	var err error
 	switch {
+	case c.Range != nil && c.NoWait:
+		g, err = t.TryLockRange(ctx, c.Table, c.Mode, c.Range.Lo, c.Range.Hi)
 	case c.Range != nil && *c.Range == keyspace.AllKeys:
 		g, err = t.LockTable(ctx, c.Table, c.Mode)
+	case c.Range != nil && *c.Range == keyspace.Prefix(c.Range.Lo.Append(nil)):
+		g, err = t.LockPrefix(ctx, c.Table, c.Mode, c.Range.Lo.Append(nil))
 	case c.Range != nil:
 		g, err = t.LockRange(ctx, c.Table, c.Mode, c.Range.Lo, c.Range.Hi)
 	case c.Limit > 0:

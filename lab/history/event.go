@@ -116,7 +116,7 @@ type Event struct {
 // Details are what few events have to say. They are written as JSON, so a new one needs no change to the format.
 type Details struct {
 	// Of an Ask.
-	NoWait  bool   `json:",omitempty"` // it is TryLock or LockAvailable
+	NoWait  bool   `json:",omitempty"` // it is TryLock, TryLockRange or LockAvailable
 	Durable bool   `json:",omitempty"` // its transaction was begun WithDurable
 	Limit   int    `json:",omitempty"` // of LockAvailable
 	Via     string `json:",omitempty"` // the node whose public API it goes through. Of a scene, the node that took no connection
@@ -124,6 +124,7 @@ type Details struct {
 	// Of an Answer.
 	Picked []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
 	Fences map[int]int64 `json:",omitempty"` // on a sharded table, by shard
+	Holder TxnID         `json:",omitzero"`  // that a BlockedError says had a lock in the call's way
 
 	// Of any ErrDeadlock.
 	Cycle    [][2]TxnID `json:",omitempty"` // that a victim was told of: each waiter and its holder

@@ -125,6 +125,9 @@ func (t *Txn) noteAnswer(call int, c Call, g Grant, err error) {
 			e.Details.Picked = append(e.Details.Picked, slices.Index(c.Keys, key))
 		}
 	}
+	if b, ok := errors.AsType[*rowlock.BlockedError](err); ok && b.Table == c.Table && !b.Queued {
+		e.Details = &Details{Holder: TxnID(b.Holder)}
+	}
 	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
 		e.Terms = &Terms{Yielded: true, Obstacle: TxnID(y.Stuck.Holder), HeldUp: TxnID(y.HeldUp.Waiter)}
 		t.terms.Yielded, t.terms.Obstacle = true, e.Terms.Obstacle

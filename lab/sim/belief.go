@@ -62,6 +62,12 @@ func (b *belief) mayCover(table int) (c claim) {
 // mayHave returns the most that b can ever have held in a table.
 func (b *belief) mayHave(table int) claim {
 	c := b.mayCover(table)
+	c.add(b.hasNamed(table))
+	return c
+}
+
+// hasNamed returns all that b has ever asked for in a table.
+func (b *belief) hasNamed(table int) (c claim) {
 	for i, keys := range b.asked[table] {
 		c.add(claimOf(keys, keyspace.Modes[i]))
 	}

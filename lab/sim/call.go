@@ -18,6 +18,8 @@ const (
 	lockAll       operation = "LockAll"
 	lockTable     operation = "LockTable"
 	tryLock       operation = "TryLock"
+	tryLockRange  operation = "TryLockRange"
+	lockPrefix    operation = "LockPrefix"
 	lockAvailable operation = "LockAvailable"
 	rollback      operation = "RollbackTo"
 	unlock        operation = "Unlock"
@@ -92,9 +94,13 @@ func (c *call) claimIn(table int) (all claim) {
 
 func (c *call) locks() bool { return len(c.requests) > 0 }
 
-func (c *call) canWait() bool { return c.locks() && c.op != tryLock && c.op != lockAvailable }
+func (c *call) canWait() bool {
+	return c.locks() && c.op != tryLock && c.op != tryLockRange && c.op != lockAvailable
+}
 
-func (c *call) isRange() bool { return c.op == lockRange || c.op == lockTable }
+func (c *call) isRange() bool {
+	return c.op == lockRange || c.op == tryLockRange || c.op == lockPrefix || c.op == lockTable
+}
 
 func (c *call) succeeded() bool { return c.state == returned && c.Err == nil }
 
@@ -124,7 +130,13 @@ func (t *txn) callOf(number uint64) *call {
 	return nil
 }
 
+// rangeKinds go by transaction, which takes no draw and so leaves most seeds their course.
+var rangeKinds = [...]operation{lockRange, lockRange, lockRange, lockRange, lockPrefix, tryLockRange}
+
 func (r *run) prepare(c *call) {
+	if c.op == lockRange {
+		c.op = rangeKinds[c.txn.Seq%uint64(len(rangeKinds))]
+	}
 	switch c.op {
 	case rollback:
 		c.savepoint = oneOf(r.Rand, c.txn.savepoints...)
@@ -146,10 +158,17 @@ func (r *run) prepareKeys(c *call) error {
 	q, keys := r.drawRequest(c)
 	tb := r.tables[q.table]
 	switch {
-	case c.op == lockRange && !tb.id.IsSharded():
+	case c.op == lockPrefix && !tb.id.IsSharded():
+		ends := keyspace.Prefix(keys[0].Append(nil)[:8])
+		q.keys = spanOf(ends)
+		return c.SetRange(r.Shards, tb.id, q.mode, ends.Lo, ends.Hi)
+	case (c.op == lockRange || c.op == tryLockRange) && !tb.id.IsSharded():
 		lo := r.Rand.IntN(len(tb.keys))
 		ends := keyspace.Range{Lo: tb.keys[lo], Hi: tb.keys[min(lo+r.Rand.IntN(8), len(tb.keys)-1)]}
 		q.keys = spanOf(ends)
+		if c.op == tryLockRange {
+			return c.SetTryRange(r.Shards, tb.id, q.mode, ends.Lo, ends.Hi)
+		}
 		return c.SetRange(r.Shards, tb.id, q.mode, ends.Lo, ends.Hi)
 	case c.op == lockTable:
 		q.keys = span(0, 63)

@@ -154,6 +154,9 @@ func (r *run) judgePicks(q *request) (picked keySet) {
 func (r *run) judgeFailure(c *call, was callState) {
 	t := c.txn
 	t.leftInBackground = t.leftInBackground || was == abandoned || !c.locks()
+	if _, named := errors.AsType[*holder.BlockedError](c.Err); errors.Is(c.Err, holder.ErrConflict) && !named {
+		r.fail(Justified, "%s is not told who is in its way", c)
+	}
 	if errors.Is(c.Err, holder.ErrYield) {
 		r.judgeYield(c)
 	}

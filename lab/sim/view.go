@@ -136,6 +136,7 @@ func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 		if call := r.mayCoarsen[lockID{c, m.Id}]; call != nil && m.Coarsened {
 			call.coarsened = true
 		}
+		r.checkBlocker(m.Blocker)
 	case wire.Kind_RECALL:
 		r.counts.Recalls++
 	case wire.Kind_MIRRORED:

@@ -108,7 +108,7 @@ var errorsByCode = map[string]error{"aborted": rowlock.ErrAborted, "unavailable"
 
 // err returns the error that a Go client would have got.
 func (r reply) err() error {
-	if len(r.Details) == 0 {
+	if len(r.Details) == 0 || r.Details[0].Debug.Length == 0 {
 		return fmt.Errorf("%w: %s", cmp.Or(errorsByCode[r.Code], errors.New(r.Code)), r.Message)
 	}
 	err := &rowlock.DeadlockError{Length: r.Details[0].Debug.Length}
@@ -249,7 +249,7 @@ func (t *publicTxn) Do(ctx context.Context, c history.Call) (g history.Grant, _ 
 		"mode": map[keyspace.Mode]string{writer: "EXCLUSIVE", reader: "SHARED"}[c.Mode]}
 	switch {
 	case c.Range != nil:
-		method, request["lo"], request["hi"] = "LockRange", toJSON(c.Range.Lo), toJSON(c.Range.Hi)
+		method, request["lo"], request["hi"], request["noWait"] = "LockRange", toJSON(c.Range.Lo), toJSON(c.Range.Hi), c.NoWait
 	case c.Limit > 0:
 		method, request["limit"], request["keys"], request["sharded"] = "LockAvailable", c.Limit, keys, c.Table.IsSharded()
 	default:

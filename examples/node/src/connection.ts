@@ -6,7 +6,7 @@ import grpc from '@grpc/grpc-js';
 import loader from '@grpc/proto-loader';
 import { RowlockError, type Kind } from './errors.js';
 import { reach } from './reach.js';
-import { waitFrom, type Message } from './values.js';
+import { blockedFrom, waitFrom, type Message } from './values.js';
 
 const types = loader.loadSync(fileURLToPath(new URL('locks.proto', import.meta.url)), { longs: String, enums: String, defaults: true });
 const Locks = grpc.makeClientConstructor(types['rowlock.v1.Locks'] as grpc.ServiceDefinition, 'Locks');
@@ -405,7 +405,9 @@ function errorFrom(err: grpc.ServiceError, impatient: boolean): RowlockError {
   const why = detailOf(err, 'rowlock.v1.Yield');
   if (why) return Object.assign(new RowlockError('yield', err.details), { stuck: waitFrom(why.stuck), heldUp: waitFrom(why.heldUp) });
   const silent = impatient && err.code === grpc.status.DEADLINE_EXCEEDED;
-  return new RowlockError(silent ? 'unavailable' : (kinds[err.code] ?? 'unavailable'), err.details);
+  const error = new RowlockError(silent ? 'unavailable' : (kinds[err.code] ?? 'unavailable'), err.details);
+  const blocked = detailOf(err, 'rowlock.v1.Blocked');
+  return blocked ? Object.assign(error, { blocked: blockedFrom(blocked) }) : error;
 }
 
 // The standard envelope of a status's details, which grpc-js leaves to its users.

@@ -1,4 +1,4 @@
-import type { Wait } from './values.js';
+import type { Blocked, Wait } from './values.js';
 
 /**
  * - `deadlock`: the transaction is a victim, and keeps its locks for at most 0.8 s to undo its work.
@@ -17,6 +17,8 @@ export class RowlockError extends Error {
   stuck?: Wait;
   /** Of a yield: another transaction's wait for a lock of this one. */
   heldUp?: Wait;
+  /** Of a conflict or a timeout: who was in the way. */
+  blocked?: Blocked;
 
   constructor(readonly kind: Kind, message: string) {
     super(message);

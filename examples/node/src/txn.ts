@@ -114,9 +114,15 @@ export class Txn {
   }
 
   /** Locks every key from lo to hi, both included. Sharded tables take no ranges. */
-  async lockRange(table: number | bigint, mode: Mode, lo: Key, hi: Key, { signal }: CallOptions = {}): Promise<Grant> {
+  async lockRange(table: number | bigint, mode: Mode, lo: Key, hi: Key, { noWait, signal }: LockOptions = {}): Promise<Grant> {
     if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
-    return grantFrom((await this.#callForLocks('LockRange', { ...tableTo(table), mode, lo: keyTo(lo), hi: keyTo(hi) }, signal)).grant, 0);
+    return grantFrom((await this.#callForLocks('LockRange', { ...tableTo(table), mode, lo: keyTo(lo), hi: keyTo(hi), noWait }, signal)).grant, 0);
+  }
+
+  /** Locks the range of all keys that begin with prefix. */
+  async lockPrefix(table: number | bigint, mode: Mode, prefix: Uint8Array, { signal }: CallOptions = {}): Promise<Grant> {
+    if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
+    return grantFrom((await this.#callForLocks('LockPrefix', { ...tableTo(table), mode, prefix: Buffer.from(prefix) }, signal)).grant, 0);
   }
 
   /** Locks the first keys that it can have without waiting, at most limit of them, as SKIP LOCKED does. The limit may be Infinity. */

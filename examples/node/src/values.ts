@@ -40,6 +40,24 @@ export interface Wait {
   table: Table;
   mode: Mode;
   keys?: Range;
+  /** They meet in a coarsened range, the holder's or the one that the waiter needs, and so may share no row. */
+  gap: boolean;
+}
+
+/** Who was in the way of a call, and at which key. */
+export interface Blocked {
+  table: Table;
+  key: Key;
+  /** What the call asked for. */
+  mode: Mode;
+  /** It is empty if the call waited outside a jammed table. */
+  holder: string;
+  /** The holder's. */
+  label: string;
+  /** As in a `Wait`. */
+  gap: boolean;
+  /** The holder did not have the key, but had a call ahead in its queue, or blocked one. */
+  queued: boolean;
 }
 
 /** A message of locks.proto, which is loaded at run time. Its 64-bit numbers are strings. */
@@ -76,6 +94,12 @@ export function grantFrom(grant: Message, keys: number): Grant {
   return { fence, fences, cluster: grant.cluster, ranges, entries: grant.entries, waitedMs: grant.waitedMs };
 }
 
-export function waitFrom({ waiter, label, holder, table, sharded, mode, keys }: Message): Wait {
-  return { waiter, label, holder, table: sharded ? { sharded: BigInt(table) } : BigInt(table), mode, keys: keys ? rangeFrom(keys) : undefined };
+const tableFrom = (table: string, sharded: boolean): Table => (sharded ? { sharded: BigInt(table) } : BigInt(table));
+
+export function waitFrom({ waiter, label, holder, table, sharded, mode, keys, gap }: Message): Wait {
+  return { waiter, label, holder, table: tableFrom(table, sharded), mode, keys: keys ? rangeFrom(keys) : undefined, gap };
+}
+
+export function blockedFrom({ table, sharded, key, mode, holder, label, gap, queued }: Message): Blocked {
+  return { table: tableFrom(table, sharded), key: keyFrom(key), mode, holder, label, gap, queued };
 }

@@ -80,13 +80,19 @@ func parseCall(verb string, args []string) (call, error) {
 		return nil, err
 	}
 	keys, err := parseKeys(args)
-	if err == nil && verb == "range" && (len(args) != 2 || len(keys) != 2) {
+	if err == nil && strings.HasSuffix(verb, "range") && (len(args) != 2 || len(keys) != 2) {
 		err = errors.New("a range has two ends")
+	} else if err == nil && verb == "prefix" && len(keys) != 1 {
+		err = errors.New("prefix takes one word, or one number")
 	}
 	return func(ctx context.Context, txn *rowlock.Txn) ([]rowlock.Grant, error) {
 		switch verb {
 		case "range":
 			return one(txn.LockRange(ctx, table, mode, keys[0], keys[1]))
+		case "try-range":
+			return one(txn.TryLockRange(ctx, table, mode, keys[0], keys[1]))
+		case "prefix":
+			return one(txn.LockPrefix(ctx, table, mode, keys[0].Append(nil)))
 		case "try":
 			return one(txn.TryLock(ctx, table, mode, keys...))
 		}

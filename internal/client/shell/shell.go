@@ -26,6 +26,8 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   share TABLE KEY...     lock keys shared
   try   TABLE KEY...     lock keys exclusive, or fail at once
   range TABLE LO HI      lock a range exclusive; add "shared" to share it
+  try-range TABLE LO HI  lock a range exclusive, or fail at once
+  prefix TABLE WORD      lock every key that begins so
   all   TABLE KEY...     lock keys of several tables, all or none: all 1 42 and shared 2 7
   table TABLE            lock every key of a table
   lock MODE TABLE ...    any of these but share in a mode: key-share, shared, no-key-update or exclusive
@@ -130,7 +132,7 @@ func (s *shell) report(ctx context.Context, err error) {
 
 func (s *shell) do(ctx context.Context, verb string, args []string) error {
 	switch verb {
-	case "lock", "share", "try", "range", "all", "table":
+	case "lock", "share", "try", "range", "try-range", "prefix", "all", "table":
 		return s.lock(ctx, verb, args)
 	case "unlock":
 		return s.unlock(ctx, args)

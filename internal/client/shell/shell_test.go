@@ -84,6 +84,21 @@ func TestTwoShells(t *testing.T) {
 	b.end(true)
 }
 
+func TestPrefixesAndRangesThatDoNotWait(t *testing.T) {
+	addr := localtest.Start(t, local.Config{Shards: 2}).Seeds()[0]
+	a, b := open(t, addr), open(t, addr)
+
+	a.say("begin reindex", "began")
+	a.say("prefix 1 smith", `granted: .*range prefix "smith"`)
+	b.say("try-range shared 1 smithson z", "began", `error: lock not available: .*"smithson" in table 1 is blocked by .*"reindex"`)
+	b.say("try-range 1 smiti z", "granted")
+	for _, slip := range []string{"prefix 1", "prefix 1 a b", "prefix s1 a", "try-range 1 5", "try-range 1 9 5"} {
+		b.say(slip, "error: ")
+	}
+	a.end(false)
+	b.end(true)
+}
+
 func TestModesAndUnlock(t *testing.T) {
 	addr := localtest.Start(t, local.Config{Shards: 2, Budget: 100}).Seeds()[0]
 	a, b := open(t, addr), open(t, addr)

@@ -3,6 +3,7 @@ package deadlock
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"rowlock/internal/core/keyspace"
@@ -19,21 +20,31 @@ type Wait struct {
 	Table          keyspace.Table
 	Mode           keyspace.Mode  // what the waiter asked for
 	Keys           keyspace.Range // a key or range on which the two meet; in a cycle, keys are cut to 64 bytes
+	// Gap says that they meet in a coarsened range: the holder's, or the one that the waiter needs. So they may share no row.
+	Gap bool
+}
+
+// GapAdvice ends the text of an error that has a wait in a gap.
+const GapAdvice = "a coarsened range holds the gaps between its keys too, so split the work by ranges of keys, or raise the table's budget"
+
+// Where says what w waits for.
+func (w Wait) Where() string {
+	where := fmt.Sprintf("%s %s in table %s", w.Mode, w.Keys, w.Table)
+	if w.Gap {
+		where += " (in a coarsened range)"
+	}
+	return where
 }
 
 func (w Wait) String() string {
-	waiter := w.Waiter.String()
-	if w.Label != "" {
-		waiter += fmt.Sprintf(" (%q)", w.Label)
-	}
-	return fmt.Sprintf("%s waits for %s %s in table %s, held by %s", waiter, w.Mode, w.Keys, w.Table, w.Holder)
+	return fmt.Sprintf("%s waits for %s, held by %s", w.Waiter.Labelled(w.Label), w.Where(), w.Holder)
 }
 
 // Wire is the inverse of WaitOf.
 func (w Wait) Wire() *wire.Wait {
 	return &wire.Wait{
 		Waiter: w.Waiter.Wire(), Holder: w.Holder.Wire(), Label: w.Label,
-		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: w.Keys.Lo.Append(nil), Hi: w.Keys.Hi.Append(nil),
+		Table: uint64(w.Table), Mode: uint32(w.Mode), Lo: w.Keys.Lo.Append(nil), Hi: w.Keys.Hi.Append(nil), Gap: w.Gap,
 	}
 }
 
@@ -42,7 +53,7 @@ func WaitOf(w *wire.Wait) Wait {
 	return Wait{
 		Waiter: IDOf(w.GetWaiter()), Holder: IDOf(w.GetHolder()), Label: strings.Clone(w.GetLabel()),
 		Table: keyspace.Table(w.GetTable()), Mode: keyspace.Mode(w.GetMode()),
-		Keys: keyspace.Range{Lo: keyspace.Bytes(w.GetLo()), Hi: keyspace.Bytes(w.GetHi())},
+		Keys: keyspace.Range{Lo: keyspace.Bytes(w.GetLo()), Hi: keyspace.Bytes(w.GetHi())}, Gap: w.GetGap(),
 	}
 }
 
@@ -71,6 +82,9 @@ func (e *Error) Error() string {
 	}
 	if more := e.Length - len(e.Cycle); more > 0 {
 		fmt.Fprintf(&b, "; and %d more", more)
+	}
+	if slices.ContainsFunc(e.Cycle, func(w Wait) bool { return w.Gap }) {
+		b.WriteString("; " + GapAdvice)
 	}
 	return b.String()
 }

@@ -32,3 +32,11 @@ func IDOf(w *wire.TxnID) TxnID { return TxnID{w.GetClient(), w.GetSeq()} }
 
 // Wire is the inverse of IDOf.
 func (id TxnID) Wire() *wire.TxnID { return &wire.TxnID{Client: id.Client, Seq: id.Seq} }
+
+// Labelled shows id to a person, with its transaction's label if it has one.
+func (id TxnID) Labelled(label string) string {
+	if label == "" {
+		return id.String()
+	}
+	return fmt.Sprintf("%s (%q)", id, label)
+}

@@ -5,7 +5,6 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
-	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -20,8 +19,9 @@ type Call struct {
 	Ticket admission.Ticket
 
 	// The outcome, with Grant.
-	Err    error
-	Picked []keyspace.Key
+	Err       error
+	Picked    []keyspace.Key
+	StoppedBy *Blocker // with ErrWithdrawn: what it was waiting for, if that is known
 
 	op        op
 	savepoint Savepoint // the one to go back to, or for a call for locks the latest before it
@@ -64,12 +64,6 @@ const (
 	cancelling           // its wait is being withdrawn, and the answers that are under way decide
 	failing              // its parts are being given back
 )
-
-// A Blocker is what a call was found to wait for.
-type Blocker struct {
-	deadlock.Wait
-	HolderLabel string
-}
 
 // A Grant is the outcome of one Request.
 type Grant struct {

@@ -12,6 +12,9 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	if c.txn == nil || c.state == cancelling {
 		return
 	}
+	if c.awaited != nil {
+		c.StoppedBy = c.Blocker
+	}
 	if c.state != asking || c.op > tryOp || !c.hasAllOut() {
 		h.fail(c, ErrWithdrawn)
 		return
@@ -42,7 +45,9 @@ func (h *Holder) undone(c *Call, u undo, reply *wire.Reply) {
 	if !c.op.locks() {
 		return
 	}
-	c.noteBlocker(reply)
+	if b := c.noteBlocker(reply); b != nil && c.state != asking {
+		c.StoppedBy = b
+	}
 	if p := c.waitingPart(); p != nil && u.scope == waitsInTable {
 		h.forget(p.request)
 		c.set(p, idle)

@@ -34,6 +34,9 @@ var (
 func refusal(table keyspace.Table, r *wire.Reply) error {
 	switch r.Status {
 	case wire.Status_CONFLICT:
+		if r.Blocker != nil {
+			return blockerOf(r.Blocker).Explain(ErrConflict)
+		}
 		return fmt.Errorf("%w: another transaction holds or awaits one of the keys in table %s", ErrConflict, table)
 	case wire.Status_OVER_LIMIT, wire.Status_OVER_MEMORY:
 		if r.Text != "" {

@@ -193,6 +193,13 @@ func (c *Call) SetRange(shards int, table keyspace.Table, mode keyspace.Mode, lo
 	return nil
 }
 
+// SetTryRange makes c lock a range if it need not wait.
+func (c *Call) SetTryRange(shards int, table keyspace.Table, mode keyspace.Mode, lo, hi keyspace.Key) error {
+	err := c.SetRange(shards, table, mode, lo, hi)
+	c.op = tryOp
+	return err
+}
+
 // SetTable makes c lock every key of a table.
 func (c *Call) SetTable(shards int, table keyspace.Table, mode keyspace.Mode) error {
 	all := keyspace.AllKeys

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -27,18 +26,6 @@ func progressOf(queued *wire.Reply, mayYield bool) wire.Progress {
 		return wire.Progress_BLOCKED_DEEP
 	}
 	return wire.Progress_BLOCKED
-}
-
-// noteBlocker returns whom a reply names as being in the way of c, or nil. Of a call that waits in several places, the first is traced.
-func (c *Call) noteBlocker(reply *wire.Reply) *Blocker {
-	if reply.Blocker == nil {
-		return nil
-	}
-	b := &Blocker{deadlock.WaitOf(reply.Blocker.Wait), reply.Blocker.HolderLabel}
-	if c.Blocker == nil && c.Traced {
-		c.Blocker = b
-	}
-	return b
 }
 
 // isLarge reports whether t has much to lose. Each call that is out counts as a key.

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -127,8 +128,13 @@ func (k Key) String() string {
 // A Range is the keys from Lo to Hi, both included.
 type Range struct{ Lo, Hi Key }
 
+// Prefix returns the range of the keys that begin with prefix.
+func Prefix(prefix []byte) Range {
+	return Range{Bytes(prefix), Bytes(slices.Concat(prefix, bytes.Repeat([]byte{0xff}, max(MaxKeyLen-len(prefix), 0))))}
+}
+
 // AllKeys is the range from the least key to the greatest.
-var AllKeys = Range{Bytes(nil), Bytes(bytes.Repeat([]byte{0xff}, MaxKeyLen))}
+var AllKeys = Prefix(nil)
 
 // Contains reports whether k lies in r.
 func (r Range) Contains(k Key) bool { return !k.Less(r.Lo) && !r.Hi.Less(k) }
@@ -146,6 +152,8 @@ func (r Range) String() string {
 		return r.Lo.String()
 	case r == AllKeys:
 		return "every key"
+	case r.Hi.Len() == MaxKeyLen && r == Prefix(r.Lo.Append(nil)):
+		return "prefix " + r.Lo.String()
 	}
 	return "[" + r.Lo.String() + ", " + r.Hi.String() + "]"
 }

@@ -182,9 +182,11 @@ func (x *Wait) GetGap() bool {
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It names no holder if the shard is away, or a gate keeps the call out.
-	Wait          *Wait  `protobuf:"bytes,1,opt,name=wait,proto3" json:"wait,omitempty"`
-	HolderLabel   string `protobuf:"bytes,2,opt,name=holder_label,json=holderLabel,proto3" json:"holder_label,omitempty"`
-	Shard         uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Wait        *Wait  `protobuf:"bytes,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	HolderLabel string `protobuf:"bytes,2,opt,name=holder_label,json=holderLabel,proto3" json:"holder_label,omitempty"`
+	Shard       uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The holder has nothing that the call wants. It has a call ahead in the queue, or stops one.
+	Queued        bool `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *Blocker) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *Blocker) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 type Cycle struct {
@@ -309,11 +318,12 @@ const file_rowlock_wire_wait_proto_rawDesc = "" +
 	"\x04mode\x18\x05 \x01(\rR\x04mode\x12\x0e\n" +
 	"\x02lo\x18\x06 \x01(\fR\x02lo\x12\x0e\n" +
 	"\x02hi\x18\a \x01(\fR\x02hi\x12\x10\n" +
-	"\x03gap\x18\b \x01(\bR\x03gap\"j\n" +
+	"\x03gap\x18\b \x01(\bR\x03gap\"\x82\x01\n" +
 	"\aBlocker\x12&\n" +
 	"\x04wait\x18\x01 \x01(\v2\x12.rowlock.wire.WaitR\x04wait\x12!\n" +
 	"\fholder_label\x18\x02 \x01(\tR\vholderLabel\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"I\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06queued\x18\x04 \x01(\bR\x06queued\"I\n" +
 	"\x05Cycle\x12(\n" +
 	"\x05waits\x18\x01 \x03(\v2\x12.rowlock.wire.WaitR\x05waits\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06lengthB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"

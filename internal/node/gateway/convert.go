@@ -131,6 +131,8 @@ func detailOf(err error) proto.Message {
 		return deadlockTo(d)
 	} else if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
 		return &pb.Yield{Stuck: waitTo(y.Stuck), Shard: uint32(y.Shard), HeldUp: waitTo(y.HeldUp)}
+	} else if b, ok := errors.AsType[*rowlock.BlockedError](err); ok {
+		return blockedTo(b)
 	}
 	return nil
 }
@@ -157,8 +159,18 @@ func deadlockTo(d *rowlock.DeadlockError) *pb.Deadlock {
 	return deadlock
 }
 
+func blockedTo(b *rowlock.BlockedError) *pb.Blocked {
+	blocked := &pb.Blocked{
+		Table: uint64(b.Table) & math.MaxInt64, Sharded: b.Table.IsSharded(), Key: keyTo(b.Key), Mode: modes[b.Mode], Label: b.Label, Gap: b.Gap, Queued: b.Queued,
+	}
+	if b.Holder != (rowlock.TxnID{}) {
+		blocked.Holder = b.Holder.String()
+	}
+	return blocked
+}
+
 func waitTo(w rowlock.Wait) *pb.Wait {
-	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modes[w.Mode]}
+	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modes[w.Mode], Gap: w.Gap}
 	if w.Holder != (rowlock.TxnID{}) {
 		wait.Holder, wait.Keys = w.Holder.String(), rangeTo(w.Keys)
 	}

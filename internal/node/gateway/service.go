@@ -10,6 +10,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -124,16 +125,19 @@ func (g service) Lock(ctx context.Context, r *pb.LockRequest) (*pb.LockResponse,
 	grant, trust, err := g.lockOne(ctx, r, &pb.TableKeys{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode, Keys: r.Keys},
 		func(txn *rowlock.Txn, q *rowlock.Request) (rowlock.Grant, error) {
 			if r.NoWait {
-				grant, err := txn.TryLock(ctx, q.Table, q.Mode, q.Keys...)
-				// It yields only to a shard that is away. The code of a yield would say that another has the key.
-				if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
-					err = fmt.Errorf("%w: shard %d does not answer, and others wait for this transaction", rowlock.ErrUnavailable, y.Shard)
-				}
-				return grant, err
+				return withoutYield(txn.TryLock(ctx, q.Table, q.Mode, q.Keys...))
 			}
 			return txn.Lock(ctx, q.Table, q.Mode, q.Keys...)
 		})
 	return &pb.LockResponse{Grant: grant, TrustMs: trust}, err
+}
+
+// withoutYield is for a call with no_wait, which yields only to a shard that is away. The code of a yield would say that another has the key.
+func withoutYield(grant rowlock.Grant, err error) (rowlock.Grant, error) {
+	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
+		err = fmt.Errorf("%w: shard %d does not answer, and others wait for this transaction", rowlock.ErrUnavailable, y.Shard)
+	}
+	return grant, err
 }
 
 func (g service) LockAll(ctx context.Context, r *pb.LockAllRequest) (*pb.LockAllResponse, error) {
@@ -160,9 +164,22 @@ func (g service) LockTable(ctx context.Context, r *pb.LockTableRequest) (*pb.Loc
 func (g service) LockRange(ctx context.Context, r *pb.LockRangeRequest) (*pb.LockRangeResponse, error) {
 	grant, trust, err := g.lockOne(ctx, r, &pb.TableKeys{Table: r.Table, Mode: r.Mode, Keys: []*pb.Key{r.Lo, r.Hi}},
 		func(txn *rowlock.Txn, q *rowlock.Request) (rowlock.Grant, error) {
+			if r.NoWait {
+				return withoutYield(txn.TryLockRange(ctx, q.Table, q.Mode, q.Keys[0], q.Keys[1]))
+			}
 			return txn.LockRange(ctx, q.Table, q.Mode, q.Keys[0], q.Keys[1])
 		})
 	return &pb.LockRangeResponse{Grant: grant, TrustMs: trust}, err
+}
+
+func (g service) LockPrefix(ctx context.Context, r *pb.LockPrefixRequest) (*pb.LockPrefixResponse, error) {
+	if r.Prefix == nil { // or a misspelt field would lock the whole table
+		_, err := g.resume(ctx, r.Txn)
+		return nil, status(cmp.Or(err, fmt.Errorf("%w: the prefix is missing", rowlock.ErrInvalid)))
+	}
+	keys := rangeTo(keyspace.Prefix(r.Prefix))
+	reply, err := g.LockRange(ctx, &pb.LockRangeRequest{Txn: r.Txn, Table: r.Table, Mode: r.Mode, Lo: keys.Lo, Hi: keys.Hi, Rollbacks: r.Rollbacks})
+	return &pb.LockPrefixResponse{Grant: reply.Grant, TrustMs: reply.TrustMs}, err
 }
 
 func (g service) LockAvailable(ctx context.Context, r *pb.LockAvailableRequest) (*pb.LockAvailableResponse, error) {

@@ -57,6 +57,29 @@ func TestCallersMeetTheSameLocksAsGoClients(t *testing.T) {
 	}
 }
 
+func TestAPrefixBlocksARangeThatMayNotWaitAndIsNamed(t *testing.T) {
+	t.Parallel()
+	locks, table, ctx := sharedLocks(t), newTable(), soon(t)
+	scan := must(locks.Begin(ctx, &pb.BeginRequest{LeaseMs: minute, Label: "scan"}))(t)
+	prefix := &pb.LockPrefixRequest{Txn: scan.Txn, Table: table, Mode: pb.Mode_SHARED}
+	for _, prefix.Prefix = range [][]byte{nil, make([]byte, 1025)} {
+		wantCode(t, second(locks.LockPrefix(ctx, prefix)), connect.CodeInvalidArgument)
+	}
+	prefix.Prefix = []byte("ab")
+	must(locks.LockPrefix(ctx, prefix))(t)
+
+	try := &pb.LockRangeRequest{Txn: begin(t, locks, minute), Table: table, Mode: pb.Mode_EXCLUSIVE, NoWait: true,
+		Lo: &pb.Key{Bytes: []byte("abc")}, Hi: &pb.Key{Bytes: []byte("b")}}
+	_, err := locks.LockRange(ctx, try)
+	wantCode(t, err, connect.CodeFailedPrecondition)
+	failure, _ := errors.AsType[*connect.Error](err)
+	if b := must(failure.Details()[0].Value())(t).(*pb.Blocked); b.Holder != scan.Id || b.Label != "scan" || b.Table != table || string(b.Key.Bytes) != "abc" || b.Gap {
+		t.Errorf("it is blocked by %v", b)
+	}
+	try.Lo.Bytes = []byte("ac")
+	must(locks.LockRange(ctx, try))(t)
+}
+
 func TestLockAllAndLockTable(t *testing.T) {
 	t.Parallel()
 	locks, c, first, second, ctx := sharedLocks(t), native(t, shared), newTable(), newTable(), soon(t)

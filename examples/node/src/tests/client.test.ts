@@ -18,6 +18,16 @@ async function free(table: Table, key: Key, mode: Mode = 'EXCLUSIVE'): Promise<b
 
 const blockEventLoop = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
 
+test('a prefix keeps others from its keys, and their errors name its holder', async () => {
+  const table = newTable(), bytes = (text: string) => Buffer.from(text);
+  await client.run(async (holder) => {
+    await holder.lockPrefix(table, 'SHARED', bytes('ab'));
+    const blocked = { table: BigInt(table), key: bytes('abc'), mode: 'EXCLUSIVE', holder: holder.id, label: 'scan', gap: false, queued: false };
+    await assert.rejects(client.run((txn) => txn.lockRange(table, 'EXCLUSIVE', bytes('abc'), bytes('b'), { noWait: true })), { kind: 'conflict', blocked });
+    assert.ok(await free(table, bytes('ac')));
+  }, { label: 'scan' });
+});
+
 test('run returns the result, passes on other errors, and releases either way', async () => {
   const table = newTable();
   assert.equal(await client.run(async (txn) => (await txn.lock(table, 'EXCLUSIVE', [1, 2])).entries), 2);

@@ -158,8 +158,8 @@ func overlap(c *held.Claim, r keyspace.Range) keyspace.Range {
 
 func (p *pin) show(met meeting) *wire.Wait {
 	b := p.wait.Branch
-	shown := deadlock.Wait{Waiter: b.ID, Holder: p.holder.id, Label: b.Label, Table: p.wait.Holding.Table.ID, Mode: met.mode, Keys: met.keys}.Wire()
-	shown.Lo, shown.Hi, shown.Gap = shown.Lo[:min(len(shown.Lo), shownKeyLen)], shown.Hi[:min(len(shown.Hi), shownKeyLen)], met.gap
+	shown := deadlock.Wait{Waiter: b.ID, Holder: p.holder.id, Label: b.Label, Table: p.wait.Holding.Table.ID, Mode: met.mode, Keys: met.keys, Gap: met.gap}.Wire()
+	shown.Lo, shown.Hi = shown.Lo[:min(len(shown.Lo), shownKeyLen)], shown.Hi[:min(len(shown.Hi), shownKeyLen)]
 	return shown
 }
 

@@ -45,6 +45,8 @@ const (
 	LocksLockTableProcedure = "/rowlock.v1.Locks/LockTable"
 	// LocksLockRangeProcedure is the fully-qualified name of the Locks's LockRange RPC.
 	LocksLockRangeProcedure = "/rowlock.v1.Locks/LockRange"
+	// LocksLockPrefixProcedure is the fully-qualified name of the Locks's LockPrefix RPC.
+	LocksLockPrefixProcedure = "/rowlock.v1.Locks/LockPrefix"
 	// LocksLockAvailableProcedure is the fully-qualified name of the Locks's LockAvailable RPC.
 	LocksLockAvailableProcedure = "/rowlock.v1.Locks/LockAvailable"
 	// LocksSavepointProcedure is the fully-qualified name of the Locks's Savepoint RPC.
@@ -75,6 +77,8 @@ type LocksClient interface {
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
 	// LockRange locks every key from lo to hi, both included. Sharded tables take no ranges.
 	LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error)
+	// LockPrefix is LockRange for every key that begins with some bytes.
+	LockPrefix(context.Context, *LockPrefixRequest) (*LockPrefixResponse, error)
 	// LockAvailable locks the first keys that it can have without waiting, as SKIP LOCKED does.
 	LockAvailable(context.Context, *LockAvailableRequest) (*LockAvailableResponse, error)
 	// Savepoint marks the present.
@@ -135,6 +139,12 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(locksMethods.ByName("LockRange")),
 			connect.WithClientOptions(opts...),
 		),
+		lockPrefix: connect.NewClient[LockPrefixRequest, LockPrefixResponse](
+			httpClient,
+			baseURL+LocksLockPrefixProcedure,
+			connect.WithSchema(locksMethods.ByName("LockPrefix")),
+			connect.WithClientOptions(opts...),
+		),
 		lockAvailable: connect.NewClient[LockAvailableRequest, LockAvailableResponse](
 			httpClient,
 			baseURL+LocksLockAvailableProcedure,
@@ -187,6 +197,7 @@ type locksClient struct {
 	lockAll       *connect.Client[LockAllRequest, LockAllResponse]
 	lockTable     *connect.Client[LockTableRequest, LockTableResponse]
 	lockRange     *connect.Client[LockRangeRequest, LockRangeResponse]
+	lockPrefix    *connect.Client[LockPrefixRequest, LockPrefixResponse]
 	lockAvailable *connect.Client[LockAvailableRequest, LockAvailableResponse]
 	savepoint     *connect.Client[SavepointRequest, SavepointResponse]
 	rollbackTo    *connect.Client[RollbackToRequest, RollbackToResponse]
@@ -235,6 +246,15 @@ func (c *locksClient) LockTable(ctx context.Context, req *LockTableRequest) (*Lo
 // LockRange calls rowlock.v1.Locks.LockRange.
 func (c *locksClient) LockRange(ctx context.Context, req *LockRangeRequest) (*LockRangeResponse, error) {
 	response, err := c.lockRange.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LockPrefix calls rowlock.v1.Locks.LockPrefix.
+func (c *locksClient) LockPrefix(ctx context.Context, req *LockPrefixRequest) (*LockPrefixResponse, error) {
+	response, err := c.lockPrefix.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -318,6 +338,8 @@ type LocksHandler interface {
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
 	// LockRange locks every key from lo to hi, both included. Sharded tables take no ranges.
 	LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error)
+	// LockPrefix is LockRange for every key that begins with some bytes.
+	LockPrefix(context.Context, *LockPrefixRequest) (*LockPrefixResponse, error)
 	// LockAvailable locks the first keys that it can have without waiting, as SKIP LOCKED does.
 	LockAvailable(context.Context, *LockAvailableRequest) (*LockAvailableResponse, error)
 	// Savepoint marks the present.
@@ -374,6 +396,12 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(locksMethods.ByName("LockRange")),
 		connect.WithHandlerOptions(opts...),
 	)
+	locksLockPrefixHandler := connect.NewUnaryHandlerSimple(
+		LocksLockPrefixProcedure,
+		svc.LockPrefix,
+		connect.WithSchema(locksMethods.ByName("LockPrefix")),
+		connect.WithHandlerOptions(opts...),
+	)
 	locksLockAvailableHandler := connect.NewUnaryHandlerSimple(
 		LocksLockAvailableProcedure,
 		svc.LockAvailable,
@@ -428,6 +456,8 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 			locksLockTableHandler.ServeHTTP(w, r)
 		case LocksLockRangeProcedure:
 			locksLockRangeHandler.ServeHTTP(w, r)
+		case LocksLockPrefixProcedure:
+			locksLockPrefixHandler.ServeHTTP(w, r)
 		case LocksLockAvailableProcedure:
 			locksLockAvailableHandler.ServeHTTP(w, r)
 		case LocksSavepointProcedure:
@@ -469,6 +499,10 @@ func (UnimplementedLocksHandler) LockTable(context.Context, *LockTableRequest) (
 
 func (UnimplementedLocksHandler) LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.LockRange is not implemented"))
+}
+
+func (UnimplementedLocksHandler) LockPrefix(context.Context, *LockPrefixRequest) (*LockPrefixResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.LockPrefix is not implemented"))
 }
 
 func (UnimplementedLocksHandler) LockAvailable(context.Context, *LockAvailableRequest) (*LockAvailableResponse, error) {

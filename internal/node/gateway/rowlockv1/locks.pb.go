@@ -846,7 +846,9 @@ type LockRangeRequest struct {
 	Lo    *Key                   `protobuf:"bytes,4,opt,name=lo,proto3" json:"lo,omitempty"`
 	Hi    *Key                   `protobuf:"bytes,5,opt,name=hi,proto3" json:"hi,omitempty"`
 	// See RollbackToRequest.rollbacks.
-	Rollbacks     uint32 `protobuf:"varint,6,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	Rollbacks uint32 `protobuf:"varint,6,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	// Fail with FAILED_PRECONDITION instead of waiting.
+	NoWait        bool `protobuf:"varint,7,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +925,13 @@ func (x *LockRangeRequest) GetRollbacks() uint32 {
 	return 0
 }
 
+func (x *LockRangeRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
 type LockRangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -975,6 +984,136 @@ func (x *LockRangeResponse) GetTrustMs() uint32 {
 	return 0
 }
 
+type LockPrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Table uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
+	Mode  Mode                   `protobuf:"varint,3,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
+	// At most 1 KiB. It must be set, and if it is empty it stands for every key.
+	Prefix []byte `protobuf:"bytes,4,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
+	// See RollbackToRequest.rollbacks.
+	Rollbacks     uint32 `protobuf:"varint,5,opt,name=rollbacks,proto3" json:"rollbacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockPrefixRequest) Reset() {
+	*x = LockPrefixRequest{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockPrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockPrefixRequest) ProtoMessage() {}
+
+func (x *LockPrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockPrefixRequest.ProtoReflect.Descriptor instead.
+func (*LockPrefixRequest) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LockPrefixRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *LockPrefixRequest) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *LockPrefixRequest) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *LockPrefixRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *LockPrefixRequest) GetRollbacks() uint32 {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return 0
+}
+
+type LockPrefixResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	TrustMs       uint32                 `protobuf:"varint,2,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockPrefixResponse) Reset() {
+	*x = LockPrefixResponse{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockPrefixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockPrefixResponse) ProtoMessage() {}
+
+func (x *LockPrefixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockPrefixResponse.ProtoReflect.Descriptor instead.
+func (*LockPrefixResponse) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LockPrefixResponse) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *LockPrefixResponse) GetTrustMs() uint32 {
+	if x != nil {
+		return x.TrustMs
+	}
+	return 0
+}
+
 type LockAvailableRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Txn     string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -993,7 +1132,7 @@ type LockAvailableRequest struct {
 
 func (x *LockAvailableRequest) Reset() {
 	*x = LockAvailableRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1144,7 @@ func (x *LockAvailableRequest) String() string {
 func (*LockAvailableRequest) ProtoMessage() {}
 
 func (x *LockAvailableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1157,7 @@ func (x *LockAvailableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAvailableRequest.ProtoReflect.Descriptor instead.
 func (*LockAvailableRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{13}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockAvailableRequest) GetTxn() string {
@@ -1082,7 +1221,7 @@ type LockAvailableResponse struct {
 
 func (x *LockAvailableResponse) Reset() {
 	*x = LockAvailableResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1233,7 @@ func (x *LockAvailableResponse) String() string {
 func (*LockAvailableResponse) ProtoMessage() {}
 
 func (x *LockAvailableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1246,7 @@ func (x *LockAvailableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAvailableResponse.ProtoReflect.Descriptor instead.
 func (*LockAvailableResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockAvailableResponse) GetGrant() *Grant {
@@ -1159,7 +1298,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1310,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1323,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grant) GetFence() int64 {
@@ -1245,7 +1384,7 @@ type SavepointRequest struct {
 
 func (x *SavepointRequest) Reset() {
 	*x = SavepointRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1396,7 @@ func (x *SavepointRequest) String() string {
 func (*SavepointRequest) ProtoMessage() {}
 
 func (x *SavepointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1409,7 @@ func (x *SavepointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavepointRequest.ProtoReflect.Descriptor instead.
 func (*SavepointRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SavepointRequest) GetTxn() string {
@@ -1289,7 +1428,7 @@ type SavepointResponse struct {
 
 func (x *SavepointResponse) Reset() {
 	*x = SavepointResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1440,7 @@ func (x *SavepointResponse) String() string {
 func (*SavepointResponse) ProtoMessage() {}
 
 func (x *SavepointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1453,7 @@ func (x *SavepointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavepointResponse.ProtoReflect.Descriptor instead.
 func (*SavepointResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SavepointResponse) GetSavepoint() uint32 {
@@ -1342,7 +1481,7 @@ type RollbackToRequest struct {
 
 func (x *RollbackToRequest) Reset() {
 	*x = RollbackToRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1493,7 @@ func (x *RollbackToRequest) String() string {
 func (*RollbackToRequest) ProtoMessage() {}
 
 func (x *RollbackToRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1506,7 @@ func (x *RollbackToRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackToRequest.ProtoReflect.Descriptor instead.
 func (*RollbackToRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RollbackToRequest) GetTxn() string {
@@ -1406,7 +1545,7 @@ type RollbackToResponse struct {
 
 func (x *RollbackToResponse) Reset() {
 	*x = RollbackToResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1557,7 @@ func (x *RollbackToResponse) String() string {
 func (*RollbackToResponse) ProtoMessage() {}
 
 func (x *RollbackToResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1570,7 @@ func (x *RollbackToResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackToResponse.ProtoReflect.Descriptor instead.
 func (*RollbackToResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
 }
 
 type UnlockRequest struct {
@@ -1452,7 +1591,7 @@ type UnlockRequest struct {
 
 func (x *UnlockRequest) Reset() {
 	*x = UnlockRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1603,7 @@ func (x *UnlockRequest) String() string {
 func (*UnlockRequest) ProtoMessage() {}
 
 func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1616,7 @@ func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockRequest.ProtoReflect.Descriptor instead.
 func (*UnlockRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnlockRequest) GetTxn() string {
@@ -1537,7 +1676,7 @@ type UnlockResponse struct {
 
 func (x *UnlockResponse) Reset() {
 	*x = UnlockResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1688,7 @@ func (x *UnlockResponse) String() string {
 func (*UnlockResponse) ProtoMessage() {}
 
 func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1701,7 @@ func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockResponse.ProtoReflect.Descriptor instead.
 func (*UnlockResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
 }
 
 type KeepAliveRequest struct {
@@ -1577,7 +1716,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1728,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1741,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeepAliveRequest) GetTxns() []string {
@@ -1631,7 +1770,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1782,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1795,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeepAliveResponse) GetRenewals() []*Renewal {
@@ -1691,7 +1830,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1842,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1855,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Renewal) GetTrustMs() uint32 {
@@ -1756,7 +1895,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1907,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1920,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ValidateRequest) GetTxn() string {
@@ -1800,7 +1939,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1951,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1964,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ValidateResponse) GetTrustMs() uint32 {
@@ -1844,7 +1983,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1995,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2008,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{27}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseRequest) GetTxn() string {
@@ -1887,7 +2026,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2038,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2051,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{28}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{30}
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
@@ -1929,7 +2068,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2080,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2093,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{29}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Deadlock) GetCycle() []*Wait {
@@ -1987,7 +2126,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2138,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2151,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{30}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Yield) GetStuck() *Wait {
@@ -2036,24 +2175,133 @@ func (x *Yield) GetHeldUp() *Wait {
 	return nil
 }
 
+// Blocked is in the details of a call that no_wait has refused, or whose lock timeout has passed, unless it waited for a shard.
+type Blocked struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Sharded bool                   `protobuf:"varint,2,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	// The first at which the call met the holder.
+	Key *Key `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// What the call asked for.
+	Mode Mode `protobuf:"varint,4,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
+	// A transaction that was in its way; empty if it waited outside a jammed table.
+	Holder string `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The holder's.
+	Label string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
+	// As in Wait.
+	Gap bool `protobuf:"varint,7,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The holder did not have the key, but had a call ahead in its queue, or blocked one.
+	Queued        bool `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Blocked) Reset() {
+	*x = Blocked{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Blocked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Blocked) ProtoMessage() {}
+
+func (x *Blocked) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Blocked.ProtoReflect.Descriptor instead.
+func (*Blocked) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Blocked) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Blocked) GetSharded() bool {
+	if x != nil {
+		return x.Sharded
+	}
+	return false
+}
+
+func (x *Blocked) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Blocked) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *Blocked) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Blocked) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Blocked) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
+}
+
+func (x *Blocked) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
 // A Wait is one step of a cycle, or of a yield: waiter asked for keys, and holder has them.
 type Wait struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Waiter string                 `protobuf:"bytes,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
 	// The waiter's.
-	Label         string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	Holder        string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Table         uint64 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
-	Sharded       bool   `protobuf:"varint,5,opt,name=sharded,proto3" json:"sharded,omitempty"`
-	Mode          Mode   `protobuf:"varint,6,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
-	Keys          *Range `protobuf:"bytes,7,opt,name=keys,proto3" json:"keys,omitempty"`
+	Label   string `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Holder  string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Table   uint64 `protobuf:"varint,4,opt,name=table,proto3" json:"table,omitempty"`
+	Sharded bool   `protobuf:"varint,5,opt,name=sharded,proto3" json:"sharded,omitempty"`
+	Mode    Mode   `protobuf:"varint,6,opt,name=mode,proto3,enum=rowlock.v1.Mode" json:"mode,omitempty"`
+	Keys    *Range `protobuf:"bytes,7,opt,name=keys,proto3" json:"keys,omitempty"`
+	// They meet in a coarsened range, the holder's or the one that the waiter needs, and so may share no row.
+	Gap           bool `protobuf:"varint,8,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2313,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2326,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{31}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Wait) GetWaiter() string {
@@ -2128,6 +2376,13 @@ func (x *Wait) GetKeys() *Range {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Wait) GetGap() bool {
+	if x != nil {
+		return x.Gap
+	}
+	return false
 }
 
 var File_rowlock_v1_locks_proto protoreflect.FileDescriptor
@@ -2188,15 +2443,26 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\trollbacks\x18\x05 \x01(\rR\trollbacks\"W\n" +
 	"\x11LockTableResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.rowlock.v1.GrantR\x05grant\x12\x19\n" +
-	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"\xc0\x01\n" +
+	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"\xd9\x01\n" +
 	"\x10LockRangeRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12$\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12\x1f\n" +
 	"\x02lo\x18\x04 \x01(\v2\x0f.rowlock.v1.KeyR\x02lo\x12\x1f\n" +
 	"\x02hi\x18\x05 \x01(\v2\x0f.rowlock.v1.KeyR\x02hi\x12\x1c\n" +
-	"\trollbacks\x18\x06 \x01(\rR\trollbacks\"W\n" +
+	"\trollbacks\x18\x06 \x01(\rR\trollbacks\x12\x17\n" +
+	"\ano_wait\x18\a \x01(\bR\x06noWait\"W\n" +
 	"\x11LockRangeResponse\x12'\n" +
+	"\x05grant\x18\x01 \x01(\v2\x11.rowlock.v1.GrantR\x05grant\x12\x19\n" +
+	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"\xa7\x01\n" +
+	"\x11LockPrefixRequest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\x04R\x05table\x12$\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12\x1b\n" +
+	"\x06prefix\x18\x04 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12\x1c\n" +
+	"\trollbacks\x18\x05 \x01(\rR\trollbacksB\t\n" +
+	"\a_prefix\"X\n" +
+	"\x12LockPrefixResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.rowlock.v1.GrantR\x05grant\x12\x19\n" +
 	"\btrust_ms\x18\x02 \x01(\rR\atrustMs\"\xd7\x01\n" +
 	"\x14LockAvailableRequest\x12\x10\n" +
@@ -2263,7 +2529,16 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x05Yield\x12&\n" +
 	"\x05stuck\x18\x01 \x01(\v2\x10.rowlock.v1.WaitR\x05stuck\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
-	"\aheld_up\x18\x03 \x01(\v2\x10.rowlock.v1.WaitR\x06heldUp\"\xc9\x01\n" +
+	"\aheld_up\x18\x03 \x01(\v2\x10.rowlock.v1.WaitR\x06heldUp\"\xda\x01\n" +
+	"\aBlocked\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
+	"\asharded\x18\x02 \x01(\bR\asharded\x12!\n" +
+	"\x03key\x18\x03 \x01(\v2\x0f.rowlock.v1.KeyR\x03key\x12$\n" +
+	"\x04mode\x18\x04 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05label\x18\x06 \x01(\tR\x05label\x12\x10\n" +
+	"\x03gap\x18\a \x01(\bR\x03gap\x12\x16\n" +
+	"\x06queued\x18\b \x01(\bR\x06queued\"\xdb\x01\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06waiter\x18\x01 \x01(\tR\x06waiter\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x16\n" +
@@ -2271,20 +2546,23 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\x04R\x05table\x12\x18\n" +
 	"\asharded\x18\x05 \x01(\bR\asharded\x12$\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12%\n" +
-	"\x04keys\x18\a \x01(\v2\x11.rowlock.v1.RangeR\x04keys*Y\n" +
+	"\x04keys\x18\a \x01(\v2\x11.rowlock.v1.RangeR\x04keys\x12\x10\n" +
+	"\x03gap\x18\b \x01(\bR\x03gap*Y\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKEY_SHARE\x10\x03\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\x11\n" +
 	"\rNO_KEY_UPDATE\x10\x04\x12\r\n" +
-	"\tEXCLUSIVE\x10\x022\xdb\x06\n" +
+	"\tEXCLUSIVE\x10\x022\xa8\a\n" +
 	"\x05Locks\x12<\n" +
 	"\x05Begin\x12\x18.rowlock.v1.BeginRequest\x1a\x19.rowlock.v1.BeginResponse\x129\n" +
 	"\x04Lock\x12\x17.rowlock.v1.LockRequest\x1a\x18.rowlock.v1.LockResponse\x12B\n" +
 	"\aLockAll\x12\x1a.rowlock.v1.LockAllRequest\x1a\x1b.rowlock.v1.LockAllResponse\x12H\n" +
 	"\tLockTable\x12\x1c.rowlock.v1.LockTableRequest\x1a\x1d.rowlock.v1.LockTableResponse\x12H\n" +
-	"\tLockRange\x12\x1c.rowlock.v1.LockRangeRequest\x1a\x1d.rowlock.v1.LockRangeResponse\x12T\n" +
+	"\tLockRange\x12\x1c.rowlock.v1.LockRangeRequest\x1a\x1d.rowlock.v1.LockRangeResponse\x12K\n" +
+	"\n" +
+	"LockPrefix\x12\x1d.rowlock.v1.LockPrefixRequest\x1a\x1e.rowlock.v1.LockPrefixResponse\x12T\n" +
 	"\rLockAvailable\x12 .rowlock.v1.LockAvailableRequest\x1a!.rowlock.v1.LockAvailableResponse\x12H\n" +
 	"\tSavepoint\x12\x1c.rowlock.v1.SavepointRequest\x1a\x1d.rowlock.v1.SavepointResponse\x12K\n" +
 	"\n" +
@@ -2307,7 +2585,7 @@ func file_rowlock_v1_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_v1_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_rowlock_v1_locks_proto_goTypes = []any{
 	(Mode)(0),                     // 0: rowlock.v1.Mode
 	(*Key)(nil),                   // 1: rowlock.v1.Key
@@ -2323,84 +2601,93 @@ var file_rowlock_v1_locks_proto_goTypes = []any{
 	(*LockTableResponse)(nil),     // 11: rowlock.v1.LockTableResponse
 	(*LockRangeRequest)(nil),      // 12: rowlock.v1.LockRangeRequest
 	(*LockRangeResponse)(nil),     // 13: rowlock.v1.LockRangeResponse
-	(*LockAvailableRequest)(nil),  // 14: rowlock.v1.LockAvailableRequest
-	(*LockAvailableResponse)(nil), // 15: rowlock.v1.LockAvailableResponse
-	(*Grant)(nil),                 // 16: rowlock.v1.Grant
-	(*SavepointRequest)(nil),      // 17: rowlock.v1.SavepointRequest
-	(*SavepointResponse)(nil),     // 18: rowlock.v1.SavepointResponse
-	(*RollbackToRequest)(nil),     // 19: rowlock.v1.RollbackToRequest
-	(*RollbackToResponse)(nil),    // 20: rowlock.v1.RollbackToResponse
-	(*UnlockRequest)(nil),         // 21: rowlock.v1.UnlockRequest
-	(*UnlockResponse)(nil),        // 22: rowlock.v1.UnlockResponse
-	(*KeepAliveRequest)(nil),      // 23: rowlock.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),     // 24: rowlock.v1.KeepAliveResponse
-	(*Renewal)(nil),               // 25: rowlock.v1.Renewal
-	(*ValidateRequest)(nil),       // 26: rowlock.v1.ValidateRequest
-	(*ValidateResponse)(nil),      // 27: rowlock.v1.ValidateResponse
-	(*ReleaseRequest)(nil),        // 28: rowlock.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 29: rowlock.v1.ReleaseResponse
-	(*Deadlock)(nil),              // 30: rowlock.v1.Deadlock
-	(*Yield)(nil),                 // 31: rowlock.v1.Yield
-	(*Wait)(nil),                  // 32: rowlock.v1.Wait
+	(*LockPrefixRequest)(nil),     // 14: rowlock.v1.LockPrefixRequest
+	(*LockPrefixResponse)(nil),    // 15: rowlock.v1.LockPrefixResponse
+	(*LockAvailableRequest)(nil),  // 16: rowlock.v1.LockAvailableRequest
+	(*LockAvailableResponse)(nil), // 17: rowlock.v1.LockAvailableResponse
+	(*Grant)(nil),                 // 18: rowlock.v1.Grant
+	(*SavepointRequest)(nil),      // 19: rowlock.v1.SavepointRequest
+	(*SavepointResponse)(nil),     // 20: rowlock.v1.SavepointResponse
+	(*RollbackToRequest)(nil),     // 21: rowlock.v1.RollbackToRequest
+	(*RollbackToResponse)(nil),    // 22: rowlock.v1.RollbackToResponse
+	(*UnlockRequest)(nil),         // 23: rowlock.v1.UnlockRequest
+	(*UnlockResponse)(nil),        // 24: rowlock.v1.UnlockResponse
+	(*KeepAliveRequest)(nil),      // 25: rowlock.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),     // 26: rowlock.v1.KeepAliveResponse
+	(*Renewal)(nil),               // 27: rowlock.v1.Renewal
+	(*ValidateRequest)(nil),       // 28: rowlock.v1.ValidateRequest
+	(*ValidateResponse)(nil),      // 29: rowlock.v1.ValidateResponse
+	(*ReleaseRequest)(nil),        // 30: rowlock.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 31: rowlock.v1.ReleaseResponse
+	(*Deadlock)(nil),              // 32: rowlock.v1.Deadlock
+	(*Yield)(nil),                 // 33: rowlock.v1.Yield
+	(*Blocked)(nil),               // 34: rowlock.v1.Blocked
+	(*Wait)(nil),                  // 35: rowlock.v1.Wait
 }
 var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	1,  // 0: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
 	1,  // 1: rowlock.v1.Range.hi:type_name -> rowlock.v1.Key
 	0,  // 2: rowlock.v1.LockRequest.mode:type_name -> rowlock.v1.Mode
 	1,  // 3: rowlock.v1.LockRequest.keys:type_name -> rowlock.v1.Key
-	16, // 4: rowlock.v1.LockResponse.grant:type_name -> rowlock.v1.Grant
+	18, // 4: rowlock.v1.LockResponse.grant:type_name -> rowlock.v1.Grant
 	8,  // 5: rowlock.v1.LockAllRequest.requests:type_name -> rowlock.v1.TableKeys
 	0,  // 6: rowlock.v1.TableKeys.mode:type_name -> rowlock.v1.Mode
 	1,  // 7: rowlock.v1.TableKeys.keys:type_name -> rowlock.v1.Key
-	16, // 8: rowlock.v1.LockAllResponse.grants:type_name -> rowlock.v1.Grant
+	18, // 8: rowlock.v1.LockAllResponse.grants:type_name -> rowlock.v1.Grant
 	0,  // 9: rowlock.v1.LockTableRequest.mode:type_name -> rowlock.v1.Mode
-	16, // 10: rowlock.v1.LockTableResponse.grant:type_name -> rowlock.v1.Grant
+	18, // 10: rowlock.v1.LockTableResponse.grant:type_name -> rowlock.v1.Grant
 	0,  // 11: rowlock.v1.LockRangeRequest.mode:type_name -> rowlock.v1.Mode
 	1,  // 12: rowlock.v1.LockRangeRequest.lo:type_name -> rowlock.v1.Key
 	1,  // 13: rowlock.v1.LockRangeRequest.hi:type_name -> rowlock.v1.Key
-	16, // 14: rowlock.v1.LockRangeResponse.grant:type_name -> rowlock.v1.Grant
-	0,  // 15: rowlock.v1.LockAvailableRequest.mode:type_name -> rowlock.v1.Mode
-	1,  // 16: rowlock.v1.LockAvailableRequest.keys:type_name -> rowlock.v1.Key
-	16, // 17: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
-	1,  // 18: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
-	2,  // 19: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
-	0,  // 20: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
-	1,  // 21: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
-	25, // 22: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
-	32, // 23: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
-	32, // 24: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
-	32, // 25: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
-	0,  // 26: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
-	2,  // 27: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
-	3,  // 28: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
-	5,  // 29: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
-	7,  // 30: rowlock.v1.Locks.LockAll:input_type -> rowlock.v1.LockAllRequest
-	10, // 31: rowlock.v1.Locks.LockTable:input_type -> rowlock.v1.LockTableRequest
-	12, // 32: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
-	14, // 33: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
-	17, // 34: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
-	19, // 35: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
-	21, // 36: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
-	23, // 37: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
-	26, // 38: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
-	28, // 39: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
-	4,  // 40: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
-	6,  // 41: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
-	9,  // 42: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
-	11, // 43: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
-	13, // 44: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
-	15, // 45: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
-	18, // 46: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
-	20, // 47: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
-	22, // 48: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
-	24, // 49: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
-	27, // 50: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
-	29, // 51: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
-	40, // [40:52] is the sub-list for method output_type
-	28, // [28:40] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 14: rowlock.v1.LockRangeResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 15: rowlock.v1.LockPrefixRequest.mode:type_name -> rowlock.v1.Mode
+	18, // 16: rowlock.v1.LockPrefixResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 17: rowlock.v1.LockAvailableRequest.mode:type_name -> rowlock.v1.Mode
+	1,  // 18: rowlock.v1.LockAvailableRequest.keys:type_name -> rowlock.v1.Key
+	18, // 19: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
+	1,  // 20: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
+	2,  // 21: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
+	0,  // 22: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
+	1,  // 23: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
+	27, // 24: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
+	35, // 25: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
+	35, // 26: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
+	35, // 27: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
+	1,  // 28: rowlock.v1.Blocked.key:type_name -> rowlock.v1.Key
+	0,  // 29: rowlock.v1.Blocked.mode:type_name -> rowlock.v1.Mode
+	0,  // 30: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
+	2,  // 31: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
+	3,  // 32: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
+	5,  // 33: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
+	7,  // 34: rowlock.v1.Locks.LockAll:input_type -> rowlock.v1.LockAllRequest
+	10, // 35: rowlock.v1.Locks.LockTable:input_type -> rowlock.v1.LockTableRequest
+	12, // 36: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
+	14, // 37: rowlock.v1.Locks.LockPrefix:input_type -> rowlock.v1.LockPrefixRequest
+	16, // 38: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
+	19, // 39: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
+	21, // 40: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
+	23, // 41: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
+	25, // 42: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
+	28, // 43: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
+	30, // 44: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
+	4,  // 45: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
+	6,  // 46: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
+	9,  // 47: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
+	11, // 48: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
+	13, // 49: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
+	15, // 50: rowlock.v1.Locks.LockPrefix:output_type -> rowlock.v1.LockPrefixResponse
+	17, // 51: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
+	20, // 52: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
+	22, // 53: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
+	24, // 54: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
+	26, // 55: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
+	29, // 56: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
+	31, // 57: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
+	45, // [45:58] is the sub-list for method output_type
+	32, // [32:45] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_v1_locks_proto_init() }
@@ -2409,13 +2696,14 @@ func file_rowlock_v1_locks_proto_init() {
 		return
 	}
 	file_rowlock_v1_locks_proto_msgTypes[0].OneofWrappers = []any{}
+	file_rowlock_v1_locks_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_v1_locks_proto_rawDesc), len(file_rowlock_v1_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,8 @@ var (
 	_ func(r.Grant, r.Key) int64                                                  = r.Grant.FenceOf
 	_ func(*r.Txn, ctx, r.Table, r.Mode, ...r.Key) (r.Grant, error)               = (*r.Txn).Lock
 	_ func(*r.Txn, ctx, r.Table, r.Mode, r.Key, r.Key) (r.Grant, error)           = (*r.Txn).LockRange
+	_ func(*r.Txn, ctx, r.Table, r.Mode, r.Key, r.Key) (r.Grant, error)           = (*r.Txn).TryLockRange
+	_ func(*r.Txn, ctx, r.Table, r.Mode, []byte) (r.Grant, error)                 = (*r.Txn).LockPrefix
 	_ func(*r.Txn, ctx, r.Table, r.Mode, ...r.Key) (r.Grant, error)               = (*r.Txn).TryLock
 	_ func(*r.Txn, ctx, r.Table, r.Mode, int, ...r.Key) ([]r.Key, r.Grant, error) = (*r.Txn).LockAvailable
 	_ func(*r.Txn) r.Savepoint                                                    = (*r.Txn).Savepoint
