@@ -5,6 +5,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
 )
 
 // A branch is one transaction's in one shard.
@@ -70,8 +71,8 @@ func (r *run) checkOpening(shard int, was *view) {
 		}
 	}
 	for _, w := range v.waits {
-		if !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
-			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that was frozen", n.Name, shard, w.call)
+		if w.manner != wire.Manner_SHADOW || w.succeeded() || record.Inherit && !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
+			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that stood", n.Name, shard, w.call)
 		}
 	}
 	for _, b := range v.branches {

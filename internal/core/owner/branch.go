@@ -36,7 +36,7 @@ type branchState struct {
 	place   int               // in shard.list
 	session *Session          // nil while the shard is frozen
 	heard   clock.Time        // while it has no session: when its client was last heard, as of shard.frozenAt
-	carried []*wire.Request   // while the shard is frozen: see carry.go
+	carried []*wire.Request   // while the shard is not served: see carry.go
 
 	began, lastCall clock.Time
 	draw            *draw
@@ -103,6 +103,7 @@ func (s *shard) forget(b *branch) {
 	s.o.unbind(b)
 	s.o.rations.giveBack(b.draw)
 	s.locks.Store().Refund(b.bytes())
+	s.carry(b, nil)
 	if b.verdict != nil {
 		s.o.agenda.cancel(&b.verdict.timer)
 	}
@@ -231,6 +232,7 @@ func (s *shard) forgetRequests(b *branch) {
 		return
 	}
 	s.locks.Withdraw(b.locks, nil, 0, math.MaxUint64, s.now, nil)
+	s.streamWaits(b)
 	s.reporter.Resumed(b.locks)
 	if b.locks.Progress() != wire.Progress_RUNNING {
 		s.locks.SetProgress(b.locks, wire.Progress_RUNNING, 0, s.now)

@@ -5,48 +5,112 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A freeze withdraws every wait, and a client that is paused or dead does not repeat its own. The default lease ends a cycle through
-// such a client in time. Under a longer one its waits are carried into the next epoch as shadows, which keep their edges and are
-// never granted. RESUME withdraws those like any wait, and the client's repeats take their place.
+// Waits end with their epoch, and a client that is paused or dead does not repeat its own. Its lease does not run meanwhile, so even
+// the default one would end a cycle through it too late. Hence waits are carried into the next epoch as shadows, which keep their edges
+// and are never granted. RESUME withdraws those like any wait, and the client's repeats take their place.
+//
+//   - A freeze carries the waits of every branch.
+//   - A standby has those of the mirrored branches at all times. A wait's end is a change like any other, so no answer overtakes it.
 
 // What passes these bounds is left out, so that a shard stands still for little longer.
 const (
-	mostCarriedBytes = batchBytes // of a shard
-	mostCarriedWaits = 64         // of a branch
-	mostCarriedKeys  = 1024       // of a wait
+	mostCarriedBytes = 512 << 10 // of a shard. Those with no more than the default lease share the first batch of that
+	mostCarriedWaits = 64        // of a branch
+	mostCarriedKeys  = 1024      // of a wait
 )
 
-// carryWaits notes the waits of b that can be on a cycle, in so many bytes at most, and returns how many of those are left.
-func (s *shard) carryWaits(b *branch, room int) int {
-	if b.verdict != nil || b.lease <= wire.DefaultLease {
-		return room
-	}
+// shadowsOf returns the LOCKs for shadows of the waits of b that can be on a cycle, in so many bytes at most.
+func (s *shard) shadowsOf(b *branch, room int64) (locks []*wire.Request) {
+	left := mostCarriedWaits
 	for w := range b.locks.Waits {
-		if room < entryBytes || len(b.carried) == mostCarriedWaits {
-			break
-		}
-		r, ok := w.Shadow()
-		if !ok || len(r.Keys) > mostCarriedKeys || !r.Holder && w.Manner != wire.Manner_SHADOW {
+		frames, before := w.Shadow(mostCarriedKeys), len(locks)
+		if frames == nil || !frames[0].Holder && w.Manner != wire.Manner_SHADOW && !b.mirrored {
 			continue
 		}
-		m := &wire.Request{
-			Id: r.ID, Table: uint64(r.Table), Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Total: uint32(r.Total),
-			Shape: r.Shape, Manner: r.Manner, Mode: uint32(r.Mode), Keys: keyspace.Pack(nil, r.Keys),
-			AgeNs: int64(s.frozenAt.Sub(r.Began)), Holder: r.Holder, Retreats: uint32(r.Retreats), Weight: r.Weight,
+		for _, r := range frames {
+			locks = append(locks, &wire.Request{
+				Id: r.ID, Table: uint64(r.Table), Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Total: uint32(r.Total),
+				Shape: r.Shape, Manner: r.Manner, Mode: uint32(r.Mode), Keys: keyspace.Pack(nil, r.Keys), Frame: r.Frame, More: r.More,
+				AgeNs: int64(s.now.Sub(r.Began)), Holder: r.Holder, Retreats: uint32(r.Retreats), Weight: r.Weight,
+			})
 		}
-		if bytes := entryBytes + m.SizeVT(); bytes <= room {
-			b.carried, room = append(b.carried, m), room-bytes
+		if room, left = room-carriedBytes(locks[before:]), left-1; room < 0 || left < 0 {
+			return locks[:before]
 		}
 	}
-	return room
+	return locks
 }
 
-// castCarried makes shadows of the waits that b had at the freeze.
+func carriedBytes(locks []*wire.Request) (bytes int64) {
+	for _, m := range locks {
+		bytes += int64(entryBytes + m.SizeVT())
+	}
+	return bytes
+}
+
+// carry replaces the waits that b takes into the next epoch, by none if there is no lock memory for them.
+func (s *shard) carry(b *branch, locks []*wire.Request) {
+	store := s.locks.Store()
+	store.Refund(carriedBytes(b.carried))
+	if b.carried = nil; len(locks) > 0 && b.locks != nil && store.Charge(b.locks.Held, carriedBytes(locks)) {
+		b.carried = locks
+	}
+}
+
+// carryWaits is for a freeze that has so many bytes left, and returns how many it has then.
+func (s *shard) carryWaits(b *branch, room int64) int64 {
+	share := room
+	if b.lease <= wire.DefaultLease && !b.mirrored {
+		share -= mostCarriedBytes - batchBytes
+	}
+	if !b.isEnding() && share >= entryBytes {
+		s.carry(b, s.shadowsOf(b, share))
+	}
+	return room - carriedBytes(b.carried)
+}
+
+// streamWaits must follow when those of a mirrored branch may have changed, before any reply says so.
+func (s *shard) streamWaits(b *branch) {
+	if !b.mirrored || s.state != serving {
+		return
+	}
+	digest, left := uint64(0), mostCarriedWaits
+	for w := range b.locks.Waits {
+		if w.HasShadow(mostCarriedKeys) {
+			if digest, left = digest+keyspace.Mix(w.ID)|1, left-1; left == 0 {
+				break
+			}
+		}
+	}
+	if digest == b.streamedWaits {
+		return
+	}
+	b.streamedWaits = digest
+	b.changes++
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil {
+			s.enqueue(st, m, s.waitsEntry(b))
+		}
+	}
+}
+
+// unknownWaits is no digest of any.
+const unknownWaits = 2
+
+func (s *shard) waitsEntry(b *branch) *wire.Entry {
+	e := entryOf(b.id)
+	e.Waits = s.shadowsOf(b, batchBytes)
+	return e
+}
+
+// castCarried makes shadows of the waits that b had in the epoch before.
 func (s *shard) castCarried(b *branch) {
-	for _, m := range b.carried {
+	locks := b.carried
+	s.carry(b, nil)
+	for _, m := range locks {
 		if r, problem := s.parse(m); problem == "" && b.verdict == nil {
 			s.locks.CastShadow(b.locks, r, s.now)
 		}
 	}
-	b.carried = nil
+	b.streamedWaits = unknownWaits
 }

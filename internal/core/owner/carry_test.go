@@ -29,7 +29,7 @@ func (r *rig) wantShadows(want ...uint64) {
 	}
 }
 
-func TestAWaitUnderALongLeaseIsAShadowInEachEpochUntilItsClientResumes(t *testing.T) {
+func TestAWaitIsAShadowInEachEpochUntilItsClientResumes(t *testing.T) {
 	from := newRig(t, Config{})
 	holder, patient, hasty := from.connectPatiently(1), from.connectPatiently(2), from.connect(3)
 	holder.ok(lockOf(1, 1, 1))
@@ -39,7 +39,9 @@ func TestAWaitUnderALongLeaseIsAShadowInEachEpochUntilItsClientResumes(t *testin
 	patient.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 3, LastCall: 3})
 	from.must(from.Freeze(0, from.now))
 	from.open(0, true)
-	from.wantShadows(2)
+	from.wantShadows(9, 2)
+	hasty.ok(resumeOf(1))
+	hasty.ok(releaseOf(1))
 
 	to := from.moveTo(256 << 20)
 	holder = to.connectPatiently(1)

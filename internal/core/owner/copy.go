@@ -156,6 +156,8 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 		return s.replayChange(b, e.Change)
 	case e.End:
 		s.release(b)
+	default:
+		s.carry(b, clone(e).Waits)
 	}
 	return nil
 }
@@ -168,8 +170,8 @@ func (s *shard) replayHead(b *branch, e *wire.Entry) {
 	if b.mirrored = h.Mirrored && b.verdict == nil; h.Drawn > 0 {
 		b.drawn = &draw{drawers(e.Client, strings.Clone(h.Caller)), h.Drawn}
 	}
-	if len(e.Waits) > 0 {
-		b.carried = clone(e).Waits
+	if len(e.Waits) > 0 || !b.mirrored {
+		s.carry(b, clone(e).Waits)
 	}
 	if e.Silence != nil {
 		if in.silences == nil {
@@ -205,7 +207,7 @@ func (s *shard) replayChange(b *branch, encoded []byte) error {
 // keepMirrored ends the other branches of a shard that is not being served.
 func (s *shard) keepMirrored() {
 	s.inSlices(func(b *branch) {
-		if b.carried = nil; !b.mirrored {
+		if !b.mirrored {
 			s.release(b)
 		} else if b.draw != nil {
 			b.drawn = new(*b.draw)

@@ -105,7 +105,7 @@ func (s *shard) stop() {
 
 func (s *shard) freeze() {
 	s.stop()
-	room := mostCarriedBytes
+	room := int64(mostCarriedBytes)
 	s.inSlices(func(b *branch) {
 		s.o.unbind(b)
 		room = s.carryWaits(b, room)

@@ -45,7 +45,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	if r.Mirror && !hasNoRoom {
 		s.mirror(b)
 	}
-	switch {
+	switch s.streamWaits(b); {
 	case result.Outcome == locktable.Staged || result.Outcome == locktable.Waiting && r.Manner == wire.Manner_SHADOW:
 	case result.Outcome == locktable.Waiting:
 		s.beganToWait(b, &result, r)

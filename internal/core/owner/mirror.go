@@ -21,11 +21,12 @@ import (
 // So a copy that is promoted has every answered change of its branches, and no branch whose keys were freed. It may have a key that
 // was being given back, but that request is unanswered, and comes again. A branch that it lacks is reported lost, and so aborted.
 type mirroring struct {
-	mirrored bool
-	changes  uint64 // to it while it was mirrored, with the beginnings and ends of that
-	marked   uint64 // the change by which it was last mirrored
-	debts    []debt
-	unread   Unread // what the replies among those are charged to
+	mirrored      bool
+	changes       uint64 // to it while it was mirrored, with the beginnings and ends of that
+	marked        uint64 // the change by which it was last mirrored
+	streamedWaits uint64 // a digest of those that the standbys have
+	debts         []debt
+	unread        Unread // what the replies among those are charged to
 }
 
 // A debt is something to be done once the standbys have so many changes of a branch.
@@ -48,7 +49,7 @@ func (s *shard) mirror(b *branch) {
 	if b.isEnding() || b.mirrored {
 		return
 	}
-	b.mirrored = true
+	b.mirrored, b.streamedWaits = true, 0
 	b.changes++
 	b.marked = b.changes
 	for _, st := range s.streams {
@@ -58,6 +59,7 @@ func (s *shard) mirror(b *branch) {
 			s.enter(st, b)
 		}
 	}
+	s.streamWaits(b)
 }
 
 // answerMirror tells a client again what it may have missed in another session or epoch.

@@ -197,7 +197,7 @@ func (s *shard) newNotice(kind wire.Kind, b *branch) *wire.Reply {
 
 // tell sends the client of b a reply about it. Nothing is said in an epoch that is over: the client asks again in the next.
 func (s *shard) tell(b *branch, r *wire.Reply) {
-	switch {
+	switch s.streamWaits(b); {
 	case s.state != serving:
 	case s.owesNothing(b):
 		s.o.send(b.session, r)

@@ -200,6 +200,9 @@ func (s *shard) readImage(st *stream, m *member) (effort int) {
 		}
 		st.push(m.behind...)
 		if m.image, m.behind = nil, nil; b.mirrored {
+			if b.streamedWaits != 0 && s.state == serving {
+				st.push(s.charge(st, s.waitsEntry(b)))
+			}
 			s.enqueue(st, m, s.headOf(b, m))
 		}
 	}

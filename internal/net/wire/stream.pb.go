@@ -230,7 +230,7 @@ type Entry struct {
 	End    bool   `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
 	// It holds for all of the client's branches, and comes only once the shard is frozen.
 	Silence *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
-	// The waits that it had at the freeze, each as the LOCK for a shadow. A copy may ignore them.
+	// Its waits, as the LOCKs for shadows. They replace the earlier ones, so an entry with nothing in it says that it has none.
 	Waits         []*Request `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // nameStandbys gives every shard one, now and after each loss.
@@ -35,5 +37,25 @@ func TestASettlementOutlivesItsOwnerAndItsCallWaits(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The promotion starts the dead client's lease anew, so that would end the cycle only 1.5 s after the failover.
+func TestACycleThroughADeadClientEndsInTimeThoughItsShardFailsOver(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.nameStandbys()
+	dead, live := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	dead.Durable, live.Durable = true, true
+	d.take(dead, 0, 1)
+	d.take(live, 0, 2)
+	both := new(holder.Call)
+	dead.start(both, both.SetLockAll(64, []holder.Request{exclusively(0, consecutive(2, 1)), {Mode: keyspace.Shared, Keys: consecutive(3, 1)}}), ignore)
+	d.run(10 * time.Millisecond)
+	d.Crash(&dead.client.Process, true)
+	d.Crash(&d.etcd.shards[0].owner.node.Process, true)
+	returned := false
+	live.lock(0, keyspace.Exclusive, 1, func(error) { returned = true })
+	if d.run(wire.CycleBound); !returned {
+		t.Error("the cycle still stands")
 	}
 }
