@@ -60,7 +60,7 @@ func (s *shard) takeBatch(batch *wire.Changes) *wire.Ack {
 		return nil
 	}
 	if s.state == copying && !batch.Probe && batch.Position == in.position {
-		s.epoch, in.position, in.whole = batch.Epoch, in.position+1, batch.Whole
+		s.epoch, in.position, in.whole, in.revision = batch.Epoch, in.position+1, batch.Whole, batch.Revision
 		if err := s.replay(batch); err != nil {
 			s.discard(err)
 		}

@@ -26,6 +26,9 @@ func (o *Owner) Steer(number int, self string, r Record, now clock.Time) (order 
 	if r.Revision < s.record.Revision {
 		r = s.record
 	}
+	if st := s.streamTo(r.Candidate); r.Revision > s.record.Revision && st != nil && st.heed == awaited && st.phase != filling && s.state == serving {
+		s.noteFull(st) // a record that this node has missed may have made the candidate drop its copy
+	}
 	s.self, s.record = self, r
 	if handed := handedStream(s.epoch + 1); s.state == frozen && (r.Standby == self && r.Stream == handed || r.Owner == self && r.From == handed) {
 		s.becomeStandby()
