@@ -192,8 +192,10 @@ func (s *shard) newReporter() *edges.Reporter {
 			s.locks.Pass(w)
 		},
 		Refuse: func(w *locktable.Wait) {
-			s.waitDone(w, locktable.Result{Outcome: locktable.Refused, Why: held.OverMemory, Retreats: w.Retreats()})
+			// The answer must not overtake the standby's news that the wait has ended.
+			b, reply := branchOf(w.Branch), clone(s.answerWait(w, locktable.Result{Outcome: locktable.Refused, Why: held.OverMemory, Retreats: w.Retreats()}))
 			s.locks.Withdraw(w.Branch, w.Holding, w.Call, w.Call, s.now, nil)
+			s.tell(b, reply)
 		},
 	})
 }

@@ -188,15 +188,18 @@ func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
 
 // waitDone is locktable.Config.Done.
 func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
-	if s.state != serving {
-		return
+	if s.state == serving {
+		s.tell(branchOf(w.Branch), s.answerWait(w, result))
 	}
+}
+
+func (s *shard) answerWait(w *locktable.Wait, result locktable.Result) *wire.Reply {
 	b := branchOf(w.Branch)
 	b.lastCall = s.now
 	s.noteWaited(w)
 	reply := s.answer(b, w.ID, w.Holding.Table.ID, w.Manner, &result)
 	reply.WaitedNs = int64(s.now.Sub(w.Since))
-	s.tell(b, reply)
+	return reply
 }
 
 // answer words a lock table's result for the client.

@@ -8,7 +8,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock/search"
 	"rowlock/internal/core/lease"
-	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/meter"
 )
@@ -196,7 +195,8 @@ func (w *World) Recover(others bool) {
 		in.ended, in.failover = true, f
 	}
 	for shard, s := range e.shards {
-		e.put(shard, assignment{Record: owner.Record{Revision: s.Revision, Owner: s.Owner, Epoch: s.Epoch}})
+		s.Standby, s.Stream, s.From, s.Candidate, s.Next = "", 0, 0, "", ""
+		e.put(shard, s)
 	}
 	e.members, e.joining = nil, ""
 	e.list = lease.List{Group: e.list.Group + "'", Version: e.list.Version + 1}

@@ -10,7 +10,7 @@ type move struct {
 	to       *incarnation
 	underWay time.Duration // how much longer it takes to come to the freeze
 	between  func(from, to *Node)
-	agreed   bool
+	begins   time.Duration // once the owner has agreed
 }
 
 // Move hands a shard to a node with its holders, if its owner is in a state to do so.
@@ -42,11 +42,17 @@ func (w *World) MoveAtOnce(underWay time.Duration, shard int, to *Node, between 
 // agreeToMove follows each Steer of a shard that n serves.
 func (n *Node) agreeToMove(shard int) {
 	w, m := n.world, n.shards[shard].steered.move
-	if m == nil || m.agreed {
+	if m == nil {
 		return
 	}
-	m.agreed = true
+	if m.begins != 0 {
+		if w.Now > m.begins { // the stream may have been a standby's, and ended when that was dropped
+			n.Owner.BeginMove(shard, n.Clock())
+		}
+		return
+	}
 	hold := min(m.underWay, longestHold)
+	m.begins = w.Now + m.underWay - hold
 	n.After(m.underWay-hold, func() {
 		s := n.shards[shard].steered
 		if s.move != m {

@@ -1,7 +1,6 @@
 package world
 
 import (
-	"slices"
 	"time"
 
 	"rowlock/internal/core/owner"
@@ -121,14 +120,4 @@ func (n *Node) Record(shard int) owner.Record { return n.shards[shard].steered.R
 func (n *Node) Keeps(shard int) bool {
 	s, opened := n.shards[shard].steered, n.epochs[shard]
 	return opened != 0 && s.owner == n.incarnation && (s.Epoch == opened || s.Inherit && s.Epoch == opened+1)
-}
-
-// CannotDrop reports whether n has given up on a copy of the shard, and a fault keeps it from recording that, or from hearing of it.
-func (n *Node) CannotDrop(shard int) bool {
-	w, h := n.world, &n.shards[shard]
-	between := func(f *Fault) bool {
-		return f.To+2*f.Extra+rewriteAfter > w.Now && f.Kind != Failover && f.Among(n.Host|Etcd)
-	}
-	drops := h.writing != nil && (h.writing.Standby != h.steered.Standby || h.writing.Candidate != h.steered.Candidate || h.writing.Next != h.steered.Next)
-	return drops && slices.ContainsFunc(w.Faults, between)
 }

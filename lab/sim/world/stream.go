@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ type stream struct {
 	from          *Node
 	to            *incarnation
 	batches, acks pipe
+	owedSince     time.Duration // when the first batch left that has had no answer, or 0
 }
 
 func (n *Node) streamTo(to *incarnation, shard int) *stream {
@@ -30,6 +32,7 @@ func (n *Node) streamTo(to *incarnation, shard int) *stream {
 func (n *Node) sendBatch(to string, batch *wire.Changes) {
 	st := n.streamTo(n.world.etcd.incarnations[to], int(batch.Shard))
 	n.work()
+	st.owedSince = cmp.Or(st.owedSince, n.world.Now)
 	st.batches.write(must(batch.MarshalVT()))
 	st.stepMove(batch)
 }
@@ -60,6 +63,7 @@ func (st *stream) takeAck(b []byte) {
 	if n, ack := st.from, new(wire.Ack); len(b) > 0 {
 		must(0, ack.UnmarshalVT(b))
 		n.touch(st.shard)
+		st.owedSince = 0
 		n.Owner.TakeAck(ack, n.Clock())
 	}
 }
@@ -110,4 +114,17 @@ func (w *World) streamsOf(shard int) (streams []*stream) {
 		}
 	}
 	return streams
+}
+
+// CannotDrop reports whether the standby or the candidate of a shard does not answer n, and faults keep n from etcd, or have just done so.
+func (n *Node) CannotDrop(shard int) bool {
+	const overdue, timeToDrop = 50 * time.Millisecond, 400 * time.Millisecond
+	w, r := n.world, n.Record(shard)
+	silent := func(st *stream) bool {
+		return (st.to.id == r.Standby || st.to.id == r.Candidate) && st.owedSince != 0 && w.Now-st.owedSince > overdue
+	}
+	between := func(f *Fault) bool {
+		return slices.Contains([]Kind{Partition, OneWay, Delay, Stale}, f.Kind) && f.To+2*f.Extra+timeToDrop > w.Now && f.Among(n.Host|Etcd)
+	}
+	return slices.ContainsFunc(n.streams[shard], silent) && (w.etcd.resumes+timeToDrop > w.Now || slices.ContainsFunc(w.Faults, between))
 }
