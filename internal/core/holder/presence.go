@@ -42,7 +42,7 @@ func (r *route) awayTooLong(now clock.Time) bool {
 	if l := r.link; l != nil && (now.Sub(l.broke) < giveUpAfter && l.broke != 0 || r.state >= resuming && !l.needsDial(now)) {
 		patience = giveUpAtLast
 	}
-	return r.isAway(now) && now.Sub(r.downSince) >= patience
+	return r.isAway(now) && r.downSince != 0 && now.Sub(r.downSince) >= patience
 }
 
 // awaitsFailover is true of a mirrored transaction, which would have to start again if its call failed.
