@@ -71,7 +71,7 @@ func (r *run) checkOpening(shard int, was *view) {
 		}
 	}
 	for _, w := range v.waits {
-		if w.manner != wire.Manner_SHADOW || w.succeeded() || record.Inherit && !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
+		if w.manner != wire.Manner_SHADOW || w.succeeded() || record.Inherit && w.state == returned && w.ended < was.lastOpen && !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
 			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that stood", n.Name, shard, w.call)
 		}
 	}

@@ -100,7 +100,7 @@ func (r *run) oneFailoverSince(since time.Duration) bool {
 			struck = f.B & nodes
 		}
 		switch {
-		case !felt(f, since, nodes|world.Etcd):
+		case !felt(f, since, nodes|world.Etcd), f.Kind == world.BadStream && (f.A|f.B)&failed != 0:
 		case f.Kind == world.Failover:
 			failovers = append(failovers, f)
 		case bits.OnesCount64(uint64(struck)) == 1:
@@ -238,7 +238,8 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown {
 			q.blockers = append(slices.DeleteFunc(q.blockers, func(o need) bool { return o == n }), n)
 		}
-		if slices.Contains(q.blockers, n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
+		reaped := v.open && !v.has(q.txn) && !q.txn.dropped
+		if slices.Contains(q.blockers, n) && !reaped && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
 			yield(n)
 		}
 		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {

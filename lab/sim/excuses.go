@@ -15,7 +15,7 @@ const aftermath = 300 * time.Millisecond
 // delay returns how many faults have come between the given hosts since then, and how long they kept them apart.
 func (r *run) delay(since time.Duration, among world.Hosts) (faults int, total time.Duration) {
 	for _, f := range r.Faults {
-		if felt(f, since, among) {
+		if f.Kind != world.BadStream && felt(f, since, among) { // that keeps no client from any owner
 			faults, total = faults+1, total+min(f.To, r.Now)-f.From+4*f.Extra
 		}
 	}
@@ -44,8 +44,7 @@ func felt(f *world.Fault, since time.Duration, among world.Hosts) bool {
 }
 
 func (r *run) disturbed(since time.Duration, among world.Hosts) bool {
-	faults, _ := r.disturbance(since, among)
-	return faults > 0
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return felt(f, since, among) })
 }
 
 // mayBeUnavailable reports whether c could rightly fail with ErrUnavailable. At the default lease or a longer one,

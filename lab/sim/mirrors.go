@@ -87,7 +87,7 @@ func (r *run) loneLoss(since time.Duration, clients world.Hosts) (loss *world.Fa
 	var lost world.Hosts
 	for _, f := range r.Faults {
 		switch {
-		case !felt(f, since, clients|r.nodeHosts()|world.Etcd), f.Kind == world.LostSeat, f.Kind == world.Failover && f.A&^lost == 0:
+		case !felt(f, since, clients|r.nodeHosts()|world.Etcd), f.Kind == world.LostSeat, f.Kind == world.BadStream, f.Kind == world.Failover && f.A&^lost == 0:
 		case f.A|f.B != world.Everyone || f.Kind != world.Crash && f.Kind != world.Pause && f.Kind != world.Partition, loss != nil && f.From != loss.From:
 			return nil
 		default:

@@ -20,7 +20,8 @@ type view struct {
 	open     bool
 	openedAt time.Duration
 	sight
-	lastAsks []*ask // those that waited when it was last seen open
+	lastOpen time.Duration
+	lastAsks []*ask // those that waited then
 	holds    []hold
 	edges    []*edge
 	stream   uint64 // the one that was named when it was last seen open
@@ -139,6 +140,8 @@ func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 		r.checkBlocker(m.Blocker)
 	case wire.Kind_RECALL:
 		r.counts.Recalls++
+	case wire.Kind_WELCOME:
+		r.greeted[c] = r.Now + r.Latency + r.Jitter
 	case wire.Kind_MIRRORED:
 		t.noteCopied(int(m.Shard), r.Now)
 	case wire.Kind_LEFT:
@@ -196,7 +199,7 @@ func (r *run) look(shard int) {
 		*s = sight{append(s.branches[:0], v.branches...), append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
 	}
 	if v.open {
-		v.lastAsks = v.lastAsks[:0]
+		v.lastOpen, v.lastAsks = r.Now, v.lastAsks[:0]
 		for _, w := range s.waits {
 			v.lastAsks = append(v.lastAsks, w.ask)
 		}

@@ -173,6 +173,9 @@ func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply)
 		if c.refused == nil || p.before(c.refused) {
 			c.refused = p
 		}
+		if h.config.Lease > DefaultLease {
+			h.ask(c, p, wire.Manner_SHADOW) // its owner has kept one, which must be undone and repeated like any other
+		}
 	case len(reply.Displaced) > 0:
 		c.displaced = nil
 		for _, b := range reply.Displaced {

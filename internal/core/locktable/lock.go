@@ -9,6 +9,9 @@ import (
 
 // A Request is one frame of a LOCK. Its fields are as in wire.Request.
 type Request struct {
+	// LeavesShadow makes a TRY that is refused a shadow. Its client may fail before it has asked again.
+	LeavesShadow bool
+
 	ID                     uint64
 	Table                  keyspace.Table
 	Call, Floor, Savepoint uint64
@@ -111,6 +114,10 @@ func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
 	default:
 		w.askFor(r.Mode, r.Keys)
 		s.try(w, &res)
+	}
+	if r.LeavesShadow && r.Manner == wire.Manner_TRY && r.Shape != wire.Shape_PICK && res.Outcome == Conflict {
+		w.Manner, w.ask.Total = wire.Manner_SHADOW, 0
+		s.try(w, new(Result))
 	}
 	if w.place == arriving {
 		s.recycle(w)

@@ -215,7 +215,7 @@ func (s *shard) resume(b *branch, ss *Session) bool {
 	if !s.o.rebind(b, ss) {
 		return false
 	}
-	s.forgetRequests(b)
+	s.forgetAllButShadows(b)
 	if b.verdict != nil {
 		b.session.mu.Lock()
 		s.tellVictim(b)
@@ -232,7 +232,6 @@ func (s *shard) forgetRequests(b *branch) {
 		return
 	}
 	s.locks.Withdraw(b.locks, nil, 0, math.MaxUint64, s.now, nil)
-	s.streamWaits(b)
 	s.reporter.Resumed(b.locks)
 	if b.locks.Progress() != wire.Progress_RUNNING {
 		s.locks.SetProgress(b.locks, wire.Progress_RUNNING, 0, s.now)

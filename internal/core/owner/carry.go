@@ -1,16 +1,18 @@
 package owner
 
 import (
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
 // Waits end with their epoch, and a client that is paused or dead does not repeat its own. Its lease does not run meanwhile, so even
 // the default one would end a cycle through it too late. Hence waits are carried into the next epoch as shadows, which keep their edges
-// and are never granted. RESUME withdraws those like any wait, and the client's repeats take their place.
+// and are never granted. The client's repeats take their place.
 //
 //   - A freeze carries the waits of every branch.
 //   - A standby has those of the mirrored branches at all times. A wait's end is a change like any other, so no answer overtakes it.
+//   - Under a longer lease than the default, a branch that waits is mirrored once its client is silent.
 
 // What passes these bounds is left out, so that a shard stands still for little longer.
 const (
@@ -113,4 +115,57 @@ func (s *shard) castCarried(b *branch) {
 		}
 	}
 	b.streamedWaits = unknownWaits
+}
+
+// forgetAllButShadows is forgetRequests for a RESUME, whose client may fail before it has repeated its waits.
+// It will repeat or undo each of them, since none has been answered.
+func (s *shard) forgetAllButShadows(b *branch) {
+	if b.session.lease > wire.DefaultLease && !b.isEnding() {
+		s.carry(b, s.shadowsOf(b, batchBytes))
+	}
+	s.forgetRequests(b)
+	s.castCarried(b)
+}
+
+// silentAfter is two renewals and some slack.
+const silentAfter = 2*wire.RenewEvery + wire.LongAfter
+
+// A silence is a pass through the branches of a session that is not heard.
+type silence struct {
+	since clock.Time
+	next  *branch
+}
+
+// nextLook returns when ss may next have fallen silent, or come to the end of its lease.
+func (ss *Session) nextLook(now clock.Time) clock.Time {
+	switch silent := ss.heard.Add(silentAfter); {
+	case ss.lease <= wire.DefaultLease:
+		return ss.end()
+	case now < silent:
+		return silent
+	}
+	return min(ss.end(), now.Add(silentAfter))
+}
+
+// nextSilenced returns each branch of ss once in each silence, and then nil.
+func (ss *Session) nextSilenced(now clock.Time) (b *branch) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.lease <= wire.DefaultLease || now.Sub(ss.heard) < silentAfter {
+		return nil
+	}
+	if ss.silence.since != ss.heard {
+		ss.silence = silence{ss.heard, ss.first}
+	}
+	if b = ss.silence.next; b != nil {
+		ss.silence.next = b.next
+	}
+	return b
+}
+
+func (s *shard) mirrorWaiter(b *branch, of *Session, now clock.Time) {
+	if s.lock(now); b.session == of && s.state == serving && b.waits() {
+		s.mirror(b)
+	}
+	s.unlock()
 }

@@ -29,7 +29,7 @@ func (r *rig) wantShadows(want ...uint64) {
 	}
 }
 
-func TestAWaitIsAShadowInEachEpochUntilItsClientResumes(t *testing.T) {
+func TestAWaitIsAShadowInEachEpochUntilItsClientWithdrawsIt(t *testing.T) {
 	from := newRig(t, Config{})
 	holder, patient, hasty := from.connectPatiently(1), from.connectPatiently(2), from.connect(3)
 	holder.ok(lockOf(1, 1, 1))
@@ -51,6 +51,8 @@ func TestAWaitIsAShadowInEachEpochUntilItsClientResumes(t *testing.T) {
 
 	patient = to.connectPatiently(2)
 	patient.ok(resumeOf(1))
+	to.wantShadows(2) // it may fail before it has repeated its call
+	patient.ok(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 2, LastCall: 2})
 	to.wantShadows()
 	to.wantNothingLeft(holder, patient)
 }

@@ -150,9 +150,14 @@ func (s *shard) thaw(epoch uint64) {
 	if s.intake.silences = nil; handed != nil {
 		s.expectAnswer(handed)
 	}
+	away := s.now.Sub(s.frozenAt)
+	forgiven := min(away, mostForgiven)
+	if s.state == promoted { // all trust in the owner before has run out
+		forgiven = mostForgiven
+	}
 	for _, ss := range sessions {
-		ss.heard = ss.heard.Add(s.now.Sub(s.frozenAt))
-		o.agenda.set(&ss.expiry, ss.end())
+		ss.heard, ss.forgiven = ss.heard.Add(away), forgiven
+		o.agenda.set(&ss.expiry, ss.nextLook(s.now))
 	}
 	for _, v := range victims {
 		o.agenda.set(&v.timer, v.deadline)

@@ -39,7 +39,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 			return
 		}
 	}
-	b.lastCall = s.now
+	b.lastCall, req.LeavesShadow = s.now, ss.lease > wire.DefaultLease
 	result := s.locks.Lock(b.locks, req, s.now)
 	hasNoRoom := first && result.Outcome == locktable.Refused && result.Why == held.OverMemory
 	if r.Mirror && !hasNoRoom {

@@ -15,6 +15,10 @@ type verdict struct {
 	timer    timer
 }
 
+// A victim that has not come back since its shard was away has used some of its grace meanwhile, or its cycle would end too late.
+// What is left is enough for a client that runs to resume.
+const mostForgiven = wire.VictimGrace - 3*wire.LongAfter
+
 // Kill makes a transaction a victim, and reports whether it still has locks or waits here. In a frozen shard it must be killed again later.
 func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) (has bool) {
 	for _, s := range o.shards {
@@ -38,7 +42,7 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
 	// The deadline is read and VICTIM queued in one step. A renewal in between could be answered with a trust that reaches
 	// past the deadline, before the client knows that it does not hold for b.
 	b.session.mu.Lock()
-	s.sentence(b, cycle, reason, b.session.heard.Add(wire.VictimGrace))
+	s.sentence(b, cycle, reason, b.session.heard.Add(wire.VictimGrace-b.session.forgiven))
 	s.tellVictim(b)
 	b.session.mu.Unlock()
 

@@ -60,7 +60,7 @@ func (n *Node) agreeToMove(shard int) {
 		}
 		w.Logf("%s begins to copy shard %d to %s, %v away", n.Name, shard, m.to.node.Name, hold)
 		st := n.streamTo(m.to, shard)
-		if st.batches.held = max(st.batches.held, w.Now+hold); hold > 0 && (s.Next == s.Standby || s.Next == s.Candidate) {
+		if st.batches.held = max(st.batches.held, w.Now+hold); hold > 0 && (w.Standbys || s.Next == s.Standby) {
 			st.note(hold)
 		}
 		n.Owner.BeginMove(shard, n.Clock())

@@ -23,7 +23,8 @@ type pipe struct {
 	arrived   time.Duration // when the latest packet that has been read first could be
 	receive   func([]byte)
 	ended     func()
-	stalled   func() bool // its reader leaves it unread
+	stalled   func() bool         // its reader leaves it unread
+	backsOff  func(time.Duration) // unless nil, it is told how long a partition will hold the pipe up
 	closed    bool
 	inTurn    bool // its reader has set time aside for the first packet
 	ownReader bool // it takes no turns with the clients' links, as a feed does not in a real node
@@ -53,6 +54,9 @@ func (p *pipe) pump() {
 	if heals := w.blockedUntil(p.from.Host, p.to.Host); heals > w.Now {
 		// TCP backs off, so a stream comes back later than its network.
 		p.held = max(p.held, heals+w.Between(0, min(heals-w.Now, time.Second)))
+		if p.backsOff != nil {
+			p.backsOff(p.held - w.Now)
+		}
 	}
 	if wait := max(p.held, p.packets[0].due) - w.Now; wait > 0 {
 		p.to.After(wait, p.pumpOnce)

@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
 )
 
@@ -53,8 +54,62 @@ func TestACycleThroughADeadClientEndsInTimeThoughItsShardFailsOver(t *testing.T)
 	d.run(10 * time.Millisecond)
 	d.Crash(&dead.client.Process, true)
 	d.Crash(&d.etcd.shards[0].owner.node.Process, true)
+	d.wantCycleEnded(t, live, 0, 1)
+}
+
+func TestAFailoverHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	paused := d.begin(d.AddClient(time.Minute))
+	d.nameStandbys()
+	tables, live := d.apart(2), d.begin(d.Clients[0])
+	live.Durable = true
+	d.take(paused, tables[0], 1)
+	d.take(live, tables[1], 1)
+	paused.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.run(10 * time.Millisecond)
+	d.Pause(&paused.client.Process, 20*time.Second)
+	d.run(time.Second)
+	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, false)
+	d.run(2 * time.Second)
+	d.wantCycleEnded(t, live, tables[0], 1)
+}
+
+// The promotion takes 1.3 s, so there is no time left for all of a victim's grace.
+func TestADeadVictimsGraceRunsWhileItsShardIsAway(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.SetLease(lease.Long)
+	d.nameStandbys()
+	live, dead := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	dead.Durable, live.Durable = true, true
+	d.take(dead, 0, 1)
+	d.take(live, 0, 2)
+	dead.lock(0, keyspace.Exclusive, 2, ignore)
+	d.run(10 * time.Millisecond)
+	d.Crash(&dead.client.Process, true)
+	d.Crash(&d.etcd.shards[0].owner.node.Process, true)
+	d.wantCycleEnded(t, live, 0, 1)
+}
+
+func TestACycleEndsInTimeThoughAClientPausesJustAfterItsTriesHaveLeft(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	paused := d.begin(d.AddClient(time.Minute))
+	d.run(time.Second)
+	tables, live := d.apart(2), d.begin(d.Clients[0])
+	d.take(paused, tables[0], 0)
+	d.take(paused, tables[1], 0)
+	d.take(live, tables[1], 1)
+	both, one := new(holder.Call), consecutive(1, 1)
+	paused.start(both, both.SetLockAll(64, []holder.Request{exclusively(keyspace.Table(tables[0]), one), exclusively(keyspace.Table(tables[1]), one)}), ignore)
+	d.After(time.Microsecond, func() { d.Pause(&paused.client.Process, 20*time.Second) })
+	d.run(10 * time.Millisecond)
+	d.wantCycleEnded(t, live, tables[0], 0)
+}
+
+// wantCycleEnded has a transaction close one by asking for a key.
+func (d *bed) wantCycleEnded(t *testing.T, member *txn, table, key int) {
+	t.Helper()
 	returned := false
-	live.lock(0, keyspace.Exclusive, 1, func(error) { returned = true })
+	member.lock(table, keyspace.Exclusive, key, func(error) { returned = true })
 	if d.run(wire.CycleBound); !returned {
 		t.Error("the cycle still stands")
 	}

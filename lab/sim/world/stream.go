@@ -22,8 +22,8 @@ func (n *Node) streamTo(to *incarnation, shard int) *stream {
 		return n.streams[shard][i]
 	}
 	st := &stream{shard: shard, from: n, to: to}
-	st.batches = pipe{from: &n.Process, to: &to.node.Process, receive: st.takeBatch, ownReader: true, pumpOnce: st.batches.pump}
-	st.acks = pipe{from: &to.node.Process, to: &n.Process, receive: st.takeAck, ownReader: true, pumpOnce: st.acks.pump}
+	st.batches = pipe{from: &n.Process, to: &to.node.Process, receive: st.takeBatch, backsOff: st.note, ownReader: true, pumpOnce: st.batches.pump}
+	st.acks = pipe{from: &to.node.Process, to: &n.Process, receive: st.takeAck, backsOff: st.note, ownReader: true, pumpOnce: st.acks.pump}
 	n.streams[shard] = append(n.streams[shard], st)
 	return st
 }
@@ -79,7 +79,7 @@ func (n *Node) Standby(shard int) (_ *Node, idle bool) {
 		return nil, false
 	}
 	st := n.streamTo(in, shard)
-	return in.node, len(st.batches.packets)+len(st.acks.packets) == 0
+	return in.node, len(st.batches.packets)+len(st.acks.packets) == 0 && st.owedSince == 0
 }
 
 // StallStreams holds up a shard's batches, or their answers, for d.
