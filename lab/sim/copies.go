@@ -21,7 +21,7 @@ func (s *sight) has(t *txn) bool {
 // checkCopy follows each look at a shard. Whenever nothing is under way to its standby, that must have just the mirrored branches.
 func (r *run) checkCopy(shard int) {
 	v := &r.views[shard]
-	if !v.open {
+	if !v.open && !v.node.Keeps(shard) {
 		return
 	}
 	record := v.node.Record(shard)
@@ -38,7 +38,7 @@ func (r *run) checkCopy(shard int) {
 	if r.Memory < ampleMemory { // either end may have given the stream up
 		return
 	}
-	if !idle || standby.Record(shard).Stream != record.Stream || r.Record(shard) != record || r.disturbed(r.Now, v.node.Host|standby.Host) {
+	if !idle || !v.open || standby.Record(shard).Stream != record.Stream || r.Record(shard) != record || r.disturbed(r.Now, v.node.Host|standby.Host) {
 		return
 	}
 	var copied sight
