@@ -15,6 +15,8 @@ const (
 	// oneFailover is as long as that of a paused owner can take under the default lease. Only a longer outage, of more than one
 	// failure, lengthens the bound.
 	oneFailover = 1100 * ms
+	// quickFailover is after how long a silent owner is replaced. That much of an outage is no excuse even if nobody has been replaced.
+	quickFailover = 750 * ms
 	// slowestFeed is the longest round trip at which an owner still reaches a coordinator, as rule 12.5 means that.
 	slowestFeed = 200 * ms
 )
@@ -62,10 +64,7 @@ func (r *run) auditCycles() {
 			since, shards = max(since, n.since), shards|r.shardsOf(n.need)
 		}
 		_, lost := r.outageSince(since, shards)
-		grown := max(0, lost-oneFailover)
-		if r.oneFailoverSince(since) {
-			grown = 0
-		}
+		grown := r.growth(since, lost)
 		if age := r.Now - since; age > cycleBound+grown {
 			r.fail(Broken, "after %v, and %v without an owner or a searcher: %v", age, lost, needs)
 		} else if grown == 0 {
@@ -73,6 +72,17 @@ func (r *run) auditCycles() {
 		}
 		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })
 	}
+}
+
+// growth is rule 12.3, for a cycle that has lost so much time without an owner or a searcher.
+func (r *run) growth(since, lost time.Duration) time.Duration {
+	switch {
+	case r.oneFailoverSince(since):
+		return 0
+	case slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Failover && felt(f, since, world.Everyone) }):
+		return max(0, lost-oneFailover)
+	}
+	return max(0, lost-quickFailover)
 }
 
 // shardsOf returns those without which no owner can know of n. A call that may be over a sharded table's limit
