@@ -52,6 +52,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -75,7 +76,11 @@ type Table[ID any] struct {
 
 var (
 	//go:embed sql/install.sql
-	installSQL string // first, since it takes the lock
+	installSQL string // runs the others, with the schema's name in place of @home@
+	//go:embed sql/table.sql
+	tableSQL string
+	//go:embed sql/catalog.sql
+	catalogSQL string
 	//go:embed sql/guard.sql
 	guardSQL string
 	//go:embed sql/stamps.sql
@@ -97,7 +102,8 @@ var (
 // After an upgrade, call it for every guarded table, also for those that only triggers or cascades change. Their fences are kept.
 // To use an updatable view, install the table that it shows. A statement is refused if a rule or a trigger would run instead of it.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
-	_, err := db.Exec(ctx, installSQL+guardSQL+stampsSQL+pinSQL+fmt.Sprintf("select rowlock_install($name$%s$name$)", t.Name))
+	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+catalogSQL+guardSQL+stampsSQL+pinSQL)
+	_, err := db.Exec(ctx, fill.Replace(installSQL))
 	return err
 }
 

@@ -22,6 +22,8 @@ type Stamp[ID any] struct {
 	cluster string
 	ids     []ID
 	fences  []int64
+	layout  layout
+	keys    *string // the ids, as a parameter
 }
 
 // Read stamps the rows with grant's fences and returns their columns, in the order of ids. The ids must be distinct,
@@ -40,7 +42,13 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 	}
 	// The stamping may wait for an earlier holder that is replacing a row, and cannot see the new one then.
 	for range mostReads {
-		found, stamped, err := read(ctx, db, s, columns, scan)
+		found, stamped, err := read(ctx, db, &s, t.cachedLayout, columns, scan)
+		if outdated(err) {
+			first := err
+			if found, stamped, err = read(ctx, db, &s, t.lookUpLayout, columns, scan); sqlState(err) == inFailedTransaction {
+				err = first
+			}
+		}
 		switch {
 		case err != nil:
 			return nil, Stamp[ID]{}, adviseInstall(err)
@@ -57,31 +65,66 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 const mostReads = 8
 
 // read has a statement of its own for the columns. The stamping may wait for an earlier holder's commit, and sees no other row of that.
-// The rows' positions are looked up, since a join would add its columns to those of "*".
-func read[ID, Row any](ctx context.Context, db DB, s Stamp[ID], columns string, scan pgx.RowToFunc[Row]) (found []Row, stamped int, err error) {
+// It completes s, once a pool has chosen the connection.
+func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt func(context.Context, *pgx.Conn) (layout, error),
+	columns string, scan pgx.RowToFunc[Row]) (found []Row, stamped int, err error) {
 	var batch pgx.Batch
 	var rows int // a second row of one id could pass for that of another
-	t := s.table
-	batch.Queue(t.stampAll("READ", "count(*), count(distinct rowlock_n)"), t.Name, s.cluster, s.ids, s.fences).
-		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &rows, &stamped) })
-	batch.Queue(fmt.Sprintf(`select %[1]s from %[2]s as stamped where %[3]s = any(%[4]s) order by (
-			select jsonb_object_agg(%[3]s::text, rowlock_n) from %[2]s, unnest(%[4]s) with ordinality as rowlock_rows(rowlock_id, rowlock_n) where %[3]s = rowlock_id
-		) -> %[3]s::text`, columns, t.Name, t.Key, t.keys(1)), s.ids,
-	).Query(func(rows pgx.Rows) (err error) {
+	batch.Queue("", lateQuery(func(conn *pgx.Conn) (sql string, args []any, err error) {
+		if s.layout, err = layoutAt(ctx, conn); err != nil {
+			return "", nil, err
+		}
+		s.keys, err = s.encodeKeys(conn.TypeMap())
+		return s.stampForRead(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg()}, err
+	})).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &rows, &stamped) })
+	batch.Queue("", lateQuery(func(*pgx.Conn) (string, []any, error) {
+		return s.selectColumns(columns), []any{s.keys}, nil
+	})).Query(func(rows pgx.Rows) (err error) {
 		found, err = pgx.CollectRows(rows, scan)
 		return err
 	})
 	err = db.SendBatch(ctx, &batch).Close() // which is when the stamps have committed
-	if err == nil && rows > stamped {
-		err = fmt.Errorf("%w: an id matches several rows of %s", ErrNoRow, t.Name)
+	if outdated(err) {
+		s.layout.forget()
+	} else if err == nil && rows > stamped {
+		err = fmt.Errorf("%w: an id matches several rows of %s", ErrNoRow, s.table.Name)
 	}
 	return found, stamped, err
 }
 
+// A lateQuery is written when its connection is known.
+type lateQuery func(*pgx.Conn) (sql string, args []any, err error)
+
+func (q lateQuery) RewriteQuery(_ context.Context, conn *pgx.Conn, _ string, _ []any) (string, []any, error) {
+	return q(conn)
+}
+
+const (
+	inFailedTransaction   = "25P02"
+	invalidSchemaName     = "3F000"
+	insufficientPrivilege = "42501"
+	undefinedFunction     = "42883"
+)
+
+func sqlState(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+// outdated reports whether err may come from a layout that was looked up under another search_path or role, or for an earlier table of the name.
+func outdated(err error) bool {
+	state := sqlState(err)
+	return state == undefinedFunction || state == invalidSchemaName || state == insufficientPrivilege
+}
+
 func adviseInstall(err error) error {
-	const undefinedFunction = "42883"
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == undefinedFunction && strings.Contains(e.Message, "rowlock_") {
+	switch state := sqlState(err); {
+	case state == undefinedFunction && strings.Contains(err.Error(), "rowlock_"):
 		return fmt.Errorf("pgfence: the database lacks the functions of this release: call Install: %w", err)
+	case state == insufficientPrivilege:
+		return fmt.Errorf("%w (after a grant on columns, call Install again)", err)
 	}
 	return err
 }
@@ -94,48 +137,18 @@ func adviseInstall(err error) error {
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
-	s.change(batch, "UPDATE", fmt.Sprintf("update %s set %s, fence = rowlock_mine from %s", s.table.Name, set, s.table.rows(len(args)+1)), args)
+	s.change(batch, "UPDATE", fmt.Sprintf("update %s set %s, fence = rowlock_mine from %s", s.table.Name, set, s.rows(len(args)+1)), args)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
 func (s Stamp[ID]) Delete(batch *pgx.Batch) {
-	s.change(batch, "DELETE", fmt.Sprintf("delete from %s using %s", s.table.Name, s.table.rows(1)), nil)
+	s.change(batch, "DELETE", fmt.Sprintf("delete from %s using %s", s.table.Name, s.rows(1)), nil)
 }
 
 // change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
-	t := s.table
-	batch.Queue(t.stampAll(operation, "rowlock_open(count(*), $5)"), t.Name, s.cluster, s.ids, s.fences, len(s.ids))
-	batch.Queue(fmt.Sprintf(`with changed as (%s returning rowlock_own(rowlock_n) as rowlock_n, rowlock_id, %s as rowlock_key)
-		select rowlock_changed(count(*), $%d),
-			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
-		from changed`, sql, t.Key, len(args)+3),
-		append(slices.Clip(args), s.ids, s.fences, len(s.ids))...)
-	unstamp := t.stamp("NEW KEY", "null", fmt.Sprintf("unnest($3::%s[], array[]::bigint[]) with ordinality as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where %s = rowlock_id", t.KeyType, t.Key))
-	batch.Queue("select rowlock_close($1, $2, $3)", unstamp, t.Name, s.cluster)
-}
-
-// stampAll is stamp for the ids and the fences in the parameters 3 and 4.
-func (t Table[ID]) stampAll(operation, also string) string {
-	return t.stamp(operation, also, t.rows(3))
-}
-
-// stamp returns the statement that locks rows, passes them to rowlock_stamp, and also selects some aggregates.
-// Its first two parameters are the table's name and the cluster's id. A view has no tableoid, so there that name finds the outer null.
-func (t Table[ID]) stamp(operation, also, rows string) string {
-	return fmt.Sprintf(`select rowlock_stamp($1::text::regclass, $2, '%s', array_agg(relation), rowlock_digests(array_agg(id)), array_agg(written), array_agg(coalesce(rowlock_mine, 0))), %s
-		from (select null::oid as tableoid) as rowlock_view, lateral (
-			select tableoid as relation, %s as id, coalesce(fence, 0) as written, rowlock_mine, rowlock_n from %s, %s for no key update
-		) as rowlock_locked`, operation, also, t.Key, t.Name, rows)
-}
-
-// rows joins the table to the ids and the fences, which are parameter number first and the next.
-func (t Table[ID]) rows(first int) string {
-	return fmt.Sprintf("unnest(%s, $%d::bigint[]) with ordinality as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where %s = rowlock_id",
-		t.keys(first), first+1, t.Key)
-}
-
-// keys gives a parameter its type without a cast. One to varchar(8) or numeric(9) would cut or round an id into another row's.
-func (t Table[ID]) keys(n int) string {
-	return fmt.Sprintf("coalesce($%d, null::%s[])", n, t.KeyType)
+	name, home := s.table.Name, s.layout.home
+	batch.Queue(s.stamp(operation, home+"rowlock_open(count(*), $5)", s.rows(3)), name, s.cluster, s.keys, s.fenceArg(), len(s.ids))
+	batch.Queue(s.noteChanges(sql), append(slices.Clip(args), s.keys, s.fenceArg())...)
+	batch.Queue("select "+home+"rowlock_close($1, $2, $3, $4)", len(s.ids), s.unstamp(), name, s.cluster)
 }

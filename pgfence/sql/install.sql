@@ -1,40 +1,34 @@
--- Two transactions cannot replace a function at once, so they take turns. The number is "rowlock" in ASCII.
-select pg_advisory_xact_lock(x'726f776c6f636b'::bigint);
-
--- These are of earlier releases, whose programs would not see the stamps of this one.
-drop function if exists rowlock_open(regclass, text), rowlock_close(text), rowlock_need_guard, rowlock_changed(bigint[], anyarray, bigint[], text), rowlock_all;
-
--- rowlock_install guards a table and all that are below it. It changes only what is missing: even an ALTER TABLE that
--- has nothing to do waits for every reader of the table, and all later readers wait for it.
---
--- A trigger for each statement fires only for the table that the statement names, so the rows have one too. Partitions inherit that
--- kind and no other, whenever they are made. They inherit its name too, so each partitioned table has another,
--- or one that has been installed could not be attached.
-create or replace function rowlock_install(top regclass) returns void language plpgsql as $$
+-- A table's home is the schema that has its stamps, its pin and the functions of its guard. It never changes.
+do $install$
 declare
-    guarded regclass;
-    suffix text;
-    trigger_name name;
+    top regclass;
+    definitions text := $definitions$@definitions@$definitions$;
+    path text := current_setting('search_path');
+    home regnamespace;
+    -- Only their owner may replace the functions, so they are left alone if they are as this release made them.
+    checksum_query text := $$select 'pgfence ' || encode(sha256(convert_to($1 || string_agg(prosrc, '' order by prosrc collate "C"), 'UTF8')), 'hex')
+        from pg_proc where pronamespace = $2 and starts_with(proname, 'rowlock_') and to_regclass($2 || '.rowlock_pin') is not null$$;
+    checksum text;
 begin
-    if not exists (select from pg_attribute where attrelid = top and attname = 'fence') then
-        execute format('alter table %s add column if not exists fence bigint not null default 0', top);
+    -- Two transactions cannot replace a function at once, so they take turns. The number is "rowlock" in ASCII.
+    perform pg_advisory_xact_lock(x'726f776c6f636b'::bigint);
+    top := $name$@table@$name$;
+    home := coalesce(
+        (select pronamespace from pg_trigger join pg_proc on pg_proc.oid = tgfoid
+            where tgrelid = top and starts_with(tgname, 'rowlock_guard_rows') order by tgname desc limit 1),
+        (select oid from pg_namespace where nspname = current_schema()),
+        (select relnamespace from pg_class where oid = top));
+    definitions := replace(definitions, '@home@', home::text);
+    execute checksum_query into checksum using definitions, home;
+    if (checksum = obj_description(to_regclass(home || '.rowlock_stamps'), 'pg_class')) is not true then
+        if home::text ~ $$['%\\\n\r]|[$][$]$$ then -- the name is put into strings and the bodies of functions
+            raise invalid_schema_name using message = format('pgfence cannot keep its functions in a schema named %s', home);
+        end if;
+        perform set_config('search_path', home::text, true);
+        execute definitions;
+        perform set_config('search_path', path, true);
+        execute checksum_query into checksum using definitions, home;
+        execute format('comment on table %s.rowlock_stamps is %L', home, checksum);
     end if;
-    for guarded, suffix in
-        with recursive tree(id, depth) as (select top::oid, 0 union select inhrelid, depth + 1 from pg_inherits join tree on inhparent = tree.id)
-        select id, case relkind when 'p' then '_' || id else '' end from tree join pg_class on pg_class.oid = tree.id order by depth
-    loop
-        for trigger_name in select tgname from pg_trigger where tgrelid = guarded and tgname in ('rowlock_guard', 'rowlock_admit') loop
-            execute format('drop trigger %I on %s', trigger_name, guarded); -- of an earlier release
-        end loop;
-        if not exists (select from pg_trigger where tgrelid = guarded and tgname = 'rowlock_guard_statements') then
-            execute format('create or replace trigger rowlock_guard_statements before update or delete or truncate on %s execute function rowlock_counting_guard()', guarded);
-        end if;
-        if not exists (select from pg_trigger where tgrelid = guarded and starts_with(tgname, 'rowlock_guard_rows')) then
-            execute format('create or replace trigger rowlock_guard_rows%s after update or delete on %s for each row execute function rowlock_counting_guard()', suffix, guarded);
-        end if;
-        for trigger_name in select tgname from pg_trigger where tgrelid = guarded and starts_with(tgname, 'rowlock_guard_') and tgenabled not in ('O', 'A') loop
-            execute format('alter table %s enable trigger %I', guarded, trigger_name);
-        end loop;
-    end loop;
-    delete from rowlock_stamps where not exists (select from pg_class where oid = relation); -- of tables that have been dropped
-end $$;
+    execute format('select %s.rowlock_install($1)', home) using top;
+end $install$

@@ -6,11 +6,12 @@ create table if not exists rowlock_pin (
 
 create or replace function rowlock_need_pin(mine text) returns void language plpgsql as $$
 declare
-    pinned text := (select cluster from rowlock_pin where only_row);
+    pinned text;
 begin
+    select cluster into pinned from @home@.rowlock_pin;
     if pinned is null then
-        insert into rowlock_pin (cluster) values (mine) on conflict do nothing;
-        pinned := (select cluster from rowlock_pin where only_row);
+        insert into @home@.rowlock_pin (cluster) values (mine) on conflict do nothing;
+        pinned := (select cluster from @home@.rowlock_pin where only_row);
     end if;
     if pinned is distinct from mine then
         raise object_not_in_prerequisite_state using constraint = 'rowlock_pin', message = format(
@@ -22,11 +23,11 @@ end $$;
 -- rowlock_largest_fence reads every guarded table. It fails if a policy would hide rows.
 create or replace function rowlock_largest_fence() returns bigint language plpgsql set row_security = off as $$
 declare
-    largest bigint := (select coalesce(max(fence), 0) from rowlock_stamps);
+    largest bigint := (select coalesce(max(fence), 0) from @home@.rowlock_stamps);
     guarded regclass;
 begin
     for guarded in select distinct tgrelid from pg_trigger where tgparentid = 0 and (starts_with(tgname, 'rowlock_guard_rows') or tgname = 'rowlock_guard')
-        and tgfoid in (to_regproc('rowlock_counting_guard'), to_regproc('rowlock_guard'))
+        and tgfoid in (to_regproc('@home@.rowlock_counting_guard'), to_regproc('@home@.rowlock_guard'))
     loop
         execute format('select greatest($1, max(fence)) from %s', guarded) into largest using largest;
     end loop;
@@ -36,20 +37,20 @@ end $$;
 -- rowlock_move_pin is for the operator, and "rowlock pin" gives its arguments. Every fence of the new cluster is at least lowest_fence.
 create or replace function rowlock_move_pin(new_cluster text, lowest_fence bigint) returns text language plpgsql strict as $$
 declare
-    pinned text := (select cluster from rowlock_pin);
+    pinned text := (select cluster from @home@.rowlock_pin);
     largest bigint;
 begin
     if pinned = new_cluster then
         return format('already pinned to %s', pinned);
     end if;
     -- This waits for all transactions that have passed the check. Unlike an UPDATE, it leaves no old pin for an old snapshot to see.
-    truncate rowlock_pin;
-    largest := rowlock_largest_fence();
+    truncate @home@.rowlock_pin;
+    largest := @home@.rowlock_largest_fence();
     if pinned is not null and largest >= lowest_fence then
         raise object_not_in_prerequisite_state using message = format(
             'fences would fall: this database has %s, and those of the cluster %s start at %s. '
             'Raise them first, by "rowlock recover" or "rowlock restore" with --above-fence %1$s', largest, new_cluster, lowest_fence);
     end if;
-    insert into rowlock_pin (cluster) values (new_cluster);
+    insert into @home@.rowlock_pin (cluster) values (new_cluster);
     return format('pinned to %s', new_cluster);
 end $$;

@@ -2,20 +2,27 @@
 -- the user's triggers. The next write moves the stamp into the row. Whoever touches a stamp has PostgreSQL's lock on its row.
 create table if not exists rowlock_stamps (
     relation regclass,        -- the row's own table, however a statement reaches that
-    id       bytea,           -- see rowlock_digests
+    id       bytea,           -- see rowlock_digest
     written  bigint not null, -- the row's column fence at the time. The stamp is void once that has changed.
     fence    bigint not null,
     previous bigint not null, -- the row's stamp before this one, which RETURNING could not show otherwise
     primary key (relation, id)
 );
 
--- rowlock_digests turns keys of any type and length into ids that do not depend on the connection's settings.
--- Short ones are not hashed, so that neighbouring rows have their stamps on the same pages.
-create or replace function rowlock_digests(keys anyarray) returns bytea[] language plpgsql stable
+create or replace function rowlock_text(key anyelement) returns text language plpgsql stable
     set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'postgres' set bytea_output = 'hex' set extra_float_digits = 1 set lc_monetary = 'C' as $$
 begin
-    return array(select case when length(id) < 32 then id else sha256(id) end
-        from (select convert_to(unnest(keys)::text, (select getdatabaseencoding()))) as ids(id));
+    return key::text;
+end $$;
+
+-- rowlock_digest turns a key of any type and length into an id that does not depend on the connection's settings.
+-- Short ones are not hashed, so that neighbouring rows have their stamps on the same pages.
+create or replace function rowlock_digest(key anyelement) returns bytea language plpgsql stable as $$
+declare
+    id bytea := convert_to(case when pg_typeof(key) = any('{bigint, integer, uuid, text, varchar}'::regtype[]) then key::text else @home@.rowlock_text(key) end,
+        getdatabaseencoding());
+begin
+    return case when length(id) < 32 then id else sha256(id) end;
 end $$;
 
 -- rowlock_fence checks a row's stamp. A read may raise it, and a write must find its own.
@@ -29,42 +36,75 @@ begin
     return mine;
 end $$;
 
--- rowlock_stamp takes rows of top that the caller has locked. For a READ it stamps them. Before an UPDATE or a DELETE it checks their
--- stamps, and uses them up. After a NEW KEY it stamps 0, since the old key's fence may be of another shard, and too high for the new one.
--- A view does not say which table a row is in, so a relation may be null.
+-- rowlock_apply has the rules for stamps. For a READ it stamps the rows. Before an UPDATE or a DELETE it checks their stamps,
+-- and uses them up. After a NEW KEY it stamps 0, since the old key's fence may be of another shard, and too high for the new one.
 --
--- Stamps are looked up only by ON CONFLICT. A SELECT would miss a new one under REPEATABLE READ,
--- and under SERIALIZABLE it would make transactions fail that have no row in common.
---
--- It has its owner's rights, so that a role needs none but those on its own table.
-create or replace function rowlock_stamp(top regclass, cluster text, operation text, relations oid[], ids bytea[], writtens bigint[], fences bigint[])
-    returns void language plpgsql security definer set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+-- Only ON CONFLICT can tell that a row has no stamp. A SELECT would miss a new one under REPEATABLE READ,
+-- and under SERIALIZABLE any search would make transactions fail that have no row in common.
+create or replace function rowlock_apply(operation text, relations oid[], ids bytea[], writtens bigint[], fences bigint[]) returns void language plpgsql as $$
 declare
-    tables oid[] := rowlock_guarded_tables(top, case operation when 'DELETE' then 'DELETE' else 'UPDATE' end);
-    caller name := coalesce(nullif(current_setting('role'), 'none'), session_user);
     writing boolean := operation in ('UPDATE', 'DELETE');
     places tid[];
 begin
-    -- Anyone may make a view of a table, so a right to the view is worth only as much as its owner's.
-    if not array_remove(relations, null) <@ tables or not (has_any_column_privilege(caller, tables[1], 'update')
-        or has_any_column_privilege(caller, top, 'update') and has_any_column_privilege((select relowner from pg_class where oid = top), tables[1], 'update')) then
-        raise insufficient_privilege using message = format('permission denied for the stamps of %s', top);
+    -- One row usually has no stamp before a read, and its own before a write. Either takes just one small statement.
+    if cardinality(ids) = 1 and operation = 'READ' and writtens[1] <= fences[1] then
+        insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
+            values (relations[1], ids[1], writtens[1], fences[1], writtens[1]) on conflict do nothing;
+    elsif cardinality(ids) = 1 and writing and current_setting('transaction_isolation') <> 'serializable' then
+        delete from @home@.rowlock_stamps where (relation, id, written, fence) = (relations[1], ids[1], writtens[1], fences[1]);
     end if;
-    perform rowlock_need_pin(cluster);
+    if found then
+        return;
+    end if;
     with stamped as (
-        insert into rowlock_stamps as stamp (relation, id, written, fence, previous)
-        select distinct on (1, 2) coalesce(relation, tables[1]), id, written, fence, written
+        insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
+        select distinct on (1, 2) relation, id, written, fence, written
         from unnest(relations, ids, writtens, fences) as asked(relation, id, written, fence)
         on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence,
             previous = case stamp.written when excluded.written then stamp.fence else excluded.written end
-        returning ctid as place, case when operation <> 'NEW KEY' then rowlock_fence(previous, fence, writing) end
+        returning ctid as place, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
     )
     select array_agg(place) into places from stamped;
     if writing then
-        delete from rowlock_stamps where ctid = any(places);
+        delete from @home@.rowlock_stamps where ctid = any(places);
     end if;
 end $$;
 
-do $$ begin
-    execute format('alter function rowlock_stamp set search_path = %I, pg_temp', current_schema());
+-- rowlock_stamp takes rows of top that the caller has locked. It checks the guards, the caller's rights and the pin, and applies the operation.
+-- A relation is null if the caller cannot see which table the row is in, as in a view.
+--
+-- It has its owner's rights, so that a role needs none but those on its own table.
+create or replace function rowlock_stamp(top regclass, cluster text, operation text, relations oid[], ids bytea[], writtens bigint[], fences bigint[])
+    returns void language plpgsql security definer
+    set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+declare
+    caller name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+    writing boolean := operation in ('UPDATE', 'DELETE');
+    tables oid[];
+    ignored text;
+begin
+    if not (has_any_column_privilege(caller, top, 'update') and @home@.rowlock_plainly_guarded(top, relations, writing)) then
+        tables := @home@.rowlock_guarded_tables(top, case operation when 'DELETE' then 'DELETE' else 'UPDATE' end);
+        -- Anyone may make a view of a table, so a right to the view is worth only as much as its owner's.
+        if not array_remove(relations, null) <@ tables or not (has_any_column_privilege(caller, tables[1], 'update')
+            or has_any_column_privilege(caller, top, 'update') and has_any_column_privilege((select relowner from pg_class where oid = top), tables[1], 'update')) then
+            raise insufficient_privilege using message = format('permission denied for the stamps of %s', top);
+        end if;
+        -- Either would give a row a second stamp. The caller has to run lookup.sql again.
+        if not exists (select from pg_trigger where tgrelid = any(tables) and tgfoid = '@home@.rowlock_counting_guard'::regproc)
+            or top = tables[1] and cardinality(tables) > 1 and array_position(relations, null) > 0 then
+            raise undefined_function using message = format('%s is not the table that this connection has looked up: try again', top);
+        end if;
+        top := tables[1];
+        relations := array_replace(relations, null, tables[1]);
+    end if;
+    ignored := @home@.rowlock_need_pin(cluster);
+    ignored := @home@.rowlock_apply(operation, relations, ids, writtens, fences);
+    if writing then
+        ignored := set_config('rowlock.checked', top::oid::text, true);
+    end if;
 end $$;
+
+create or replace function rowlock_forget_dropped_tables() returns void language sql security definer set search_path = pg_catalog, pg_temp as $$
+    delete from @home@.rowlock_stamps where not exists (select from pg_class where oid = relation)
+$$;

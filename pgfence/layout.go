@@ -1,0 +1,51 @@
+package pgfence
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A layout is what must be known of a table to write its statements. Each connection looks it up once.
+// No guard rests on it: rowlock_stamp refuses a statement that an outdated layout has led astray.
+type layout struct {
+	home               string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
+	relation           string // the expression for a row's own table, which is null if the role may not select tableoid
+	partitioned        bool
+	keyType, arrayType uint32
+	forgotten          *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
+}
+
+//go:embed sql/lookup.sql
+var lookupSQL string
+
+func (t Table[ID]) cacheKey() string { return "rowlock/pgfence\x00" + t.Name + "\x00" + t.KeyType }
+
+func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
+	if l, ok := conn.PgConn().CustomData()[t.cacheKey()].(layout); ok && !l.forgotten.Load() {
+		return l, nil
+	}
+	return t.lookUpLayout(ctx, conn)
+}
+
+func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
+	l := layout{forgotten: new(atomic.Bool)}
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.relation, &l.partitioned, &l.keyType, &l.arrayType)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)
+	} else if err != nil {
+		return layout{}, err
+	}
+	conn.PgConn().CustomData()[t.cacheKey()] = l
+	return l, nil
+}
+
+func (l layout) forget() {
+	if l.forgotten != nil {
+		l.forgotten.Store(true)
+	}
+}

@@ -1,0 +1,76 @@
+-- rowlock_guards_rows says whether a trigger is a guard for each row, and fires.
+create or replace function rowlock_guards_rows(tgname name, tgenabled "char") returns boolean language sql stable as $$
+    select starts_with(tgname, 'rowlock_guard_rows')
+        and (tgenabled = 'A' or tgenabled = case current_setting('session_replication_role') when 'replica' then 'R'::"char" else 'O' end)
+$$;
+
+-- rowlock_guarded_tables returns the tables that a statement on top can change, the topmost first, and fails unless each has a guard
+-- that fires. A view stands for the table that its fence comes from. Nothing may do the operation instead, if one is named,
+-- for it could change other rows than those whose stamps were checked.
+-- Once any table has many partitions, the planner would scan the catalogs, and plan and compile this query each time.
+create or replace function rowlock_guarded_tables(top regclass, operation text) returns oid[] language plpgsql
+    set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+declare
+    tables oid[];
+    bare regclass;
+begin
+    with recursive tree(id, kind, has_children, has_rules) as (
+        select oid, relkind, relhassubclass, relhasrules from pg_class where oid = top
+        union
+        select pg_class.oid, relkind, relhassubclass, relhasrules from tree, lateral (
+            select inhrelid from pg_inherits where has_children and inhparent = tree.id
+            union all
+            select refobjid from pg_rewrite
+                join pg_depend on classid = 'pg_rewrite'::regclass and objid = pg_rewrite.oid and refclassid = 'pg_class'::regclass
+                join pg_attribute on attrelid = refobjid and attnum = refobjsubid and attname = 'fence'
+                where kind = 'v' and ev_class = tree.id and ev_type = '1'
+        ) as below(id), lateral (select oid, relkind, relhassubclass, relhasrules from pg_class where oid = below.id offset 0) as pg_class
+    )
+    select array_agg(id) filter (where kind <> 'v'), min(id) filter (where case
+        when has_rules and (select count(*) > 0 from pg_rewrite where ev_class = id and is_instead and ev_enabled <> 'D'
+            and ev_type = case operation when 'UPDATE' then '2' when 'DELETE' then '4' end::"char") then true
+        when kind = 'v' then (select count(*) > 0 from pg_trigger where tgrelid = id and tgtype & 64 <> 0 -- INSTEAD OF
+            and tgtype & case operation when 'UPDATE' then 16 when 'DELETE' then 8 end <> 0)
+        else (select count(*) filter (where tgname = 'rowlock_guard') > 0 -- of an earlier release, and now shut for good
+            or kind <> 'p' and count(*) filter (where @home@.rowlock_guards_rows(tgname, tgenabled)) = 0
+            from pg_trigger where tgrelid = id)
+    end) into tables, bare from tree;
+    if bare is not null or tables is null then
+        raise object_not_in_prerequisite_state using message = format('%s lacks the guard of this release, or it is disabled: call Install', coalesce(bare, top)),
+            hint = 'No guard is of use if a rule or a trigger runs INSTEAD of the statement.';
+    end if;
+    return tables;
+end $$;
+
+-- rowlock_plainly_guarded says whether it is enough to look at the guards of the rows' own tables, and those are in order.
+-- Unlike rowlock_guarded_tables, it takes no longer for each partition that top has.
+create or replace function rowlock_plainly_guarded(top regclass, relations oid[], writing boolean) returns boolean language plpgsql stable as $$
+declare
+    relation oid;
+    seen oid[];
+    plain boolean;
+begin
+    foreach relation in array coalesce(relations, '{}') loop
+        continue when relation = any(seen);
+        select tgfoid = '@home@.rowlock_counting_guard'::regproc into plain from pg_trigger
+            where tgrelid = relation and (tgname = 'rowlock_guard' or @home@.rowlock_guards_rows(tgname, tgenabled))
+                and (select not relhasrules and (relkind = 'p' or not relhassubclass) from pg_class where oid = top)
+            order by tgname;
+        if plain and relation <> top then
+            plain := exists (select from (select pg_partition_ancestors(relation)) as above(id) where id = top);
+        end if;
+        if plain is not true then
+            return false;
+        end if;
+        seen := seen || relation;
+    end loop;
+    if writing and relation <> top then
+        -- A cascade that comes back to top fires no second trigger for the statement, and can reach any partition.
+        perform from pg_constraint where conrelid = top and (confupdtype in ('c', 'n', 'd') or confdeltype in ('c', 'n', 'd'));
+        if found then
+            return not exists (select from pg_trigger join pg_constraint on pg_constraint.oid = tgconstraint
+                where tgrelid = any(seen) and confrelid = tgrelid and (confupdtype in ('c', 'n', 'd') or confdeltype in ('c', 'n', 'd')));
+        end if;
+    end if;
+    return seen is not null;
+end $$;

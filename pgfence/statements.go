@@ -1,0 +1,106 @@
+package pgfence
+
+import (
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// single says that the statements take an id and a fence in place of arrays. They then need no join,
+// and PostgreSQL finds the row's partition as it does for a plain statement.
+func (s Stamp[ID]) single() bool { return len(s.ids) == 1 }
+
+// encodeKeys gives the ids as text. Behind a pooler pgx is not told a parameter's type, and cannot guess that of a UUID.
+func (s Stamp[ID]) encodeKeys(types *pgtype.Map) (*string, error) {
+	oid, value := s.layout.arrayType, any(s.ids)
+	if s.single() {
+		oid, value = s.layout.keyType, s.ids[0]
+	}
+	text, err := types.Encode(oid, pgtype.TextFormatCode, value, []byte{})
+	if text == nil { // NULL
+		return nil, err
+	}
+	return new(string(text)), err
+}
+
+func (s Stamp[ID]) fenceArg() any {
+	if s.single() {
+		return s.fences[0]
+	}
+	return s.fences
+}
+
+// keyParam gives parameter n its type without a cast. One to varchar(8) or numeric(9) would cut or round an id into another row's.
+func (s Stamp[ID]) keyParam(n int) string {
+	if s.single() {
+		return fmt.Sprintf("coalesce($%d, null::%s)", n, s.table.KeyType)
+	}
+	return fmt.Sprintf("coalesce($%d, null::%s[])", n, s.table.KeyType)
+}
+
+// mostPruned is the most ids that are worth comparing each with each, to spare a plan for every partition.
+const mostPruned = 200
+
+// rows joins the table to the ids and the fences, which are parameter number first and the next.
+func (s Stamp[ID]) rows(first int) string {
+	return s.join(s.keyParam(first), fmt.Sprint("$", first+1))
+}
+
+func (s Stamp[ID]) join(keys, fences string) string {
+	source, match := "unnest(%[1]s, %[2]s::bigint[]) with ordinality", "%[3]s = rowlock_id"
+	if s.single() {
+		source = "(select %[1]s, %[2]s::bigint, 1::bigint)"
+	} else if s.layout.partitioned && len(s.ids) <= mostPruned {
+		// A join prunes no partitions from the plan. IS TRUE keeps an index from being searched for each pair of ids.
+		match = "%[3]s = any(%[1]s) and (%[3]s = rowlock_id) is true"
+	}
+	return fmt.Sprintf(source+" as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where "+match, keys, fences, s.table.Key)
+}
+
+// stamp returns the statement that locks rows, passes them to rowlock_stamp, and also selects some aggregates.
+// Its first two parameters are the table's name and the cluster's id. A view has no tableoid, so there that name finds the outer null.
+func (s Stamp[ID]) stamp(operation, also, rows string) string {
+	call := "%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(relation), array_agg(%[1]srowlock_digest(id)), array_agg(written), array_agg(rowlock_mine))"
+	if s.single() {
+		call = "count(%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array[relation], array[%[1]srowlock_digest(id)], array[written], array[rowlock_mine]))"
+	}
+	return fmt.Sprintf("select "+call+`, %[3]s from (select null::oid as tableoid) as rowlock_view, lateral (
+			select %[4]s as relation, %[5]s as id, coalesce(fence, 0) as written, rowlock_mine, rowlock_n from %[6]s, %[7]s for no key update
+		) as rowlock_locked`, s.layout.home, operation, also, s.layout.relation, s.table.Key, s.table.Name, rows)
+}
+
+// stampForRead also selects the number of rows, and that of the ids which have one.
+func (s Stamp[ID]) stampForRead() string {
+	if s.single() {
+		return s.stamp("READ", "count(*), least(count(*), 1)", s.rows(3))
+	}
+	return s.stamp("READ", "count(*), count(distinct rowlock_n)", s.rows(3))
+}
+
+// unstamp is for the rows that a write has given the new keys in parameter 3.
+func (s Stamp[ID]) unstamp() string {
+	return s.stamp("NEW KEY", "null", fmt.Sprintf(
+		"(select 0::bigint, 0) as rowlock_rows(rowlock_mine, rowlock_n) where %s = any($3::%s[])", s.table.Key, s.table.KeyType))
+}
+
+// selectColumns looks the rows' positions up, since a join would add its columns to those of "*".
+func (s Stamp[ID]) selectColumns(columns string) string {
+	if s.single() {
+		return fmt.Sprintf("select %s from %s as stamped where %s = %s", columns, s.table.Name, s.table.Key, s.keyParam(1))
+	}
+	return fmt.Sprintf(`select %[1]s from %[2]s as stamped where %[3]s = any(%[4]s)
+		order by (select jsonb_object_agg(%[3]s::text, rowlock_n) from %[2]s, %[5]s) -> %[3]s::text`,
+		columns, s.table.Name, s.table.Key, s.keyParam(1), s.join(s.keyParam(1), "null"))
+}
+
+// noteChanges has an UPDATE or a DELETE tell rowlock_close how many rows it has changed, and their new keys.
+func (s Stamp[ID]) noteChanges(sql string) string {
+	if s.single() {
+		return fmt.Sprintf(`%s returning set_config('rowlock.changed', '1', true),
+			set_config('rowlock.new_keys', case when %[2]s <> rowlock_id then array[%[2]s]::text else '' end, true)`, sql, s.table.Key)
+	}
+	return fmt.Sprintf(`with changed as (%s returning rowlock_id, %s as rowlock_key)
+		select set_config('rowlock.changed', count(*)::text, true),
+			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
+		from changed`, sql, s.table.Key)
+}
