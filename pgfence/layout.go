@@ -14,11 +14,19 @@ import (
 // No guard rests on it: rowlock_stamp refuses a statement that an outdated layout has led astray.
 type layout struct {
 	home               string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
-	relation           string // the expression for a row's own table, which is null if the role may not select tableoid
-	partitioned        bool
+	kind               kind
 	keyType, arrayType uint32
 	forgotten          *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
 }
+
+// A kind is how a table's statements differ from those of a plain one. The values are lookup.sql's.
+type kind string
+
+const (
+	partitioned kind = "partitioned"
+	view        kind = "view"
+	someColumns kind = "some columns" // a table with none below it, whose tableoid the role may not select
+)
 
 //go:embed sql/lookup.sql
 var lookupSQL string
@@ -34,7 +42,7 @@ func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 
 func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	l := layout{forgotten: new(atomic.Bool)}
-	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.relation, &l.partitioned, &l.keyType, &l.arrayType)
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)
 	} else if err != nil {

@@ -76,7 +76,14 @@ func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt func(c
 		}
 		s.keys, err = s.encodeKeys(conn.TypeMap())
 		return s.stampForRead(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg()}, err
-	})).QueryRow(func(row pgx.Row) error { return row.Scan(nil, &rows, &stamped) })
+	})).Query(func(answers pgx.Rows) error {
+		var n int
+		_, err := pgx.ForEachRow(answers, []any{nil, &n, &stamped}, func() error {
+			rows += n
+			return nil
+		})
+		return err
+	})
 	batch.Queue("", lateQuery(func(*pgx.Conn) (string, []any, error) {
 		return s.selectColumns(columns), []any{s.keys}, nil
 	})).Query(func(rows pgx.Rows) (err error) {
@@ -103,6 +110,7 @@ const (
 	inFailedTransaction   = "25P02"
 	invalidSchemaName     = "3F000"
 	insufficientPrivilege = "42501"
+	undefinedColumn       = "42703"
 	undefinedFunction     = "42883"
 )
 
@@ -115,8 +123,7 @@ func sqlState(err error) string {
 
 // outdated reports whether err may come from a layout that was looked up under another search_path or role, or for an earlier table of the name.
 func outdated(err error) bool {
-	state := sqlState(err)
-	return state == undefinedFunction || state == invalidSchemaName || state == insufficientPrivilege
+	return slices.Contains([]string{invalidSchemaName, insufficientPrivilege, undefinedColumn, undefinedFunction}, sqlState(err))
 }
 
 func adviseInstall(err error) error {
@@ -148,7 +155,7 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 // change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
 	name, home := s.table.Name, s.layout.home
-	batch.Queue(s.stamp(operation, home+"rowlock_open(count(*), $5)", s.rows(3)), name, s.cluster, s.keys, s.fenceArg(), len(s.ids))
+	batch.Queue(s.open(operation), name, s.cluster, s.keys, s.fenceArg(), len(s.ids))
 	batch.Queue(s.noteChanges(sql), append(slices.Clip(args), s.keys, s.fenceArg())...)
 	batch.Queue("select "+home+"rowlock_close($1, $2, $3, $4)", len(s.ids), s.unstamp(), name, s.cluster)
 }

@@ -50,37 +50,65 @@ func (s Stamp[ID]) join(keys, fences string) string {
 	source, match := "unnest(%[1]s, %[2]s::bigint[]) with ordinality", "%[3]s = rowlock_id"
 	if s.single() {
 		source = "(select %[1]s, %[2]s::bigint, 1::bigint)"
-	} else if s.layout.partitioned && len(s.ids) <= mostPruned {
+	} else if s.layout.kind == partitioned && len(s.ids) <= mostPruned {
 		// A join prunes no partitions from the plan. IS TRUE keeps an index from being searched for each pair of ids.
 		match = "%[3]s = any(%[1]s) and (%[3]s = rowlock_id) is true"
 	}
 	return fmt.Sprintf(source+" as rowlock_rows(rowlock_id, rowlock_mine, rowlock_n) where "+match, keys, fences, s.table.Key)
 }
 
-// stamp returns the statement that locks rows, passes them to rowlock_stamp, and also selects some aggregates.
-// Its first two parameters are the table's name and the cluster's id. A view has no tableoid, so there that name finds the outer null.
-func (s Stamp[ID]) stamp(operation, also, rows string) string {
-	call := "%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(relation), array_agg(%[1]srowlock_digest(id)), array_agg(written), array_agg(rowlock_mine))"
-	if s.single() {
-		call = "count(%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array[relation], array[%[1]srowlock_digest(id)], array[written], array[rowlock_mine]))"
+// lock is a subquery that locks rows, and selects what rowlock_stamp needs and more. from continues a FROM clause after the table's name.
+func (s Stamp[ID]) lock(more, from string) string {
+	relation, outer := "tableoid", ""
+	switch s.layout.kind {
+	case someColumns:
+		relation = "null::oid"
+	case view: // if it has no column tableoid, that name finds the outer null
+		outer = "(select null::oid as tableoid) as rowlock_view, lateral "
 	}
-	return fmt.Sprintf("select "+call+`, %[3]s from (select null::oid as tableoid) as rowlock_view, lateral (
-			select %[4]s as relation, %[5]s as id, coalesce(fence, 0) as written, rowlock_mine, rowlock_n from %[6]s, %[7]s for no key update
-		) as rowlock_locked`, s.layout.home, operation, also, s.layout.relation, s.table.Key, s.table.Name, rows)
+	return fmt.Sprintf("%s(select %s as relation, %s as id, coalesce(fence, 0) as written%s from %s%s for no key update) as rowlock_locked",
+		outer, relation, s.table.Key, more, s.table.Name, from)
 }
 
-// stampForRead also selects the number of rows, and that of the ids which have one.
+// stampOne is a call for each row that lock gives, and stampAll is one for them all.
+// Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences.
+func (s Stamp[ID]) stampOne(operation string) string {
+	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array[relation], array[%[1]srowlock_digest(id)], array[written], array[$4::bigint])",
+		s.layout.home, operation)
+}
+
+func (s Stamp[ID]) stampAll(operation string) string {
+	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(relation), array_agg(%[1]srowlock_digest(id)), array_agg(written), array_agg(rowlock_mine))",
+		s.layout.home, operation)
+}
+
+func (s Stamp[ID]) lockAsked() string {
+	if s.single() {
+		return s.lock("", " where "+s.table.Key+" = "+s.keyParam(3))
+	}
+	return s.lock(", rowlock_mine, rowlock_n", ", "+s.rows(3))
+}
+
+// stampForRead also selects a number of rows, and that of the ids which have one. A single id gets that answer for each of its rows.
 func (s Stamp[ID]) stampForRead() string {
 	if s.single() {
-		return s.stamp("READ", "count(*), least(count(*), 1)", s.rows(3))
+		return fmt.Sprintf("select %s, 1, 1 from %s", s.stampOne("READ"), s.lockAsked())
 	}
-	return s.stamp("READ", "count(*), count(distinct rowlock_n)", s.rows(3))
+	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n) from %s", s.stampAll("READ"), s.lockAsked())
+}
+
+// open checks the stamps before a write. Parameter 5 is the number of ids.
+func (s Stamp[ID]) open(operation string) string {
+	if s.single() {
+		return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockAsked())
+	}
+	return fmt.Sprintf("select %s, %srowlock_open(count(*), $5) from %s", s.stampAll(operation), s.layout.home, s.lockAsked())
 }
 
 // unstamp is for the rows that a write has given the new keys in parameter 3.
 func (s Stamp[ID]) unstamp() string {
-	return s.stamp("NEW KEY", "null", fmt.Sprintf(
-		"(select 0::bigint, 0) as rowlock_rows(rowlock_mine, rowlock_n) where %s = any($3::%s[])", s.table.Key, s.table.KeyType))
+	return fmt.Sprintf("select %s from %s", s.stampAll("NEW KEY"),
+		s.lock(", 0::bigint as rowlock_mine", fmt.Sprintf(" where %s = any($3::%s[])", s.table.Key, s.table.KeyType)))
 }
 
 // selectColumns looks the rows' positions up, since a join would add its columns to those of "*".

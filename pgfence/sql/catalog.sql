@@ -1,7 +1,5 @@
--- rowlock_guards_rows says whether a trigger is a guard for each row, and fires.
-create or replace function rowlock_guards_rows(tgname name, tgenabled "char") returns boolean language sql stable as $$
-    select starts_with(tgname, 'rowlock_guard_rows')
-        and (tgenabled = 'A' or tgenabled = case current_setting('session_replication_role') when 'replica' then 'R'::"char" else 'O' end)
+create or replace function rowlock_fires(tgenabled "char") returns boolean language sql stable as $$
+    select tgenabled = 'A' or tgenabled = case current_setting('session_replication_role') when 'replica' then 'R'::"char" else 'O' end
 $$;
 
 -- rowlock_guarded_tables returns the tables that a statement on top can change, the topmost first, and fails unless each has a guard
@@ -32,7 +30,7 @@ begin
         when kind = 'v' then (select count(*) > 0 from pg_trigger where tgrelid = id and tgtype & 64 <> 0 -- INSTEAD OF
             and tgtype & case operation when 'UPDATE' then 16 when 'DELETE' then 8 end <> 0)
         else (select count(*) filter (where tgname = 'rowlock_guard') > 0 -- of an earlier release, and now shut for good
-            or kind <> 'p' and count(*) filter (where @home@.rowlock_guards_rows(tgname, tgenabled)) = 0
+            or kind <> 'p' and count(*) filter (where starts_with(tgname, 'rowlock_guard_rows') and @home@.rowlock_fires(tgenabled)) = 0
             from pg_trigger where tgrelid = id)
     end) into tables, bare from tree;
     if bare is not null or tables is null then
@@ -48,19 +46,21 @@ create or replace function rowlock_plainly_guarded(top regclass, relations oid[]
 declare
     relation oid;
     seen oid[];
-    plain boolean;
 begin
-    foreach relation in array coalesce(relations, '{}') loop
+    perform from pg_class where oid = top and not relhasrules and (relkind = 'p' or not relhassubclass);
+    if not found or relations is null then
+        return false;
+    end if;
+    foreach relation in array relations loop
         continue when relation = any(seen);
-        select tgfoid = '@home@.rowlock_counting_guard'::regproc into plain from pg_trigger
-            where tgrelid = relation and (tgname = 'rowlock_guard' or @home@.rowlock_guards_rows(tgname, tgenabled))
-                and (select not relhasrules and (relkind = 'p' or not relhassubclass) from pg_class where oid = top)
-            order by tgname;
-        if plain and relation <> top then
-            plain := exists (select from (select pg_partition_ancestors(relation)) as above(id) where id = top);
-        end if;
-        if plain is not true then
+        perform from pg_trigger where tgrelid = relation and tgfoid = '@home@.rowlock_counting_guard'::regproc
+            and tgqual is not null and @home@.rowlock_fires(tgenabled); -- only this release's guard for each row has a condition
+        if not found then
             return false;
+        elsif relation <> top and pg_partition_root(relation) is distinct from top then
+            if top not in (select pg_partition_ancestors(relation)) then
+                return false;
+            end if;
         end if;
         seen := seen || relation;
     end loop;
@@ -72,5 +72,5 @@ begin
                 where tgrelid = any(seen) and confrelid = tgrelid and (confupdtype in ('c', 'n', 'd') or confdeltype in ('c', 'n', 'd')));
         end if;
     end if;
-    return seen is not null;
+    return true;
 end $$;

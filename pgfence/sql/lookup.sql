@@ -16,7 +16,8 @@ with recursive tree(id) as (
     ) as guards limit 1
 )
 select (select case when pg_function_is_visible(oid) then '' else pronamespace::regnamespace || '.' end from pg_proc where oid = tgfoid),
-    case when relkind <> 'r' or relhassubclass then 'tableoid' when has_column_privilege(top.oid, 'tableoid', 'select') then 'tableoid' else 'null::oid' end,
-    relkind = 'p', key.oid, key.typarray
+    case when relkind = 'p' then 'partitioned' when relkind = 'v' then 'view'
+        when relhassubclass or has_column_privilege(top.oid, 'tableoid', 'select') then 'plain' else 'some columns' end,
+    key.oid, key.typarray
 from guard, pg_class as top, pg_type as key
 where top.oid = $1::text::regclass and key.oid = (select coalesce(nullif(typbasetype, 0), oid) from pg_type where oid = $2::text::regtype)
