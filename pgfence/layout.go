@@ -5,9 +5,11 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // A layout is what must be known of a table to write its statements. Each connection looks it up once.
@@ -50,6 +52,11 @@ func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 	}
 	conn.PgConn().CustomData()[t.cacheKey()] = l
 	return l, nil
+}
+
+// hasFixedText reports whether a key's text is known to be the same under all settings, unlike that of a time.
+func (l layout) hasFixedText() bool {
+	return slices.Contains([]uint32{pgtype.Int4OID, pgtype.Int8OID, pgtype.TextOID, pgtype.VarcharOID, pgtype.UUIDOID}, l.keyType)
 }
 
 func (l layout) forget() {

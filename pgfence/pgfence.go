@@ -102,7 +102,7 @@ var (
 // After an upgrade, call it for every guarded table, also for those that only triggers or cascades change. Their fences are kept.
 // To use an updatable view, install the table that it shows. A statement is refused if a rule or a trigger would run instead of it.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
-	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+catalogSQL+guardSQL+stampsSQL+pinSQL)
+	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+guardSQL+catalogSQL+pinSQL+stampsSQL)
 	_, err := db.Exec(ctx, fill.Replace(installSQL))
 	return err
 }

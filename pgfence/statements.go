@@ -73,12 +73,15 @@ func (s Stamp[ID]) lock(more, from string) string {
 // stampOne is a call for each row that lock gives, and stampAll is one for them all.
 // Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences.
 func (s Stamp[ID]) stampOne(operation string) string {
-	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array[relation], array[%[1]srowlock_digest(id)], array[written], array[$4::bigint])",
-		s.layout.home, operation)
+	key := "id::text"
+	if !s.layout.hasFixedText() {
+		key = "(" + s.layout.home + "rowlock_texts(array[id]))[1]"
+	}
+	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', relation, %s, written, $4)", s.layout.home, operation, key)
 }
 
 func (s Stamp[ID]) stampAll(operation string) string {
-	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(relation), array_agg(%[1]srowlock_digest(id)), array_agg(written), array_agg(rowlock_mine))",
+	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(relation), %[1]srowlock_texts(array_agg(id)), array_agg(written), array_agg(rowlock_mine))",
 		s.layout.home, operation)
 }
 

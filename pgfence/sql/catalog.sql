@@ -40,37 +40,29 @@ begin
     return tables;
 end $$;
 
--- rowlock_plainly_guarded says whether it is enough to look at the guards of the rows' own tables, and those are in order.
--- Unlike rowlock_guarded_tables, it takes no longer for each partition that top has.
-create or replace function rowlock_plainly_guarded(top regclass, relations oid[], writing boolean) returns boolean language plpgsql stable as $$
-declare
-    relation oid;
-    seen oid[];
+create or replace function rowlock_is_partition(relation oid, top regclass) returns boolean language plpgsql stable as $$
 begin
-    perform from pg_class where oid = top and not relhasrules and (relkind = 'p' or not relhassubclass);
-    if not found or relations is null then
-        return false;
+    return top in (select pg_partition_ancestors(relation));
+end $$;
+
+-- rowlock_plain_guards finds no row unless relation is top or one of its partitions, its guard fires, and no rule, view or inheriting table
+-- calls for rowlock_guarded_tables. Unlike that, it takes no longer for each partition. It returns a set so that it is inlined.
+create or replace function rowlock_plain_guards(top regclass, relation oid) returns setof oid language sql stable as $$
+    select oid from pg_trigger
+    where tgrelid = relation and tgfoid = '@home@.rowlock_counting_guard'::regproc and @home@.rowlock_fires(tgenabled)
+        and tgqual is not null -- only this release's guard for each row has a condition
+        and (relation = top or pg_partition_root(relation) = top or @home@.rowlock_is_partition(relation, top))
+        and exists (select from pg_class where oid = top and not relhasrules and (relkind = 'p' or not relhassubclass))
+$$;
+
+-- rowlock_cascades_back says whether a write to a partition of top might cascade back to top. That would fire no second trigger
+-- for the statement, and could reach any partition.
+create or replace function rowlock_cascades_back(top regclass, relation oid) returns boolean language plpgsql stable as $$
+begin
+    perform from pg_constraint where conrelid = top and array[confupdtype, confdeltype] && '{c, n, d}';
+    if found then
+        perform from pg_trigger, lateral (select confrelid, confupdtype, confdeltype from pg_constraint where oid = tgconstraint offset 0) as foreign_key
+            where tgrelid = relation and confrelid = relation and array[confupdtype, confdeltype] && '{c, n, d}';
     end if;
-    foreach relation in array relations loop
-        continue when relation = any(seen);
-        perform from pg_trigger where tgrelid = relation and tgfoid = '@home@.rowlock_counting_guard'::regproc
-            and tgqual is not null and @home@.rowlock_fires(tgenabled); -- only this release's guard for each row has a condition
-        if not found then
-            return false;
-        elsif relation <> top and pg_partition_root(relation) is distinct from top then
-            if top not in (select pg_partition_ancestors(relation)) then
-                return false;
-            end if;
-        end if;
-        seen := seen || relation;
-    end loop;
-    if writing and relation <> top then
-        -- A cascade that comes back to top fires no second trigger for the statement, and can reach any partition.
-        perform from pg_constraint where conrelid = top and (confupdtype in ('c', 'n', 'd') or confdeltype in ('c', 'n', 'd'));
-        if found then
-            return not exists (select from pg_trigger join pg_constraint on pg_constraint.oid = tgconstraint
-                where tgrelid = any(seen) and confrelid = tgrelid and (confupdtype in ('c', 'n', 'd') or confdeltype in ('c', 'n', 'd')));
-        end if;
-    end if;
-    return true;
+    return found;
 end $$;

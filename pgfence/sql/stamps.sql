@@ -9,21 +9,17 @@ create table if not exists rowlock_stamps (
     primary key (relation, id)
 );
 
-create or replace function rowlock_text(key anyelement) returns text language plpgsql stable
+-- rowlock_texts gives keys of any type as texts that do not depend on the connection's settings.
+create or replace function rowlock_texts(keys anyarray) returns text[] language plpgsql stable
     set timezone = 'UTC' set datestyle = 'ISO' set intervalstyle = 'postgres' set bytea_output = 'hex' set extra_float_digits = 1 set lc_monetary = 'C' as $$
 begin
-    return key::text;
+    return array(select unnest(keys)::text);
 end $$;
 
--- rowlock_digest turns a key of any type and length into an id that does not depend on the connection's settings.
--- Short ones are not hashed, so that neighbouring rows have their stamps on the same pages.
-create or replace function rowlock_digest(key anyelement) returns bytea language plpgsql stable as $$
-declare
-    id bytea := convert_to(case when pg_typeof(key) = any('{bigint, integer, uuid, text, varchar}'::regtype[]) then key::text else @home@.rowlock_text(key) end,
-        getdatabaseencoding());
-begin
-    return case when length(id) < 32 then id else sha256(id) end;
-end $$;
+-- rowlock_digest fits a key of any length into the index. Short ones are not hashed, so that neighbouring rows have their stamps on the same pages.
+create or replace function rowlock_digest(key text) returns bytea language sql stable as $$
+    select case when octet_length(key) < 32 then convert_to(key, getdatabaseencoding()) else sha256(convert_to(key, getdatabaseencoding())) end
+$$;
 
 -- rowlock_fence checks a row's stamp. A read may raise it, and a write must find its own.
 -- "Not lower" would not do for a write: a row that was deleted and inserted again starts from 0.
@@ -36,54 +32,31 @@ begin
     return mine;
 end $$;
 
--- rowlock_apply has the rules for stamps. For a READ it stamps the rows. Before an UPDATE or a DELETE it checks their stamps,
--- and uses them up. After a NEW KEY it stamps 0, since the old key's fence may be of another shard, and too high for the new one.
+create or replace function rowlock_caller() returns name language sql stable as $$
+    select coalesce(nullif(current_setting('role'), 'none')::name, session_user)
+$$;
+
+-- rowlock_stamp takes rows of top that the caller has locked. For a READ it stamps them. Before an UPDATE or a DELETE it checks their
+-- stamps, and uses them up. After a NEW KEY it stamps 0, since the old key's fence may be of another shard, and too high for the new one.
+-- A relation is null if the caller cannot see which table the row is in, as in a view.
 --
 -- Only ON CONFLICT can tell that a row has no stamp. A SELECT would miss a new one under REPEATABLE READ,
 -- and under SERIALIZABLE any search would make transactions fail that have no row in common.
-create or replace function rowlock_apply(operation text, relations oid[], ids bytea[], writtens bigint[], fences bigint[]) returns void language plpgsql as $$
-declare
-    writing boolean := operation in ('UPDATE', 'DELETE');
-    places tid[];
-begin
-    -- One row usually has no stamp before a read, and its own before a write. Either takes just one small statement.
-    if cardinality(ids) = 1 and operation = 'READ' and writtens[1] <= fences[1] then
-        insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
-            values (relations[1], ids[1], writtens[1], fences[1], writtens[1]) on conflict do nothing;
-    elsif cardinality(ids) = 1 and writing and current_setting('transaction_isolation') <> 'serializable' then
-        delete from @home@.rowlock_stamps where (relation, id, written, fence) = (relations[1], ids[1], writtens[1], fences[1]);
-    end if;
-    if found then
-        return;
-    end if;
-    with stamped as (
-        insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
-        select distinct on (1, 2) relation, id, written, fence, written
-        from unnest(relations, ids, writtens, fences) as asked(relation, id, written, fence)
-        on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence,
-            previous = case stamp.written when excluded.written then stamp.fence else excluded.written end
-        returning ctid as place, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
-    )
-    select array_agg(place) into places from stamped;
-    if writing then
-        delete from @home@.rowlock_stamps where ctid = any(places);
-    end if;
-end $$;
-
--- rowlock_stamp takes rows of top that the caller has locked. It checks the guards, the caller's rights and the pin, and applies the operation.
--- A relation is null if the caller cannot see which table the row is in, as in a view.
 --
 -- It has its owner's rights, so that a role needs none but those on its own table.
-create or replace function rowlock_stamp(top regclass, cluster text, operation text, relations oid[], ids bytea[], writtens bigint[], fences bigint[])
+create or replace function rowlock_stamp(top regclass, cluster text, operation text, relations oid[], keys text[], writtens bigint[], fences bigint[])
     returns void language plpgsql security definer
     set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
 declare
-    caller name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+    caller name := @home@.rowlock_caller();
     writing boolean := operation in ('UPDATE', 'DELETE');
     tables oid[];
-    ignored text;
+    places tid[];
 begin
-    if not (has_any_column_privilege(caller, top, 'update') and @home@.rowlock_plainly_guarded(top, relations, writing)) then
+    if relations is null or not has_any_column_privilege(caller, top, 'update') or exists (
+        select from (select distinct unnest(relations)) as touched(relation)
+        where (select count(*) from @home@.rowlock_plain_guards(top, relation)) = 0 or writing and relation <> top and @home@.rowlock_cascades_back(top, relation)
+    ) then
         tables := @home@.rowlock_guarded_tables(top, case operation when 'DELETE' then 'DELETE' else 'UPDATE' end);
         -- Anyone may make a view of a table, so a right to the view is worth only as much as its owner's.
         if not array_remove(relations, null) <@ tables or not (has_any_column_privilege(caller, tables[1], 'update')
@@ -96,13 +69,46 @@ begin
             raise undefined_function using message = format('%s is not the table that this connection has looked up: try again', top);
         end if;
         top := tables[1];
-        relations := array_replace(relations, null, tables[1]);
     end if;
-    ignored := @home@.rowlock_need_pin(cluster);
-    ignored := @home@.rowlock_apply(operation, relations, ids, writtens, fences);
+    perform @home@.rowlock_need_pin(cluster);
+    with stamped as (
+        insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
+        select distinct on (1, 2) coalesce(relation, top), @home@.rowlock_digest(key), written, fence, written
+        from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
+        on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence,
+            previous = case stamp.written when excluded.written then stamp.fence else excluded.written end
+        returning ctid as place, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
+    )
+    select array_agg(place) into places from stamped;
     if writing then
-        ignored := set_config('rowlock.checked', top::oid::text, true);
+        delete from @home@.rowlock_stamps where ctid = any(places);
+        perform set_config('rowlock.checked', top::oid::text, true);
     end if;
+end $$;
+
+-- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before a write.
+-- Any other case, and every refusal, is left to rowlock_stamp.
+create or replace function rowlock_usual(top regclass, relation oid, mine text) returns setof oid language sql stable as $$
+    select * from @home@.rowlock_plain_guards(top, relation)
+    where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster from @home@.rowlock_pin)
+$$;
+
+create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint)
+    returns text language plpgsql security definer
+    set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    if operation = 'READ' then
+        insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
+        select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write <= mine
+        on conflict do nothing;
+    elsif current_setting('transaction_isolation') <> 'serializable' and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
+        delete from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine)
+            and exists (select from @home@.rowlock_usual(top, its_table, cluster));
+    end if;
+    if not found then
+        return @home@.rowlock_stamp(top, cluster, operation, array[its_table], array[key], array[last_write], array[mine]);
+    end if;
+    return case operation when 'READ' then '' else set_config('rowlock.checked', top::oid::text, true) end;
 end $$;
 
 create or replace function rowlock_forget_dropped_tables() returns void language sql security definer set search_path = pg_catalog, pg_temp as $$

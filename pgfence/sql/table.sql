@@ -1,6 +1,7 @@
 -- These are of earlier releases, whose programs would not see the stamps of this one.
 drop function if exists rowlock_open(regclass, text), rowlock_close(text), rowlock_need_guard, rowlock_changed(bigint[], anyarray, bigint[], text), rowlock_all,
-    rowlock_own, rowlock_digests, rowlock_changed(bigint, bigint), rowlock_close(text, text, text);
+    rowlock_own, rowlock_digests, rowlock_changed(bigint, bigint), rowlock_close(text, text, text),
+    rowlock_stamp(regclass, text, text, oid[], bytea[], bigint[], bigint[]);
 
 -- rowlock_grant_columns lets each role that may update some columns of a table also use those that pgfence's statements add.
 create or replace function rowlock_grant_columns(guarded regclass) returns void language plpgsql as $$
