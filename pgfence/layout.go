@@ -5,7 +5,6 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -54,9 +53,21 @@ func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 	return l, nil
 }
 
-// hasFixedText reports whether a key's text is known to be the same under all settings, unlike that of a time.
-func (l layout) hasFixedText() bool {
-	return slices.Contains([]uint32{pgtype.Int4OID, pgtype.Int8OID, pgtype.TextOID, pgtype.VarcharOID, pgtype.UUIDOID}, l.keyType)
+// text is the expression for a key's text. That of some types, such as times, depends on the connection's settings.
+func (l layout) text(key string) string {
+	switch l.keyType {
+	case pgtype.Int4OID, pgtype.Int8OID, pgtype.TextOID, pgtype.VarcharOID, pgtype.UUIDOID:
+		return key + "::text"
+	}
+	return "(" + l.home + "rowlock_texts(array[" + key + "]))[1]"
+}
+
+// relation is the expression for a row's own table.
+func (l layout) relation() string {
+	if l.kind == someColumns {
+		return "null::oid"
+	}
+	return "tableoid"
 }
 
 func (l layout) forget() {

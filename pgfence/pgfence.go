@@ -87,6 +87,8 @@ var (
 	stampsSQL string
 	//go:embed sql/pin.sql
 	pinSQL string
+	//go:embed sql/single.sql
+	singleSQL string
 )
 
 // Install gives the table a column named fence, and triggers that refuse every UPDATE, DELETE and TRUNCATE but this package's,
@@ -102,7 +104,7 @@ var (
 // After an upgrade, call it for every guarded table, also for those that only triggers or cascades change. Their fences are kept.
 // To use an updatable view, install the table that it shows. A statement is refused if a rule or a trigger would run instead of it.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
-	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+guardSQL+catalogSQL+pinSQL+stampsSQL)
+	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+guardSQL+catalogSQL+pinSQL+stampsSQL+singleSQL)
 	_, err := db.Exec(ctx, fill.Replace(installSQL))
 	return err
 }

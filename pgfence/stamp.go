@@ -144,7 +144,21 @@ func adviseInstall(err error) error {
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
+	if s.single() && s.layout.kind != view {
+		s.updateOne(batch, set, args)
+		return
+	}
 	s.change(batch, "UPDATE", fmt.Sprintf("update %s set %s, fence = rowlock_mine from %s", s.table.Name, set, s.rows(len(args)+1)), args)
+}
+
+// updateOne is explained in sql/single.sql.
+func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
+	t, l := s.table, s.layout
+	update := fmt.Sprintf("update %s set %s, fence = %srowlock_open_one($%d, %s, %s, fence, rowlock_mine) from %s",
+		t.Name, set, l.home, len(args)+3, l.relation(), l.text(t.Key), s.rows(len(args)+1))
+	batch.Queue(s.noteChanges(update), append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
+	batch.Queue(fmt.Sprintf("select %[1]srowlock_close(%[1]srowlock_check_one($1, $2, $3, $4, $5), $6, $2, $3)", l.home),
+		s.openOne("UPDATE", "$3::"+t.KeyType), t.Name, s.cluster, s.keys, s.fences[0], s.unstamp())
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.

@@ -59,25 +59,18 @@ func (s Stamp[ID]) join(keys, fences string) string {
 
 // lock is a subquery that locks rows, and selects what rowlock_stamp needs and more. from continues a FROM clause after the table's name.
 func (s Stamp[ID]) lock(more, from string) string {
-	relation, outer := "tableoid", ""
-	switch s.layout.kind {
-	case someColumns:
-		relation = "null::oid"
-	case view: // if it has no column tableoid, that name finds the outer null
+	outer := ""
+	if s.layout.kind == view { // if it has no column tableoid, that name finds the outer null
 		outer = "(select null::oid as tableoid) as rowlock_view, lateral "
 	}
 	return fmt.Sprintf("%s(select %s as relation, %s as id, coalesce(fence, 0) as written%s from %s%s for no key update) as rowlock_locked",
-		outer, relation, s.table.Key, more, s.table.Name, from)
+		outer, s.layout.relation(), s.table.Key, more, s.table.Name, from)
 }
 
 // stampOne is a call for each row that lock gives, and stampAll is one for them all.
 // Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences.
 func (s Stamp[ID]) stampOne(operation string) string {
-	key := "id::text"
-	if !s.layout.hasFixedText() {
-		key = "(" + s.layout.home + "rowlock_texts(array[id]))[1]"
-	}
-	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', relation, %s, written, $4)", s.layout.home, operation, key)
+	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', relation, %s, written, $4)", s.layout.home, operation, s.layout.text("id"))
 }
 
 func (s Stamp[ID]) stampAll(operation string) string {
@@ -85,27 +78,32 @@ func (s Stamp[ID]) stampAll(operation string) string {
 		s.layout.home, operation)
 }
 
-func (s Stamp[ID]) lockAsked() string {
-	if s.single() {
-		return s.lock("", " where "+s.table.Key+" = "+s.keyParam(3))
-	}
+func (s Stamp[ID]) lockOne(id string) string {
+	return s.lock("", " where "+s.table.Key+" = "+id)
+}
+
+func (s Stamp[ID]) lockAll() string {
 	return s.lock(", rowlock_mine, rowlock_n", ", "+s.rows(3))
 }
 
 // stampForRead also selects a number of rows, and that of the ids which have one. A single id gets that answer for each of its rows.
 func (s Stamp[ID]) stampForRead() string {
 	if s.single() {
-		return fmt.Sprintf("select %s, 1, 1 from %s", s.stampOne("READ"), s.lockAsked())
+		return fmt.Sprintf("select %s, 1, 1 from %s", s.stampOne("READ"), s.lockOne(s.keyParam(3)))
 	}
-	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n) from %s", s.stampAll("READ"), s.lockAsked())
+	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n) from %s", s.stampAll("READ"), s.lockAll())
 }
 
 // open checks the stamps before a write. Parameter 5 is the number of ids.
 func (s Stamp[ID]) open(operation string) string {
 	if s.single() {
-		return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockAsked())
+		return s.openOne(operation, s.keyParam(3))
 	}
-	return fmt.Sprintf("select %s, %srowlock_open(count(*), $5) from %s", s.stampAll(operation), s.layout.home, s.lockAsked())
+	return fmt.Sprintf("select %s, %srowlock_open(count(*), $5) from %s", s.stampAll(operation), s.layout.home, s.lockAll())
+}
+
+func (s Stamp[ID]) openOne(operation, id string) string {
+	return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockOne(id))
 }
 
 // unstamp is for the rows that a write has given the new keys in parameter 3.

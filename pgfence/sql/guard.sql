@@ -38,7 +38,7 @@ begin
     elsif tg_op = 'TRUNCATE' then
         raise object_not_in_prerequisite_state using message = format('TRUNCATE on table %s has no fence', tg_table_name),
             hint = 'Lock the rows in rowlock, and delete them with package pgfence.';
-    elsif current_setting('rowlock.checked', true) = tg_relid::text then -- by rowlock_stamp, for this one statement
+    elsif current_setting('rowlock.checked', true) = tg_relid::text then -- rowlock_stamp sees to this one statement
         ignored := set_config('rowlock.checked', '', true);
     else
         perform @home@.rowlock_guarded_tables(tg_relid::regclass, null::text);
@@ -65,7 +65,7 @@ create or replace function rowlock_close(expected bigint, unstamp text, top text
 declare
     changed bigint := current_setting('rowlock.changed');
     unfenced bigint := current_setting('rowlock.unfenced');
-    ignored text := set_config('rowlock.unfenced', '', true);
+    ignored text := set_config('rowlock.unfenced', '', true) || set_config('rowlock.checked', '', true);
 begin
     if changed <> expected then -- The rows were locked, with their stamps in place. So another attempt would end in the same way.
         raise object_not_in_prerequisite_state using message = format('a trigger or a policy has skipped %s of %s rows', expected - changed, expected);

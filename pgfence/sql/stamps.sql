@@ -86,31 +86,6 @@ begin
     end if;
 end $$;
 
--- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before a write.
--- Any other case, and every refusal, is left to rowlock_stamp.
-create or replace function rowlock_usual(top regclass, relation oid, mine text) returns setof oid language sql stable as $$
-    select * from @home@.rowlock_plain_guards(top, relation)
-    where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster from @home@.rowlock_pin)
-$$;
-
-create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint)
-    returns text language plpgsql security definer
-    set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
-begin
-    if operation = 'READ' then
-        insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
-        select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write <= mine
-        on conflict do nothing;
-    elsif current_setting('transaction_isolation') <> 'serializable' and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
-        delete from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine)
-            and exists (select from @home@.rowlock_usual(top, its_table, cluster));
-    end if;
-    if not found then
-        return @home@.rowlock_stamp(top, cluster, operation, array[its_table], array[key], array[last_write], array[mine]);
-    end if;
-    return case operation when 'READ' then '' else set_config('rowlock.checked', top::oid::text, true) end;
-end $$;
-
 create or replace function rowlock_forget_dropped_tables() returns void language sql security definer set search_path = pg_catalog, pg_temp as $$
     delete from @home@.rowlock_stamps where not exists (select from pg_class where oid = relation)
 $$;

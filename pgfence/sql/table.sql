@@ -41,8 +41,8 @@ begin
         for trigger_name in select tgname from pg_trigger where tgrelid = guarded and tgname in ('rowlock_guard', 'rowlock_admit') loop
             execute format('drop trigger %I on %s', trigger_name, guarded); -- of an earlier release
         end loop;
-        if not exists (select from pg_trigger where tgrelid = guarded and tgname = 'rowlock_guard_statements') then
-            execute format('create or replace trigger rowlock_guard_statements before update or delete or truncate on %s execute function @home@.rowlock_counting_guard()', guarded);
+        if not exists (select from pg_trigger where tgrelid = guarded and tgname = 'rowlock_guard_statements' and tgtype & 2 = 0) then -- not BEFORE, as it used to be
+            execute format('create or replace trigger rowlock_guard_statements after update or delete or truncate on %s execute function @home@.rowlock_counting_guard()', guarded);
         end if;
         for trigger_name in
             with guards as (select * from pg_trigger where tgrelid = guarded and starts_with(tgname, 'rowlock_guard_rows'))

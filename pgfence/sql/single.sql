@@ -1,0 +1,57 @@
+-- rowlock_usual finds no row unless the guards, the caller's rights and the pin are plainly in order.
+create or replace function rowlock_usual(top regclass, relation oid, mine text) returns setof oid language sql stable as $$
+    select * from @home@.rowlock_plain_guards(top, relation)
+    where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster from @home@.rowlock_pin)
+$$;
+
+-- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before a write.
+-- Any other case, and every refusal, is left to rowlock_stamp.
+create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint)
+    returns text language plpgsql security definer
+    set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    if operation = 'READ' then
+        insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
+        select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write <= mine
+        on conflict do nothing;
+    elsif current_setting('transaction_isolation') <> 'serializable' and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
+        delete from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine)
+            and exists (select from @home@.rowlock_usual(top, its_table, cluster));
+    end if;
+    if not found then
+        return @home@.rowlock_stamp(top, cluster, operation, array[its_table], array[key], array[last_write], array[mine]);
+    end if;
+    return case operation when 'READ' then '' else set_config('rowlock.checked', top::oid::text, true) end;
+end $$;
+
+-- An UPDATE of one row locks it by itself, and has its stamp checked afterwards. That spares a statement, and its plan.
+-- rowlock_open_one gives the row's new fence, and notes what RETURNING could not show. If the UPDATE waits for another,
+-- PostgreSQL calls it again with the row that it has then locked. What the guard has counted until then must stay counted.
+create or replace function rowlock_open_one(top text, relation oid, key text, written bigint, mine bigint) returns bigint language plpgsql as $$
+declare
+    ignored text := set_config('rowlock.old', array[relation::text, key, coalesce(written, 0)::text]::text, true)
+        || set_config('rowlock.unfenced', coalesce(nullif(current_setting('rowlock.unfenced', true), ''), '-1'), true)
+        || set_config('rowlock.changed', '0', true) || set_config('rowlock.last_table', '', true)
+        || set_config('rowlock.checked', top::regclass::oid::text, true);
+begin
+    if written > mine then -- before a constraint can object to what a later holder has written
+        return @home@.rowlock_fence(written, mine, true);
+    end if;
+    return mine;
+end $$;
+
+-- rowlock_check_one comes between that UPDATE and rowlock_close, and returns the number of rows to expect.
+-- If the row was not changed, the statement that opens any other write tells whether the lock has been lost.
+create or replace function rowlock_check_one(opening text, top text, cluster text, id text, mine bigint) returns bigint language plpgsql as $$
+declare
+    old text[];
+    ignored text;
+begin
+    if current_setting('rowlock.unfenced', true) <> '' and current_setting('rowlock.changed', true) = '1' then
+        old := current_setting('rowlock.old');
+        ignored := @home@.rowlock_stamp_one(top::regclass, cluster, 'UPDATE'::text, old[1]::oid, old[2], old[3]::bigint, mine);
+    else
+        execute opening using top, cluster, id, mine, 1::bigint;
+    end if;
+    return 1;
+end $$;
