@@ -43,11 +43,15 @@ func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 
 func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	l := layout{forgotten: new(atomic.Bool)}
-	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType)
-	if errors.Is(err, pgx.ErrNoRows) {
+	var lacksColumns bool
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType, &lacksColumns)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
 		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)
-	} else if err != nil {
+	case err != nil:
 		return layout{}, err
+	case lacksColumns:
+		return layout{}, fmt.Errorf("pgfence: the role lacks SELECT (fence, tableoid) or UPDATE (fence) on %s: have its owner call Install, which grants them", t.Name)
 	}
 	conn.PgConn().CustomData()[t.cacheKey()] = l
 	return l, nil

@@ -120,6 +120,10 @@ func (b bank) behind(batch *pgx.Batch, f func() error) error {
 	b.must(err)
 	defer first.Rollback(b.Context())
 	b.must(first.SendBatch(b.Context(), batch).Close())
+	return b.commitOnceAwaited(first, f)
+}
+
+func (b bank) commitOnceAwaited(first pgx.Tx, f func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- f() }()
 	for waits := false; !waits && len(done) == 0; {

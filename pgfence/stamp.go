@@ -127,11 +127,8 @@ func outdated(err error) bool {
 }
 
 func adviseInstall(err error) error {
-	switch state := sqlState(err); {
-	case state == undefinedFunction && strings.Contains(err.Error(), "rowlock_"):
+	if sqlState(err) == undefinedFunction && strings.Contains(err.Error(), "rowlock_") {
 		return fmt.Errorf("pgfence: the database lacks the functions of this release: call Install: %w", err)
-	case state == insufficientPrivilege:
-		return fmt.Errorf("%w (after a grant on columns, call Install again)", err)
 	}
 	return err
 }

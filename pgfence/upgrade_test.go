@@ -1,6 +1,7 @@
 package pgfence_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -8,13 +9,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"rowlock"
 	"rowlock/pgfence"
 )
 
 // Each file in testdata is what one release ran to guard the accounts. 3df8beb had no pgfence, and its example did that by hand.
 func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 	scenes := map[string]func(bank){}
-	for _, releases := range []string{"3df8beb", "01b90d7", "ae9974d2", "01b90d7 ae9974d2"} {
+	for _, releases := range []string{"3df8beb", "01b90d7", "ae9974d2", "01b90d7 ae9974d2", "ff8f625f", "01b90d7 ae9974d2 ff8f625f"} {
 		scenes[releases] = func(b bank) {
 			b.exec("drop schema public cascade; create schema public")
 			if releases != "3df8beb" {
@@ -43,6 +45,48 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 		b.wantRefused("a trigger", b.write(7, stamp))
 		_, _, err := pgfence.Read(b.Context(), b.db, totals, b.grant(1), []int64{1}, "total", pgx.RowTo[int64])
 		b.wantInstall(err)
+	}
+	for _, release := range []string{"ae9974d2", "ff8f625f"} {
+		scenes["partitions of "+release] = func(b bank) {
+			b.exec(`drop schema public cascade; create schema public;
+				create table accounts (id bigint primary key, balance bigint not null) partition by range (id);
+				create table low partition of accounts for values from (0) to (10) partition by range (id);
+				create table lowest partition of low default; create table high partition of accounts default;
+				insert into accounts values (1, 10), (11, 110)`)
+			b.exec(b.installOf(release))
+			b.must(accounts.Install(b.Context(), b.db))
+			b.must(errors.Join(b.update("balance = balance + 1", 1, 11), b.update("id = 12", 1)))
+			b.wantBalances(111, 11)
+			b.wantNoFence("update high set balance = 0", "truncate lowest")
+			if n := b.number("select count(*) from pg_trigger where tgqual is not null"); n != 4 {
+				b.Errorf("4 tables have %d of this release's guards for each row", n)
+			}
+		}
+	}
+	scenes["the stamps and the pin of ff8f625f are kept"] = func(b bank) {
+		b.exec(`drop schema public cascade; create schema public; create table accounts (id text primary key);
+			insert into accounts values ('short'), (repeat('é', 16))`)
+		b.exec(b.installOf("ff8f625f"))
+		paused, later := b.grant(1), b.grant(1)
+		b.exec(fmt.Sprintf("select rowlock_stamp('accounts', '%s', 'READ', array[tableoid], rowlock_digests(array[id]), array[fence], array[%d::bigint]) from accounts",
+			later.Cluster, later.Fence))
+		names := pgfence.Table[string]{Name: "accounts", Key: "id", KeyType: "text", LockKey: func(string) rowlock.Key { return rowlock.Int(1) }}
+		b.must(names.Install(b.Context(), b.db))
+		for _, id := range []string{"short", strings.Repeat("é", 16)} {
+			read := func(grant rowlock.Grant) error {
+				_, _, err := pgfence.Read(b.Context(), b.db, names, grant, []string{id}, "id", pgx.RowTo[string])
+				return err
+			}
+			b.wantWrongCluster(read(rowlock.Grant{Cluster: "another", Fence: later.Fence}))
+			b.wantStale(read(paused))
+			b.must(read(later))
+		}
+	}
+	scenes["Install mends what an earlier release has installed after it"] = func(b bank) {
+		b.exec(b.installOf("ae9974d2"))
+		b.must(accounts.Install(b.Context(), b.db))
+		b.must(b.update("balance = 7", 1))
+		b.wantNoFence("set local rowlock.fenced = on; truncate accounts")
 	}
 	play(t, scenes)
 }

@@ -113,12 +113,7 @@ func initPostgres(ctx context.Context, g *group) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, fmt.Errorf("PostgreSQL is %w: apt-get install postgresql", ErrNotInstalled)
 	}
-	dir, err := g.tempDir()
-	var user *syscall.Credential
-	if err == nil && os.Geteuid() == 0 { // it refuses to run as root
-		const nobody = 65534
-		user, err = &syscall.Credential{Uid: nobody, Gid: nobody}, os.Chown(dir, nobody, nobody)
-	}
+	dir, user, err := g.unprivilegedDir()
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +126,15 @@ func initPostgres(ctx context.Context, g *group) (*exec.Cmd, error) {
 		return nil, fmt.Errorf("initdb: %w: %s", err, out)
 	}
 	return serve, nil
+}
+
+// unprivilegedDir returns a folder, and the user to run its server as. PostgreSQL and PgBouncer refuse to run as root.
+func (g *group) unprivilegedDir() (dir string, user *syscall.Credential, err error) {
+	if dir, err = g.tempDir(); err != nil || os.Geteuid() != 0 {
+		return dir, nil, err
+	}
+	const nobody = 65534
+	return dir, &syscall.Credential{Uid: nobody, Gid: nobody}, os.Chown(dir, nobody, nobody)
 }
 
 // family returns a process and its children.

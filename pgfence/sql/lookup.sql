@@ -1,4 +1,5 @@
--- The fields of a layout, for the table $1 with keys of the type $2. There is no row if neither it nor any table below it has a guard.
+-- The fields of a layout, for the table $1 with keys of the type $2, and whether the role is a writer that lacks pgfence's columns.
+-- There is no row if neither it nor any table below it has a guard.
 with recursive tree(id) as (
     select $1::text::regclass::oid
     union
@@ -18,6 +19,10 @@ with recursive tree(id) as (
 select (select case when pg_function_is_visible(oid) then '' else pronamespace::regnamespace || '.' end from pg_proc where oid = tgfoid),
     case when relkind = 'p' then 'partitioned' when relkind = 'v' then 'view'
         when relhassubclass or has_column_privilege(top.oid, 'tableoid', 'select') then 'plain' else 'some columns' end,
-    key.oid, key.typarray
+    key.oid, key.typarray,
+    has_any_column_privilege(top.oid, 'update') and exists (
+        select from pg_attribute, unnest('{select, update}'::text[]) as privilege
+        where attrelid = top.oid and (attname = 'fence' or attname = 'tableoid' and privilege = 'select' and relhassubclass)
+            and not has_column_privilege(attrelid, attnum, privilege))
 from guard, pg_class as top, pg_type as key
 where top.oid = $1::text::regclass and key.oid = (select coalesce(nullif(typbasetype, 0), oid) from pg_type where oid = $2::text::regtype)
