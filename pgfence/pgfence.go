@@ -28,7 +28,7 @@
 //     a sharded table. A write needs a [Stamp], which remembers each row's own.
 //   - Letting a write succeed for some of its rows. If any row has been stamped again or deleted, the statement fails,
 //     and so does the transaction that it is in.
-//   - A writer that knows nothing of fences. After [Table.Install], an UPDATE, DELETE or TRUNCATE from elsewhere is refused.
+//   - A writer that knows nothing of fences. After [Table.Install], a TRUNCATE, or an UPDATE or DELETE of a row from elsewhere, is refused.
 //     So is one that a statement of this package sets off, by a trigger, a cascade or a function: change such rows yourself, first.
 //   - Taking grants from two clusters, which know nothing of each other's locks. The first stamp pins the database to
 //     its cluster's id. A grant with another is refused, see [WrongCluster], until an operator runs "rowlock pin".
@@ -45,6 +45,8 @@
 //   - If you use both a partitioned table and a view of it, give the view the column tableoid. Without it no update is lost,
 //     but a write by one name is not refused until the later holder has written by the other.
 //   - If the connection breaks during a commit, its outcome is unknown. Record an id for the work in the same transaction.
+//
+// docs/pgfence.md covers roles, schemas, poolers and the cost.
 package pgfence
 
 import (
@@ -91,17 +93,20 @@ var (
 	singleSQL string
 )
 
-// Install gives the table a column named fence, and triggers that refuse every UPDATE, DELETE and TRUNCATE but this package's,
+// Install gives the table a column named fence, and triggers that refuse TRUNCATE and every UPDATE or DELETE of a row but this package's,
 // in its partitions and the tables that inherit from it too. It also makes the tables rowlock_stamps and rowlock_pin, and some
-// functions, in the current schema. They serve all guarded tables, and other roles need no rights to them.
+// functions, in the current schema. Other roles need only USAGE on that schema, not a place for it in their search_path,
+// and may install tables of their own. A role that may update some columns is granted the use of fence and tableoid.
 //
 // Calling it again is harmless, also from several processes at once. It locks only tables that lack a part of their guard.
 //
-// Call it again after adding a partition or a table that inherits. PostgreSQL gives a new partition the guard against
+// Call it again after a grant on columns, and after adding a partition or a table that inherits.
+// PostgreSQL gives a new partition the guard against
 // UPDATE and DELETE by itself, but not that against TRUNCATE. It gives a table that inherits neither,
 // and until then this package refuses the table above it too.
 //
 // After an upgrade, call it for every guarded table, also for those that only triggers or cascades change. Their fences are kept.
+// The role that made the functions must be the first to do so.
 // To use an updatable view, install the table that it shows. A statement is refused if a rule or a trigger would run instead of it.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
 	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+guardSQL+catalogSQL+pinSQL+stampsSQL+singleSQL)

@@ -355,6 +355,11 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Only a node's first owner asked whether a waiter still waits](only-the-first-owner-asked-waiters.md) |
 |  | [The passes of large calls held up other cycles](passes-of-large-calls-held-up-other-cycles.md) |
 |  | [pgfence's Install failed when several processes called it at once](pgfence-could-not-be-installed-twice-at-once.md) |
+|  | [A second role could not install its own table in pgfence](pgfence-could-not-be-installed-by-a-second-role.md) |
+|  | [pgfence failed under a `search_path` without the installer's schema](pgfence-needed-the-installers-search-path.md) |
+|  | [pgfence failed for a role with grants on columns](pgfence-failed-with-grants-on-columns.md) |
+|  | [pgfence refused an upsert of a new row, and the deletion of a childless parent](pgfence-refused-statements-that-changed-no-row.md) |
+|  | [pgfence could not send UUID keys through PgBouncer](pgfence-could-not-send-uuids-through-pgbouncer.md) |
 |  | [pgfence cut an id that was too long, and changed a row that it had not locked](pgfence-cut-an-id-into-another.md) |
 |  | [pgfence failed on an updatable view](pgfence-failed-on-a-view.md) |
 |  | [pgfence left a row unusable after its key had changed](pgfence-left-a-row-unusable-after-its-key-changed.md) |

@@ -14,3 +14,5 @@ Ids: none (found later). State: fixed.
 A table is now refused as a whole while one that inherits from it lacks the guard, and not only for that one's rows.
 
 **Test.** `TestFences` in `pgfence/pgfence_test.go`: the scene about a disabled guard.
+
+**Now** a read or a write [checks only the partitions of its own rows](../cheap-fences-in-postgresql.md). What it sets off is still checked against all of them.
