@@ -40,7 +40,7 @@ func (l *Link) needsDial(now clock.Time) bool {
 // catchingUp reports whether late replies keep coming. Those to requests from before the silence may be all that a break
 // has left on the way back. One to a later request shows that the connection works, though a thin link has few to show.
 func (l *Link) catchingUp(now clock.Time) bool {
-	if l.echo > l.owedSince {
+	if l.echo.Sub(l.owedSince) > wire.Tick+l.roundTrip {
 		return now.Sub(l.advanced) <= dialAfter
 	}
 	return now.Sub(l.advanced) <= wire.LongAfter

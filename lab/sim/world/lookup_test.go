@@ -50,3 +50,20 @@ func TestAnIdleConnectionWhoseLastRepliesWereLateIsNotTakenForAway(t *testing.T)
 		t.Errorf("its grant had won the race, and it returns: %v", call.Err)
 	}
 }
+
+// Two requests leave a moment apart, and are read just before the break. Their answers say nothing of the way there as it is now.
+func TestRepliesFromBeforeABreakDoNotPutOffTheNextConnection(t *testing.T) {
+	const lasts = 900 * time.Millisecond
+	d := newBed(1, 4*time.Millisecond)
+	c, n := d.Clients[0], d.etcd.shards[0].owner.node
+	holding := d.begin(c)
+	d.take(holding, 0, 1)
+	k := d.connection(c, n)
+	k.down.held, n.refusesUntil = d.Now+lasts, d.Now+lasts
+	holding.lock(0, keyspace.Exclusive, 2, ignore)
+	d.After(time.Millisecond, func() { holding.lock(0, keyspace.Exclusive, 3, ignore) })
+	d.After(4*time.Millisecond, func() { k.up.held = Forever })
+	if d.run(3 * time.Second); holding.Cause() != nil {
+		t.Errorf("a break of %v has cost it: %v", lasts, holding.Cause())
+	}
+}
