@@ -70,8 +70,8 @@ func (r *run) checkOpening(shard int, was *view) {
 			r.fail(Copied, "%s opens shard %d without the verdict on %s", n.Name, shard, given.txn)
 		}
 	}
-	for _, w := range v.waits {
-		if w.manner != wire.Manner_SHADOW || w.succeeded() || record.Inherit && w.state == returned && w.ended < was.lastOpen && !slices.ContainsFunc(was.lastAsks, func(a *ask) bool { return a.asShadow() == w.ask }) {
+	for _, w := range v.waits { // checkRights judges those of calls that have failed
+		if w.manner != wire.Manner_SHADOW || w.succeeded() {
 			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that stood", n.Name, shard, w.call)
 		}
 	}

@@ -84,6 +84,10 @@ func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
 		func() { r.replace(c) },
 		func() { r.fault(c) },
 		func() { r.harm(n) },
+		func() {
+			r.replace(c)
+			r.harm(n)
+		},
 		func() { r.Stall(r.faultLength()) },
 		func() { r.Slow(n.Host, world.Etcd, r.faultLength()/4, r.faultLength()) },
 		func() { r.MoveAtOnce(0, shard, oneOf(r.Rand, r.Nodes...), r.harmMove) },
@@ -235,7 +239,7 @@ func (r *run) kill() {
 func (r *run) harmStandby(shard int) {
 	v := &r.views[shard]
 	standby, _ := v.node.Standby(shard)
-	switch r.Rand.IntN(8) {
+	switch r.Rand.IntN(11) {
 	case 0:
 		r.StallStreams(shard, r.faultLength())
 	case 1:
@@ -246,6 +250,8 @@ func (r *run) harmStandby(shard int) {
 		r.LoseZone(v.node.Zone, r.OneIn(2), r.faultLength())
 	case 4, 5:
 		r.harm(v.node)
+	case 6, 7, 8:
+		r.loseUnanswered(shard)
 	default:
 		if standby == nil {
 			return
@@ -259,4 +265,14 @@ func (r *run) harmStandby(shard int) {
 			r.harm(standby)
 		}
 	}
+}
+
+// loseUnanswered has an owner fail soon after its stream has stalled, so that a promotion lacks all that it has sent since.
+// It may not even hear that its standby has been named.
+func (r *run) loseUnanswered(shard int) {
+	n := r.views[shard].node
+	if r.StallStreams(shard, 5*time.Second); r.OneIn(2) {
+		r.Stale(n, time.Second)
+	}
+	r.After(r.Between(0, 300*ms), func() { r.harm(n) })
 }

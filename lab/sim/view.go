@@ -20,8 +20,6 @@ type view struct {
 	open     bool
 	openedAt time.Duration
 	sight
-	lastOpen time.Duration
-	lastAsks []*ask // those that waited then
 	holds    []hold
 	edges    []*edge
 	stream   uint64 // the one that was named when it was last seen open
@@ -161,7 +159,7 @@ func (r *run) Opened(n *world.Node, shard int) {
 		}
 	}
 	was := *v
-	was.branches, was.lastAsks = slices.Clone(v.branches), slices.Clone(v.lastAsks)
+	was.branches = slices.Clone(v.branches)
 	r.look(shard)
 	r.checkOpening(shard, &was)
 }
@@ -197,12 +195,6 @@ func (r *run) look(shard int) {
 	*s = sight{branches: s.branches[:0], records: s.records[:0], waits: s.waits[:0], doomed: s.doomed[:0]}
 	if _, v.open = v.node.Owner.Txns(shard, r.read); !v.open && !v.node.Keeps(shard) { // a lease can end during a freeze
 		*s = sight{append(s.branches[:0], v.branches...), append(s.records[:0], v.records...), s.waits[:0], append(s.doomed[:0], v.doomed...), v.digest}
-	}
-	if v.open {
-		v.lastOpen, v.lastAsks = r.Now, v.lastAsks[:0]
-		for _, w := range s.waits {
-			v.lastAsks = append(v.lastAsks, w.ask)
-		}
 	}
 	if v.digest == s.digest && slices.Equal(v.waits, s.waits) && len(v.doomed) == len(s.doomed) {
 		return
