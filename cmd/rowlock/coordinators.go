@@ -21,6 +21,7 @@ func init() {
 		Short: "Found a cluster, once",
 		Long: `Found a cluster whose coordinators are the nodes at these addresses: one, three or five of them.
 They must be running, with empty data folders and the same --cluster. Other nodes join by themselves, before or afterwards.
+Three grow to five once there are five nodes, and dead ones are replaced: see "rowlock coordinators".
 With an external etcd (--etcd) there are no coordinators: name any of the nodes, or all, and the cluster is founded in that etcd.
 
 It refuses unless those nodes, and all the seeds in their --join, answer and are empty. It also asks the nodes that have them as seeds,
@@ -33,6 +34,7 @@ That is what "rowlock recover" and "rowlock restore" are for.`,
 		Args:    cobra.MinimumNArgs(1), // only the nodes know whether they are to be coordinators
 	}
 	clusterFlags(cmd, &r.Shards, &r.Defaults.Budget, &r.Defaults.ExactLimit)
+	cmd.Flags().BoolVar(&r.Fixed, "fixed-coordinators", false, `keep these coordinators, as after "rowlock coordinators fixed"`)
 	cmd.Flags().IntVar(&r.Expect, "expect", 0, "place no shard before this many nodes have joined (default: as many as are named)")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) (err error) {
 		if err := positive(cmd, "shards", "budget", "exact-limit", "expect"); err != nil {
@@ -110,6 +112,7 @@ func init() {
 		Short: "Make another node a coordinator in the place of one",
 		Long: `Make the node at the address TO, which must have joined the cluster, a coordinator in the place of FROM, a name or an address.
 FROM may be running or dead, but a quorum must be alive. Nobody is aborted. If FROM runs, it stays an ordinary node.
+From now on the cluster prefers TO to other nodes, and all others to FROM. So FROM stays a coordinator only where there is no other fifth.
 
 A cluster's only coordinator cannot be moved. A new machine at a coordinator's old address needs no command.
 
@@ -129,6 +132,38 @@ If FROM is dead and one of only three keepers, a full start still waits for it. 
 			printAwaitedKeepers(cmd.ErrOrStderr(), s)
 		}
 		return err
+	})
+}
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "coordinators --addr ADDR [auto|fixed]",
+		Short: "Show the coordinators, or set whether the cluster changes them by itself",
+		Long: `With "auto", the cluster has five coordinators where it has five nodes without --scratch, and otherwise three. It replaces one that has
+been gone for 3 s, and spreads them over zones and machines. It prefers those that you have named, and gives them their seats back when they return.
+That is how a new cluster starts. A cluster's only coordinator never changes.
+
+With "fixed", they stay as they are now, but for "rowlock move-coordinator". That is how an upgraded cluster starts.
+While the coordinators have never changed, no number of old data folders can start a second cluster.`,
+		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
+		ValidArgs: []string{"auto", "fixed"},
+	}
+	adminCommand(cmd, 15*time.Second, func(ctx context.Context, t target, args []string) error {
+		if len(args) > 0 {
+			if _, err := t.SetSeating(ctx, t.addr, api.SetSeating{Auto: args[0] == "auto"}); err != nil {
+				return err
+			}
+		}
+		s, err := t.Status(ctx, t.addr)
+		if err != nil {
+			return err
+		} else if t.json {
+			return printJSON(cmd, map[string]any{"coordinators": s.Coordinators, "seating": s.Seating, "risk": s.Risk})
+		}
+		if printCoordinators(cmd.OutOrStdout(), s); s.Seating.Auto && len(s.Coordinators.Nodes) > 1 {
+			fmt.Fprintln(cmd.OutOrStdout(), "the cluster changes them by itself, and prefers", names(s.Seating.Named))
+		}
+		return nil
 	})
 }
 

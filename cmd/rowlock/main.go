@@ -28,7 +28,7 @@ var root = &cobra.Command{
 // groups are the headings of the help, each with its commands.
 var groups = []struct{ title, commands string }{
 	{"Try it on this machine:", "demo up shell bench"},
-	{"Run a cluster:", "node init certs table lease drain"},
+	{"Run a cluster:", "node init coordinators certs table lease drain"},
 	{"See what it is doing:", "status owner locks waits deadlocks top"},
 	{"Repair it:", "kill move-coordinator recover backup restore pin"},
 }

@@ -34,7 +34,7 @@ func printStatus(out io.Writer, s api.Status) error {
 	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %d, exact limit %d\n",
 		cmp.Or(s.Cluster, "(none)"), s.From, health(s), s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
 	if len(s.Coordinators.Nodes) > 0 {
-		fmt.Fprintln(out, "coordinators:", names(s.Coordinators.Nodes))
+		printCoordinators(out, s)
 		fmt.Fprintln(out, "keepers:", names(s.Keepers.All()))
 		printAwaitedKeepers(out, s)
 	}
@@ -53,6 +53,16 @@ func printStatus(out io.Writer, s api.Status) error {
 	}
 	printJams(w, s.Jams)
 	return w.Flush()
+}
+
+func printCoordinators(out io.Writer, s api.Status) {
+	fmt.Fprintln(out, "coordinators:", names(s.Coordinators.Nodes))
+	if !s.Seating.Auto && len(s.Coordinators.Nodes) > 1 {
+		fmt.Fprintln(out, `they are fixed: a dead one is replaced only after "rowlock coordinators auto", or by "rowlock move-coordinator"`)
+	}
+	if s.Risk != "" {
+		fmt.Fprintln(out, "AT RISK:", s.Risk)
+	}
 }
 
 // printAwaitedKeepers names those that have left the cluster, and that only an operator can replace.

@@ -260,14 +260,15 @@ func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
 
 // n0 has been dead for a while. n1 restarts with its own folder, and n2 runs throughout.
 func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
+	t.Parallel()
 	for name, stop := range map[string]func(cluster){
 		"SIGTERM": func(c cluster) { c.term(1) },
 		"SIGKILL": func(c cluster) { c.kill(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+			c := start(t, local.Config{Nodes: 4, Coordinators: 3, Heal: true, Shards: 4})
 			c.kill(0)
 			time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 			_, fence := c.hold(c.dialVia(2), 0)
@@ -330,7 +331,7 @@ func TestOneOfAPairThatStopsByChoiceLeavesTheOtherFreeToSave(t *testing.T) {
 func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Heal: true, Shards: 4})
 	c.move(2, 0, 3)
 	c.status()
 	c.kill(0, 2)
@@ -344,9 +345,9 @@ func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
 }
 
 func TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
+	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Heal: true, Shards: 5})
 	c.kill(3, 4)
 	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	c.kill(1)

@@ -324,8 +324,8 @@ func TestASingleNodeTakesOneCommandAndKeepsItsFences(t *testing.T) {
 }
 
 // Two members are gone, as after two joins that were cut short, so the dead one is among the last three voters.
-func TestNorDoesItWaitIfTheDeadOneIsAmongTheLastThreeVoters(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+func TestACoordinatorRejoinsThoughAnotherClusterHasTheAddressOfOneOfTheLastThreeVoters(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
 	c.awaitVotes(everyNode(5)...)

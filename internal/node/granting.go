@@ -43,7 +43,7 @@ func (n *node) grantLeases(in *placement.Incarnation) {
 		var controlling sync.WaitGroup
 		controlling.Go(func() { controller.Run(in, s, n.log) })
 		if !n.cfg.external() {
-			controlling.Go(func() { n.chooseKeepers(in, s) })
+			controlling.Go(func() { n.steward(in, s) })
 		}
 		s.Run()
 		controlling.Wait()

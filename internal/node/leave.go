@@ -56,7 +56,7 @@ func (n *node) leave(ctx context.Context) {
 func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) error {
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		m, _ := in.View.Map()
-		if !n.backsLeases(m) && !n.isNeededAsKeeper(ctx, in) {
+		if !n.backsLeases(m) && !n.isNeededForAFullStart(ctx, in) {
 			if granted := n.supervisor.AskToStop(ctx); granted {
 				return nil
 			}

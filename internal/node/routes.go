@@ -60,6 +60,9 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("POST /v1/coordinators/move", accept(func(ctx context.Context, r api.MoveCoordinator) (record.Coordinators, error) {
 		return commands.MoveCoordinator(ctx, r, n.readMap)
 	}))
+	mux.Handle("POST /v1/coordinators/seating", accept(func(ctx context.Context, r api.SetSeating) (record.Seating, error) {
+		return commands.SetSeating(ctx, r, n.readMap)
+	}))
 	mux.Handle("POST /v1/keepers/give-up", accept(func(ctx context.Context, r api.GiveUp) (record.Keepers, error) {
 		return commands.GiveUp(ctx, r, n.readMap)
 	}))

@@ -26,13 +26,11 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
-|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [Another cluster at a dead coordinator's address kept the others out](another-cluster-at-a-dead-coordinators-address-kept-others-out.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
@@ -266,6 +264,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A waiting replacement reserved keys that had been given back, until its next look](a-replacement-reserved-keys-that-had-been-given-back.md) |
 |  | [A waiting replacement that changed its gaps held up a cycle](a-replacement-that-changes-its-gaps-holds-up-a-cycle.md) |
 |  | [A replacement that had waited took in the keys of a call that then failed](a-replacement-that-waited-took-in-a-call-that-failed.md) |
+|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A retry came back when its obstacle freed another key than the one that it had yielded to](a-retry-came-back-when-another-key-was-freed.md) |
 |  | [A rollback missed a call that was on its way through the gateway](a-rollback-missed-a-call-on-its-way-through-the-gateway.md) |
 |  | [A cycle through a waiting `LockAll` stood for as long as another call of its transaction scanned that table](a-scan-beside-a-waiting-lockall-hid-a-cycle.md) |
@@ -315,6 +314,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Through the public API, an Unlock failed a call in another table](an-unlock-failed-a-call-in-another-table.md) |
 |  | [An unlock that could never fit was repeated for ever](an-unlock-that-never-fitted-was-repeated-for-ever.md) |
 |  | [Through the public API, an Unlock was refused for a call that had been cancelled](an-unlock-was-refused-for-a-cancelled-call.md) |
+|  | [Another cluster at a dead coordinator's address kept the others out](another-cluster-at-a-dead-coordinators-address-kept-others-out.md) |
 |  | [After a failed call, asking again inside a range added weight](asking-again-adds-weight-after-a-failed-call.md) |
 |  | [Asking again inside a range added weight although the keys were within the budget](asking-again-adds-weight-within-the-budget.md) |
 |  | [Behind a balancer, a dead node stalled TypeScript's calls for their whole lease](behind-a-balancer-a-dead-node-stalled-typescript-for-its-lease.md) |

@@ -1,6 +1,6 @@
 # One coordinator of three is dead, another restarts, and the cluster stops
 
-Ids: m6. State: open.
+Ids: m6. State: fixed where a node can take the seat, and otherwise open.
 
 **Found by** the review of 01b90d7.
 
@@ -14,6 +14,11 @@ The trouble is that a plan of three shares a party with every plan by the list b
 
 A trial had removed the silent coordinator's member instead. That was not taken. A member that is removed while it is cut off still says that it votes, so it still counts towards a saved change that the survivor may lack. A late removal can leave a single voter. And a coordinator that was only cut off could no longer take the place of one that fails.
 
-**Cost.** None.
+[The dead coordinator is now replaced](../seats.md), so the restart meets three live voters.
 
-**Test.** `TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts` and `TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer` in `internal/node/coordinators_test.go`.
+**Cost.** Exclusion now rests on the keepers' folders wherever the seats change.
+
+**Still open.** Only two nodes with lasting folders run, or the coordinators are fixed. The survivor could go on alone only if the dead one had lost its vote by joint consensus,
+and if it could then commit its whole log without the other. etcd offers neither.
+
+**Test.** `TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`. `TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer` shows what is open.

@@ -1,6 +1,6 @@
 # Two coordinators of five are dead, a third restarts, and the cluster stops
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -8,8 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** A plan needs four of five, because three cannot know that they have missed nothing if the folder of one is old.
 
-**Fix.** Not tried. The three could pledge to one another, as was tried for two of three. But that was not safe even there, and here the two that are left out can be the quorum of a group that is down to three voters.
+**Fix.** [The two are replaced](../seats.md). If no node is left for that, the five seats shrink to three, of which one can restart.
 
-**Cost.** None.
+**Cost.** For 3 s after that, no shard can fail over. A restart in the seconds before it, or beside fixed coordinators, still stops the cluster.
 
 **Test.** `TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`.

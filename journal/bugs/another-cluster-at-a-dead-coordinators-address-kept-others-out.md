@@ -1,6 +1,6 @@
 # Another cluster at a dead coordinator's address kept the others out
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -8,10 +8,10 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Cause.** A new member of etcd must be given every member's address, and believes the first that answers, in sorted order. Every try met the foreign one.
 
-**Fix.** Before it joins, a coordinator asks each member's address for etcd's ID of the raft group. A member at whose address another group answers is dead, and is removed, as it would be by its own successor. A majority of the coordinators always stay voters, in case only this node's name service is wrong.
+**Fix.** The node writes an empty log for its new member, with the two IDs that etcd would have asked its peers for. etcd then starts as after a crash, asks nobody, and waits for the leader.
 
-**Cost.** A join takes another call to etcd, and half a second more beside a silent member. If removing the dead member would leave fewer voters than that majority, the join still waits for the address to be freed.
+The first fix removed each member at whose address another group answered. That cost half a second beside a silent member, and could not remove one of the last three voters of five.
 
-**Test.** `TestACoordinatorRejoinsThoughAnotherClusterHasADeadOnesAddress` in `internal/node/foreign_test.go`.
+**Cost.** None.
 
-**Still open.** The wait above needs five coordinators of which only three still have members, one of those dead, and the other cluster at its address. The two that are left keep the quorum, but nobody joins them. To remove the dead one all the same would leave a group of two, on the word of one node whose name service may be wrong. To keep etcd from asking that address would be a fix, and has not been tried. `TestNorDoesItWaitIfTheDeadOneIsAmongTheLastThreeVoters` in `internal/node/foreign_test.go` shows it.
+**Test.** `TestACoordinatorRejoinsThoughAnotherClusterHasADeadOnesAddress` and `TestACoordinatorRejoinsThoughAnotherClusterHasTheAddressOfOneOfTheLastThreeVoters` in `internal/node/foreign_test.go`.

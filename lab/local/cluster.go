@@ -43,8 +43,10 @@ type Config struct {
 	Budget     int
 	ExactLimit int
 	LockMemory int64
-	// Coordinators is how many of the first nodes a new cluster has as such. By default it is the most of 1, 3 and 5 that there are.
+	// Coordinators is how many of the first nodes a new cluster has as such. It keeps them, unless Heal is set.
+	// By default it has the most of 1, 3 and 5 that there are, and changes them by itself.
 	Coordinators int
+	Heal         bool
 	Etcd         string // an external etcd, to use instead
 	Restart      bool   // start a node again whenever it ends
 	TLS          bool   // make certificates, and use them: see Certs
@@ -215,7 +217,7 @@ func (c *Cluster) Init(ctx context.Context) error { return c.found(ctx, false) }
 func (c *Cluster) coordinators() int { return cmp.Or(c.cfg.Coordinators, min((c.cfg.Nodes-1)|1, 5)) }
 
 func (c *Cluster) found(ctx context.Context, closed bool) error {
-	init := api.Init{Coordinators: c.Seeds()[:c.coordinators()], Expect: c.cfg.Nodes, Closed: closed}
+	init := api.Init{Coordinators: c.Seeds()[:c.coordinators()], Expect: c.cfg.Nodes, Closed: closed, Fixed: c.cfg.Coordinators != 0 && !c.cfg.Heal}
 	// A node that has a backup is the one to ask, since it may be the last to start.
 	via := c.firstWith("restore.json")
 	if via < 0 {

@@ -1,12 +1,12 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -66,9 +66,6 @@ func (sv *Supervisor) join(ctx context.Context) error {
 	if err := removeMembers(ctx, group, func(m store.Member) bool { return m.URLs[0].Host == sv.cfg.Self.Peer }); err != nil {
 		return err
 	}
-	if err := sv.removeDisplaced(ctx, group, known.Majority()); err != nil {
-		return err
-	}
 	if err := sv.update(func(s membership.State) membership.State { return s.Join(c.Cluster.Group) }); err != nil {
 		return err
 	}
@@ -83,17 +80,14 @@ func (sv *Supervisor) join(ctx context.Context) error {
 	if err == nil {
 		members, err = group.Members(ctx)
 	}
+	if err == nil {
+		err = prepareLearner(filepath.Join(sv.cfg.Dir, attempt), members, own)
+	}
 	if err != nil {
 		sv.stop()
 		return err
 	}
-	peers := map[string][]url.URL{attempt: own}
-	for _, m := range members {
-		if !slices.Equal(m.URLs, own) {
-			peers[cmp.Or(m.Name, fmt.Sprint(m.ID))] = m.URLs // a learner has no name at first
-		}
-	}
-	return sv.start(peers, "")
+	return sv.start(map[string][]url.URL{attempt: own}, "")
 }
 
 // confirm saves a quorum's checkpoint, and fails unless that has the list of coordinators by which a decision was taken.
@@ -166,25 +160,29 @@ func (sv *Supervisor) announceAgain(m *member) error {
 	return nil
 }
 
-// removeOld removes the member of the coordinator whose place this node is taking.
-func (sv *Supervisor) removeOld(ctx context.Context) error {
-	c, err := sv.confirm(ctx, sv.Disk().Coordinators)
-	if err != nil || !c.Coordinators.Moving() {
-		return err
+// removeOld removes the member of the coordinator that the move in known takes off the list.
+func (sv *Supervisor) removeOld(ctx context.Context, known record.Checkpoint) error {
+	list, group := known.Coordinators, sv.cfg.Store.In(known.Cluster.Group)
+	members, err := group.Members(ctx)
+	if err == nil {
+		// Another may have finished the move by now, and the member at that address may be one of a later seat.
+		_, err = sv.confirm(ctx, list)
 	}
-	return removeMembers(ctx, sv.cfg.Store.In(c.Cluster.Group), func(m store.Member) bool { return m.URLs[0].Host == c.Coordinators.Move.From.Peer })
+	for _, m := range members {
+		if err == nil && m.URLs[0].Host == list.Move.From.Peer {
+			err = group.Remove(ctx, m.ID)
+		}
+	}
+	return err
 }
 
-// finishMove is the incoming coordinator's last step, once it votes.
-func (sv *Supervisor) finishMove(ctx context.Context) error {
-	c, err := sv.confirm(ctx, sv.Disk().Coordinators)
-	if err != nil || !c.Coordinators.Moving() {
-		return err
+// FinishMove ends the move in known, which must be saved. The newcomer does so once it votes, and the steward if there is none.
+func (sv *Supervisor) FinishMove(ctx context.Context, known record.Checkpoint) error {
+	list, group := known.Coordinators, sv.cfg.Store.In(known.Cluster.Group)
+	if m := sv.member.Load(); m != nil {
+		m.takeLeadFrom(ctx, list.Move.From.Peer)
 	}
-	list, group := c.Coordinators, sv.cfg.Store.In(sv.state.Load().Group)
-	old := func(m store.Member) bool { return m.URLs[0].Host == list.Move.From.Peer }
-	sv.member.Load().takeLeadFrom(ctx, list.Move.From.Peer)
-	if err := removeMembers(ctx, group, old); err != nil {
+	if err := sv.removeOld(ctx, known); err != nil {
 		return err
 	}
 	members, err := group.Members(ctx)
@@ -194,7 +192,7 @@ func (sv *Supervisor) finishMove(ctx context.Context) error {
 	if voters := slices.DeleteFunc(members, func(m store.Member) bool { return m.Learner }); len(voters) < 2 {
 		return errors.New("the move waits for a second voter")
 	}
-	if err := placement.FinishMove(ctx, group, list, c.Moved.Next(list.Move)); err != nil {
+	if err := placement.FinishMove(ctx, group, list, known.Moved.Next(list.Move)); err != nil {
 		return err
 	}
 	_, err = sv.Refresh(ctx)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/url"
 	"path/filepath"
@@ -12,18 +14,22 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/protobuf/proto"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/net/certs"
 )
 
@@ -54,11 +60,30 @@ func (c Config) url(addr string) url.URL {
 }
 
 // learnerURLs are the peer URLs of a member that joins a live group. The second leads nowhere, and only makes them unique.
-// A new member asks any one other for the ID that goes with its URLs, and one that has fallen behind would otherwise name
-// the member that this address had before. That one's votes would then be forgotten.
+// A new member finds its ID by them, and must not take that of another which this address has had: that one's votes would be forgotten.
 func (c Config) learnerURLs(attempt string) []url.URL {
 	return []url.URL{c.url(c.Self.Peer), {Scheme: "unix", Host: attempt + ":0"}}
 }
+
+// prepareLearner writes an empty log for the one of members that has these URLs. etcd then starts as after a crash, and waits for the leader.
+// Without a log it would ask each of its peers in turn: for seconds if one is silent, and in vain if another cluster has one's address.
+func prepareLearner(dir string, members []store.Member, own []url.URL) error {
+	i := slices.IndexFunc(members, func(m store.Member) bool { return slices.Equal(m.URLs, own) })
+	if i < 0 {
+		return errors.New("its learner has been removed")
+	}
+	ids, _ := proto.Marshal(&etcdserverpb.Metadata{NodeID: &members[i].ID, ClusterID: &members[i].Cluster}) // plain data
+	log, err := wal.Create(zap.NewNop().WithOptions(zap.WithPanicHook(goOn{})), datadir.ToWALDir(dir), ids)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return log.Close()
+}
+
+// goOn keeps etcd from ending the process when it cannot clear up after a log that it failed to make.
+type goOn struct{}
+
+func (goOn) OnWrite(*zapcore.CheckedEntry, []zapcore.Field) {}
 
 // startMember starts the one of peers that has the given name: as a founder of newGroup, or if that is empty, as a learner that has been added.
 func startMember(c Config, name string, peers map[string][]url.URL, newGroup string) (*member, error) {

@@ -133,7 +133,7 @@ func (s *Service) follow() {
 	if m == s.current {
 		return
 	}
-	p := lease.Placement{List: s.cfg.In.List(m), Unused: m.HighestEpoch() == 0 && s.cfg.In.Cluster().Floor == 0,
+	p := lease.Placement{List: s.cfg.In.List(m), Majority: m.Grantors().Majority(), Unused: m.HighestEpoch() == 0 && s.cfg.In.Cluster().Floor == 0,
 		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr || m.Chosen.Unsettled, Unnamed: m.External()}
 	for _, shard := range m.Shards {
 		p.Epochs = append(p.Epochs, shard.Epoch)

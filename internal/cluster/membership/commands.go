@@ -107,7 +107,7 @@ func PlanRecovery(r Recovery, latest record.Checkpoint, states []State, maker st
 	}
 	// The version stays, or by rule 11 the record of a recovery that has failed could outrank a later group's.
 	next.Coordinators = record.Coordinators{Version: next.Coordinators.Version, Nodes: r.Coordinators}
-	next.Cluster.Expect = 0
+	next.Seating, next.Cluster.Expect = next.Seating.Naming(r.Coordinators), 0
 	p.First, p.needed = next, r.Coordinators
 	p.startGroup(maker, parties)
 	return p, err

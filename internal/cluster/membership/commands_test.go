@@ -74,8 +74,11 @@ func (w *world) chooseKeepers(m *machine) {
 	var members []record.Member
 	for _, o := range w.machines {
 		if o.up && !o.away && o.Disk.Cluster.ID == g.holds.Cluster.ID {
-			members = append(members, record.Member{Node: o.Node, Scratch: o.Scratch, Leaving: w.IntN(40) == 0})
+			members = append(members, record.Member{Node: o.Node, ID: o.Attempt, Place: record.Place{Zone: o.zone}, Scratch: o.Scratch, Leaving: w.IntN(40) == 0 && !w.nobodyLeaves})
 		}
+	}
+	if w.auto {
+		w.chooseSeats(m, g, members)
 	}
 	old := g.holds.Keepers
 	if next := m.steward.Next(g.holds, members, w.answers(m), w.now*w.haste); next.Version != old.Version {
@@ -115,8 +118,8 @@ func (w *world) destroy(m *machine) {
 	}
 }
 
-// command has a machine ask all the others, one at a time, and then make a plan from their answers and carry that out. It ends with the process.
-func (w *world) command(m *machine, plan func(answers []State) *Plan) {
+// beside returns the way to take steps in a process, beside its supervisor.
+func (w *world) beside(m *machine) func(func()) {
 	boots := m.boots
 	var then func(func())
 	then = func(next func()) {
@@ -128,6 +131,12 @@ func (w *world) command(m *machine, plan func(answers []State) *Plan) {
 			}
 		})
 	}
+	return then
+}
+
+// command has a machine ask all the others, one at a time, and then make a plan from their answers and carry that out. It ends with the process.
+func (w *world) command(m *machine, plan func(answers []State) *Plan) {
+	then := w.beside(m)
 	var ask func(left []*machine, answers []State)
 	ask = func(left []*machine, answers []State) {
 		if len(left) > 0 {

@@ -105,7 +105,7 @@ func whileIdle(self State, states []State) Decision {
 	case !slices.ContainsFunc(states, leadsToQuorum):
 		return planStart(self, states)
 	case !list.Has(self.Node.Addr):
-		return because(Wait, "%s is taking its place as a coordinator", list.Move.To.Name)
+		return because(Wait, "%v", list.Move)
 	case list.Move.To.Addr == self.Node.Addr && !moveIsSaved(self.Disk.Checkpoint, states):
 		return awaitMove(self)
 	case oldVoterIsSilent(self, states):
@@ -133,7 +133,7 @@ func moveIsSaved(c record.Checkpoint, states []State) bool {
 	keepsMove := func(s State) bool {
 		return hasMove(s) && s.keeps(record.Checkpoint{Cluster: c.Cluster, Keepers: c.Keepers})
 	}
-	return byMajorities(c.Keepers, states, keepsMove) && count(list.Before(), states, hasMove) >= list.Majority()
+	return byMajorities(c.Keepers, states, keepsMove) && count(list.Before(), states, hasMove) > len(list.Before())/2
 }
 
 // oldVoterIsSilent reports whether self is taking the place of a voter that does not answer, and that the others can do without.
@@ -150,8 +150,7 @@ func oldVoterIsSilent(self State, states []State) bool {
 }
 
 func awaitMove(self State) Decision {
-	return because(Wait, "it takes the place of %s once majorities of the keepers and of the old coordinators have saved that",
-		self.Disk.Coordinators.Move.From.Name)
+	return because(Wait, "%v, once majorities of the keepers and of the old coordinators have saved that", self.Disk.Coordinators.Move)
 }
 
 // planStart is rules 7 and 10. The first coordinator that is a party makes the plan, so that there is as a rule only one.

@@ -1,6 +1,10 @@
 package membership
 
-import "rowlock/internal/cluster/record"
+import (
+	"slices"
+
+	"rowlock/internal/cluster/record"
+)
 
 // A Disk is what a node keeps in its data folder. It is written before anyone is told of it.
 type Disk struct {
@@ -63,9 +67,10 @@ func (d Disk) MissedMove(c record.Checkpoint) bool {
 	return c.Coordinators.SavedVersion() > d.Coordinators.Version
 }
 
-// GivesWayTo reports whether, by rule 11, c shows that the disk's raft group is not to go on, whatever its generation.
+// GivesWayTo reports whether, by rule 11, c shows that the disk's raft group is not to go on.
 func (d Disk) GivesWayTo(c record.Checkpoint) bool {
-	return c.Cluster.ID == d.Cluster.ID && c.Cluster.Group != d.Cluster.Group && d.MissedMove(c)
+	parted := c.Coordinators.Version == d.Coordinators.Version && !slices.Equal(c.Coordinators.Nodes, d.Coordinators.Nodes)
+	return c.Cluster.ID == d.Cluster.ID && c.Cluster.Group != d.Cluster.Group && (d.MissedMove(c) || parted && c.After(d.Checkpoint))
 }
 
 // Disowns reports whether c is from before a move that the disk knows to have finished (rule 11).

@@ -18,7 +18,7 @@
 // # Rules
 //
 //  1. A coordinator without a member rejoins the live raft group as a learner, once it has removed the dead members at
-//     its own address, and those at whose addresses another group answers. It saves the quorum's checkpoint before it votes.
+//     its own address. It saves the quorum's checkpoint before it votes.
 //  2. The keepers are the coordinators, and other nodes that are not scratch, up to record.MaxKeepers. Their folders follow the map.
 //  3. A record is saved once a majority of each list of keepers have it in a filled folder that has promised no later generation.
 //     A read through a serving group fills a folder, and lifts the promises made before the read. Hearsay does neither.
@@ -26,11 +26,12 @@
 //  4. A Steward adds keepers while there is room, and drops one that has been silent for a minute, unless that is a coordinator.
 //     Until a change is saved, the record has both lists. Of a list of three, all must have saved it, or be given up by an operator.
 //  5. A cluster's only coordinator is never moved. It may be the only keeper, and no disk of its own could tell it that it had been.
-//  6. The incoming coordinator of a move neither joins nor finishes the move until that is saved, and a majority of the old list have it.
-//     The move is not finished while the group has a single voter. If the old coordinator is silent and a majority of the
-//     others vote, its member is removed before the newcomer votes, and otherwise after.
+//  6. A move replaces, adds or removes one seat. No member is added or removed for it, nor is it finished, until it is saved, and a majority
+//     of the old list have it. It is not finished while the old coordinator has a member, or the group has a single voter. If that coordinator
+//     is silent and a majority of the others vote, its member is removed before the newcomer votes, and otherwise after.
 //  7. A new group starts from a Plan, with the latest record that a survey finds, and a generation above all that it has heard of.
-//     Its parties are idle: all the coordinators, or four of five, or during a move the new list; and a Quorum of each list of keepers,
+//     Its parties are idle: all the coordinators, or four of five, or during a move all but the one that leaves or else is added;
+//     and a Quorum of each list of keepers,
 //     with filled folders. Of three keepers one may be empty. A party accepts if its attempt is the same, it has nothing that the plan
 //     lacks, and it has promised less. It then stops granting leases, and saves its promise, as a majority of the keepers must.
 //     No member starts before the group's first record is saved. Its epochs begin record.EpochMargin above that record's.
@@ -42,6 +43,11 @@
 //  10. No plan is made until each coordinator has listened for a while, and learnt from every node in reach that knows better.
 //  11. A checkpoint that shows a finished move outranks any whose list is from before that move, whatever their generations.
 //     A disk never goes back over such a move, and a member stops once it learns of one that its group has missed.
+//     Of two groups that have made as many moves, and other ones, the one with the lower generation stops.
+//  12. A Steward begins every move. Unless an operator has fixed the coordinators, it keeps five where five nodes could be keepers,
+//     and three where three could. It replaces one that is gone, or does not vote. It spreads them so that no zone or machine
+//     has a majority, and beyond that goes by the operator's preference. The newcomer finishes its move once it votes.
+//     The steward finishes one that has no newcomer, or has lost it, while a majority of the new list vote.
 //
 // The assumptions are in docs/guarantees.md. Rules 10 and 11 are no part of the proofs: they limit the harm when those do not hold.
 //
@@ -69,6 +75,10 @@
 // None of that reads a disk, except for the list of coordinators. While that never changes, it holds however many disks are bad.
 // It needs only that the list is saved before its newcomer votes, whoever has chosen it.
 //
+// etcd changes one member at a time, and a removal may arrive late. But only a saved move removes a member that is alive, by an ID that
+// was read during that move. So only during a move can a group have a single voter, and that is then on both lists, or is the newcomer of
+// a replacement. A plan therefore leaves out the one that is leaving, or else the newcomer of a move that removes nobody, and no other.
+//
 // # There is one cluster at a time
 //
 // Take two plans that found a cluster, and have a party in common. That party promised the second after the first, so the second's survey
@@ -81,5 +91,6 @@
 // Enough old folders, out of reach of all that knows better, see just what they would after a power loss on the day of the copies.
 // They must start then, so they start now. If coordinators have been moved since, their group can have the higher generation, but its
 // list is from before a finished move. By rule 6 that never holds for a later group of the same history. So rule 11 ends that group once
-// it meets the real one, and never ends the real one. The exception is an operator who has made as many moves in the second.
+// it meets the real one, and never ends the real one. The exception is a second group that has made as many moves, by rule 12 or
+// for an operator. Then either may be the one that goes on.
 package membership

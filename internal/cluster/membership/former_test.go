@@ -28,6 +28,18 @@ type pastList struct {
 	copies  map[*machine]Disk
 }
 
+// note comes just before a move begins.
+func (f *former) note(w *world, g *group) {
+	if f == nil {
+		return
+	}
+	past := pastList{g.holds.Coordinators, g.holds.Keepers, map[*machine]Disk{}}
+	for _, m := range w.machines {
+		past.copies[m] = m.Disk
+	}
+	f.lists = append(f.lists, past)
+}
+
 func (f *former) hasReturned() bool { return f != nil && f.returned }
 
 // looksLikeAPowerLoss is the case in which, by the package's comment, no rule can prevent a second group.
@@ -102,11 +114,7 @@ func (w *world) operate() {
 	if w.IntN(3) == 0 {
 		w.giveUp(pick(w, w.machines))
 	}
-	past := pastList{list, g.holds.Keepers, map[*machine]Disk{}}
-	for _, m := range w.machines {
-		past.copies[m] = m.Disk
-	}
-	w.former.lists = append(w.former.lists, past)
+	w.former.note(w, g)
 	// The one that is away is as a rule the one that is replaced. Otherwise it misses a move that it is no part of.
 	if w.IntN(4) > 0 && !slices.ContainsFunc(list.Nodes, func(n record.Node) bool { return w.at(n.Addr).away }) {
 		pick(w, []*machine{from, from, w.at(pick(w, list.Nodes).Addr)}).away = true

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 // hasEnded is the coordinators' half of rule 7: too few are left for a quorum, if only these may still have a member.
 func hasEnded(list record.Coordinators, left []record.Node) bool {
 	if list.Moving() {
-		return len(without(left, []record.Node{list.Move.From})) == 0
+		return len(without(left, []record.Node{cmp.Or(list.Move.From, list.Move.To)})) == 0
 	}
 	return len(left) <= mayOmit(list)
 }

@@ -65,6 +65,7 @@ type machine struct {
 	frozenUntil time.Duration
 	busyUntil   time.Duration // its supervisor and its view of etcd stall, while its member goes on
 	boots       int
+	zone        string
 	hasRead     bool    // through a quorum, in this process
 	surveyed    []State // the last answers, which say whom else to ask
 	steward     Steward
@@ -74,23 +75,28 @@ type machine struct {
 	bad         bool // its folder is old, or one of three and empty, and has not caught up since
 }
 
+func (m *machine) then(next func()) { m.next = next }
+
 type world struct {
 	*rand.Rand
-	now       time.Duration
-	size      int
-	anyDisks  bool     // many disks may be bad at once, and then no coordinator of three or five is moved
-	unlucky   *machine // if set, the power often fails just as this one starts a group, and it is slow to come back
-	machines  []*machine
-	groups    []*group
-	cuts      map[[2]*machine]time.Duration // until when the first cannot hear the second
-	late      []func()                      // messages on their way
-	commands  []func()                      // what each of an operator's commands does next
-	attempts  int
-	haste     time.Duration // how much faster the stewards' clocks run
-	emptied   bool          // more folders than the cluster can start without
-	forced    bool          // there has been such a recovery, which may lose what was saved
-	former    *former       // only in the schedules of former_test.go
-	foundings [][]*machine  // the parties of each recovery
+	now          time.Duration
+	size         int
+	anyDisks     bool     // many disks may be bad at once, and then no coordinator of three or five is moved
+	unlucky      *machine // if set, the power often fails just as this one starts a group, and it is slow to come back
+	machines     []*machine
+	groups       []*group
+	cuts         map[[2]*machine]time.Duration // until when the first cannot hear the second
+	late         []func()                      // messages on their way
+	commands     []func()                      // what each of an operator's commands does next
+	attempts     int
+	haste        time.Duration // how much faster the stewards' clocks run
+	emptied      bool          // more folders than the cluster can start without
+	forced       bool          // there has been such a recovery, which may lose what was saved
+	auto         bool          // the stewards change the seats, in the schedules of healing_test.go
+	nobodyLeaves bool
+	whims        bool         // and any move may begin at any time
+	former       *former      // only in the schedules of former_test.go
+	foundings    [][]*machine // the parties of each recovery
 
 	opened  uint64 // no epoch above this has been used
 	setting int    // the latest that was acknowledged
@@ -137,6 +143,7 @@ func (w *world) firstRecord(coordinators []State) record.Checkpoint {
 	for _, s := range coordinators {
 		first.Coordinators.Nodes = append(first.Coordinators.Nodes, s.Node)
 	}
+	first.Seating = record.Seating{Auto: w.auto}.Naming(first.Coordinators.Nodes)
 	return first
 }
 
@@ -151,7 +158,7 @@ func (w *world) run() {
 	}
 	// Then every machine comes back, and the cluster must heal with no operator, unless too many disks were lost.
 	clear(w.cuts)
-	w.unlucky = nil
+	w.unlucky, w.whims = nil, false
 	for _, m := range w.machines {
 		m.frozenUntil = 0
 		if !m.up {
@@ -410,7 +417,7 @@ func (w *world) act(m *machine, d Decision) {
 	case Join:
 		w.join(m)
 	case Propose:
-		w.carry(m, d.Plan, func(next func()) { m.next = next })
+		w.carry(m, d.Plan, m.then)
 	case StartMember:
 		if m.full || !w.set(m, m.Start()) || m.Phase != Starting {
 			return
@@ -428,10 +435,10 @@ func (w *world) act(m *machine, d Decision) {
 	case Vote:
 		w.vote(m)
 	case FinishMove:
-		w.finishMove(m)
+		w.finishMove(m, m.Known().Checkpoint, m.then)
 	case RemoveOld:
 		if g := w.confirm(m, m.Disk.Coordinators); g != nil && g.holds.Coordinators.Moving() {
-			w.remove(m, g, g.holds.Coordinators.Move.From.Peer, nil)
+			w.remove(m, g, g.holds.Coordinators.Move.From.Peer, m.then, func() {})
 		}
 	case Stop:
 		w.stop(m)
@@ -452,7 +459,7 @@ func (w *world) confirm(m *machine, known record.Coordinators) *group {
 }
 
 // remove removes the members at an address, by a request that may also arrive after its sender has gone.
-func (w *world) remove(m *machine, g *group, peer string, then func()) {
+func (w *world) remove(m *machine, g *group, peer string, then func(func()), next func()) {
 	doomed := slices.DeleteFunc(slices.Concat(g.voters, g.learners), func(p Voter) bool { return p.Peer != peer })
 	apply := func() bool {
 		if !w.quorum(g, w.awake) {
@@ -463,11 +470,11 @@ func (w *world) remove(m *machine, g *group, peer string, then func()) {
 		return true
 	}
 	w.late = append(w.late, func() { apply() })
-	m.next = func() {
+	then(func() {
 		if w.reaches(m, g) && apply() {
-			m.next = then
+			then(next)
 		}
-	}
+	})
 }
 
 func (w *world) join(m *machine) {
@@ -476,7 +483,7 @@ func (w *world) join(m *machine) {
 	if g == nil {
 		return
 	}
-	w.remove(m, g, m.Node.Peer, func() {
+	w.remove(m, g, m.Node.Peer, m.then, func() {
 		m.State, m.since = m.Join(g.name), w.now
 		if !w.reaches(m, g) {
 			w.stop(m)
@@ -527,13 +534,14 @@ func (w *world) checkStart(g *group, opened uint64, setting int) {
 	}
 }
 
-func (w *world) finishMove(m *machine) {
-	g := w.confirm(m, m.Disk.Coordinators)
-	if g == nil || g.name != m.Group || !g.holds.Coordinators.Moving() {
+// finishMove is Supervisor.FinishMove.
+func (w *world) finishMove(m *machine, known record.Checkpoint, then func(func())) {
+	g := w.confirm(m, known.Coordinators)
+	if g == nil || g.name != known.Cluster.Group || !g.holds.Coordinators.Moving() {
 		return
 	}
 	list := g.holds.Coordinators
-	w.remove(m, g, list.Move.From.Peer, func() {
+	w.remove(m, g, list.Move.From.Peer, then, func() {
 		if w.reaches(m, g) && len(g.voters) >= min(w.size, 2) && g.holds.Coordinators.Version == list.Version {
 			g.holds.Moved, g.holds.Coordinators = g.holds.Moved.Next(list.Move), list.Finish()
 			g.holds.Revision++

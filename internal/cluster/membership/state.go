@@ -86,7 +86,7 @@ func (s State) Known() Disk {
 }
 
 func (s State) noteRank(c record.Checkpoint) State {
-	if s.Phase != Idle && s.Group != c.Cluster.Group && s.Disk.Cluster.ID == c.Cluster.ID && s.Disk.MissedMove(c) {
+	if s.Phase != Idle && s.Group != c.Cluster.Group && s.Disk.Cluster.ID == c.Cluster.ID && (s.Disk.MissedMove(c) || s.Phase == Voting && s.Disk.GivesWayTo(c)) {
 		s.Ending = Outranked
 	}
 	return s

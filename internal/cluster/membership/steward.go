@@ -14,26 +14,37 @@ const (
 	changeWithin = 10 * time.Second
 )
 
-// A Steward chooses the keepers (rule 4). Several may be at work, since each change is conditional on the list before.
+// A Steward chooses the keepers (rule 4) and the coordinators (rule 12). Several may be at work, since each change is conditional on the list before.
 // The zero Steward is ready. It lasts no longer than a raft group.
 type Steward struct {
 	last    record.Checkpoint        // as of the round before
 	since   time.Duration            // when it first saw that version of the list
 	lastFit map[string]time.Duration // by address, for the keepers
+	seats   seatWatch
 }
 
-// Candidates lists the nodes that a steward asks: the keepers, and enough members to fill their list.
+// Candidates lists the nodes that a steward asks: the coordinators, the keepers, the members that an operator has named,
+// and enough others to fill the keepers' list, from where there are fewest.
 func Candidates(c record.Checkpoint, members []record.Member) []record.Node {
-	var others []record.Node
-	for _, m := range members {
-		if !m.Scratch && !m.Leaving && !c.Keepers.Has(m.Addr) {
-			others = append(others, m.Node)
+	nodes := record.Union(c.Coordinators.Nodes, c.Keepers.All(), c.Coordinators.All())
+	others := slices.DeleteFunc(slices.Clone(members), func(m record.Member) bool { return !mayKeep(m) || record.Among(nodes, m.Addr) })
+	if len(others) == 0 {
+		return nodes
+	}
+	const spare = 2 // to replace some, or in case some cannot write
+	sp := byAddr(members).spread(nodes)
+	slices.SortFunc(others, func(a, b record.Member) int { return record.CompareKeepers(a.Node, b.Node) })
+	for wanted := max(record.MaxKeepers-len(c.Keepers.Nodes), 0) + spare; wanted > 0 && len(others) > 0; wanted-- {
+		next := slices.MinFunc(others, sp.compare)
+		sp.add(next)
+		nodes, others = append(nodes, next.Node), slices.DeleteFunc(others, func(m record.Member) bool { return m.Addr == next.Addr })
+	}
+	for _, m := range others {
+		if c.Seating.Names(m.Addr) {
+			nodes = append(nodes, m.Node)
 		}
 	}
-	slices.SortFunc(others, record.CompareKeepers)
-	const spare = 2 // to replace some, or in case some cannot write
-	wanted := max(record.MaxKeepers-len(c.Keepers.Nodes), 0) + spare
-	return record.Union(c.Coordinators.Nodes, c.Keepers.All(), others[:min(len(others), wanted)])
+	return nodes
 }
 
 // Next returns the keepers as they should be, with c's version if nothing is to change. The states are the answers of the Candidates.
@@ -51,7 +62,7 @@ func (st *Steward) Next(c record.Checkpoint, members []record.Member, states []S
 	case k.Changing():
 		return k
 	}
-	next := k.Begin(st.choose(c, members, fit, now))
+	next := k.Begin(spreadOut(c, byAddr(members), st.choose(c, members, fit, now)))
 	same := len(next.Nodes) == len(k.Nodes) && len(without(next.Nodes, k.Nodes)) == 0
 	if same || len(next.Nodes) < len(c.Coordinators.Nodes) || !mayFinish(next, states, func(s State) bool { return record.Among(fit, s.Node.Addr) }) {
 		return k
@@ -67,6 +78,11 @@ func mayFinish(k record.Keepers, states []State, has func(State) bool) bool {
 	return byMajorities(k, states, has) && !slices.ContainsFunc(k.Lists(), lacksOneOfThree)
 }
 
+// follows reports whether the node's folder counts in c's group, and has taken all that the node has heard.
+func (s State) follows(c record.Checkpoint) bool {
+	return s.Disk.Counts() && s.Disk.Cluster.Group == c.Cluster.Group && s.Heard == nil
+}
+
 // observe returns the nodes whose folders keep up. A keeper's must have all that the cluster had a round ago.
 func (st *Steward) observe(c record.Checkpoint, states []State, now time.Duration) (fit []record.Node) {
 	if st.lastFit == nil || c.Keepers.Version != st.last.Keepers.Version {
@@ -74,7 +90,7 @@ func (st *Steward) observe(c record.Checkpoint, states []State, now time.Duratio
 	}
 	for _, s := range states {
 		behind := c.Keepers.Has(s.Node.Addr) && s.Disk.Revision < st.last.Revision
-		if s.Disk.Counts() && s.Disk.Cluster.Group == c.Cluster.Group && s.Heard == nil && !behind {
+		if s.follows(c) && !behind {
 			fit = append(fit, s.Node)
 		}
 	}
@@ -96,7 +112,7 @@ func (st *Steward) choose(c record.Checkpoint, members []record.Member, fit []re
 	is := func(n record.Node, has func(record.Member) bool) bool {
 		return slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == n.Addr && has(m) })
 	}
-	pressed := slices.ContainsFunc(members, func(m record.Member) bool { return m.Leaving && Needed(c, members, m.Addr) })
+	pressed := slices.ContainsFunc(members, func(m record.Member) bool { return m.Leaving && folderIsNeeded(c, members, m.Addr) })
 	return neverTwo(slices.DeleteFunc(record.Union(c.Coordinators.Nodes, k.Nodes, Candidates(c, members)), func(n record.Node) bool {
 		switch {
 		case c.Coordinators.Has(n.Addr) && k.Has(n.Addr):
@@ -106,6 +122,25 @@ func (st *Steward) choose(c record.Checkpoint, members []record.Member, fit []re
 		}
 		return slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || is(n, func(m record.Member) bool { return m.Scratch })
 	}))
+}
+
+// spreadOut returns as many of the first of the chosen as may be keepers, but for one that a later node replaces if that spreads them better.
+// It waits while a keeper is away, which would make that one's zone look empty.
+func spreadOut(c record.Checkpoint, members memberIndex, chosen []record.Node) []record.Node {
+	keepers := chosen[:min(len(chosen), record.MaxKeepers)]
+	if slices.ContainsFunc(keepers, func(n record.Node) bool { return members[n.Addr].Addr == "" }) {
+		return keepers
+	}
+	best := keepers
+	for _, spare := range chosen[len(keepers):] {
+		for i, old := range keepers {
+			next := slices.Replace(slices.Clone(keepers), i, i+1, spare)
+			if !c.Coordinators.Has(old.Addr) && slices.Compare(members.spread(next).crowding(), members.spread(best).crowding()) < 0 {
+				best = next
+			}
+		}
+	}
+	return best
 }
 
 // neverTwo leaves the first of two keepers, since the failure of either would stop both saves and starts.
@@ -118,9 +153,14 @@ func neverTwo(keepers []record.Node) []record.Node {
 
 func mayKeep(m record.Member) bool { return !m.Scratch && !m.Leaving }
 
-// Needed reports whether the node at addr, if it is to stop, must first be replaced as a keeper: the rest are too few for a full start.
-// That is how a cluster shrinks. A coordinator is expected back.
+// Needed reports whether the node at addr, if it is to stop, must first be replaced as a coordinator or a keeper:
+// the rest are too few for a full start. That is how a cluster shrinks.
 func Needed(c record.Checkpoint, members []record.Member, addr string) bool {
+	return seatIsNeeded(c, members, addr) || folderIsNeeded(c, members, addr)
+}
+
+// folderIsNeeded expects a node back that keeps its seat.
+func folderIsNeeded(c record.Checkpoint, members []record.Member, addr string) bool {
 	return !c.Coordinators.Has(addr) && slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
 		staying := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool {
 			return n.Addr == addr || !slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == n.Addr && !m.Leaving })

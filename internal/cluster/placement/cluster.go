@@ -42,7 +42,7 @@ func NewFounding(c record.Checkpoint) *Founding {
 	}
 	// The cluster's own record comes last, so nobody joins before the tables are there.
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
-		put(coordinatorsKey, c.Coordinators), put(keepersKey, c.Keepers), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
+		put(coordinatorsKey, c.Coordinators), put(seatingKey, c.Seating), put(keepersKey, c.Keepers), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
 	return &Founding{append(slices.Collect(slices.Chunk(batches, batchesInWrite)), last)}
 }
 
@@ -108,6 +108,11 @@ func FinishMove(ctx context.Context, s *store.Store, old record.Coordinators, mo
 // ChangeKeepers is ChangeCoordinators for the keepers.
 func ChangeKeepers(ctx context.Context, s *store.Store, old, next record.Keepers) error {
 	return changeFrom(ctx, s, put(keepersKey, old), put(keepersKey, next))
+}
+
+// ChangeSeating is ChangeCoordinators for the operator's preference.
+func ChangeSeating(ctx context.Context, s *store.Store, old, next record.Seating) error {
+	return changeFrom(ctx, s, put(seatingKey, old), put(seatingKey, next))
 }
 
 // changeFrom makes the writes if a record is still as old would write it.

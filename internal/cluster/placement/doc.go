@@ -8,6 +8,7 @@
 //	/rowlock/map/shards/N     record.Shard
 //	/rowlock/map/tables/T     record.Settings, and where they were made if that was in another raft group
 //	/rowlock/map/coordinators record.Coordinators
+//	/rowlock/map/seating      record.Seating
 //	/rowlock/map/keepers      record.Keepers
 //	/rowlock/map/grantors     record.Coordinators, with an external etcd: the nodes that grant leases
 //	/rowlock/map/placed       with an external etcd: the tally of the map's records

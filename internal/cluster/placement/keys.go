@@ -19,6 +19,7 @@ const (
 	shardPrefix     = mapPrefix + "shards/"
 	tablePrefix     = mapPrefix + "tables/"
 	coordinatorsKey = mapPrefix + "coordinators"
+	seatingKey      = mapPrefix + "seating"
 	keepersKey      = mapPrefix + "keepers"
 	movedKey        = mapPrefix + "moved"
 	chosenKey       = mapPrefix + "grantors"

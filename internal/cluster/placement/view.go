@@ -25,6 +25,7 @@ type Map struct {
 	Tables       record.Tables
 	Changes      record.Changes
 	Coordinators record.Coordinators
+	Seating      record.Seating
 	Keepers      record.Keepers
 	Moved        record.Moved
 	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
@@ -60,7 +61,7 @@ func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
 	if len(changes) > record.MaxChanges {
 		c.Ancestors, changes = nil, nil // both, or a late node would bring back what has been cleared
 	}
-	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Keepers: m.Keepers, Moved: m.Moved,
+	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Moved: m.Moved,
 		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables, Changes: changes}
 }
 
@@ -218,6 +219,8 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 			tables[table], err = decode(kv, tableRecord{Made: record.Point{Group: v.store.Group(), Revision: kv.ModRevision}}, nil)
 		} else if key == coordinatorsKey {
 			m.Coordinators, err = decode(kv, record.Coordinators{}, nil)
+		} else if key == seatingKey {
+			m.Seating, err = decode(kv, record.Seating{}, nil)
 		} else if key == keepersKey {
 			m.Keepers, err = decode(kv, record.Keepers{}, nil)
 		} else if key == movedKey {

@@ -15,6 +15,7 @@ type Checkpoint struct {
 	Cluster      Cluster      `json:"cluster"`
 	Revision     int64        `json:"revision"` // in the raft group of Cluster.Generation
 	Coordinators Coordinators `json:"coordinators"`
+	Seating      Seating      `json:"seating,omitzero"`
 	Keepers      Keepers      `json:"keepers,omitzero"`
 	Moved        Moved        `json:"moved,omitzero"`
 	Epoch        uint64       `json:"epoch"` // the highest of any shard
@@ -40,6 +41,7 @@ func (c Checkpoint) Brief() Checkpoint {
 func (c Checkpoint) Successor(coordinators []Node) Checkpoint {
 	old := c.Cluster
 	next := Backup{Shards: old.Shards, Epoch: c.Epoch, Tables: c.Tables}.First(old.Name(), coordinators)
+	next.Seating = c.Seating.Naming(coordinators)
 	next.Cluster.Former = append(slices.Clone(old.Former), old.ID)
 	next.Cluster.Ancestors, next.Changes = c.Bequeath()
 	return next

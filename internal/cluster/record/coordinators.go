@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,7 +9,7 @@ import (
 	"rowlock/internal/core/lease"
 )
 
-// Coordinators are the nodes that run etcd. An operator names them, and only an operator changes them.
+// Coordinators are the nodes that run etcd. An operator names the first, and each has a seat until a Move takes that.
 // With an external etcd there are none.
 type Coordinators struct {
 	Version int    `json:"version"` // rises when a move begins, and when it ends
@@ -23,11 +24,24 @@ func (c Coordinators) Replace(nodes []Node) Coordinators {
 	return Coordinators{Version: c.Version + 1, Nodes: nodes, Succession: c.Next(Addrs(c.Nodes))}
 }
 
-// A Move is the replacement of one coordinator by a node at another address, while it is under way.
+// A cluster of several coordinators has one of these numbers of them, but on its way from one to the other.
+const FewSeats, MostSeats = 3, 5
+
+// A Move is the change of one seat, while it is under way. It adds a seat if From is zero, and removes one if To is.
 // To is already one of the Nodes. From is not, but may still have a member of etcd.
 type Move struct {
-	From Node `json:"from"`
-	To   Node `json:"to"`
+	From Node `json:"from,omitzero"`
+	To   Node `json:"to,omitzero"`
+}
+
+func (m Move) String() string {
+	switch {
+	case m.From == Node{}:
+		return m.To.Name + " is becoming a coordinator"
+	case m.To == Node{}:
+		return m.From.Name + " is ceasing to be a coordinator"
+	}
+	return m.To.Name + " is taking the place of the coordinator " + m.From.Name
 }
 
 // CheckCoordinators says what is wrong with the addresses that an operator has named, if anything.
@@ -86,16 +100,9 @@ func (c Coordinators) Has(addr string) bool { return Among(c.Nodes, addr) }
 // Moving reports whether a move is under way.
 func (c Coordinators) Moving() bool { return c.Move != Move{} }
 
-// IsMoving reports whether to is taking the place of the coordinator with the given name or address.
-func (c Coordinators) IsMoving(from string, to Node) bool {
-	before := c.Before()
-	i, _ := Named(before, from)
-	return i >= 0 && c.Move == Move{From: before[i], To: to}
-}
-
 // All lists every node that may have a member of etcd.
 func (c Coordinators) All() []Node {
-	if c.Moving() {
+	if c.Move.From != (Node{}) {
 		return append(slices.Clone(c.Nodes), c.Move.From)
 	}
 	return c.Nodes
@@ -111,26 +118,42 @@ func (c Coordinators) Majority() int { return len(c.Nodes)/2 + 1 }
 
 // Begin returns the list in which to takes the place of the coordinator with the given name or address.
 func (c Coordinators) Begin(from string, to Node) (Coordinators, error) {
-	i, ambiguous := Named(c.Nodes, from)
-	switch {
-	case ambiguous != nil:
-		return c, ambiguous
-	case c.Moving():
-		return c, fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder",
-			c.Move.To.Name, c.Move.From.Name, c.Move.To.Addr)
-	case i < 0:
+	i, err := Named(c.Nodes, from)
+	if err = cmp.Or(err, c.checkAtRest()); err != nil {
+		return c, err
+	} else if i < 0 {
 		return c, fmt.Errorf("%s is not a coordinator", from)
-	case c.Has(to.Addr):
-		return c, fmt.Errorf("%s is a coordinator already", to.Name)
-	case slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Name == to.Name && n != c.Nodes[i] }):
-		return c, fmt.Errorf("another coordinator is called %s: start the node at %s with a --name of its own", to.Name, to.Addr)
+	}
+	return c.Change(Move{From: c.Nodes[i], To: to})
+}
+
+func (c Coordinators) checkAtRest() error {
+	switch m := c.Move; {
+	case !c.Moving():
+		return nil
+	case m.From == Node{} || m.To == Node{}:
+		return fmt.Errorf("%v: wait for that", m)
+	default:
+		return fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder", m.To.Name, m.From.Name, m.To.Addr)
+	}
+}
+
+// Change returns the list in which a move has begun. Its From must be a coordinator, or zero.
+func (c Coordinators) Change(m Move) (Coordinators, error) {
+	switch {
+	case c.Moving():
+		return c, c.checkAtRest()
+	case c.Has(m.To.Addr):
+		return c, fmt.Errorf("%s is a coordinator already", m.To.Name)
+	case slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Name == m.To.Name && n != m.From }):
+		return c, fmt.Errorf("another coordinator is called %s: start the node at %s with a --name of its own", m.To.Name, m.To.Addr)
 	case len(c.Nodes) == 1:
 		return c, fmt.Errorf("%s is the only coordinator, and cannot be moved, because an old copy of its folder could then start a second cluster: "+
-			"take a backup, and restore it into a new cluster", from)
+			"take a backup, and restore it into a new cluster", c.Nodes[0].Name)
 	}
-	next := Coordinators{Version: c.Version + 1, Nodes: slices.Clone(c.Nodes), Move: Move{From: c.Nodes[i], To: to}}
-	next.Nodes[i] = to
-	return next, nil
+	nodes := append(slices.Clone(c.Nodes), Node{})
+	nodes[slices.Index(nodes, m.From)] = m.To
+	return Coordinators{Version: c.Version + 1, Nodes: slices.DeleteFunc(nodes, func(n Node) bool { return n == Node{} }), Move: m}, nil
 }
 
 // Finish returns the list as it is once the move is over, or once it is settled.
@@ -152,11 +175,14 @@ type Moved struct {
 	From []string `json:"from,omitempty"` // the addresses of the last few coordinators that were replaced
 }
 
-// maxMovedFrom is twice the most coordinators that a cluster has. Each address is called for ever, every few seconds.
-const maxMovedFrom = 10
+// lastFew keeps twice the most coordinators that a cluster has. Greetings carry such lists, and each of Moved.From is called for ever.
+func lastFew[T any](list []T) []T { return list[max(len(list)-2*MostSeats, 0):] }
 
 // Next returns what there is once another move has finished.
 func (m Moved) Next(move Move) Moved {
-	from := append(slices.Clone(m.From), move.From.Addr)
-	return Moved{From: from[max(len(from)-maxMovedFrom, 0):]}
+	if move.From == (Node{}) {
+		return m
+	}
+	others := slices.DeleteFunc(slices.Clone(m.From), func(addr string) bool { return addr == move.From.Addr })
+	return Moved{From: lastFew(append(others, move.From.Addr))}
 }

@@ -23,8 +23,9 @@
 //  4. A coordinator that starts first reads the epochs and the list of coordinators through etcd's quorum. It promises no
 //     first lease for Max, which is as long as any promise that it has forgotten can last.
 //  5. A coordinator refuses an epoch once it knows of a higher one, from etcd or from a request.
-//  6. A request names the list of coordinators, as of a map that has the epochs claimed, and any other list is refused. A newcomer's
-//     wait under rule 4 begins only once a majority of the list before has stopped promising under that list.
+//  6. A request names the list of coordinators, as of a map that has the epochs claimed, and any other list is refused. A list changes
+//     by one move at a time, which replaces, adds or removes one of at most five. It ends only once a majority of the list before
+//     has stopped promising under that list. A newcomer's wait under rule 4 begins then. When a majority becomes smaller, all wait again.
 //  7. With an external etcd the nodes choose the list, and any list may follow any other. A coordinator then promises only for Mandate
 //     after it last knew its list to be in force: from etcd, or, for up to Outage after that, because every member of the list has
 //     granted under it. A new list gives no first lease until Mandate and Max after it is settled. It is settled by a node that was
@@ -40,8 +41,10 @@
 // X counted the promise from an earlier instant, and for less long (rule 3). So that lease had ended before Y's began.
 //
 // Otherwise they are of different lists. P's is not the later: it would have been written after e was issued, so whoever knew it
-// knew e (rules 5 and 6). And one coordinator changes at a time, so Q has a member that joined after P's list, or Q would be a majority
-// of that too. This member waited Max from a time when P's list could grant nothing more (rule 6), and again the lease had ended.
+// knew e (rules 5 and 6). If Q has a member that joined after P's list, that waited Max from a time when P's list could grant nothing
+// more (rule 6), and again the lease had ended. If not, P and Q fit side by side in P's list, so P is three of five, and Q is two of three.
+// The move from five to four had ended before there were three, and both of Q waited Max from when they saw the majority fall.
+// None of this depends on who chooses the moves, or on how quickly they follow one another.
 // In a new raft group, and after "rowlock recover", every coordinator is such a newcomer, and epochs begin above all that were used.
 // Under rule 7, all of Q waited Mandate and Max from a time after which neither etcd nor all its members could vouch for P's list.
 //

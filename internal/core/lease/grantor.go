@@ -9,11 +9,12 @@ import (
 
 // A Placement is what a Grantor needs of etcd's map, all as of one revision.
 type Placement struct {
-	List   List
-	Epochs []uint64 // by shard
+	List     List
+	Majority int      // how many of the list make one
+	Epochs   []uint64 // by shard
 	// Unused means that no epoch has ever been issued, by this raft group or by one before it.
 	Unused bool
-	// Joining means that an earlier list may still be granting: this coordinator is taking another's place, or see rule 7.
+	// Joining means that an earlier list may still be granting: this coordinator is taking a seat, or see rule 7.
 	Joining bool
 	// Unnamed means that the nodes choose the list themselves, as with an external etcd. See Mandate.
 	Unnamed bool
@@ -22,6 +23,7 @@ type Placement struct {
 // A Grantor is one coordinator's promises. It promises nothing until it has followed a Placement that was read through a quorum.
 type Grantor struct {
 	list      List
+	majority  int
 	shards    []promise
 	firstFrom clock.Time // no first lease before this (rule 4)
 	joining   bool
@@ -59,10 +61,11 @@ func (g *Grantor) Follow(p Placement, now clock.Time) {
 	case p.Unused:
 	case p.Unnamed && !unbroken:
 		g.firstFrom = now.Add(Mandate + Max)
-	case g.joining || !unbroken:
+	case g.joining || !unbroken || p.Majority < g.majority:
 		g.firstFrom = now.Add(Max)
 	}
 	g.list, g.joining, g.unnamed = p.List, p.Joining, p.Unnamed
+	g.majority = p.Majority
 }
 
 // Confirm says that a read through etcd's quorum, begun at sent, found no later list than the one last followed.

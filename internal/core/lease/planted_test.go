@@ -32,6 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"5: an old epoch is renewed", "grantor.go", " || c.Epoch < g.shards[c.Shard].epoch", ""},
 		{"6: any list will do", "grantor.go", " && list == g.list", ""},
 		{"6: a newcomer does not wait for the move to end", "grantor.go", "g.list, g.joining, g.unnamed = p.List, p.Joining,", "g.list, g.joining, g.unnamed = p.List, false,"},
+		{"6: a smaller majority does not wait", "grantor.go", " || p.Majority < g.majority", ""},
 		{"6: a saved list stops nothing", "grantor.go", " || list.Version < g.oldest", ""},
 		{"6: a recovery stops nothing", "grantor.go", "g.retired || ", ""},
 		{"6: a mandate never ends", "grantor.go", " || g.unnamed && now >= g.mandate", ""},

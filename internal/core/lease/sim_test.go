@@ -43,7 +43,7 @@ type simMap struct {
 	list    List
 	members []int // addresses
 	old     []int // during a move, the list before
-	joining int   // and its newcomer; otherwise -1
+	joining int   // and its newcomer, if any; otherwise -1
 	Succession
 	chosenAt time.Duration
 	setting  time.Duration
@@ -152,7 +152,7 @@ func (s *schedule) follow(addr int) {
 		return
 	}
 	c.view = len(s.maps) - 1
-	p := Placement{List: m.list, Unused: true, Joining: m.joining == addr || m.Unsettled, Unnamed: s.unnamed}
+	p := Placement{List: m.list, Majority: len(m.members)/2 + 1, Unused: true, Joining: m.joining == addr || m.Unsettled, Unnamed: s.unnamed}
 	for _, record := range m.shards {
 		p.Epochs, p.Unused = append(p.Epochs, record.epoch), p.Unused && record.epoch == 0
 	}
@@ -288,21 +288,44 @@ func (s *schedule) changeList() {
 	case s.unnamed:
 		m.Succession, m.chosenAt = m.Next(addresses(m.members)), s.now
 		m.members = s.Perm(simAddresses)[:1+2*s.IntN(2)]
-	case m.joining < 0:
-		m.joining = s.IntN(simAddresses)
-		if slices.Contains(m.members, m.joining) {
-			return
-		}
-		m.old, m.members = m.members, slices.Clone(m.members)
-		m.members[s.IntN(len(m.members))] = m.joining
+	case m.old == nil:
+		s.beginMove(&m)
 	default:
 		for _, i := range s.Perm(len(m.old))[:len(m.old)/2+1] {
 			s.at[m.old[i]].Supersede(version)
 		}
-		m.joining = -1
+		m.old, m.joining = nil, -1
 	}
 	m.list.Version++
 	s.write("a new list", m)
+}
+
+// beginMove replaces a coordinator, or adds or removes a seat of several.
+func (s *schedule) beginMove(m *simMap) {
+	newcomers := slices.DeleteFunc(s.Perm(simAddresses), func(addr int) bool { return slices.Contains(m.members, addr) })
+	seats, resize := len(m.members), s.IntN(3)
+	m.old, m.members = m.members, slices.Clone(m.members)
+	switch i := s.IntN(seats); {
+	case resize > 0 && seats > 3 && s.IntN(3) > 0:
+		m.members = slices.Delete(m.members, i, i+1)
+	case resize > 0 && seats > 1 && seats < 5:
+		m.joining, m.members = newcomers[0], append(m.members, newcomers[0])
+	default:
+		m.joining, m.members[i] = newcomers[0], newcomers[0]
+	}
+}
+
+// changeListAtOnce makes several moves well within one lease, as no operator could. Most coordinators see every step, and so do not wait.
+func (s *schedule) changeListAtOnce() {
+	deaf := s.Uint64() & s.Uint64()
+	for range 3 + s.IntN(4) {
+		s.changeList()
+		for addr := range s.at {
+			if deaf>>addr&1 == 0 {
+				s.follow(addr)
+			}
+		}
+	}
 }
 
 func addresses(members []int) (addrs []string) {
@@ -355,7 +378,7 @@ func (s *schedule) recover() {
 		return
 	}
 	lists := [][]int{m.members}
-	if m.joining >= 0 {
+	if m.old != nil {
 		lists = append(lists, m.old)
 	}
 	for _, list := range lists {
@@ -364,6 +387,7 @@ func (s *schedule) recover() {
 		}
 	}
 	m.list, m.joining, m.members = List{m.list.Group + "'", m.list.Version + s.IntN(2)}, -1, s.Perm(simAddresses)[:len(m.members)]
+	m.old = nil
 	for shard := range m.shards {
 		m.shards[shard] = simShard{owner: s.nodes[s.IntN(simNodes)], epoch: m.shards[shard].epoch + 100}
 	}
@@ -392,6 +416,7 @@ func (s *schedule) actions() []func() {
 		{4, s.assign},
 		{6, s.handOver},
 		{2, s.changeList},
+		{1, s.changeListAtOnce},
 		{1, s.recover},
 		{1, s.outlast},
 		{2, func() { m := s.latest(); s.restart(m.members[s.IntN(len(m.members))]) }},

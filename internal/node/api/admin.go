@@ -15,6 +15,8 @@ type Status struct {
 	Ready   bool   `json:"ready"`
 	Quorum  bool   `json:"quorum"`
 	Problem string `json:"problem,omitempty"` // why it is not ready
+	// Risk says which one more loss would stop the cluster, if any would. It does not change Ready.
+	Risk string `json:"risk,omitempty"`
 	// Jams lists the longest first. They do not change Ready, which is what a script waits for between two restarts.
 	Jams []Jam `json:"jams"`
 
@@ -26,7 +28,8 @@ type Status struct {
 	// LowestFence is no higher than any fence that a shard grants from now on. It is 0 until all have been placed.
 	LowestFence int64 `json:"lowest_fence,string"`
 
-	Coordinators record.Coordinators `json:"coordinators"` // as they are named, whether or not they vote
+	Coordinators record.Coordinators `json:"coordinators"` // whether or not they vote
+	Seating      record.Seating      `json:"seating"`
 	Keepers      record.Keepers      `json:"keepers"`
 	Defaults     record.Settings     `json:"defaults"`
 	Nodes        []NodeStatus        `json:"nodes"`
@@ -131,7 +134,8 @@ type Init struct {
 	Coordinators []string        `json:"coordinators"` // their addresses; with an external etcd, those of any nodes
 	Shards       int             `json:"shards"`
 	Defaults     record.Settings `json:"defaults"`
-	Expect       int             `json:"expect"` // how many nodes must join before shards are placed; by default as many as there are coordinators
+	Expect       int             `json:"expect"`          // how many nodes must join before shards are placed; by default as many as there are coordinators
+	Fixed        bool            `json:"fixed,omitempty"` // the opposite of record.Seating.Auto
 	// Closed means that the caller has started every node itself, as "rowlock up" does, so no other can be about to greet them.
 	Closed bool `json:"closed,omitempty"`
 }
@@ -191,6 +195,16 @@ type MoveCoordinator struct {
 // MoveCoordinator returns the new list of coordinators, once the move is over.
 func (c Client) MoveCoordinator(ctx context.Context, addr string, r MoveCoordinator) (record.Coordinators, error) {
 	return post[record.Coordinators](ctx, c, addr, "/v1/coordinators/move", r)
+}
+
+// A SetSeating says whether the cluster changes its coordinators by itself.
+type SetSeating struct {
+	Auto bool `json:"auto"`
+}
+
+// SetSeating returns once that is saved.
+func (c Client) SetSeating(ctx context.Context, addr string, r SetSeating) (record.Seating, error) {
+	return post[record.Seating](ctx, c, addr, "/v1/coordinators/seating", r)
 }
 
 // A GiveUp is an operator's word that some keepers will never start from their folders again, so that others may take their places.

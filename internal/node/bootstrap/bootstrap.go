@@ -1,5 +1,5 @@
 // Package bootstrap carries out the commands by which an operator names coordinators and gives up keepers: "rowlock init",
-// "rowlock recover", "rowlock move-coordinator" and "rowlock give-up". Any node can. Package membership has the rules, and the proof.
+// "rowlock recover", "rowlock move-coordinator", "rowlock coordinators" and "rowlock give-up". Any node can. Package membership has the rules, and the proof.
 //
 //	rowlock init a b c ──► any node ── a survey ──► membership.PlanInit ──► the plan's rounds ──► a, b, c and their seeds
 //

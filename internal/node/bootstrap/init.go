@@ -38,6 +38,7 @@ func (c Commands) Init(ctx context.Context, r api.Init) (api.Founded, error) {
 			return nil, api.Invalid(err)
 		}
 		first.Cluster.Expect = cmp.Or(r.Expect, len(s.named))
+		first.Seating = record.Seating{Auto: !r.Fixed}.Naming(s.named)
 		c.Log.Info("founding a cluster", "cluster", first.Cluster.ID, "coordinators", r.Coordinators, "from_backup", s.backup != nil)
 		tried = append(tried, first.Cluster.ID)
 		p, err := membership.PlanInit(first, s.parties)

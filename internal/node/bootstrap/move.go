@@ -6,15 +6,18 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 )
 
 // A MapReader returns the node's incarnation, and the map as a quorum has it.
 type MapReader func(context.Context) (*placement.Incarnation, *placement.Map, error)
 
-// MoveCoordinator begins a move, and waits while the new coordinator carries it out. Asked again, it only waits.
+// MoveCoordinator changes the operator's preference, and waits while the steward carries that out. Asked again, it only waits.
+// The old coordinator keeps its seat if five are wanted, and there is no other node for it.
 func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, readMap MapReader) (record.Coordinators, error) {
 	hellos, err := c.candidates(ctx, []string{r.To})
 	if err != nil {
@@ -26,33 +29,94 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, re
 	} else if hellos[0].Scratch {
 		return record.Coordinators{}, api.Invalid(fmt.Errorf("a coordinator needs a data folder that lasts: start %s without --scratch", to.Name))
 	}
-	var from record.Node // once the move has been seen, or asked for
-	for {
-		in, m, err := readMap(ctx)
+	from, err := prefer(ctx, r.From, to, readMap)
+	for ; err == nil; err = clock.Sleep(ctx, pollEvery) {
+		_, present, members, err := readSeats(ctx, readMap)
 		if err != nil {
 			return record.Coordinators{}, err
 		}
-		list := m.Coordinators
-		fromHasLeft := from != record.Node{} && !record.Among(list.All(), from.Addr)
-		switch {
-		case list.IsMoving(r.From, to):
-			from = list.Move.From
-		case fromHasLeft && list.Has(to.Addr) && list.Move.To != to:
-			keepers := slices.DeleteFunc(r.Stopped, func(word string) bool { i, _ := record.Named(m.Keepers.All(), word); return i < 0 })
+		list := present.Coordinators
+		if !list.Moving() && list.Has(to.Addr) && (!list.Has(from.Addr) || membership.SettledSeats(present, members).Has(from.Addr)) {
+			keepers := slices.DeleteFunc(r.Stopped, func(word string) bool { i, _ := record.Named(present.Keepers.All(), word); return i < 0 })
 			_, err := c.GiveUp(ctx, api.GiveUp{Keepers: keepers}, readMap) // which waits until the move is saved too
 			return list, err
-		default:
-			next, err := list.Begin(r.From, to)
-			if err != nil {
-				return list, api.Invalid(err)
-			}
-			if err := placement.ChangeCoordinators(ctx, in.Store(), list, next); err != nil {
-				return list, err
-			}
-			from = next.Move.From
 		}
-		if err := clock.Sleep(ctx, pollEvery); err != nil {
-			return m.Coordinators, err
+	}
+	return record.Coordinators{}, err
+}
+
+func readSeats(ctx context.Context, readMap MapReader) (*store.Store, record.Checkpoint, []record.Member, error) {
+	in, m, err := readMap(ctx)
+	if err != nil {
+		return nil, record.Checkpoint{}, nil, err
+	}
+	list, err := placement.ReadMemberList(ctx, in.Store())
+	return in.Store(), m.Checkpoint(in.Cluster()), list.Members, err
+}
+
+// prefer returns the node that the operator means by a name or an address, once the map has the preference.
+func prefer(ctx context.Context, word string, to record.Node, readMap MapReader) (from record.Node, _ error) {
+	for {
+		etcd, present, members, err := readSeats(ctx, readMap)
+		if err != nil {
+			return from, err
+		}
+		if from.Addr == "" {
+			if from, err = checkMove(present, members, word, to); err != nil {
+				return from, api.Invalid(err)
+			}
+		}
+		if present.Seating.Relieves(from.Addr) && present.Seating.Names(to.Addr) {
+			return from, nil
+		}
+		if err := placement.ChangeSeating(ctx, etcd, present.Seating, present.Seating.Prefer(from, to)); err != nil {
+			return from, err
+		}
+	}
+}
+
+// checkMove refuses a preference that no steward would carry out. The word may mean a named node that has lost its seat already.
+func checkMove(c record.Checkpoint, members []record.Member, word string, to record.Node) (from record.Node, _ error) {
+	list, known := c.Coordinators, record.Union(c.Coordinators.Before(), c.Seating.Named)
+	known = slices.DeleteFunc(known, func(n record.Node) bool { return n.Addr == to.Addr })
+	i, err := record.Named(known, word)
+	if i >= 0 {
+		from = known[i]
+	}
+	switch {
+	case err != nil:
+		return from, err
+	case c.Seating.Relieves(from.Addr) && c.Seating.Names(to.Addr):
+		return from, nil // it has been asked for before
+	case !c.Seating.Auto || i < 0 || c.Seating.Relieves(list.Move.From.Addr):
+		_, err = list.Begin(word, to)
+	case list.Has(to.Addr) && c.Seating.Names(to.Addr):
+		err = fmt.Errorf("%s is a coordinator already", to.Name)
+	case list.Has(from.Addr) && !list.Has(to.Addr):
+		_, err = list.Finish().Begin(from.Addr, to)
+	}
+	hasJoined := slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == to.Addr })
+	if c.Seating = c.Seating.Prefer(from, to); err == nil && hasJoined && !membership.SettledSeats(c, members).Has(to.Addr) {
+		err = fmt.Errorf(`%s would get no seat, as when its zone or machine would then have a majority of them: name another node, `+
+			`or run "rowlock coordinators fixed" first`, to.Name)
+	}
+	return from, err
+}
+
+// SetSeating lets the cluster change its coordinators by itself, or keeps those that it has. It returns once that is saved.
+func (c Commands) SetSeating(ctx context.Context, r api.SetSeating, readMap MapReader) (record.Seating, error) {
+	if c.External() {
+		return record.Seating{}, errExternal
+	}
+	for {
+		in, m, err := readMap(ctx)
+		if err != nil {
+			return record.Seating{}, err
+		} else if m.Seating.Auto == r.Auto {
+			return m.Seating, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
+		}
+		if err := placement.ChangeSeating(ctx, in.Store(), m.Seating, record.Seating{Auto: r.Auto}.Naming(m.Coordinators.Nodes)); err != nil {
+			return record.Seating{}, err
 		}
 	}
 }

@@ -33,10 +33,10 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	}()
 	m, memberList, err := in.readCluster(ctx, statusQuorumWithin)
 	if m == nil {
-		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators, Keepers: disk.Keepers}
+		m = &placement.Map{Shards: make([]record.Shard, disk.Cluster.Shards), Tables: disk.Tables, Coordinators: disk.Coordinators, Seating: disk.Seating, Keepers: disk.Keepers}
 	}
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
-		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
+		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
 	s.LowestFence = lowestFence(m)
 	in.addStats(ctx, &s)
 	problems := judge(&s, m, memberList)
@@ -45,6 +45,7 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	} else if err := <-refusal; err != nil {
 		problems = append([]string{err.Error()}, problems...)
 	}
+	s.Risk = risk(s)
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
 }
@@ -186,7 +187,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	lost := lostKeepers(m.Keepers, s.Nodes)
 	note(len(lost) > 0, "too few keepers run to save a setting or an epoch: start %s, or if they have stopped for good, "+
 		"stop the coordinators and run \"rowlock recover\"", strings.Join(lost, ", "))
-	note(m.Coordinators.Moving(), "%s is taking the place of the coordinator %s", m.Coordinators.Move.To.Name, m.Coordinators.Move.From.Name)
+	note(m.Coordinators.Moving(), "%v", m.Coordinators.Move)
 	return problems
 }
 

@@ -1,0 +1,31 @@
+package record
+
+import "slices"
+
+// Seating is an operator's say in who the coordinators are. The zero Seating, which an upgraded cluster has, keeps them as they are.
+type Seating struct {
+	// Auto lets the cluster add, replace and remove coordinators by itself. Otherwise it only puts a Named node in the place of a Relieved one.
+	Auto     bool     `json:"auto"`
+	Named    []Node   `json:"named,omitempty"`    // are preferred to all others; they have only names and addresses
+	Relieved []string `json:"relieved,omitempty"` // the addresses to which all others are preferred
+}
+
+// Naming returns s with a preference for these nodes alone.
+func (s Seating) Naming(nodes []Node) Seating {
+	return Seating{Auto: s.Auto, Named: FirstKeepers(nodes).Nodes}
+}
+
+// Prefer returns s once an operator wants to in the place of from.
+func (s Seating) Prefer(from, to Node) Seating {
+	isEither := func(addr string) bool { return addr == from.Addr || addr == to.Addr }
+	named := slices.DeleteFunc(slices.Clone(s.Named), func(n Node) bool { return isEither(n.Addr) })
+	next := s.Naming(lastFew(append(named, to)))
+	next.Relieved = lastFew(append(slices.DeleteFunc(slices.Clone(s.Relieved), isEither), from.Addr))
+	return next
+}
+
+// Names reports whether the node at addr is preferred.
+func (s Seating) Names(addr string) bool { return Among(s.Named, addr) }
+
+// Relieves reports whether the node at addr is the last choice.
+func (s Seating) Relieves(addr string) bool { return slices.Contains(s.Relieved, addr) }

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/granting"
+	"rowlock/internal/cluster/membership"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+)
+
+const (
+	// stewardEvery is as often as the members are read.
+	stewardEvery = 100 * time.Millisecond
+	// pollKeepersEvery is how often the keepers are asked while nothing changes.
+	pollKeepersEvery = time.Second
+)
+
+// steward changes the coordinators and the keepers whenever this coordinator is the controller, until its service ends.
+func (n *node) steward(in *placement.Incarnation, service *granting.Service) {
+	var steward membership.Steward
+	var last struct {
+		asked   clock.Time
+		members int64
+		lists   int // the sum of their versions
+	}
+	for ctx := service.Context(); clock.Sleep(ctx, stewardEvery) == nil; {
+		if !service.Controls() {
+			steward = membership.Steward{}
+			continue
+		}
+		m, _ := in.View.Map()
+		c, list, now := m.Checkpoint(in.Cluster()), service.MemberList(), clock.Now()
+		lists, changing := c.Keepers.Version+c.Coordinators.Version, c.Keepers.Changing() || c.Coordinators.Moving()
+		if !changing && lists == last.lists && list.Changed == last.members && now.Sub(last.asked) < pollKeepersEvery {
+			continue
+		}
+		last.asked, last.members, last.lists = now, list.Changed, lists
+		states := n.greeter.Poll(ctx, membership.Candidates(c, list.Members), nil)
+		write, cancel := context.WithTimeout(ctx, placement.CallLimit)
+		// The next round shows what came of each write.
+		if next := steward.NextSeats(c, list.Members, states, time.Duration(now)); next.Version != c.Coordinators.Version && next.Moving() {
+			n.log.Info("changing the coordinators", "move", next.Move.String(), "to", record.Addrs(next.Nodes))
+			_ = placement.ChangeCoordinators(write, in.Store(), c.Coordinators, next)
+		} else if next.Version != c.Coordinators.Version {
+			_ = n.supervisor.FinishMove(write, c)
+		}
+		if next := steward.Next(c, list.Members, states, time.Duration(now)); next.Version != c.Keepers.Version {
+			n.log.Info("changing the keepers", "to", record.Addrs(next.Nodes), "finished", !next.Changing())
+			_ = placement.ChangeKeepers(write, in.Store(), c.Keepers, next)
+		}
+		cancel()
+	}
+}
+
+// isNeededForAFullStart reports whether that would lack its quorum if this node stopped for good now.
+func (n *node) isNeededForAFullStart(ctx context.Context, in *placement.Incarnation) bool {
+	m, _ := in.View.Map()
+	if !m.Keepers.Has(n.self.Addr) && !record.Among(m.Coordinators.All(), n.self.Addr) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, placement.QuorumLasts)
+	defer cancel()
+	list, err := placement.ReadMemberList(ctx, in.Store())
+	return err == nil && membership.Needed(m.Checkpoint(in.Cluster()), list.Members, n.self.Addr)
+}
