@@ -316,8 +316,17 @@ func (s *schedule) beginMove(m *simMap) {
 }
 
 // changeListAtOnce makes several moves well within one lease, as no operator could. Most coordinators see every step, and so do not wait.
+// An owner that has just renewed with some of them hears of none, and loses a shard.
 func (s *schedule) changeListAtOnce() {
-	deaf := s.Uint64() & s.Uint64()
+	deaf, owner := s.Uint64()&s.Uint64(), slices.Index(s.nodes[:], s.latest().shards[0].owner)
+	if owner < 0 || s.unnamed {
+		return
+	}
+	s.ask(owner, true)
+	s.now += 2 * Max
+	s.cutNode = s.nodes[owner]
+	s.ask(owner, false)
+	s.ask(owner, false)
 	for range 3 + s.IntN(4) {
 		s.changeList()
 		for addr := range s.at {
@@ -326,6 +335,14 @@ func (s *schedule) changeListAtOnce() {
 			}
 		}
 	}
+	s.assign()
+	for _, later := range []time.Duration{0, 2 * Max} {
+		s.now += later
+		for i := range s.nodes {
+			s.ask((owner+1+i)%simNodes, true)
+		}
+	}
+	s.cutNode = nil
 }
 
 func addresses(members []int) (addrs []string) {
