@@ -84,9 +84,14 @@ func TestWhenTheCoordinatorsStartAfterAFullStop(t *testing.T) {
 
 // Three new coordinators could outvote the old ones, and no folder that the next plan reads would know of them.
 func TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove(t *testing.T) {
-	for saved, want := range map[int]Action{4: Wait, 5: Join} {
-		states := coordinators("ggg gggggg")
-		list, _ := states[0].Disk.Coordinators.Begin("c", states[3].Node)
+	c := coordinators("ggg")[2].Node
+	for _, test := range []struct {
+		from  record.Node
+		saved int
+		want  Action
+	}{{c, 4, Wait}, {c, 5, Join}, {record.Node{}, 4, Wait}, {record.Node{}, 5, Join}} {
+		states, saved, want := coordinators("ggg gggggg"), test.saved, test.want
+		list, _ := states[0].Disk.Coordinators.Change(record.Move{From: test.from, To: states[3].Node})
 		for i := range saved {
 			states[i].Disk.Coordinators = list
 		}

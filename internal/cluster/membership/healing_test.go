@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"rowlock/internal/cluster/record"
 )
@@ -22,6 +23,44 @@ func TestFormerSeatsReturnToAClusterThatHealsItself(t *testing.T) {
 	search(t, *seeds/3, 0, func(w *world) {
 		w.healItself()
 		w.runWithFormerCoordinators()
+	})
+}
+
+// The folders of one side stall, while its members go on voting, and every move that can be made takes a seat to the other side.
+// The first side is then cut off and restarts, and one more machine joins it with an old folder.
+func TestSeatsThatMoveAwayLeaveNoSecondClusterBehind(t *testing.T) {
+	search(t, *seeds/10, 0, func(w *world) {
+		w.healItself()
+		w.unlucky, w.leftBehind = nil, map[string]bool{}
+		for _, m := range w.machines {
+			m.Scratch = false
+		}
+		w.found()
+		for range w.IntN(800) {
+			w.step()
+		}
+		one := w.machines[w.IntN(w.size)]
+		old, side := one.Disk, []record.Node{one.Node}
+		for _, m := range w.machines {
+			if m != one && (w.IntN(5) > 0) == old.Coordinators.Has(m.Node.Addr) {
+				w.leftBehind[m.Node.Addr], m.busyUntil, side = true, time.Hour, append(side, m.Node)
+			}
+		}
+		w.leftBehind[one.Node.Addr], w.whims = true, true
+		for range 4000 {
+			w.step()
+		}
+		one.Disk, one.bad = old, true
+		w.anyDisks = w.size == 1 // nothing makes up for the old folder of an only keeper, but there must still be one group
+		for _, n := range side {
+			m := w.at(n.Addr)
+			m.busyUntil = 0
+			w.cutOff(m, side)
+			w.boot(m)
+		}
+		for range 800 {
+			w.step()
+		}
 	})
 }
 
@@ -121,6 +160,9 @@ func (w *world) anyMove(list record.Coordinators, members []record.Member) recor
 		} else if len(list.Nodes) < record.MostSeats && w.IntN(2) == 0 {
 			move.From = record.Node{}
 		}
+	}
+	if w.leftBehind != nil && (w.leftBehind[move.To.Addr] || move.From.Addr != "" && !w.leftBehind[move.From.Addr]) {
+		return list
 	}
 	next, _ := list.Change(move)
 	return next

@@ -21,11 +21,11 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
 	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace",
-		"seats": "SeatsThatChangeByThemselves", "losses": "OneGroupOutlivesTheLoss"}
+		"seats": "SeatsThatChangeByThemselves", "away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss"}
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
-	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912,
+	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912, "half of four seats start": 7466, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
-		"an init that has been superseded takes effect":       508, "empty folders count among more than three": 185, "a bare majority of the keepers starts": 185}
+		"an init that has been superseded takes effect":       976, "empty folders count among more than three": 6589, "a bare majority of the keepers starts": 4755}
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups"},
 		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "former: two groups"},
@@ -53,15 +53,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"an init that has been superseded takes effect", "plan.go", "(stands || ", "(stands || true || ", "init: two clusters"},
 		{"a party accepts though it has promised another init", "plan.go", "if d.Founding != nil && len", "if false && len", "init: two clusters"},
 		{"a new ID ends every promise", "disk.go", "Promised: d.Promised, Founding: d.Founding}", "}", "TestAPromiseOutlivesTheNewsOfTheClusterThatItsPlanStartsFrom"},
-		{"a move leaves out any one node", "quorum.go", "len(without(left, []record.Node{cmp.Or(list.Move.From, list.Move.To)})) == 0", "len(left) <= 1", "TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator"},
+		{"a move leaves out any one node", "quorum.go", "len(without(left, []record.Node{cmp.Or(list.Move.From, list.Move.To)})) == 0", "len(left) <= cmp.Or(1)", "TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator"},
 		{"the old coordinators need not have a move", "decide.go", "hasMove) > len(list.Before())/2", "hasMove) >= 0", "TestANewcomerWaitsUntilTheOldCoordinatorsHaveSavedTheMove"},
 		{"the keepers need not have a move", "decide.go", "byMajorities(c.Keepers, states, keepsMove) &&", "keepsMove != nil &&", "TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove"},
 		{"the only coordinator is moved", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case false:", "two groups"},
-		{"a steward ends a move that is not saved", "seats.go", "hasNoNewcomer && moveIsSaved(c, states)", "hasNoNewcomer", "seats: two groups"},
+		{"a steward ends a move that is not saved", "seats.go", "hasNoNewcomer && moveIsSaved(c, states)", "hasNoNewcomer", "away: two groups"},
 		{"a plan leaves out any two while a seat is added or removed", "quorum.go", "if list.Moving() {\n\t\treturn len(", "if list.Moving() {\n\t\treturn len(left) <= 2 && len(list.Nodes) != len(list.Before()) || len(", "seats: two groups"},
 		{"half of four seats start", "quorum.go", "return len(left) <= mayOmit(list)", "return len(left) <= mayOmit(list) || len(list.Nodes) == 4 && len(left) <= 2", "seats: two groups"},
-		{"a new seat votes before it is saved", "decide.go", "\thasMove := ", "if list.Move.From.Addr == \"\" {\nreturn true\n}\nhasMove := ", "seats: two groups"},
-		{"an only coordinator is joined by others", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case len(c.Nodes) == 1 && m.From != Node{}:", "seats: two groups"},
+		{"a new seat votes before it is saved", "decide.go", "\thasMove := ", "if list.Move.From.Addr == \"\" {\nreturn true\n}\nhasMove := ", "TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove"},
+		{"an only coordinator is joined by others", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case len(c.Nodes) == 1 && m.From != Node{}:", "TestWhichMoveAStewardBegins"},
 		{"a move waits for a dead newcomer", "seats.go", "c.Seating.Auto && record.Among(ch.lost, list.Move.To.Addr)", "false", "losses: not healed"},
 		{"a member outlives its quorum", "decide.go", "superseded || quorumIsDead(self, states)", "superseded", "not healed"},
 		{"a higher generation outranks a finished move", "disk.go", " || d.MissedMove(c)):", "):", "former: not given way"},

@@ -89,12 +89,13 @@ type world struct {
 	late         []func()                      // messages on their way
 	commands     []func()                      // what each of an operator's commands does next
 	attempts     int
-	haste        time.Duration // how much faster the stewards' clocks run
-	emptied      bool          // more folders than the cluster can start without
-	forced       bool          // there has been such a recovery, which may lose what was saved
-	auto         bool          // the stewards change the seats, in the schedules of healing_test.go
+	haste        time.Duration   // how much faster the stewards' clocks run
+	emptied      bool            // more folders than the cluster can start without
+	forced       bool            // there has been such a recovery, which may lose what was saved
+	auto         bool            // the stewards change the seats, in the schedules of healing_test.go
+	whims        bool            // and any move may begin at any time
+	leftBehind   map[string]bool // the addresses that those take seats from, if not all
 	nobodyLeaves bool
-	whims        bool         // and any move may begin at any time
 	former       *former      // only in the schedules of former_test.go
 	foundings    [][]*machine // the parties of each recovery
 
