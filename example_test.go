@@ -190,6 +190,57 @@ func ExampleTxn_LockPrefix() {
 	// from smiti conflicts: false
 }
 
+// Payments credit the fee account together. The storage keeps two fences for it, so that no pause can lose a credit.
+func ExampleMode_increment() {
+	ctx := context.Background()
+	client := connect(ctx)
+	defer client.Close()
+
+	const accounts = rowlock.Table(123)
+	lock := func(mode rowlock.Mode) (*rowlock.Txn, int64) {
+		txn := client.Begin()
+		grant, err := txn.Lock(ctx, accounts, mode, rowlock.Int(0))
+		check(err)
+		return txn, grant.Fence
+	}
+	var balance, stamp, highestCredit int64
+	credit := func(fence, amount int64) bool {
+		if fence < stamp {
+			return false
+		}
+		balance, highestCredit = balance+amount, max(highestCredit, fence)
+		return true
+	}
+	write := func(fence, value int64) bool {
+		if fence != stamp || fence < highestCredit {
+			return false
+		}
+		balance = value
+		return true
+	}
+
+	quick, quickFence := lock(rowlock.Increment)
+	paused, pausedFence := lock(rowlock.Increment) // it does not wait
+	fmt.Println("a credit:", credit(quickFence, 1))
+	check(quick.Release(ctx))
+	check(paused.Release(ctx)) // as if its lease had ended
+
+	sweep, sweepFence := lock(rowlock.Exclusive)
+	stamp = max(stamp, sweepFence) // before it reads the balance
+	fmt.Println("a late credit, which the sweep would overwrite:", credit(pausedFence, 2))
+	check(sweep.Release(ctx)) // likewise
+
+	retry, retryFence := lock(rowlock.Increment)
+	defer retry.Release(ctx)
+	fmt.Println("its retry:", credit(retryFence, 2))
+	fmt.Println("a late sweep:", write(sweepFence, 0), "balance:", balance)
+	// Output:
+	// a credit: true
+	// a late credit, which the sweep would overwrite: false
+	// its retry: true
+	// a late sweep: false balance: 3
+}
+
 func ExampleDeadlockError() {
 	ctx := context.Background()
 	client := connect(ctx)

@@ -75,16 +75,21 @@ type Table = keyspace.Table
 // 20,000. So shard a table whose calls are small once its owner's core is full (journal/earlier-runs-on-one-machine.md).
 func Sharded(id uint64) Table { return keyspace.Sharded(id) }
 
-// A Mode is the strength of a lock. A stronger one does for any weaker one, and a key counts once, in its strongest.
+// A Mode is the strength of a lock. One that conflicts with all that another does is stronger, and does for it.
+// A key counts once, in however many modes it is held.
 type Mode = keyspace.Mode
 
-// The modes are PostgreSQL's four row-lock strengths, the weakest first, and they conflict as those do.
-// The first two are the sharing modes, and stay exact. The last two are the writing modes, and are coarsened.
+// All modes but Increment are PostgreSQL's row-lock strengths, the weakest first, and they conflict as those do.
+// The first three are the sharing modes, and stay exact. The last two are the writing modes, and are coarsened.
 const (
 	// KeyShare is FOR KEY SHARE, which a foreign-key check takes. It conflicts only with Exclusive.
 	KeyShare = keyspace.KeyShare
-	// Shared is FOR SHARE. It conflicts with NoKeyUpdate and Exclusive.
+	// Shared is FOR SHARE. It conflicts with Increment, NoKeyUpdate and Exclusive.
 	Shared = keyspace.Shared
+	// Increment is for changes that commute, such as credits, by a transaction that does not read the row. Many can hold it at once,
+	// so storage must apply each atomically. It conflicts with Shared, NoKeyUpdate and Exclusive.
+	// It does not do for Shared, nor Shared for it: a transaction that asks for both holds both.
+	Increment = keyspace.Increment
 	// NoKeyUpdate is FOR NO KEY UPDATE, for an update that leaves the row's key alone. It conflicts with all but KeyShare.
 	NoKeyUpdate = keyspace.NoKeyUpdate
 	// Exclusive is FOR UPDATE, for a delete or a change of key. It conflicts with every mode.

@@ -2,8 +2,10 @@ package clustertest
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"rowlock"
 )
@@ -29,4 +31,27 @@ func BenchmarkShortTransaction(b *testing.B) {
 			}
 		}
 	})
+}
+
+// How many payments one account carries, if each holds it for a commit of 2 ms.
+func BenchmarkHotAccount(b *testing.B) {
+	for _, mode := range []rowlock.Mode{rowlock.Exclusive, rowlock.Increment} {
+		b.Run(mode.String(), func(b *testing.B) {
+			c, table := dial(b, shared), newTable()
+			b.SetParallelism(max(256/runtime.GOMAXPROCS(0), 1))
+			b.ResetTimer()
+			b.RunParallel(func(pb *testing.PB) {
+				for pb.Next() {
+					if err := c.Run(context.Background(), func(ctx context.Context, txn *rowlock.Txn) error {
+						_, err := txn.Lock(ctx, table, mode, rowlock.Int(0))
+						time.Sleep(2 * time.Millisecond)
+						return err
+					}); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "payments/s")
+		})
+	}
 }

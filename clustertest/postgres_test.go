@@ -15,7 +15,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"rowlock"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
@@ -180,9 +179,9 @@ func newLockstep(t *testing.T) *lockstep {
 		l.sessions = append(l.sessions, &session{name: string(rune('A' + i)), conn: connect()})
 	}
 	l.exec(l.observer, fmt.Sprintf("create table accounts (id bigint primary key); insert into accounts select generate_series(1, %d)", rowCount))
-	for _, held := range keyspace.Modes {
+	for _, held := range strengths {
 		l.exec(l.observer, fmt.Sprint("begin; ", statement{mode: held, rows: []int64{1}}))
-		for _, asked := range keyspace.Modes {
+		for _, asked := range strengths {
 			_, err := l.sessions[0].conn.Exec(soon(t), statement{mode: asked, rows: []int64{1}, noWait: true}.String())
 			l.conflicts[[2]rowlock.Mode{held, asked}] = err != nil
 		}
@@ -266,7 +265,7 @@ func (l *lockstep) step(s *session, r *rand.Rand) {
 
 // drawStatement gives a statement that may wait one row. With more, PostgreSQL holds some while it waits for the rest (rule 2).
 func drawStatement(r *rand.Rand) statement {
-	st := statement{mode: keyspace.Modes[r.IntN(keyspace.NumModes)], rows: []int64{1 + r.Int64N(rowCount)}}
+	st := statement{mode: strengths[r.IntN(len(strengths))], rows: []int64{1 + r.Int64N(rowCount)}}
 	kind := r.IntN(4)
 	if kind < 2 {
 		return st

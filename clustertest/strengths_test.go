@@ -13,6 +13,9 @@ import (
 	"rowlock/lab/local/localtest"
 )
 
+// strengths are PostgreSQL's, each of which does for those before it.
+var strengths = [...]rowlock.Mode{rowlock.KeyShare, rowlock.Shared, rowlock.NoKeyUpdate, rowlock.Exclusive}
+
 func unlock(t testing.TB, txn *rowlock.Txn, since rowlock.Savepoint, table rowlock.Table, want error, keys ...int64) {
 	t.Helper()
 	wantErr(t, txn.Unlock(soon(t), since, table, ints(keys...)...), want)
@@ -66,9 +69,9 @@ func TestAMixOfAllModesPastTheBudget(t *testing.T) {
 	var grant rowlock.Grant
 	for call := range 60 {
 		// Each mode has a part of the table that overlaps the next, and a writing one spreads over it.
-		mode, some := keyspace.Modes[call%keyspace.NumModes], []int64{r.Int64N(keys)}
+		mode, some := strengths[call%len(strengths)], []int64{r.Int64N(keys)}
 		if mode.Writes() {
-			some = sequence(50*int64(mode-rowlock.Shared)+r.Int64N(10+int64(call)), 1+r.IntN(8))
+			some = sequence(50*int64(mode-rowlock.NoKeyUpdate+1)+r.Int64N(10+int64(call)), 1+r.IntN(8))
 		} else if call >= 32 {
 			continue
 		}

@@ -71,6 +71,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
 | [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | *carried over:* one covering range, or several |
+| [increments](increments.md) | a mode for credits, so the modes are no longer in one order |
 | [four-modes](four-modes.md) | *carried over:* PostgreSQL's strengths from one table, and which writing mode is coarsened |
 | [unlock](unlock.md) | *carried over:* keys leave a claim in place |
 | [lock-memory](lock-memory.md) | *carried over:* whom to refuse |

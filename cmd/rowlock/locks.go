@@ -72,7 +72,7 @@ func holds(h api.Holding) string {
 // exactKeys counts them, and names their mode or, if they have several, how many are in each.
 func exactKeys(h api.Holding) (total int, modes string) {
 	var counts []string
-	for i, n := range [...]int{h.KeyShare, h.Shared, h.NoKeyUpdate, h.Exclusive} {
+	for i, n := range [keyspace.NumModes]int{h.KeyShare, h.Shared, h.Increment, h.NoKeyUpdate, h.Exclusive} {
 		if n > 0 {
 			total, modes, counts = total+n, keyspace.Modes[i].String(), append(counts, fmt.Sprint(n, " ", keyspace.Modes[i]))
 		}

@@ -81,7 +81,8 @@ type publicTxn struct {
 }
 
 var publicModes = map[keyspace.Mode]pb.Mode{
-	keyspace.KeyShare: pb.Mode_KEY_SHARE, keyspace.Shared: pb.Mode_SHARED, keyspace.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, keyspace.Exclusive: pb.Mode_EXCLUSIVE,
+	keyspace.KeyShare: pb.Mode_KEY_SHARE, keyspace.Shared: pb.Mode_SHARED, keyspace.Increment: pb.Mode_INCREMENT,
+	keyspace.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, keyspace.Exclusive: pb.Mode_EXCLUSIVE,
 }
 
 func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (grant workload.Grant, _ error) {

@@ -213,7 +213,7 @@ func (c *Checker) suspectThirdParty(k *call, first *claim, end clock.Time) {
 // mayHaveGrownOver reports whether r's transaction has asked for a range that absorbs r and reaches o. Rule 10 then speaks of that one.
 func (r *claim) mayHaveGrownOver(o *claim) bool {
 	return slices.ContainsFunc(r.table.spans, func(wider *claim) bool {
-		return wider.txn == r.txn && wider.mode >= r.mode && wider.span.Covers(r.span) && wider.span.Overlaps(o.span)
+		return wider.txn == r.txn && doesFor(wider.mode, r.mode) && wider.span.Covers(r.span) && wider.span.Overlaps(o.span)
 	})
 }
 

@@ -189,12 +189,18 @@ func (r *claim) drop() {
 // conflicting is the contract's table. It is written out apart from the one that the system reads, so that a mistake there shows.
 var conflicting = [keyspace.NumModes + 1][keyspace.NumModes + 1]bool{
 	keyspace.KeyShare:    {keyspace.Exclusive: true},
-	keyspace.Shared:      {keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
-	keyspace.NoKeyUpdate: {keyspace.Shared: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
-	keyspace.Exclusive:   {keyspace.KeyShare: true, keyspace.Shared: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+	keyspace.Increment:   {keyspace.Shared: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+	keyspace.Shared:      {keyspace.Increment: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+	keyspace.NoKeyUpdate: {keyspace.Shared: true, keyspace.Increment: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
+	keyspace.Exclusive:   {keyspace.KeyShare: true, keyspace.Shared: true, keyspace.Increment: true, keyspace.NoKeyUpdate: true, keyspace.Exclusive: true},
 }
 
 func conflict(a, b keyspace.Mode) bool { return conflicting[a][b] }
+
+// doesFor reports whether a lock in mode a makes one in b needless.
+func doesFor(a, b keyspace.Mode) bool {
+	return a >= b && (a != keyspace.Increment || b != keyspace.Shared)
+}
 
 func (cl *claim) conflicts(o *claim) bool {
 	return o.txn != cl.txn && conflict(cl.mode, o.mode) && o.span.Overlaps(cl.span)

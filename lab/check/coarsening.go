@@ -12,7 +12,7 @@ const reportedRanges = 16
 
 // covers reports whether one of h's ranges absorbs a lock on span.
 func (h *holding) covers(span keyspace.Range, mode keyspace.Mode) bool {
-	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return r.mode >= mode && r.span.Covers(span) })
+	return slices.ContainsFunc(h.ranges, func(r *claim) bool { return doesFor(r.mode, mode) && r.span.Covers(span) })
 }
 
 // hasKey reports whether h has a claim on key in just that mode.

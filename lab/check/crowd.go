@@ -123,7 +123,7 @@ func (g *crowd) heldBy(k *call) bool {
 		return false // no other call of its has keys here
 	}
 	return slices.ContainsFunc(g.holders[k.mode.Index():], func(holders []*member) bool {
-		return slices.ContainsFunc(holders, func(o *member) bool { return o.txn == k.txn })
+		return slices.ContainsFunc(holders, func(o *member) bool { return o.txn == k.txn && doesFor(o.mode, k.mode) })
 	})
 }
 

@@ -208,6 +208,8 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		e.Outcome = outcome
 	case word == "k":
 		e.Mode = keyspace.KeyShare
+	case word == "i":
+		e.Mode = keyspace.Increment
 	case word == "n":
 		e.Mode = keyspace.NoKeyUpdate
 	case name == "since":

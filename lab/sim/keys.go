@@ -48,37 +48,44 @@ func (s keySet) String() string {
 	return fmt.Sprint(numbers)
 }
 
-// A claim is keys of one table, held or wanted: all of them, and those that are at least shared, written and exclusive.
-type claim struct{ all, shared, written, exclusive keySet }
+// A claim is keys of one table, held or wanted: all of them, and those that are at least shared, incremented, written and exclusive.
+type claim struct{ all, shared, incremented, written, exclusive keySet }
 
 func claimOf(keys keySet, mode keyspace.Mode) claim {
-	var atLeast [keyspace.NumModes]keySet
-	for i := range mode.Index() + 1 {
-		atLeast[i] = keys
+	switch mode {
+	case keyspace.Shared:
+		return claim{all: keys, shared: keys}
+	case keyspace.Increment:
+		return claim{all: keys, incremented: keys}
+	case keyspace.NoKeyUpdate:
+		return claim{keys, keys, keys, keys, 0}
+	case keyspace.Exclusive:
+		return claim{keys, keys, keys, keys, keys}
 	}
-	return claim{atLeast[0], atLeast[1], atLeast[2], atLeast[3]}
+	return claim{all: keys}
 }
 
 func (c *claim) add(o claim) {
-	*c = claim{c.all | o.all, c.shared | o.shared, c.written | o.written, c.exclusive | o.exclusive}
+	*c = claim{c.all | o.all, c.shared | o.shared, c.incremented | o.incremented, c.written | o.written, c.exclusive | o.exclusive}
 }
 
 func (c claim) without(keys keySet) claim {
-	return claim{c.all &^ keys, c.shared &^ keys, c.written &^ keys, c.exclusive &^ keys}
+	return claim{c.all &^ keys, c.shared &^ keys, c.incremented &^ keys, c.written &^ keys, c.exclusive &^ keys}
 }
 
-// conflicts is the contract's table, written out apart from the one that the system reads.
+// conflicts is the contract's table, written out apart from the one that the system reads. A written key is both shared and incremented.
 func (c claim) conflicts(o claim) bool {
-	return c.all&o.exclusive|c.shared&o.written|c.written&o.shared|c.exclusive&o.all != 0
+	return c.all&o.exclusive|c.shared&o.incremented|c.incremented&o.shared|c.exclusive&o.all != 0
 }
 
-// beyond returns the keys that c has and o has not, or has only in a weaker mode.
+// beyond returns the keys that c has and o has not, or has only in a mode that does not do for c's.
 func (c claim) beyond(o claim) keySet {
-	return c.all&^o.all | c.shared&^o.shared | c.written&^o.written | c.exclusive&^o.exclusive
+	return c.all&^o.all | c.shared&^o.shared | c.incremented&^o.incremented | c.written&^o.written | c.exclusive&^o.exclusive
 }
 
 func (c claim) String() string {
-	return fmt.Sprintf("key-share %v, shared %v, no-key-update %v and exclusive %v", c.all&^c.shared, c.shared&^c.written, c.written&^c.exclusive, c.exclusive)
+	return fmt.Sprintf("key-share %v, shared %v, increment %v, no-key-update %v and exclusive %v",
+		c.all&^c.shared&^c.incremented, c.shared&^c.written, c.incremented&^c.written, c.written&^c.exclusive, c.exclusive)
 }
 
 // Tables are known by their place in the profile, which is also their number.

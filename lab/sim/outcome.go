@@ -229,7 +229,7 @@ func (r *run) mayBeOver(q *request) bool {
 	if tb.limits.Budget == 1 && asks(keyspace.NoKeyUpdate) && asks(keyspace.Exclusive) {
 		return true // it may need a range in each writing mode, and the second counts against the budget
 	}
-	return t.entries[q.table] > tb.limits.ExactLimit && (asks(keyspace.KeyShare) || asks(keyspace.Shared))
+	return t.entries[q.table] > tb.limits.ExactLimit && (asks(keyspace.KeyShare) || asks(keyspace.Shared) || asks(keyspace.Increment))
 }
 
 // shardedEntries counts a key once, however many calls name it, and not at all those of other calls that were refused.

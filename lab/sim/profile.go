@@ -120,8 +120,10 @@ func newWork(random *rand.Rand) work {
 	case 2, 3:
 		w.repeats, w.overlap, w.operations = true, true, append(w.operations, lockAll, lockAll, lockAll, unlock)
 	}
-	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
-	w.modes = oneOf(random, []keyspace.Mode{s, x, x}, []keyspace.Mode{s, x, x}, []keyspace.Mode{k, s, n, n, x, x}, []keyspace.Mode{k, n, n, x})
+	const k, s, i, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.Increment, keyspace.NoKeyUpdate, keyspace.Exclusive
+	w.modes = oneOf(random, [][]keyspace.Mode{
+		{s, x, x}, {s, x, x}, {k, s, n, n, x, x}, {k, n, n, x}, {s, x, x}, {s, i, i, x}, {k, s, i, n, x}, {k, n, n, x},
+	}...)
 	return w
 }
 

@@ -103,7 +103,7 @@ func (w shardedTangle) Run(ctx context.Context, env *workload.Env) {
 	})
 }
 
-// A mixedTangle is a tangle in all four modes, in tables of its own, whose transactions unlock some of what they have just locked.
+// A mixedTangle is a tangle in all modes, in tables of its own, whose transactions unlock some of what they have just locked.
 type mixedTangle struct {
 	callers int
 	sharded bool // one of the tables is

@@ -7,8 +7,8 @@ export type Key = number | bigint | Uint8Array;
 /** A table's number. A sharded table spreads its keys over all shards, and is a different table from the whole one of that number. */
 export type Table = number | bigint | { sharded: number | bigint };
 
-/** PostgreSQL's four row-lock strengths, from the weakest: FOR KEY SHARE, FOR SHARE, FOR NO KEY UPDATE and FOR UPDATE. */
-export type Mode = 'KEY_SHARE' | 'SHARED' | 'NO_KEY_UPDATE' | 'EXCLUSIVE';
+/** PostgreSQL's four row-lock strengths, from the weakest: FOR KEY SHARE, FOR SHARE, FOR NO KEY UPDATE and FOR UPDATE. `INCREMENT` is for changes that commute. */
+export type Mode = 'KEY_SHARE' | 'SHARED' | 'NO_KEY_UPDATE' | 'EXCLUSIVE' | 'INCREMENT';
 
 /** Includes both its ends. */
 export interface Range {

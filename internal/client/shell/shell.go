@@ -30,7 +30,7 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   prefix TABLE WORD      lock every key that begins so
   all   TABLE KEY...     lock keys of several tables, all or none: all 1 42 and shared 2 7
   table TABLE            lock every key of a table
-  lock MODE TABLE ...    any of these but share in a mode: key-share, shared, no-key-update or exclusive
+  lock MODE TABLE ...    any of these but share in a mode: key-share, shared, increment, no-key-update or exclusive
   savepoint, rollback    note what is held, and go back to that
   unlock TABLE KEY...    go back to the last savepoint for just these keys
   validate               ask the owners whether every lock has been held without a break

@@ -105,6 +105,9 @@ func TestModesAndUnlock(t *testing.T) {
 
 	a.say("lock no-key-update 1 1000..1100", "began", `granted: .*range \[1000, 1100\] no-key-update`)
 	b.say("try key-share 1 1050", "began", "granted")
+	a.say("lock increment 4 1", "granted")
+	b.say("try increment 4 1", "granted")
+	a.say("try shared 4 1", "error: lock not available")
 	b.say("range shared 1 1100 1200", "waiting")
 	a.say("lock update 1 5", `error: "update" is not a mode: want one of \[key-share`)
 	a.say("unlock 1 5", "error: there is no savepoint")

@@ -40,7 +40,7 @@ var strongestFirst = slices.SortedStableFunc(slices.Values(keyspace.Modes[:]), f
 
 // stronger says in which of two modes a key counts. Either may be zero, for none.
 func stronger(a, b keyspace.Mode) keyspace.Mode {
-	if covered[b] > covered[a] { // a superset is the larger number
+	if covered[b] > covered[a] { // a superset is the larger number, and Increment is beside Shared
 		return b
 	}
 	return a

@@ -59,7 +59,7 @@ func (n naive) entriesIn() (entries [keyspace.NumModes + 1]int) {
 	for _, i := range n.items {
 		if i.form != Keys {
 			entries[i.mode] += 2
-		} else if !strongest[i.span.Lo].Covers(i.mode) {
+		} else if strongest[i.span.Lo] < i.mode {
 			strongest[i.span.Lo] = i.mode
 		}
 	}
@@ -93,7 +93,7 @@ func (n naive) fits(table keyspace.Table, l Limits) bool {
 	if n.has(isCoarsened) || table.IsSharded() && n.has(func(i item) bool { return i.form != Keys }) {
 		all -= 2
 	}
-	return all <= max(l.Budget, l.ExactLimit) && (table.IsSharded() || all-in[keyspace.KeyShare]-in[keyspace.Shared] <= l.Budget)
+	return all <= max(l.Budget, l.ExactLimit) && (table.IsSharded() || all-in[keyspace.KeyShare]-in[keyspace.Shared]-in[keyspace.Increment] <= l.Budget)
 }
 
 func (n *naive) undo(first, last uint64, keys []keyspace.Key) bool {

@@ -80,7 +80,7 @@ func (p *packing) isBig() bool {
 
 func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
 	if !mode.Valid() {
-		return fmt.Errorf("%w: %s is none of KeyShare, Shared, NoKeyUpdate and Exclusive", ErrInvalid, mode)
+		return fmt.Errorf("%w: %s is none of KeyShare, Shared, Increment, NoKeyUpdate and Exclusive", ErrInvalid, mode)
 	}
 	for _, k := range keys {
 		if k.Len() > keyspace.MaxKeyLen {

@@ -5,14 +5,19 @@ import (
 	"strconv"
 )
 
-// A Mode is the strength of a lock. The four are PostgreSQL's row-lock strengths. Each conflicts with all that
-// the one before it does, so a greater Mode is a stronger one, and does for any weaker one.
+// A Mode says what a lock keeps out. Four are PostgreSQL's row-lock strengths, each of which does for those before it.
+// Increment stands beside Shared, and neither does for the other. So compare modes by Covers, and never by their numbers.
+//
+//	           ┌─── Shared ───┐
+//	KeyShare ──┤              ├── NoKeyUpdate ── Exclusive
+//	           └─ Increment ──┘
 type Mode uint8
 
 // The zero Mode is none of these, so that a forgotten mode is refused.
 const (
 	KeyShare    Mode = iota + 1 // FOR KEY SHARE: the row stays, and keeps its key
 	Shared                      // FOR SHARE: the row stays as it is
+	Increment                   // the row is not read, and changes only in ways that commute
 	NoKeyUpdate                 // FOR NO KEY UPDATE: the row is written, but not its key
 	Exclusive                   // FOR UPDATE: the row is written in any way, or deleted
 )
@@ -20,34 +25,37 @@ const (
 // NumModes is how many there are.
 const NumModes = int(Exclusive)
 
-// Modes lists them, the weakest first.
-var Modes = [NumModes]Mode{KeyShare, Shared, NoKeyUpdate, Exclusive}
+// Modes lists them, each after all that it covers.
+var Modes = [NumModes]Mode{KeyShare, Shared, Increment, NoKeyUpdate, Exclusive}
 
 // modes is all that is known of them. Every conflict, anywhere, is read from here.
 var modes = [NumModes + 1]struct {
 	name    string
-	against Mode // it conflicts with this mode and the stronger ones
+	against uint8 // a bit for each mode that it conflicts with
 }{
-	KeyShare:    {"key-share", Exclusive},
-	Shared:      {"shared", NoKeyUpdate},
-	NoKeyUpdate: {"no-key-update", Shared},
-	Exclusive:   {"exclusive", KeyShare},
+	KeyShare:    {"key-share", 1 << Exclusive},
+	Shared:      {"shared", 1<<Increment | writing},
+	Increment:   {"increment", 1<<Shared | writing},
+	NoKeyUpdate: {"no-key-update", 1<<Shared | 1<<Increment | writing},
+	Exclusive:   {"exclusive", 1<<KeyShare | 1<<Shared | 1<<Increment | writing},
 }
 
-// Valid reports whether m is one of the four. Only String may be asked of any other.
+const writing = 1<<NoKeyUpdate | 1<<Exclusive
+
+// Valid reports whether m is one of Modes. Only String may be asked of any other.
 func (m Mode) Valid() bool { return KeyShare <= m && m <= Exclusive }
 
 // Index returns the position of m in Modes.
 func (m Mode) Index() int { return int(m - KeyShare) }
 
-// Against returns the modes that conflict with m, the weakest first.
-func (m Mode) Against() []Mode { return Modes[modes[m].against.Index():] }
+// Against has a bit for the Index of each mode that conflicts with m.
+func (m Mode) Against() uint8 { return modes[m].against >> KeyShare }
 
 // Conflicts reports whether two transactions cannot hold one key in modes m and o.
-func (m Mode) Conflicts(o Mode) bool { return o >= modes[m].against }
+func (m Mode) Conflicts(o Mode) bool { return modes[m].against>>o&1 != 0 }
 
 // Covers reports whether a lock in mode m does for one in mode o: it conflicts with all that o does.
-func (m Mode) Covers(o Mode) bool { return m >= o }
+func (m Mode) Covers(o Mode) bool { return modes[o].against&^modes[m].against == 0 }
 
 // Writes reports whether only one transaction at a time can hold a key in mode m. Such keys can be coarsened.
 func (m Mode) Writes() bool { return m.Conflicts(m) }

@@ -33,12 +33,7 @@ const (
 
 func inMode(m keyspace.Mode) class { return everyRole << m.Index() }
 
-func against(m keyspace.Mode) (c class) {
-	for _, other := range m.Against() {
-		c |= inMode(other)
-	}
-	return c
-}
+func against(m keyspace.Mode) class { return everyRole * class(m.Against()) }
 
 // A step tells a search how to go on.
 type step uint8

@@ -36,7 +36,8 @@ type world struct {
 	log    strings.Builder
 
 	seen           map[*Wait]*sighting
-	ended, arrival *Wait // the latest to end, and a stand-in for the request that is being served
+	ended, arrival *Wait  // the latest to end, and a stand-in for the request that is being served
+	replaced       []lock // what the arrival's call had, if it is a repeat
 }
 
 type shape struct {
@@ -118,8 +119,8 @@ func universe(n int, long bool) (keys []keyspace.Key) {
 
 // With fewer modes, more calls meet in the same one.
 var modeMixes = func() [][]keyspace.Mode {
-	const k, s, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.NoKeyUpdate, keyspace.Exclusive
-	return [][]keyspace.Mode{{s, s, x, x, x}, {s, s, x, x, x}, {k, s, n, x}, {k, s, n, n, x, x}, {k, k, n, n, x}, {n, x}}
+	const k, s, i, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.Increment, keyspace.NoKeyUpdate, keyspace.Exclusive
+	return [][]keyspace.Mode{{s, s, x, x, x}, {s, s, x, x, x}, {k, s, n, x}, {k, s, n, n, x, x}, {k, k, n, n, x}, {n, x}, {s, i, i}, {k, s, i, i, n, x}}
 }()
 
 func newWorld(t *rapid.T, s shape, seed uint64) *world {
@@ -313,6 +314,10 @@ func (w *world) lock(t *txn) {
 	r := w.newRequest(t)
 	quiet, keys, res := w.quiet(), r.Keys, Result{Outcome: Staged}
 	var asked []lock
+	if h := t.Held.Holding(r.Table); h != nil {
+		w.replaced = where(locksOf(h), func(l lock) bool { return l.Call == r.Call })
+	}
+	defer func() { w.replaced = nil }()
 	for ; res.Outcome == Staged; r.Frame++ {
 		n := len(keys)
 		if n > 1 && r.Shape == wire.Shape_KEYS && w.oneIn(4) {

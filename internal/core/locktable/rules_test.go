@@ -136,6 +136,9 @@ func (w *world) Gained(h *held.Holding, claims []held.Claim) {
 	had := where(locksOf(h), func(l lock) bool {
 		return l.Call != v.Call
 	})
+	if v == w.arrival { // a repeat may take again what it had a moment ago
+		had = append(had, w.replaced...)
+	}
 	for _, o := range w.waits(h.Table.ID) {
 		taken := inTheWay(w.binding(o, v, need), need)
 		upgraded := func(l lock) bool {

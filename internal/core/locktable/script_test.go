@@ -245,7 +245,7 @@ func framesOf(r Request, words []string) (frames []Request) {
 			f := &frames[len(frames)-1]
 			f.Keys = append(f.Keys, keyspace.Int(int64(n)))
 		} else if len(word) == 1 {
-			r.Mode, r.Frame, r.More = keyspace.Modes[strings.Index("ksnx", word)], uint32(len(frames)), true
+			r.Mode, r.Frame, r.More = keyspace.Modes[strings.Index("ksinx", word)], uint32(len(frames)), true
 			frames = append(frames, r)
 		}
 	}

@@ -51,6 +51,7 @@ type Holding struct {
 	Table       string      `json:"table"`
 	KeyShare    int         `json:"key_share"` // exact keys, each under its strongest mode
 	Shared      int         `json:"shared"`
+	Increment   int         `json:"increment"` // also those that are shared too
 	NoKeyUpdate int         `json:"no_key_update"`
 	Exclusive   int         `json:"exclusive"`
 	Sample      []Key       `json:"sample"` // at most 32 of those

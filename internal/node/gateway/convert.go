@@ -25,7 +25,8 @@ func tableFrom(number uint64, sharded bool) (rowlock.Table, error) {
 }
 
 var modes = map[rowlock.Mode]pb.Mode{
-	rowlock.KeyShare: pb.Mode_KEY_SHARE, rowlock.Shared: pb.Mode_SHARED, rowlock.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, rowlock.Exclusive: pb.Mode_EXCLUSIVE,
+	rowlock.KeyShare: pb.Mode_KEY_SHARE, rowlock.Shared: pb.Mode_SHARED, rowlock.Increment: pb.Mode_INCREMENT,
+	rowlock.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, rowlock.Exclusive: pb.Mode_EXCLUSIVE,
 }
 
 func modeFrom(asked pb.Mode) (rowlock.Mode, error) {
@@ -34,7 +35,7 @@ func modeFrom(asked pb.Mode) (rowlock.Mode, error) {
 			return mode, nil
 		}
 	}
-	return 0, fmt.Errorf("%w: the mode must be KEY_SHARE, SHARED, NO_KEY_UPDATE or EXCLUSIVE", rowlock.ErrInvalid)
+	return 0, fmt.Errorf("%w: the mode must be KEY_SHARE, SHARED, INCREMENT, NO_KEY_UPDATE or EXCLUSIVE", rowlock.ErrInvalid)
 }
 
 func keysFrom(asked []*pb.Key) ([]rowlock.Key, error) {

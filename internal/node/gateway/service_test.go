@@ -239,7 +239,7 @@ func TestAKeyCheckPassesAnUpdatedRange(t *testing.T) {
 	}
 	try.NoWait, try.Mode = true, pb.Mode_SHARED
 	wantCode(t, second(locks.Lock(ctx, try)), connect.CodeFailedPrecondition)
-	try.Mode = 5
+	try.Mode = 6
 	wantCode(t, second(locks.Lock(ctx, try)), connect.CodeInvalidArgument)
 	try.Mode = pb.Mode_KEY_SHARE
 	must(locks.Lock(ctx, try))(t)

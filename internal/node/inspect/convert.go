@@ -35,7 +35,7 @@ func (in *Inspector) holdingOf(h owner.Held) api.Holding {
 	keyspace.Sort(h.Sample)
 	return api.Holding{
 		Txn: txnOf(h.Txn), Node: in.config.Self.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
-		KeyShare: h.Keys[keyspace.KeyShare.Index()], Shared: h.Keys[keyspace.Shared.Index()],
+		KeyShare: h.Keys[keyspace.KeyShare.Index()], Shared: h.Keys[keyspace.Shared.Index()], Increment: h.Keys[keyspace.Increment.Index()],
 		NoKeyUpdate: h.Keys[keyspace.NoKeyUpdate.Index()], Exclusive: h.Keys[keyspace.Exclusive.Index()],
 		Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
 		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes,

@@ -40,7 +40,7 @@ function lanesOf(locks) {
 const writes = mode => mode === 'exclusive' || mode === 'no-key-update';
 
 // The modes of a holding's exact keys, the strongest first, each with its count.
-const modesOf = h => [['exclusive', h.exclusive], ['no-key-update', h.no_key_update], ['shared', h.shared], ['key-share', h.key_share]].filter(m => m[1]);
+const modesOf = h => [['exclusive', h.exclusive], ['no-key-update', h.no_key_update], ['increment', h.increment], ['shared', h.shared], ['key-share', h.key_share]].filter(m => m[1]);
 
 function holding(h, x, y, bottom) {
   const ranges = h.ranges.map(r => {

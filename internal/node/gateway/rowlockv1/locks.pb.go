@@ -24,15 +24,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The modes are PostgreSQL's four row-lock strengths, and conflict as those do. Here they are listed from the weakest.
+// All modes but INCREMENT are PostgreSQL's row-lock strengths, and conflict as those do. Here they are listed from the weakest.
 type Mode int32
 
 const (
 	Mode_MODE_UNSPECIFIED Mode = 0 // refused
 	// FOR KEY SHARE, which a foreign-key check takes. It conflicts only with EXCLUSIVE.
 	Mode_KEY_SHARE Mode = 3
-	// FOR SHARE. It conflicts with NO_KEY_UPDATE and EXCLUSIVE.
+	// FOR SHARE. It conflicts with INCREMENT, NO_KEY_UPDATE and EXCLUSIVE.
 	Mode_SHARED Mode = 1
+	// For changes that commute, such as credits, to a row that is not read. It conflicts with SHARED, NO_KEY_UPDATE and EXCLUSIVE.
+	// It is neither weaker nor stronger than SHARED.
+	Mode_INCREMENT Mode = 5
 	// FOR NO KEY UPDATE, for an update that leaves the row's key alone. It conflicts with all but KEY_SHARE.
 	Mode_NO_KEY_UPDATE Mode = 4
 	// FOR UPDATE. It conflicts with every mode.
@@ -45,6 +48,7 @@ var (
 		0: "MODE_UNSPECIFIED",
 		3: "KEY_SHARE",
 		1: "SHARED",
+		5: "INCREMENT",
 		4: "NO_KEY_UPDATE",
 		2: "EXCLUSIVE",
 	}
@@ -52,6 +56,7 @@ var (
 		"MODE_UNSPECIFIED": 0,
 		"KEY_SHARE":        3,
 		"SHARED":           1,
+		"INCREMENT":        5,
 		"NO_KEY_UPDATE":    4,
 		"EXCLUSIVE":        2,
 	}
@@ -2547,12 +2552,13 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\asharded\x18\x05 \x01(\bR\asharded\x12$\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12%\n" +
 	"\x04keys\x18\a \x01(\v2\x11.rowlock.v1.RangeR\x04keys\x12\x10\n" +
-	"\x03gap\x18\b \x01(\bR\x03gap*Y\n" +
+	"\x03gap\x18\b \x01(\bR\x03gap*h\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKEY_SHARE\x10\x03\x12\n" +
 	"\n" +
-	"\x06SHARED\x10\x01\x12\x11\n" +
+	"\x06SHARED\x10\x01\x12\r\n" +
+	"\tINCREMENT\x10\x05\x12\x11\n" +
 	"\rNO_KEY_UPDATE\x10\x04\x12\r\n" +
 	"\tEXCLUSIVE\x10\x022\xa8\a\n" +
 	"\x05Locks\x12<\n" +

@@ -1,0 +1,21 @@
+# `Increment`: a fifth mode, beside `Shared`
+
+- **Problem.** One fee account capped a ledger at one payment for each commit, though credits commute. A model-run trial of a payments ledger met that at 200 to 400 a second.
+- **Options.** A mode that conflicts with readers and writers but not with itself. Or `Shared` used for credits. Or an account that the application splits into many rows.
+- **Choice.** The mode. It is a sharing mode, so it stays exact, and the queues needed no new rule.
+- **Deciding number.** With a commit of 2 ms, one account carries 65,800 to 71,800 payments a second, and 400 to 418 under `Exclusive`.
+- **Status.** It stands.
+
+The figures are three runs each of `go test ./clustertest -run '^$' -bench HotAccount`: 256 callers and real nodes, on eight cores over loopback. The callers bound the first figure, and the commit the second.
+
+*The code of what lost.* Neither other option needs code here. Credits under `Shared` would let a reader in beside them. Splitting makes every reader and every debit lock all the rows.
+
+## What it changed
+
+Four modes were in one order, so "does for" was a comparison of numbers. Now each mode has a set of conflicts, and one does for another if its set contains the other's.
+The store already worked with sets of modes. The lock table assumed only that two modes in a hot key's queue are the same or conflict, which still holds.
+
+A key counts in one mode, its strongest. One that is held in both `Shared` and `Increment` counts as an increment; both are sharing modes, so no limit can tell.
+
+`Increment` is numbered between `Shared` and `NoKeyUpdate`, and not last. Code that sorts a call's modes then still has each before all that it covers.
+The price is that two constants have new numbers, and that older history files are refused. Nothing that users store has a mode's number.
