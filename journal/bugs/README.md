@@ -436,6 +436,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A call that already waits is refused if its edges do not fit in lock memory](a-wait-whose-edges-do-not-fit-is-refused.md) |
 |  | [A `LockAvailable` that asked again for a skipped key passed a sharded table's limit](a-skipped-key-passed-a-sharded-tables-limit.md) |
 |  | [A `LockAvailable` that met the limit in a later round left a range](a-lockavailable-that-met-the-limit-left-a-range.md) |
+|  | [A key that was being withdrawn from an absent shard counted twice](a-withdrawn-key-counted-twice.md) |
 |  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |

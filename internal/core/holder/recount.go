@@ -37,8 +37,9 @@ type count struct {
 	refusal  error
 
 	// Of a sharded table.
-	total int
-	added int // how much of that is not held yet
+	total  int
+	beside int // see tally.beside
+	added  int // how much of that is not held yet
 }
 
 func (t *Txn) recountOf(table keyspace.Table) *recount {
@@ -151,7 +152,7 @@ func (r *recount) include(c *Call, a *ask) {
 func (h *Holder) peek(r *recount) {
 	all, y := Call{packing: packing{frames: append(r.union.frames, r.ranges...)}}, r.txn.tallies[r.table]
 	if all.divide(&ask{table: r.table}, 0); y != nil {
-		r.total = y.entries + y.beside()
+		r.total, r.beside = y.entries+y.beside(), y.beside()
 	}
 	for i := range all.parts {
 		br := h.branch(r.txn, all.parts[i].shard)
@@ -198,7 +199,9 @@ func (h *Holder) endCount(r *recount) {
 		}
 	case n.calls > 1:
 		r.mostCalls = n.calls / 2
-	case stillAdmitted >= n.admitted: // otherwise it may be the doing of a call that has failed since
+	case stillAdmitted < n.admitted || y != nil && y.beside() < n.beside:
+	// It may be the doing of a call that has failed, or of keys that have been freed since. So it is counted again.
+	default:
 		h.turnDown(n.counter, n.refusal)
 		h.step(n.counter)
 	}

@@ -168,6 +168,31 @@ func TestALockAvailableThatAsksAgainForASkippedKeyKeepsToTheLimit(t *testing.T) 
 	}
 }
 
+// Rule 9.4. A call is given up at a shard that is cut off, just after its key has spoiled the guess of another call for that key.
+func TestAWithdrawnKeyDoesNotCountTwiceOnceItsShardIsBack(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 2*time.Millisecond; after += 250 * time.Microsecond {
+		giveUpBesideARecount(t, after)
+	}
+}
+
+func giveUpBesideARecount(t *testing.T, after time.Duration) {
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 2})
+	x, other, keys := d.begin(d.Clients[0]), d.begin(d.Clients[1]), []keyspace.Key{keyIn(0, 0), keyIn(1, 0)}
+	d.do(other, lockAllOf(exclusively(spread, keys[1:])))
+	first, _ := x.launch(lockAllOf(exclusively(spread, keys[1:])))
+	d.run(10 * time.Millisecond)
+	_, outcome := x.launch(lockAllOf(exclusively(spread, keys)))
+	d.run(after)
+	d.Deafen(x.client.Host, d.etcd.shards[1].owner.node.Host, 600*time.Millisecond)
+	x.client.After(0, func() { x.client.Holder.Abandon(first, x.client.Clock()) })
+	other.release()
+	if d.run(2 * time.Second); *outcome != nil {
+		t.Errorf("with a cut after %v: %v", after, *outcome)
+	}
+}
+
 // Rule 7.1. Key 3 is held when the call first comes, and is free by the time of its repeat.
 func TestARepeatedLockAvailableReturnsTheKeysOfItsLostRange(t *testing.T) {
 	t.Parallel()
