@@ -105,6 +105,33 @@ func TestGuards(t *testing.T) {
 			}
 			b.wantBalances(8)
 		},
+		"a read of one row that waits sees the commit, also in a view's subquery": func(b bank) {
+			b.exec("create view summed as select id, fence, (select sum(balance)::bigint from accounts where id < 3) as balance from accounts")
+			defer b.exec("drop view summed")
+			for i, name := range []string{"accounts", "summed"} {
+				table, want := accounts, int64(100+i)
+				table.Name = name
+				var batch pgx.Batch
+				b.read(1, 2).Update(&batch, "balance = (array[$1::bigint, 0])[rowlock_n]", want)
+				var found []int64
+				b.must(b.behind(&batch, func() (err error) {
+					found, _, err = pgfence.Read(b.Context(), b.db, table, b.grant(1), []int64{1}, "balance", pgx.RowTo[int64])
+					return err
+				}))
+				if found[0] != want {
+					b.Errorf("%s has the balance %d, want %d", name, found[0], want)
+				}
+			}
+		},
+		"one row's columns may include its key, and repeat": func(b bank) {
+			type pair struct{ A, B int64 }
+			for columns, want := range map[string]pair{"id, balance": {1, 10}, "balance,Balance": {10, 10}, "stamped.id, fence": {1, 0}} {
+				found, _, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), []int64{1}, columns, pgx.RowToStructByPos[pair])
+				if err != nil || found[0] != want {
+					b.Errorf("%s: got %v (%v)", columns, found, err)
+				}
+			}
+		},
 		"a lost lock is reported though the write would also break a constraint": func(b bank) {
 			b.exec("alter table accounts add check (balance >= 0)")
 			var batch pgx.Batch

@@ -17,6 +17,7 @@ type layout struct {
 	home               string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
 	kind               kind
 	keyType, arrayType uint32
+	opening, unstamp   string       // statements that each write sends along, in case it needs them
 	forgotten          *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
 }
 
@@ -32,7 +33,9 @@ const (
 //go:embed sql/lookup.sql
 var lookupSQL string
 
-func (t Table[ID]) cacheKey() string { return "rowlock/pgfence\x00" + t.Name + "\x00" + t.KeyType }
+func (t Table[ID]) cacheKey() string {
+	return "rowlock/pgfence\x00" + t.Name + "\x00" + t.Key + "\x00" + t.KeyType
+}
 
 func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	if l, ok := conn.PgConn().CustomData()[t.cacheKey()].(layout); ok && !l.forgotten.Load() {
@@ -53,6 +56,8 @@ func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 	case lacksColumns:
 		return layout{}, fmt.Errorf("pgfence: the role lacks SELECT (fence, tableoid) or UPDATE (fence) on %s: have its owner call Install, which grants them", t.Name)
 	}
+	s := Stamp[ID]{table: t, layout: l}
+	l.opening, l.unstamp = s.openOne("UPDATE", "$3::"+t.KeyType), s.unstamp()
 	conn.PgConn().CustomData()[t.cacheKey()] = l
 	return l, nil
 }

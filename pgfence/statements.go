@@ -63,18 +63,19 @@ func (s Stamp[ID]) lock(more, from string) string {
 	if s.layout.kind == view { // if it has no column tableoid, that name finds the outer null
 		outer = "(select null::oid as tableoid) as rowlock_view, lateral "
 	}
-	return fmt.Sprintf("%s(select %s as relation, %s as id, coalesce(fence, 0) as written%s from %s%s for no key update) as rowlock_locked",
+	return fmt.Sprintf("%s(select %s as rowlock_relation, %s as rowlock_key, coalesce(fence, 0) as rowlock_written%s from %s%s for no key update) as rowlock_locked",
 		outer, s.layout.relation(), s.table.Key, more, s.table.Name, from)
 }
 
 // stampOne is a call for each row that lock gives, and stampAll is one for them all.
 // Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences.
 func (s Stamp[ID]) stampOne(operation string) string {
-	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', relation, %s, written, $4)", s.layout.home, operation, s.layout.text("id"))
+	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', rowlock_relation, %s, rowlock_written, $4)", s.layout.home, operation, s.layout.text("rowlock_key"))
 }
 
 func (s Stamp[ID]) stampAll(operation string) string {
-	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(relation), %[1]srowlock_texts(array_agg(id)), array_agg(written), array_agg(rowlock_mine))",
+	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(rowlock_relation), "+
+		"%[1]srowlock_texts(array_agg(rowlock_key)), array_agg(rowlock_written), array_agg(rowlock_mine))",
 		s.layout.home, operation)
 }
 
@@ -92,6 +93,13 @@ func (s Stamp[ID]) stampForRead() string {
 		return fmt.Sprintf("select %s, 1, 1 from %s", s.stampOne("READ"), s.lockOne(s.keyParam(3)))
 	}
 	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n) from %s", s.stampAll("READ"), s.lockAll())
+}
+
+// stampAndSelect is for a single row's own columns, which are as new as the row that it locks. Those of a view need not be,
+// so there it finds nothing. OFFSET keeps the stamping from being moved before the lock.
+func (s Stamp[ID]) stampAndSelect(columns string) string {
+	locked := s.lock(", "+columns, fmt.Sprintf(" as stamped where %s = %s and %t offset 0", s.table.Key, s.keyParam(3), s.layout.kind != view))
+	return fmt.Sprintf("select %s from %s where %s is not null", columns, locked, s.stampOne("READ"))
 }
 
 // open checks the stamps before a write. Parameter 5 is the number of ids.
