@@ -9,7 +9,10 @@ import (
 )
 
 // An index finds a table's waits by what they want and reserve.
-type index struct{ points, spans tree }
+type index struct {
+	points, spans tree
+	unreserved    unreserved // the points that have no other role than wanted
+}
 
 // A class says what an entry stands for. It has a byte for each role, with a bit in it for each mode.
 type class uint64
@@ -61,7 +64,8 @@ type visitor func(e *entry, at keyspace.Range) step
 // meet runs q over c, and reports false if it was told to stop.
 func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
 	q.begin(c)
-	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit)
+	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit) &&
+		(!x.hasUnreserved(q.roles) || x.unreserved.meet(c, q, visit))
 }
 
 func (q *search) begin(c *held.Claim) {
@@ -86,13 +90,25 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 	return true
 }
 
-func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
+func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) || x.hasUnreserved(c) }
+
+func (x *index) hasUnreserved(c class) bool { return c&wanted != 0 && x.unreserved.first != nil }
 
 func (x *index) put(e *entry, c class) {
-	if e.kind == point {
-		x.points.put(e, c)
-	} else {
+	switch {
+	case e.kind != point:
 		x.spans.put(e, c)
+	case c == e.class:
+	case c.onlyWanted():
+		x.points.put(e, 0)
+		e.class = c
+		x.unreserved.add(e)
+	case e.class.onlyWanted():
+		x.unreserved.remove(e)
+		e.class = 0
+		fallthrough
+	default:
+		x.points.put(e, c)
 	}
 }
 

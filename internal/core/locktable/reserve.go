@@ -103,12 +103,8 @@ func (w *Wait) reindex() {
 			continue
 		}
 		c := wants & inMode(e.claim.Mode)
-		switch {
-		case e.kind != point:
-		case w.scope.covers(e.key) && (w.stops == 0 || w.stops>>i&1 != 0):
+		if e.kind == point && w.scope.covers(e.key) && (w.stops == 0 || w.stops>>i&1 != 0) {
 			c |= w.band & inMode(w.scope.weaken(e.claim.Mode))
-		case w.scope.sealed() && w.cause.long():
-			c = 0 // nobody need yield for it yet, and a pile behind a settlement stays out of the bystanders' way
 		}
 		x.put(e, c)
 	}

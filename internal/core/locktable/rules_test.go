@@ -203,7 +203,7 @@ func (w *world) checkAlways() {
 			if clash(locksOf(h), w.heldByOthers(h)) {
 				w.Fatalf("%s holds a key that another does", BranchOf(h).Label)
 			}
-			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil) != entries {
+			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil)+w.checkUnreserved(&x.unreserved) != entries {
 				w.Fatalf("the index does not have the %d entries of the waits", entries)
 			}
 			if points, tops := &holdingOf(h).table.index.points, map[uint64]*entry{}; i == 0 {
@@ -224,6 +224,23 @@ func (w *world) checkTree(e, parent *entry) int {
 	inOrder := (e.left == nil || !e.before(e.left)) && (e.right == nil || !e.right.before(e))
 	if reach := e.reach; e.parent != parent || !inOrder || parent != nil && parent.priority < e.priority || e.sum() || reach != e.reach {
 		w.Fatalf("the tree is broken at %v", e.key)
+	}
+	return n
+}
+
+func (w *world) checkUnreserved(u *unreserved) (n int) {
+	groups := map[uint64]*entry{}
+	var last *entry
+	for e := u.first; e != nil; e, last, n = e.right, e, n+1 {
+		if e.left != last || !e.class.onlyWanted() || e.isTop != (groups[e.group()] == nil) || !e.isTop && last.group() != e.group() {
+			w.Fatalf("the list of unreserved keys is broken at %v", e.key)
+		}
+		if e.isTop {
+			groups[e.group()] = e
+		}
+	}
+	if last != u.last || !maps.Equal(groups, u.groups) {
+		w.Fatalf("the unreserved keys have %d groups, which are not the %d of their list", len(u.groups), len(groups))
 	}
 	return n
 }
@@ -337,8 +354,8 @@ func (w *world) checkWait(v *Wait) {
 		return
 	}
 	for _, l := range holders {
-		b, waitsForARange := BranchOf(l.Holding), v.scope.sealed() && v.cause.long() && !v.scope.span.Covers(l.Keys)
-		if _, blocking := b.Blocking(); !waitsForARange && len(holders) < mostSeen && (!blocking || b.yields(&l) && !b.Data.(*txn).wanted) {
+		b := BranchOf(l.Holding)
+		if _, blocking := b.Blocking(); len(holders) < mostSeen && (!blocking || b.yields(&l) && !b.Data.(*txn).wanted) {
 			w.Fatalf("%s does not know that %s waits for it", b.Label, name(v))
 		}
 	}

@@ -16,7 +16,7 @@ type entry struct {
 	sole        *Branch       // the one that has all of the subtree, or nil
 	reach       *keyspace.Key // the highest end of a span in the subtree
 	key         keyspace.Key  // a span's lowest
-	class       class         // 0 while it is in no tree
+	class       class         // 0 while it is not in the index
 	began       clock.Time
 
 	parent   *entry
@@ -24,7 +24,7 @@ type entry struct {
 	claim    *held.Claim // a span's Range is its bounds, in any form
 	priority uint32
 	kind     entryKind
-	isTop    bool // see tree.tops
+	isTop    bool // see tree.tops, or unreserved.groups
 }
 
 type entryKind uint8

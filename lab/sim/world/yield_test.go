@@ -863,7 +863,6 @@ func TestACallThatWaitsForCreditYieldsToAnOwnerThatHasStopped(t *testing.T) {
 
 // Rule 22.1. The waiter wants a key inside a range that another holds, and the key of the holder that is stuck.
 func TestAHolderYieldsForACallThatARangeStopsToo(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	tables, idle, x := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
