@@ -156,6 +156,9 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 	if err := ctx.Err(); err != nil {
 		return err // nothing is sent for a caller that has already given up
 	}
+	if deadline, has := ctx.Deadline(); has {
+		call.Deadline = clock.Now().Add(min(time.Until(deadline), 24*time.Hour)) // so that it cannot overflow
+	}
 	err := t.driver.DoWithin(ctx, &t.state, call, t.lockTimeout)
 	if err != context.DeadlineExceeded {
 		return err

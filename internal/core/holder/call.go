@@ -17,6 +17,8 @@ type Call struct {
 	Blocker *Blocker // nil unless it waited
 	// Ticket may be set after the Set method too. What is left of it is for the caller to end.
 	Ticket admission.Ticket
+	// Deadline, if it is set after the Set method, is when its caller will have no more use for a grant.
+	Deadline clock.Time
 
 	// The outcome, with Grant.
 	Err       error

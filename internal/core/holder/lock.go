@@ -32,6 +32,7 @@ type locking struct {
 type queuing struct {
 	progress wire.Progress // RUNNING until its owner has said more
 	stuckOn  *Blocker
+	inQueue  bool // what is long is the queue for that key
 	stance   stance
 }
 
@@ -47,7 +48,7 @@ const (
 func (h *Holder) startLock(c *Call) {
 	t := c.txn
 	c.first, c.number, c.savepoint, c.weight = t.lastCall+1, t.lastCall+1, t.savepoint, t.Locked()
-	t.began = cmp.Or(t.began, h.now)
+	t.began, t.attemptBegan = cmp.Or(t.began, h.now), cmp.Or(t.attemptBegan, h.now)
 	t.lastCall += 1 + uint64(len(c.candidates))
 	t.locking.push(&c.place, c)
 	c.demandBefore.own = t.demand
@@ -169,7 +170,7 @@ func (h *Holder) queued(reply *wire.Reply) {
 		return
 	}
 	c := q.call
-	c.progress, c.stuckOn = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply)
+	c.progress, c.stuckOn, c.inQueue = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply), reply.LongQueue
 	if reply.Aside && c.stance == keeping {
 		c.stance = aside
 	}

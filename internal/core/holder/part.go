@@ -85,7 +85,8 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	f := &p.frames[q.frame]
 	m.Table, m.Shape, m.Manner, m.Mode, m.Keys = uint64(p.ask.table), p.ask.shape, q.manner, uint32(f.mode), f.packed
 	m.Frame, m.More = uint32(q.frame), q.frame+1 < len(p.frames)
-	m.Call, m.Floor, m.Savepoint, m.AgeNs = c.number, t.locking.oldest().first, c.savepoint, int64(h.now.Sub(c.since))
+	m.Call, m.Floor, m.Savepoint = c.number, t.locking.oldest().first, c.savepoint
+	h.describeTurn(m, c)
 	m.Born, m.Weight, m.Label, m.Priority = t.Born, c.weight, t.Label, t.Priority
 	m.Retreats, m.Passes, m.Traced = c.retreats, c.passes, c.Traced
 	if q.frame == 0 {
@@ -103,7 +104,7 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
 		m.Total = uint32(p.ask.total)
 	}
-	if q.manner == wire.Manner_AWAIT {
+	if q.manner == wire.Manner_AWAIT && !c.inQueue {
 		m.Blocker = &wire.Blocker{Wait: &wire.Wait{Holder: c.Blocker.Holder.Wire()}}
 	}
 	if p.ask.shape == wire.Shape_PICK {
@@ -156,6 +157,7 @@ func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply)
 	if c.set(p, idle); was == waiting {
 		c.waitEnded(reply)
 		p.ask.Waited += time.Duration(reply.WaitedNs)
+		c.txn.queued += time.Duration(reply.WaitedNs)
 	} else if was == trying {
 		p.ask.room = int(reply.Room)
 	}

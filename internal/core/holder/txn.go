@@ -62,6 +62,7 @@ type Txn struct {
 	yields   int       // with those of earlier attempts
 	obstacle *obstacle // what its retry is to wait for
 	awaits   *obstacle // that of an earlier attempt, until it has gone
+	turn
 }
 
 // The states of a transaction. In the upper row it has lost no lock, and Release returns nil.

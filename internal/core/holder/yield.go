@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -39,7 +40,31 @@ func (t *Txn) mayYield() bool {
 // An obstacle is what an attempt gave way to: a holder's lock in a shard, or if there is no holder, the shard itself.
 type obstacle struct {
 	Blocker
-	shard int
+	shard   int
+	isQueue bool       // not that holder, but the long queue for its key
+	since   clock.Time // when the call began that gave way
+}
+
+// A turn is what places the calls of a transaction in a long queue.
+type turn struct {
+	// These pass to its retries, once it has yielded to such a queue.
+	keptSince clock.Time    // its calls count as having begun then
+	redo      time.Duration // how long it took to get there, apart from waiting
+
+	attemptBegan clock.Time
+	queued       time.Duration // by the calls of this attempt
+}
+
+func (h *Holder) describeTurn(m *wire.Request, c *Call) {
+	t := c.txn
+	m.AgeNs, m.QueuedNs = int64(h.now.Sub(cmp.Or(t.keptSince, c.since))), int64(t.queued)
+	if c.Deadline != 0 {
+		left := c.Deadline.Sub(h.now)
+		if c.state == awaiting {
+			left -= t.redo
+		}
+		m.PatienceNs = int64(max(left, 1))
+	}
 }
 
 func (h *Holder) shardAsObstacle(c *Call, r *route) *obstacle {
@@ -48,7 +73,7 @@ func (h *Holder) shardAsObstacle(c *Call, r *route) *obstacle {
 	if p := c.firstIn(func(p *part) bool { return p.shard == int(r.shard) }); p != nil {
 		w.Table, w.Mode = p.ask.table, p.frames[0].mode
 	}
-	return &obstacle{Blocker{Wait: w}, int(r.shard)}
+	return &obstacle{Blocker: Blocker{Wait: w}, shard: int(r.shard)}
 }
 
 // wantedBy handles an owner's word that someone waits for a lock of a transaction.
@@ -77,7 +102,7 @@ func (h *Holder) yield(br *branch, heldUp deadlock.Wait) {
 			continue
 		}
 		if t.obstacle = h.shardAsObstacle(c, at); c.absent == nil && c.stuckOn != nil {
-			t.obstacle.Blocker = *c.stuckOn
+			t.obstacle.Blocker, t.obstacle.isQueue, t.obstacle.since = *c.stuckOn, c.inQueue, c.since
 		}
 		h.fail(c, &YieldError{Stuck: t.obstacle.Wait, Shard: t.obstacle.shard, HeldUp: heldUp})
 	}
@@ -104,7 +129,10 @@ func (h *Holder) enforceIdleLimit(t *Txn, limit, blocking time.Duration) {
 // Retry makes t, which has made no call, another attempt at the work of earlier.
 func (t *Txn) Retry(earlier *Txn) {
 	t.Born, t.began, t.Carried, t.yields = earlier.Born, earlier.began, earlier.Locked(), earlier.yields
-	t.awaits = cmp.Or(earlier.obstacle, earlier.awaits)
+	t.awaits, t.keptSince, t.redo = cmp.Or(earlier.obstacle, earlier.awaits), earlier.keptSince, earlier.redo
+	if o := earlier.obstacle; o != nil && o.isQueue && t.keptSince == 0 {
+		t.keptSince, t.redo = o.since, max(o.since.Sub(earlier.attemptBegan)-earlier.queued, 0)
+	}
 }
 
 // Awaits reports whether the first call of t that can wait will wait for the obstacle of an earlier attempt.
@@ -122,7 +150,7 @@ func (h *Holder) await(c *Call) bool {
 		return false
 	}
 	br := h.branch(t, o.shard)
-	c.state, c.Blocker = awaiting, &o.Blocker
+	c.state, c.Blocker, c.inQueue = awaiting, &o.Blocker, o.isQueue
 	if o.Holder == (deadlock.TxnID{}) {
 		h.sendFor(c, h.request(br, wire.Op_PING))
 		h.stepAwait(c)

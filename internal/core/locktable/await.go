@@ -7,12 +7,14 @@ import (
 
 // A transaction that has yielded waits with AWAIT before it tries again. That is parked like any wait, but only on the holder that it
 // yielded to. If any long holder would do, those that follow one another could keep it waiting for ever, and a move would let it go.
-// It is in no index, so it holds up nobody and makes nobody yield.
+// It is in no index, so it holds up nobody and makes nobody yield. One that has yielded to a long queue awaits its turn instead: see tail.go.
 
 // await is the first look at an AWAIT.
 func (s *Shard) await(w *Wait, res *Result) {
 	var o obstacle
-	if !w.findAwaited(&o) {
+	if w.forTurn {
+		s.awaitTurn(w, res)
+	} else if !w.findAwaited(&o) {
 		res.Outcome = Granted
 	} else if s.keep(w, res) {
 		w.findAwaited(&o) // its claims have moved
@@ -26,6 +28,8 @@ func (s *Shard) await(w *Wait, res *Result) {
 func (s *Shard) lookAtAwait(w *Wait) (ends bool) {
 	var o obstacle
 	switch {
+	case w.queue != nil:
+		return s.lookAtTurn(w)
 	case w.findAwaited(&o):
 		s.stand(w, &o, true)
 	case w.place != leaving:

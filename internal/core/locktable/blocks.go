@@ -18,15 +18,19 @@ type Block struct {
 	Queued          bool           // the blocker holds nothing in its way, but has a call ahead of it, or stops one
 }
 
-// A Queuing is what a waiting call's client needs to know of it. The first four are as in wire.Reply.
+// A Queuing is what a waiting call's client needs to know of it. The first five are as in wire.Reply.
 type Queuing struct {
-	Deep, Long, Moving, Aside bool
-	Outside                   bool // a gate keeps it out
+	Deep, Long, Moving, Aside, LongQueue bool
+	Outside                              bool // a gate keeps it out
 }
 
 // Queuing describes w as of its last look.
 func (w *Wait) Queuing() Queuing {
-	aside := w.scope.extent != everywhere && w.place != inTail && w.place != outside
+	if w.place == inTail {
+		long := w.turn > 0 && w.queue.long
+		return Queuing{Deep: w.deep, Long: long, Moving: long, Aside: long, LongQueue: long}
+	}
+	aside := w.scope.extent != everywhere && w.place != outside
 	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Outside: w.place == outside}
 }
 
@@ -74,6 +78,8 @@ func (w *Wait) Blocks(buf []Block, most int) []Block {
 	}
 	if b, long := w.blockByCause(need); long {
 		add(b)
+	} else if b, queued := w.blockInTail(); queued {
+		add(b)
 	}
 	seen := 0
 	w.Branch.shard.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
@@ -100,6 +106,26 @@ func (w *Wait) blockByCause(need []held.Claim) (b Block, long bool) {
 		return !b.Keys.Contains(w.key)
 	})
 	return b, true
+}
+
+// blockInTail names a holder of the key in whose tail w stands, or between two of those a call that wants it too.
+func (w *Wait) blockInTail() (b Block, found bool) {
+	if w.place != inTail {
+		return b, false
+	}
+	s := w.Branch.shard
+	key := s.probe.key(w.key, w.mode)
+	s.store.Conflicts(w.Holding, key, func(in *held.Claim, l held.Lock) bool {
+		b, found = w.blockByLock(in, &l), true
+		return false
+	})
+	if q := (search{roles: wanted, except: w.Branch}); !found {
+		w.holding.table.index.meet(&key[0], &q, func(e *entry, at keyspace.Range) step {
+			b, found = w.blockAt(&obstacle{in: &key[0], at: at, entry: e}), true
+			return stop
+		})
+	}
+	return b, found
 }
 
 // Blocking returns a call that waits for a lock of b, if it can find one in a short time. It always does for a call that is parked on b.

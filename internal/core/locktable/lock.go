@@ -1,6 +1,8 @@
 package locktable
 
 import (
+	"time"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
@@ -22,13 +24,16 @@ type Request struct {
 	Displaced              held.Displaced // likewise
 	Frame                  uint32
 	More                   bool
-	Began                  clock.Time // the call, by its age
+	Began                  clock.Time    // the call, by its age
+	Deadline               clock.Time    // its caller's, or 0
+	QueuedBefore           time.Duration // by the earlier calls of its transaction
 	Holder, EmptyHanded    bool
 	ExactOnly, Passes      bool
 	Retreats               int
 	Total, Limit           int
 	Weight                 int64   // only kept, for the Observer
 	Awaits                 *Branch // with AWAIT: the holder that was yielded to, if it is still there
+	AwaitsTurn             bool    // or instead its turn in the queue for its one key
 }
 
 // An Outcome says how a request went.
@@ -348,6 +353,9 @@ func (s *Shard) grant(w *Wait, res *Result) {
 		s.countPasses(w, p.Need)
 	}
 	if w.place != arriving {
+		if w.queue != nil {
+			w.queue.noteServed(s.now)
+		}
 		s.leave(w)
 	}
 	if w.standing == newcomer && h.held.Entries() == 0 && len(p.Need) > 0 {

@@ -23,6 +23,7 @@ func (w *Wait) meetsClosedGate() bool {
 // keepOut makes w wait outside its table.
 func (s *Shard) keepOut(w *Wait) {
 	s.standAside(w)
+	s.leaveQueue(w)
 	w.unindex()
 	if w.place != outside {
 		w.place = outside

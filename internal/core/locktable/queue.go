@@ -77,11 +77,11 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 		*o = obstacle{}
 		w.findObstacle(w.need, o)
 	}
-	if first := s.tailFor(w, o); first != nil {
-		s.joinTail(w, first)
+	if s.takeTurn(w, o) {
+		s.standInTail(w, o)
 		return
 	}
-	newCause, queuedAt := o.cause != w.cause, w.key
+	newCause := o.cause != w.cause
 	unindexed := changed || w.place == outside || w.place == inTail
 	stops := w.dueStops(o, changed)
 	s.noteParked(w, o)
@@ -89,9 +89,6 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	if scope, band := w.dueScope(o), w.dueBand(); unindexed || newCause || scope != w.scope || band != w.band || stops != w.stops {
 		w.scope, w.band, w.stops = scope, band, stops
 		s.reserve(w)
-	}
-	if !w.leadsAt(queuedAt) {
-		s.handOn(w, tailOf)
 	}
 	s.setTimer(w, s.nextLook(w, o))
 	s.show(w, w.activity())
@@ -112,7 +109,7 @@ func (w *Wait) activity() activity {
 func (s *Shard) stand(w *Wait, o *obstacle, newCause bool) {
 	leads := w.Manner == wire.Manner_WAIT && o.entry == nil && o.lock.Form == held.Keys && onlyKeys(w.need) && o.in.Mode.Writes()
 	if !leads || o.at.Lo != w.key || o.in.Mode != w.mode || newCause {
-		s.handOn(w, companionsOf)
+		s.handOn(w)
 	}
 	w.key, w.mode, w.cause, w.deep = o.at.Lo, o.in.Mode, o.cause, o.deep()
 	w.wasStuck = w.wasStuck || o.cause.standsStill()
@@ -159,15 +156,11 @@ func (w *Wait) leadOrAccompany(h *holding) {
 	w.join(&h.parked)
 }
 
-func companionsOf(w *Wait) *line[Wait] { return &w.companions }
-
-func tailOf(w *Wait) *line[Wait] { return &w.tail }
-
-// handOn wakes the first in a line of w, and hands it the others.
-func (s *Shard) handOn(w *Wait, of func(*Wait) *line[Wait]) {
-	if first := of(w).first(); first != nil {
+// handOn wakes the first companion of w, and hands it the others.
+func (s *Shard) handOn(w *Wait) {
+	if first := w.companions.first(); first != nil {
 		s.wake(first)
-		of(first).take(of(w))
+		first.companions.take(&w.companions)
 	}
 }
 
@@ -175,8 +168,7 @@ func (s *Shard) handOn(w *Wait, of func(*Wait) *line[Wait]) {
 func (s *Shard) standAside(w *Wait) {
 	w.link.leave()
 	s.wakeAll(&w.followers)
-	s.handOn(w, companionsOf)
-	s.handOn(w, tailOf)
+	s.handOn(w)
 	s.setTimer(w, 0)
 	w.behind, w.behindSerial, w.cause, w.deep, w.scope, w.stops = nil, 0, cause{}, false, scope{extent: nowhere}, 0
 }
@@ -191,6 +183,7 @@ func (s *Shard) leave(w *Wait) {
 	}
 	passed := w.followers.first() != nil
 	s.standAside(w)
+	s.leaveQueue(w)
 	s.show(w, running)
 	w.unindex()
 	w.notice.leave()

@@ -1,54 +1,211 @@
 package locktable
 
-import "rowlock/internal/core/keyspace"
+import (
+	"container/heap"
+	"time"
+	"unsafe"
 
-// A backlog can leave tens of thousands of newcomers waiting for a table's few hottest keys. If they all stood in the queue,
-// each holder that turned long would have them all looked at, twice, which takes long enough to turn other holders long:
-// the table would never get back to its rate.
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// Tens of thousands of calls can wait for one key. If they all reserved their other keys, or their transactions went on holding
+// what others want, the whole table would move at that key's pace. And each slow holder would have them all looked at.
 //
-// So only the front of a long queue waits in the usual way. The rest is its tail, a line that one of those calls leads.
-// A call in a tail reserves nothing and is never stuck, and nothing wakes it until it is the first.
-// Its leader keeps later newcomers from the key that it queues for. Its other keys stay free, for if it reserved one that is
-// in demand, that key's queue would have to wait for the whole of this one.
+// So only the front of a queue waits in the usual way. The rest is its tail, where a call reserves nothing and is not looked at.
+// A queue gets a tail when it is crowded, or long: when a transaction would have queued for wire.LongAfter by the time that it is
+// served. It stays long until its tail has gone. A call in a long tail steps aside, and its transaction may yield. That one then
+// keeps its turn with an AWAIT, and is called back when its turn has come.
 //
-// A call joins a tail only behind an earlier call, moves up whenever its leader leaves, and is passed there only by earlier calls.
-// So nobody starves. Its transaction holds and reserves nothing, so it is on no cycle, and it is woken if it becomes a holder.
+// All the calls of a queue have one key, mode and standing, so whatever stops the front stops the tail. Only newcomers, who are
+// on no cycle and have nothing to yield, stay in a tail whose front waits for something long.
 
-// sharesQueue reports whether a call in a mode can lead a tail or stand in one. Any two such modes either are the same
-// or conflict. So whatever their order, a call in a tail is stopped by its leader, or by what stops its leader.
-func sharesQueue(mode keyspace.Mode) bool { return mode.Conflicts(keyspace.NoKeyUpdate) }
-
-// leadsAt reports whether w waits for k in its turn, and keeps it from later newcomers.
-func (w *Wait) leadsAt(k keyspace.Key) bool {
-	reserves := w.scope.extent == everywhere || w.scope.extent == atKey
-	return w.key == k && reserves && onlyKeys(w.need) && sharesQueue(w.mode) && w.standing != holder
+// A queueID says which calls queue together.
+type queueID struct {
+	key      keyspace.Key
+	mode     keyspace.Mode
+	standing standing
 }
 
-// tailFor returns the wait in whose tail w is to wait for o, if any.
-func (s *Shard) tailFor(w *Wait, o *obstacle) *Wait {
-	first := o.ahead()
-	if first == nil || o.scope.extent != everywhere || w.standing != newcomer || w.overdue() || !onlyFewKeys(w.need) || !sharesQueue(o.in.Mode) {
+// A keyQueue is the calls for a few keys that are stopped at one of them.
+type keyQueue struct {
+	id         queueID
+	front      int        // parked, or woken from the tail. There is one at least while there is a tail
+	latest     clock.Time // when the call began that last came to the front
+	tail, away turns      // with WAIT, and with AWAIT
+	long       bool
+
+	pace         time.Duration // between two grants, on average
+	served, sent clock.Time    // the last grant, and the last time that one was called back
+}
+
+const (
+	queueBytes = int64(unsafe.Sizeof(keyQueue{})+unsafe.Sizeof(queueID{})) + 32 // with its place in table.queues
+
+	// shortFront is how many a tail keeps at the front. They do not yield, so they must be few.
+	shortFront = 3
+	// slowestCallBack is for a key that those who are called back turn out not to want.
+	slowestCallBack = wire.Tick
+)
+
+// queueFor returns the queue that w belongs to while o stops it, or nil.
+func (w *Wait) queueFor(o *obstacle) *keyQueue {
+	byKeys := o.scope.extent == everywhere && o.lock.Form == held.Keys && (o.entry == nil || o.entry.claim.Form == held.Keys)
+	if !byKeys || !onlyFewKeys(w.need) || w.passes || w.standing != newcomer && (o.cause.long() || w.Holding.Holds(o.at.Lo)) {
 		return nil
 	}
-	hasOwn := w.key == o.at.Lo && w.tail.first() != nil // those would all lose their places
-	if hasOwn || w.olderThan(first) || !first.leadsAt(o.at.Lo) {
-		return nil
+	tb, id := w.holding.table, queueID{o.at.Lo, o.in.Mode, w.standing}
+	if w.queue != nil && w.queue.id == id {
+		return w.queue
 	}
-	for v, n := first, 1; v != nil; v, n = v.Ahead(), n+1 {
-		if v.tail.first() != nil || n >= s.config.Bounds.Front {
-			return first
+	q := tb.queues[id]
+	if q == nil {
+		if tb.queues == nil {
+			tb.queues = map[queueID]*keyQueue{}
 		}
+		q = &keyQueue{id: id}
+		tb.queues[id] = q
 	}
-	return nil
+	return q
 }
 
-func (s *Shard) joinTail(w, first *Wait) {
+// takeTurn puts w in the queue for its obstacle, and reports whether its place is in the tail.
+func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
+	q := w.queueFor(o)
+	if q == w.queue {
+		return w.turn > 0
+	}
+	s.leaveQueue(w)
+	if w.queue = q; q == nil {
+		return false
+	}
+	slow := q.front >= shortFront && w.queuedBefore+time.Duration(q.front+len(q.tail))*q.pace >= wire.LongAfter
+	w.late = q.front >= shortFront && q.comesTooLate(w, s.now)
+	full := (slow || q.front >= s.config.Bounds.Front) && w.Began >= q.latest
+	if q.front > 0 && !w.overdue() && (full || w.late || q.tail.hasOlder(w) || q.away.hasOlder(w)) {
+		if slow {
+			s.turnLong(q)
+		}
+		heap.Push(&q.tail, w)
+		return true
+	}
+	if q.front == 0 {
+		q.served = s.now
+	}
+	q.front, q.latest = q.front+1, w.Began
+	return false
+}
+
+// standInTail takes the place of the rest of park.
+func (s *Shard) standInTail(w *Wait, o *obstacle) {
 	if w.place == outside {
 		s.countOutside(w, -1)
 	}
 	s.standAside(w)
-	w.place, w.key, w.wasStuck = inTail, first.key, false // or every later call would go before it: see ranksBefore
-	w.join(&first.tail)
+	w.place, w.key, w.mode, w.deep = inTail, o.at.Lo, o.in.Mode, !w.queue.long && o.deep()
+	w.wasStuck = false // or every later call would go before it: see ranksBefore
 	w.reindex()
-	s.show(w, blocked)
+	s.show(w, w.activity())
+}
+
+func (s *Shard) turnLong(q *keyQueue) {
+	if q.long || q.id.standing == newcomer {
+		return
+	}
+	q.long = true
+	for _, w := range q.tail {
+		w.deep = false
+		s.show(w, blocked)
+		s.tell(w)
+	}
+}
+
+// noteServed must come before a call leaves q with its grant.
+func (q *keyQueue) noteServed(now clock.Time) {
+	q.pace += (min(now.Sub(q.served), wire.LongAfter) - q.pace) / 8
+	q.served = now
+}
+
+// leaveQueue lets the next in turn take the place of w.
+func (s *Shard) leaveQueue(w *Wait) {
+	q := w.queue
+	if q == nil {
+		return
+	}
+	switch w.queue = nil; {
+	case w.Manner == wire.Manner_AWAIT:
+		heap.Remove(&q.away, w.turn-1)
+	case w.turn > 0:
+		heap.Remove(&q.tail, w.turn-1)
+	default:
+		q.front--
+		s.moveUp(q)
+	}
+	tb := w.holding.table
+	q.long = q.long && len(q.tail)+len(q.away) > 0
+	if s.watchAway(q); q.front+len(q.away) > 0 {
+		return
+	}
+	if delete(tb.queues, q.id); len(tb.queues) == 0 {
+		tb.queues = nil // a map never shrinks
+	}
+}
+
+// moveUp fills a place at the front. One that is called back takes a while to come, and the key must not stand idle meanwhile.
+// So a later call fills an empty front, and its grant calls back one more, until enough are on their way.
+func (s *Shard) moveUp(q *keyQueue) {
+	for calledBack := false; q.front < shortFront && (!calledBack || q.front == 0); {
+		next, away := q.next(&q.tail, s.now), q.next(&q.away, s.now)
+		switch {
+		case away != nil && !calledBack && (next == nil || away.turnBefore(next)):
+			heap.Pop(&q.away)
+			away.queue, away.place, q.sent, calledBack = nil, leaving, s.now, true
+			s.wake(away)
+		case next != nil:
+			heap.Pop(&q.tail)
+			q.front, q.latest = q.front+1, next.Began
+			s.wake(next)
+		default:
+			return
+		}
+	}
+}
+
+// watchAway has the clock call back those who are away, while no grant will.
+func (s *Shard) watchAway(q *keyQueue) {
+	if q.front == 0 && len(q.away) > 0 {
+		s.setTimer(q.next(&q.away, s.now), q.nextCallBack(s.now))
+	}
+}
+
+func (q *keyQueue) nextCallBack(now clock.Time) clock.Time {
+	return max(q.sent.Add(min(q.pace, slowestCallBack)), now.Add(-mostOverdue))
+}
+
+// awaitTurn is the first look at an AWAIT that names no holder.
+func (s *Shard) awaitTurn(w *Wait, res *Result) {
+	var q *keyQueue
+	if c := w.ask.Claims; onlyKeys(c) && countKeys(c) == 1 {
+		q = w.holding.table.queues[queueID{c[0].Keys[0], c[0].Mode, holder}]
+	}
+	if q == nil || q.front < shortFront && len(q.tail)+len(q.away) == 0 {
+		res.Outcome = Granted
+	} else if s.keep(w, res) {
+		w.place, w.queue, w.key, w.mode = inTail, q, q.id.key, q.id.mode
+		heap.Push(&q.away, w)
+		s.turnLong(q)
+		s.watchAway(q)
+		s.begin(w, res)
+	}
+}
+
+// lookAtTurn is for one whose timer has run out, and reports whether it is called back.
+func (s *Shard) lookAtTurn(w *Wait) (ends bool) {
+	q := w.queue
+	if w.link.leave(); q.front == 0 {
+		q.sent = q.nextCallBack(s.now)
+	}
+	return q.front == 0
 }

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"slices"
+	"time"
 	"unsafe"
 
 	"rowlock/internal/clock"
@@ -34,7 +35,11 @@ type Wait struct {
 	retreats  int
 	passed    uint8 // see countPasses
 	place     place
-	awaits    cause // with AWAIT
+	forTurn   bool  // with AWAIT,
+	awaits    cause // or else for this
+
+	deadline     clock.Time
+	queuedBefore time.Duration
 
 	// These are made anew when its need changes, and their room is used again.
 	need    []held.Claim // as of the last look
@@ -52,7 +57,10 @@ type queued struct {
 	link       link[Wait]
 	followers  line[Wait] // the waits that are parked on it
 	companions line[Wait] // see parkOnHolder
-	tail       line[Wait] // see tail.go
+
+	queue *keyQueue
+	turn  int  // its position in the tail of that, plus one
+	late  bool // see turns.go
 
 	// These are as of its last look.
 	looked       uint64 // Shard.upsets then, or 0 since it was woken
@@ -177,8 +185,8 @@ func (w *Wait) olderThan(v *Wait) bool {
 func (w *Wait) hasEdges() bool { return w.Manner != wire.Manner_AWAIT && w.place != staged }
 
 const (
-	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 // with its places in two lists, and its Edges
-	entryBytes = int64(unsafe.Sizeof(entry{})) + 40      // with its place in tree.tops
+	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 + queueBytes // with its places in two lists, its Edges, and a queue of its own
+	entryBytes = int64(unsafe.Sizeof(entry{})) + 40                   // with its place in tree.tops
 	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
 	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
 
@@ -207,6 +215,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 	w.Branch, w.Holding, w.ID, w.Call, w.Manner, w.Weight = h.branch, h.held, r.ID, r.Call, r.Manner, r.Weight
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
+	w.deadline, w.queuedBefore, w.forTurn = r.Deadline, r.QueuedBefore, r.AwaitsTurn
 	w.ask.Call, w.ask.Floor, w.ask.Savepoint, w.ask.Total = r.Call, r.Floor, r.Savepoint, r.Total
 	if w.awaits = (cause{}); r.Awaits != nil {
 		w.awaits = cause{branch: r.Awaits, serial: r.Awaits.serial}

@@ -88,8 +88,8 @@ func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.
 	s.tell(b, reply)
 }
 
-// oldestCall bounds the age that a client can claim for a call, and so keeps times from overflowing.
-const oldestCall = 24 * time.Hour
+// claimed bounds a length of time that is only a client's word, and so keeps times from overflowing.
+func claimed(ns int64) time.Duration { return min(max(time.Duration(ns), 0), 24*time.Hour) }
 
 // parse checks what the lock table cannot know, or says what is wrong.
 func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
@@ -113,9 +113,13 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 	}
 	s.request = locktable.Request{
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
-		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-min(max(time.Duration(r.AgeNs), 0), oldestCall)),
+		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-claimed(r.AgeNs)),
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
 		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced,
+		QueuedBefore: claimed(r.QueuedNs), AwaitsTurn: r.Manner == wire.Manner_AWAIT && r.Blocker == nil,
+	}
+	if r.PatienceNs > 0 {
+		s.request.Deadline = s.now.Add(claimed(r.PatienceNs))
 	}
 	if r.Manner == wire.Manner_AWAIT {
 		if holder := s.branches[deadlock.IDOf(r.Blocker.GetWait().GetHolder())]; holder != nil {
@@ -179,7 +183,7 @@ func (s *shard) queuingChanged(w *locktable.Wait) {
 func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
 	q, reply := w.Queuing(), s.newNotice(wire.Kind_QUEUED, branchOf(w.Branch))
 	reply.Id, reply.Deep, reply.Long, reply.Moving, reply.Aside = w.ID, q.Deep, q.Long, q.Moving, q.Aside
-	reply.Retreats, reply.Passes = uint32(w.Retreats()), w.Passes()
+	reply.LongQueue, reply.Retreats, reply.Passes = q.LongQueue, uint32(w.Retreats()), w.Passes()
 	if q.Long || traced {
 		reply.Blocker = s.blockerOf(w)
 	}

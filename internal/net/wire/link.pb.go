@@ -171,6 +171,7 @@ const (
 	// It has edges, but reserves nothing. It shows what else a slow call needs. It is answered only if it is refused, which fails the call.
 	Manner_SHADOW Manner = 3
 	// It takes and reserves nothing, and is answered once the holder that blocker names is out of its way. A transaction that has yielded waits so.
+	// With no blocker it is answered when its turn has come in the queue for its one key.
 	Manner_AWAIT Manner = 4
 	// It takes nothing, and is answered at once with the entries that a grant would leave, or for PICK with what is free.
 	// Its last frames may be ranges.
@@ -495,6 +496,10 @@ type Request struct {
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a range's LOCK, and the UNDO of its call: what its latest refusal gave.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	// How long until the caller's deadline, if it has one. A long queue serves last those who would have no time to use their grant.
+	PatienceNs int64 `protobuf:"varint,70,opt,name=patience_ns,json=patienceNs,proto3" json:"patience_ns,omitempty"`
+	// How long the transaction's earlier calls have waited, which counts towards making a queue long.
+	QueuedNs int64 `protobuf:"varint,71,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
 	// LOCK: it is a MIRROR too.
 	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// UNDO. Without in_table it is for all of the shard's tables, and with only_waits it frees nothing.
@@ -762,6 +767,20 @@ func (x *Request) GetDisplaced() [][]byte {
 	return nil
 }
 
+func (x *Request) GetPatienceNs() int64 {
+	if x != nil {
+		return x.PatienceNs
+	}
+	return 0
+}
+
+func (x *Request) GetQueuedNs() int64 {
+	if x != nil {
+		return x.QueuedNs
+	}
+	return 0
+}
+
 func (x *Request) GetMirror() bool {
 	if x != nil {
 		return x.Mirror
@@ -968,6 +987,8 @@ type Reply struct {
 	Aside bool `protobuf:"varint,27,opt,name=aside,proto3" json:"aside,omitempty"`
 	// With long: only because a holder has stood in moving queues all that time. A call that may not yield is BLOCKED by that, and not STUCK.
 	Moving bool `protobuf:"varint,34,opt,name=moving,proto3" json:"moving,omitempty"`
+	// With long and moving: it is the queue that is long, and no holder. A transaction that yields to it keeps its turn.
+	LongQueue bool `protobuf:"varint,70,opt,name=long_queue,json=longQueue,proto3" json:"long_queue,omitempty"`
 	// Who is in the way. It comes with CONFLICT for NO_WAIT, with a QUEUED that is long or traced, and with the answer to an UNDO
 	// that has withdrawn a wait. With WANTED it is the other's wait for this transaction.
 	Blocker *Blocker `protobuf:"bytes,28,opt,name=blocker,proto3" json:"blocker,omitempty"`
@@ -1244,6 +1265,13 @@ func (x *Reply) GetMoving() bool {
 	return false
 }
 
+func (x *Reply) GetLongQueue() bool {
+	if x != nil {
+		return x.LongQueue
+	}
+	return false
+}
+
 func (x *Reply) GetBlocker() *Blocker {
 	if x != nil {
 		return x.Blocker
@@ -1472,7 +1500,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe8\b\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xa6\t\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1506,7 +1534,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05limit\x18\x1c \x01(\rR\x05limit\x12\x16\n" +
 	"\x06traced\x18\x1d \x01(\bR\x06traced\x12!\n" +
 	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x1c\n" +
-	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x16\n" +
+	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x1f\n" +
+	"\vpatience_ns\x18F \x01(\x03R\n" +
+	"patienceNs\x12\x1b\n" +
+	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x16\n" +
 	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1b\n" +
 	"\tlast_call\x18\x1f \x01(\x04R\blastCall\x12\x19\n" +
 	"\bin_table\x18  \x01(\bR\ainTable\x12\x1d\n" +
@@ -1530,7 +1561,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"wantRoutes\x12\x1d\n" +
 	"\n" +
 	"pool_token\x18\n" +
-	" \x01(\fR\tpoolToken\"\xe2\b\n" +
+	" \x01(\fR\tpoolToken\"\x81\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1569,7 +1600,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04deep\x18\x19 \x01(\bR\x04deep\x12\x12\n" +
 	"\x04long\x18\x1a \x01(\bR\x04long\x12\x14\n" +
 	"\x05aside\x18\x1b \x01(\bR\x05aside\x12\x16\n" +
-	"\x06moving\x18\" \x01(\bR\x06moving\x12/\n" +
+	"\x06moving\x18\" \x01(\bR\x06moving\x12\x1d\n" +
+	"\n" +
+	"long_queue\x18F \x01(\bR\tlongQueue\x12/\n" +
 	"\ablocker\x18\x1c \x01(\v2\x15.rowlock.wire.BlockerR\ablocker\x12\x12\n" +
 	"\x04call\x18\x1d \x01(\x04R\x04call\x12\"\n" +
 	"\ridle_limit_ns\x18\x1e \x01(\x03R\vidleLimitNs\x12\x1f\n" +

@@ -1,0 +1,69 @@
+package locktable
+
+import (
+	"container/heap"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
+	"rowlock/internal/net/wire"
+)
+
+// In a queue that is longer than its callers' patience, the oldest call is always about to give up. Served by age, the key would
+// go only to callers with no time left to use it. So a call that is too late for its deadline loses its turn to those that are not.
+
+// turns is a heap of the calls in a tail: by age, and then the late ones, by how much time they have left.
+type turns []*Wait
+
+func (w *Wait) turnBefore(v *Wait) bool {
+	switch {
+	case w.late != v.late:
+		return v.late
+	case w.late && w.deadline != v.deadline:
+		return w.deadline > v.deadline
+	}
+	return w.olderThan(v)
+}
+
+// comesTooLate reports whether w would lack the time to get through the front, hold the key as long as others do, and hear of it.
+func (q *keyQueue) comesTooLate(w *Wait, now clock.Time) bool {
+	return w.deadline != 0 && w.deadline.Sub(now) < (shortFront+2)*q.pace+wire.Tick
+}
+
+// mostFoundLate bounds a step. Any that it leaves keep their turns a little longer.
+const mostFoundLate = 1024
+
+// next returns the call in t whose turn it is, or nil.
+func (q *keyQueue) next(t *turns, now clock.Time) *Wait {
+	for found := 0; len(*t) > 0; found++ {
+		w := (*t)[0]
+		if w.late || found == mostFoundLate || !q.comesTooLate(w, now) {
+			return w
+		}
+		w.late = true
+		heap.Fix(t, 0)
+	}
+	return nil
+}
+
+func (t turns) hasOlder(w *Wait) bool { return len(t) > 0 && t[0].olderThan(w) }
+
+func (t turns) Len() int           { return len(t) }
+func (t turns) Less(i, j int) bool { return t[i].turnBefore(t[j]) }
+
+func (t turns) Swap(i, j int) {
+	t[i], t[j] = t[j], t[i]
+	t[i].turn, t[j].turn = i+1, j+1
+}
+
+func (t *turns) Push(w any) {
+	*t = append(*t, w.(*Wait))
+	w.(*Wait).turn = len(*t)
+}
+
+func (t *turns) Pop() any {
+	last := len(*t) - 1
+	w := (*t)[last]
+	(*t)[last], w.turn = nil, 0
+	*t = fifo.Trim((*t)[:last])
+	return w
+}

@@ -1,0 +1,225 @@
+//go:build unix && !race
+
+package world
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
+)
+
+// A runner does what Run does for a stream of transactions, each under a deadline. A step is one call.
+type runner struct {
+	*bed
+	draw            func() [][]holder.Request
+	deadline, think time.Duration
+	mayNotYield     bool
+
+	waits          []time.Duration // of those that committed, until they had
+	failed, yields int
+}
+
+const commitTakes = 2 * time.Millisecond
+
+func (r *runner) transact(then func()) {
+	client, steps, began := r.anyClient(), r.draw(), r.Now
+	deadline := began + cmp.Or(r.deadline, 5*time.Second)
+	var attempt func(earlier *txn)
+	attempt = func(earlier *txn) {
+		t := r.begin(client)
+		if t.MayYield = !r.mayNotYield; earlier != nil {
+			t.Retry(&earlier.Txn)
+		}
+		r.takeSteps(t, steps, deadline, func(err error) {
+			switch t.release(); {
+			case r.Now >= deadline:
+				r.failed++
+				then()
+			case err == nil:
+				r.waits = append(r.waits, r.Now-began)
+				then()
+			case errors.Is(err, holder.ErrYield):
+				r.yields++
+				attempt(t)
+			default:
+				r.After(r.Between(0, 5*time.Millisecond), func() { attempt(t) })
+			}
+		})
+	}
+	attempt(nil)
+}
+
+func (r *runner) takeSteps(t *txn, steps [][]holder.Request, deadline time.Duration, then func(error)) {
+	c := new(holder.Call)
+	invalid := c.SetLockAll(64, steps[0])
+	c.Deadline = t.client.Clock().Add(deadline - r.Now)
+	t.start(c, invalid, func(err error) {
+		switch {
+		case err != nil:
+			then(err)
+		case len(steps) == 1:
+			r.After(commitTakes, func() { then(nil) })
+		default:
+			r.After(r.think, func() { r.takeSteps(t, steps[1:], deadline, then) })
+		}
+	})
+	t.timeOut(c, max(deadline-r.Now, time.Microsecond))
+}
+
+func (r *runner) arrive(rate float64) {
+	r.transact(func() {})
+	r.After(time.Duration(r.Rand.ExpFloat64()/rate*1e9), func() { r.arrive(rate) })
+}
+
+func (r *runner) addCallers(n int) {
+	var again func()
+	again = func() { r.transact(again) }
+	for range n {
+		r.After(r.Between(0, 10*time.Millisecond), again)
+	}
+}
+
+func (r *runner) forget() { r.waits, r.failed, r.yields = nil, 0, 0 }
+
+func (r *runner) quantile(q float64) time.Duration {
+	if slices.Sort(r.waits); len(r.waits) == 0 {
+		return math.MaxInt64
+	}
+	return r.waits[int(q*float64(len(r.waits)-1))]
+}
+
+// The fee account carries one payment in each commit and round trip, and the round trips have jitter.
+const feeRoundTrip, feesPerSecond = 400 * time.Microsecond, 400
+
+func newFeeBed() *bed {
+	d := newBed(1, feeRoundTrip)
+	d.Jitter = feeRoundTrip / 4
+	return d
+}
+
+func writes(table keyspace.Table, n int, key func() int64) holder.Request {
+	r := holder.Request{Table: table, Mode: keyspace.Exclusive}
+	for range n {
+		r.Keys = append(r.Keys, keyspace.Int(key()))
+	}
+	return r
+}
+
+func fee(table keyspace.Table) holder.Request { return writes(table, 1, func() int64 { return -1 }) }
+
+// The rows that both payments and bystanders lock.
+func (d *bed) ownRows() holder.Request { return writes(0, 1+d.Rand.IntN(29), d.Rand.Int64) }
+
+func (d *bed) daytimeRows() holder.Request {
+	return writes(0, 1+d.Rand.IntN(29), func() int64 { return int64(math.Pow(1+d.Rand.Float64()*630, 2.5)) })
+}
+
+func (d *bed) oneOfManyMerchants() holder.Request {
+	return writes(0, 1, func() int64 { return d.Rand.Int64N(1 + d.Rand.Int64N(1000)) })
+}
+
+func (d *bed) oneOfFewMerchants() holder.Request {
+	return writes(0, 1, func() int64 { return d.Rand.Int64N(25) })
+}
+
+type steps = [][]holder.Request
+
+func rowsThenFee(rows holder.Request) steps     { return steps{{rows}, {fee(0)}} }
+func feeInOtherTable(rows holder.Request) steps { return steps{{rows}, {fee(1)}} }
+func rowsWithFee(rows holder.Request) steps     { return steps{{rows, fee(0)}} }
+func acrossTwoTables(rows holder.Request) steps { return steps{{rows, fee(1)}} }
+
+func inEitherOrder(rows holder.Request) steps {
+	if len(rows.Keys)%2 == 0 {
+		return steps{{fee(0)}, {rows}}
+	}
+	return rowsThenFee(rows)
+}
+
+func TestAHotKeyCostsBystandersNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		rows        func(*bed) holder.Request
+		payment     func(rows holder.Request) steps
+		think       time.Duration
+		mayNotYield bool
+	}{
+		"own rows":                               {rows: (*bed).ownRows, payment: rowsThenFee},
+		"own rows, no yields":                    {rows: (*bed).ownRows, payment: rowsThenFee, mayNotYield: true},
+		"own rows, no yields, either order":      {rows: (*bed).ownRows, payment: inEitherOrder, mayNotYield: true},
+		"own rows, no yields, another table":     {rows: (*bed).ownRows, payment: feeInOtherTable, mayNotYield: true},
+		"daytime rows":                           {rows: (*bed).daytimeRows, payment: rowsThenFee},
+		"daytime rows, either order":             {rows: (*bed).daytimeRows, payment: inEitherOrder},
+		"daytime rows, one call":                 {rows: (*bed).daytimeRows, payment: rowsWithFee},
+		"merchants":                              {rows: (*bed).oneOfManyMerchants, payment: rowsThenFee},
+		"merchants, another table":               {rows: (*bed).oneOfManyMerchants, payment: feeInOtherTable},
+		"merchants, one call for two tables":     {rows: (*bed).oneOfManyMerchants, payment: acrossTwoTables},
+		"merchants, slow statements":             {rows: (*bed).oneOfManyMerchants, payment: rowsThenFee, think: 10 * time.Millisecond},
+		"few merchants":                          {rows: (*bed).oneOfFewMerchants, payment: rowsThenFee},
+		"few merchants, one call":                {rows: (*bed).oneOfFewMerchants, payment: rowsWithFee},
+		"few merchants, one call for two tables": {rows: (*bed).oneOfFewMerchants, payment: acrossTwoTables},
+	} {
+		for _, load := range []float64{1.2, 3, 10} {
+			t.Run(fmt.Sprintf("%s/%v times", name, load), func(t *testing.T) {
+				if name != "merchants" {
+					suite.Long(t)
+				}
+				t.Parallel()
+				d := newFeeBed()
+				others := &runner{bed: d, draw: func() steps { return steps{{c.rows(d)}} }}
+				payments := &runner{bed: d, draw: func() steps { return c.payment(c.rows(d)) }, deadline: 2 * time.Second, think: c.think, mayNotYield: c.mayNotYield}
+				others.arrive(1000)
+				payments.arrive(feesPerSecond / 2)
+				d.run(2 * time.Second)
+				calm := others.quantile(0.99)
+				payments.arrive((load - 0.5) * feesPerSecond)
+				d.run(time.Second)
+				others.waits = nil
+				payments.forget()
+				d.run(3 * time.Second)
+				p99, carried := others.quantile(0.99), len(payments.waits)/3
+				t.Logf("bystanders: p99 %v, calm %v, %d done, %d failed; payments: %d a second, p10 %v, p50 %v, %d yields", p99.Round(1e5), calm.Round(1e5), len(others.waits), others.failed, carried, payments.quantile(0.1).Round(1e6), payments.quantile(0.5).Round(1e6), payments.yields)
+				if p99 > 2*calm || others.failed > 0 || len(others.waits) < 2800 || carried < 0.9*feesPerSecond {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
+
+func TestAHotKeyGoesToCallersThatHaveTimeToUseIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		callers  int
+		deadline time.Duration
+		payment  func(rows holder.Request) steps
+	}{
+		"one call":         {1000, 250 * time.Millisecond, rowsWithFee},
+		"two calls":        {1000, 250 * time.Millisecond, rowsThenFee},
+		"either order":     {1000, 250 * time.Millisecond, inEitherOrder},
+		"two tables":       {1000, 250 * time.Millisecond, acrossTwoTables},
+		"a short deadline": {25, 50 * time.Millisecond, rowsThenFee},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newFeeBed()
+			payments := &runner{bed: d, draw: func() steps { return c.payment(d.daytimeRows()) }, deadline: c.deadline}
+			payments.addCallers(c.callers)
+			d.run(time.Second)
+			payments.forget()
+			d.run(2 * time.Second)
+			t.Logf("payments: %d commit in a second", len(payments.waits)/2)
+			if len(payments.waits)/2 < 0.8*feesPerSecond {
+				t.Fail()
+			}
+		})
+	}
+}
