@@ -170,11 +170,24 @@ func (h *Holder) queued(reply *wire.Reply) {
 		return
 	}
 	c := q.call
+	if c.inQueue && c.stance == aside && !reply.Aside {
+		h.takeBackParts(c, q.part)
+	}
 	c.progress, c.stuckOn, c.inQueue = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply), reply.LongQueue
 	if reply.Aside && c.stance == keeping {
 		c.stance = aside
 	}
 	h.step(c)
+}
+
+// takeBackParts is for a call that has come to the front of a long queue. Asked for only after its grant, they would cost that key a round trip.
+func (h *Holder) takeBackParts(c *Call, waiting *part) {
+	c.stance = keeping
+	for i := 0; c.state == asking && i < len(c.parts); i++ {
+		if p := &c.parts[i]; p.isIdle() && p.before(waiting) && !p.coarsens {
+			h.ask(c, p, wire.Manner_TRY)
+		}
+	}
 }
 
 // recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it too, since it is sent only once.

@@ -172,7 +172,7 @@ func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply)
 	case reply.Status == wire.Status_WOULD_COARSEN:
 		p.coarsens = true
 	case reply.Status == wire.Status_CONFLICT && c.op == lockOp:
-		if c.refused == nil || p.before(c.refused) {
+		if c.count[waiting] == 0 && (c.refused == nil || p.before(c.refused)) { // otherwise it is tried again after that wait
 			c.refused = p
 		}
 		if h.config.Lease > DefaultLease {

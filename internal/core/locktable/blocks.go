@@ -27,7 +27,7 @@ type Queuing struct {
 // Queuing describes w as of its last look.
 func (w *Wait) Queuing() Queuing {
 	if w.place == inTail {
-		long := w.turn > 0 && w.queue.long
+		long := w.turn > 0 && w.queue.long && w.Holder()
 		return Queuing{Deep: w.deep, Long: long, Moving: long, Aside: long, LongQueue: long}
 	}
 	aside := w.scope.extent != everywhere && w.place != outside

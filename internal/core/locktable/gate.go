@@ -153,6 +153,19 @@ func (s *Shard) recount(h *holding) {
 	s.letInTo(h.table)
 }
 
+// returnPermits is for a holder that has stood in a queue for long. A hot key's queue would otherwise use them all up.
+func (s *Shard) returnPermits(b *Branch) {
+	for _, locks := range b.Held.Holdings() {
+		if h := holdingOf(locks); h.permit == taken {
+			h.count(-1)
+			h.permit = noPermit
+			h.count(+1)
+			h.gate.earn(1)
+			s.letIn(h.gate)
+		}
+	}
+}
+
 // uncount must come before h is freed.
 func (s *Shard) uncount(h *holding) {
 	g := h.gate

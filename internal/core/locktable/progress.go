@@ -143,6 +143,9 @@ func (s *Shard) retireHolders(most int) {
 		if a := b.waiting(); a == blocked || a == blockedDeep {
 			s.restartTimer(b)
 		}
+		if b.activity == blocked {
+			s.returnPermits(b)
+		}
 	}
 }
 

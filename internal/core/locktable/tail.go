@@ -45,7 +45,7 @@ const (
 	queueBytes = int64(unsafe.Sizeof(keyQueue{})+unsafe.Sizeof(queueID{})) + 32 // with its place in table.queues
 
 	// shortFront is how many a tail keeps at the front. They do not yield, so they must be few.
-	shortFront = 3
+	shortFront = 2
 	// slowestCallBack is for a key that those who are called back turn out not to want.
 	slowestCallBack = wire.Tick
 )
@@ -81,13 +81,11 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 	if w.queue = q; q == nil {
 		return false
 	}
-	slow := q.front >= shortFront && w.queuedBefore+time.Duration(q.front+len(q.tail))*q.pace >= wire.LongAfter
+	if q.isLongFor(w, s.now) {
+		s.turnLong(q)
+	}
 	w.late = q.front >= shortFront && q.comesTooLate(w, s.now)
-	full := (slow || q.front >= s.config.Bounds.Front) && w.Began >= q.latest
-	if q.front > 0 && !w.overdue() && (full || w.late || q.tail.hasOlder(w) || q.away.hasOlder(w)) {
-		if slow {
-			s.turnLong(q)
-		}
+	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q) && w.Began >= q.latest) {
 		heap.Push(&q.tail, w)
 		return true
 	}
@@ -96,6 +94,21 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 	}
 	q.front, q.latest = q.front+1, w.Began
 	return false
+}
+
+func (q *keyQueue) behind() int { return len(q.tail) + len(q.away) }
+
+func (q *keyQueue) hasOlder(w *Wait) bool { return q.tail.hasOlder(w) || q.away.hasOlder(w) }
+
+// isLongFor counts the time that the transaction has spent in other queues. Those may be for keys that the members of this one hold.
+func (q *keyQueue) isLongFor(w *Wait, now clock.Time) bool {
+	ahead := q.front + q.behind()
+	return ahead >= shortFront && w.queuedBefore+now.Sub(w.Since)+time.Duration(ahead)*q.pace >= wire.LongAfter
+}
+
+// frontIsFull leaves room, once there is a tail, for those who have been called back.
+func (s *Shard) frontIsFull(q *keyQueue) bool {
+	return q.front >= s.config.Bounds.Front || q.long && q.front >= shortFront && q.behind() == 0
 }
 
 // standInTail takes the place of the rest of park.
@@ -111,7 +124,7 @@ func (s *Shard) standInTail(w *Wait, o *obstacle) {
 }
 
 func (s *Shard) turnLong(q *keyQueue) {
-	if q.long || q.id.standing == newcomer {
+	if q.long {
 		return
 	}
 	q.long = true
@@ -144,7 +157,7 @@ func (s *Shard) leaveQueue(w *Wait) {
 		s.moveUp(q)
 	}
 	tb := w.holding.table
-	q.long = q.long && len(q.tail)+len(q.away) > 0
+	q.long = q.long && (q.behind() > 0 || q.front > shortFront)
 	if s.watchAway(q); q.front+len(q.away) > 0 {
 		return
 	}
@@ -190,7 +203,7 @@ func (s *Shard) awaitTurn(w *Wait, res *Result) {
 	if c := w.ask.Claims; onlyKeys(c) && countKeys(c) == 1 {
 		q = w.holding.table.queues[queueID{c[0].Keys[0], c[0].Mode, holder}]
 	}
-	if q == nil || q.front < shortFront && len(q.tail)+len(q.away) == 0 {
+	if q == nil || q.front < shortFront && q.behind() == 0 {
 		res.Outcome = Granted
 	} else if s.keep(w, res) {
 		w.place, w.queue, w.key, w.mode = inTail, q, q.id.key, q.id.mode
