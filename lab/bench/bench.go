@@ -101,7 +101,7 @@ func (r runner) traffic(ctx context.Context) (*Result, error) {
 	}
 
 	result, err := r.measure(ctx, start)
-	if err == nil && len(r.Rows) > 0 && !r.NoDay && ctx.Err() == nil {
+	if err == nil && (len(r.Rows) > 0 || r.hasPayments()) && !r.NoDay && ctx.Err() == nil {
 		r.Config, start = r.day(), start.Add(r.Duration+dayGap)
 		if r.StartAt.IsZero() {
 			start = clock.Now().Add(100 * time.Millisecond)

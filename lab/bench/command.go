@@ -58,6 +58,7 @@ It exits non-zero on a wrong answer. A workload only sets defaults, so its parts
 		c.clusterFlags(cmd.Flags())
 		c.generatorFlags(cmd.Flags())
 		c.workloadFlags(cmd.Flags())
+		c.hotKeyFlags(cmd.Flags())
 		if p.isRough() {
 			c.roughFlags(cmd.Flags(), p.short.Pattern)
 		}
@@ -110,7 +111,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	// --tls and --public-api gain nothing: they measure what those paths cost. They are off because the published figures are of plain
 	// links. Turn them on to size a cluster that uses them (journal/earlier-runs-on-one-machine.md has the figures of TLS).
 	f.BoolVar(&c.TLS, "tls", false, "start the cluster with mutual TLS")
-	f.BoolVar(&c.PublicAPI, "public-api", false, "lock through the public API, by gRPC, with each client at one node and no retries")
+	f.BoolVar(&c.PublicAPI, "public-api", false, "lock through the public API, by gRPC, with each client at one node and no retries but after a yield")
 	f.StringVar(&c.Certs, "certs", "", "the `folder` of an admin's certificate for the cluster at --addr")
 	f.IntVar(&c.Consoles, "consoles", 0, "make the requests of this many open consoles, each at another node")
 	f.DurationVar(&c.RoundTrip, "round-trip", 0, "reach the nodes through a proxy that adds this to a round trip, and up to as much again")
@@ -150,7 +151,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	// your application works that way. rowlock.Sharded says what sharding gains. With --lock-all, "hot" did 1.97 times Redis's rate
 	// (both in journal/earlier-runs-on-one-machine.md). journal/fewer-frames.md has the figures of --validate and --trust-lease, and
 	// journal/four-modes.md is about --no-key-update.
-	f.BoolVar(&c.Sharded, "sharded", false, "make those tables sharded")
+	f.BoolVar(&c.Sharded, "sharded", c.Sharded, "make those tables sharded")
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", c.LockTimeout, "fail a short transaction's call after this long")
 	f.BoolVar(&c.LockAll, "lock-all", false, "short transactions make one call, by LockAll, and not one for each table; only the Go client has it")
@@ -190,7 +191,7 @@ func (c *Config) roughFlags(f *pflag.FlagSet, pattern workload.Pattern) {
 	f.StringVar(&c.ByBegin, "by-begin", c.ByBegin, "which short transactions run once by Begin, and not through Run: all, waiters or none")
 	f.IntVar(&c.OneIn, "one-in", c.OneIn, "with --rows, one transaction in `N` needs a settled row as its last step; 0 for none")
 	f.BoolVar(&c.Private, "private", false, "begin each transaction with a lock that nobody else wants")
-	f.StringVar(&c.Fault, "fault", c.Fault, "kill, pause or cut off an owner (kill, pause, cut), hold the hottest keys (idle), or leave it to you (outside)")
+	f.StringVar(&c.Fault, "fault", c.Fault, "kill, pause or cut off an owner (kill, pause, cut), hold the hottest keys (idle) or every tenth (settle), or leave it to you (outside)")
 	f.IntSliceVar(&c.WillLose, "will-lose", nil, "with --fault outside, the `shards` whose owners you will make fail at --fault-at")
 	f.DurationVar(&c.FaultAt, "fault-at", c.FaultAt, "when the fault or the waiting begins; 0 for halfway")
 	f.DurationVar(&c.StallFor, "stall", c.StallFor, "how long it lasts, unless an owner is killed; the default --duration changes by as much")

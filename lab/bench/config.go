@@ -88,6 +88,8 @@ type Config struct {
 
 	Case  string  `json:"case,omitempty"`
 	Scale float64 `json:"scale,omitempty"`
+
+	HotKey
 }
 
 // A preset is a named workload: a kind of short transaction, and defaults for the flags.
@@ -99,7 +101,7 @@ type preset struct {
 
 var day = workload.Day(40_000, 8)
 
-var presets = []preset{
+var presets = append([]preset{
 	{"night", "Short transactions beside settlements of 8M and 3M rows, then the same without them",
 		"bystander_p99_us", day, func(c *Config) { c.Rows = []int64{8_000_000, 3_000_000} }},
 	{"day", "Short transactions alone", "bystander_p99_us", day, func(*Config) {}},
@@ -130,7 +132,7 @@ var presets = []preset{
 		func(c *Config) {
 			c.Case, c.Scale, c.Nodes, c.Clients, c.Duration = stepCases[0].name, 1, 1, 2, 5*time.Second
 		}},
-}
+}, hotKeyPresets...)
 
 func jamDefaults(c *Config) {
 	c.Nodes, c.Inside, c.OneIn, c.NoDay = 7, 0, 1000, true
@@ -205,7 +207,7 @@ func (c Config) Validate() error {
 	case c.HotTables >= c.Tables:
 		return errors.New("--hot-tables must be fewer than --tables")
 	}
-	return cmp.Or(c.validateFault(), c.validateObstacle())
+	return cmp.Or(c.validateFault(), c.validateObstacle(), c.validateHotKey())
 }
 
 func (c Config) validateFault() error {
@@ -222,6 +224,8 @@ func (c Config) validateFault() error {
 		return errors.New("only an owner that the run started can be killed or paused: with --addr, do it yourself and give --fault outside")
 	case len(c.WillLose) > 0 && (c.Fault != outsideFault || slices.Min(c.WillLose) < 0 || slices.Max(c.WillLose) >= c.Shards):
 		return errors.New("--will-lose goes with --fault outside, and they must be below --shards")
+	case c.Fault == exactSettlement && (c.Budget < exactRows || c.Of > 1):
+		return fmt.Errorf("--fault settle is for one generator, and needs a --budget of %d", exactRows)
 	case c.Fault == cutOwner && c.Of > 1:
 		return errors.New("--fault cut is for one generator")
 	case c.Fault == idleHolder && pattern != workload.SkewedCalls && pattern != workload.DeepCalls:
@@ -257,6 +261,7 @@ func (c Config) faultAt() time.Duration { return cmp.Or(c.FaultAt, c.Duration/2)
 
 // day returns the run that c is compared with.
 func (c Config) day() Config {
+	c.HotKey = c.calm(c.Hold + c.RoundTrip)
 	if c.Obstacle != "" {
 		c.OneIn = 0
 	} else {
@@ -322,6 +327,9 @@ func (c Config) Settlements() []workload.Settlement {
 func (c Config) Traffic() workload.Workload { return c.trafficBehind(nil) }
 
 func (c Config) trafficBehind(obstacle *workload.Obstacle) workload.Workload {
+	if w := c.hotKeyTraffic(); w != nil {
+		return w
+	}
 	short, settlements := c.short(), c.Settlements()
 	if obstacle != nil {
 		short.Obstacle, settlements = obstacle, nil // the obstacle holds its rows

@@ -20,11 +20,12 @@ import (
 
 // The values of --fault.
 const (
-	killOwner    = "kill"    // for good
-	pauseOwner   = "pause"   // with SIGSTOP, for --stall; its shards move if that is long
-	cutOwner     = "cut"     // from this generator alone, for --stall, so its shards stay away
-	idleHolder   = "idle"    // holds the hottest keys of the two busiest tables, for --stall
-	outsideFault = "outside" // somebody else causes it, and the run only reports around it
+	killOwner       = "kill"    // for good
+	pauseOwner      = "pause"   // with SIGSTOP, for --stall; its shards move if that is long
+	cutOwner        = "cut"     // from this generator alone, for --stall, so its shards stay away
+	idleHolder      = "idle"    // holds the hottest keys of the two busiest tables, for --stall
+	exactSettlement = "settle"  // holds every tenth key of the busiest table, exact, for --stall
+	outsideFault    = "outside" // somebody else causes it, and the run only reports around it
 )
 
 // The values of --obstacle.
@@ -36,7 +37,7 @@ const (
 )
 
 var (
-	faults    = []string{killOwner, pauseOwner, cutOwner, idleHolder, outsideFault}
+	faults    = []string{killOwner, pauseOwner, cutOwner, idleHolder, exactSettlement, outsideFault}
 	obstacles = []string{heldSettlement, idleTxn, pausedClient, shardAway}
 )
 
@@ -77,6 +78,8 @@ func (d *disturbance) prepare(ctx context.Context, checker *exclusion.Checker) e
 		return d.prepareOutsideLoss(ctx)
 	case d.Fault == outsideFault || d.Generator > 0:
 		d.cause = func(context.Context) error { return nil }
+	case d.Fault == exactSettlement:
+		return d.settleExactly(ctx)
 	case d.Fault == idleHolder:
 		d.cause = d.holdHottestKeys
 	case d.Fault != "":

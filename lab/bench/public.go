@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -20,7 +22,7 @@ import (
 	"rowlock/lab/workload"
 )
 
-// A publicConn is a caller of the public API: one gRPC connection to one node. It does not retry.
+// A publicConn is a caller of the public API: one gRPC connection to one node. It retries only after a yield.
 type publicConn struct {
 	locks pb.LocksClient
 	stop  func()
@@ -73,11 +75,25 @@ func (c *publicConn) Close() error {
 
 func (c *publicConn) Begin(o workload.Options) workload.Txn { return &publicTxn{conn: c, options: o} }
 
+// Run implements workload.Retrier.
+func (c *publicConn) Run(ctx context.Context, o workload.Options, attempt func(workload.Txn) error) error {
+	for earlier := ""; ; {
+		t := &publicTxn{conn: c, options: o, mayYield: true, retryOf: earlier}
+		err, released := attempt(t), t.Release(context.WithoutCancel(ctx))
+		if earlier = t.handle; !errors.Is(err, rowlock.ErrYield) {
+			return cmp.Or(err, released)
+		}
+	}
+}
+
 // A publicTxn sends its Begin with its first call, so that the two are timed together.
 type publicTxn struct {
 	conn    *publicConn
 	options workload.Options
 	handle  string
+
+	mayYield bool
+	retryOf  string
 }
 
 var publicModes = map[keyspace.Mode]pb.Mode{
@@ -85,11 +101,11 @@ var publicModes = map[keyspace.Mode]pb.Mode{
 	keyspace.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, keyspace.Exclusive: pb.Mode_EXCLUSIVE,
 }
 
-func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (grant workload.Grant, _ error) {
+func (t *publicTxn) request(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (*pb.LockRequest, error) {
 	if t.handle == "" {
-		begun, err := t.conn.locks.Begin(ctx, &pb.BeginRequest{LockTimeoutMs: uint32(t.options.LockTimeout.Milliseconds())})
+		begun, err := t.conn.locks.Begin(ctx, &pb.BeginRequest{MayYield: t.mayYield, RetryOf: t.retryOf, LockTimeoutMs: uint32(t.options.LockTimeout.Milliseconds())})
 		if err != nil {
-			return grant, publicError(ctx, err)
+			return nil, publicError(ctx, err)
 		}
 		t.conn.mu.Lock()
 		t.handle, t.conn.open[begun.Txn] = begun.Txn, struct{}{}
@@ -98,6 +114,26 @@ func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspac
 	request := &pb.LockRequest{Txn: t.handle, Table: uint64(table) &^ uint64(rowlock.Sharded(0)), Sharded: table.IsSharded(), Mode: publicModes[mode]}
 	for _, k := range keys {
 		request.Keys = append(request.Keys, &pb.Key{Bytes: k.Append(nil)})
+	}
+	return request, nil
+}
+
+func (t *publicTxn) LockAvailable(ctx context.Context, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) (taken []keyspace.Key, _ error) {
+	r, err := t.request(ctx, table, mode, keys)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := t.conn.locks.LockAvailable(ctx, &pb.LockAvailableRequest{Txn: r.Txn, Table: r.Table, Sharded: r.Sharded, Mode: r.Mode, Keys: r.Keys, Limit: uint32(limit)})
+	for _, k := range reply.GetKeys() {
+		taken = append(taken, keyspace.Bytes(k.Bytes))
+	}
+	return taken, publicError(ctx, err)
+}
+
+func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (grant workload.Grant, _ error) {
+	request, err := t.request(ctx, table, mode, keys)
+	if err != nil {
+		return grant, err
 	}
 	reply, err := t.conn.locks.Lock(ctx, request)
 	if err != nil {
@@ -137,6 +173,7 @@ func (t *publicTxn) Release(ctx context.Context) error {
 var publicErrors = map[connect.Code]error{
 	connect.CodeAborted: rowlock.ErrAborted, connect.CodeUnavailable: rowlock.ErrUnavailable,
 	connect.CodeResourceExhausted: rowlock.ErrLimit, connect.CodeDeadlineExceeded: rowlock.ErrTimeout,
+	connect.CodeFailedPrecondition: rowlock.ErrYield, // no workload asks not to wait
 }
 
 // publicError gives a status the error that a Go client would have got.

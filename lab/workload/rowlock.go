@@ -60,6 +60,11 @@ func (t rowlockTxn) LockAll(ctx context.Context, requests []rowlock.Request) ([]
 	return grants, err
 }
 
+func (t rowlockTxn) LockAvailable(ctx context.Context, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) ([]keyspace.Key, error) {
+	taken, _, err := t.Txn.LockAvailable(ctx, table, mode, limit, keys...)
+	return taken, err
+}
+
 // A trustingTxn commits within HeldUntil: see Options.TrustLease.
 type trustingTxn struct {
 	rowlockTxn

@@ -52,6 +52,7 @@ const (
 	SettleCall Class = "settlement-call"
 	Ring       Class = "ring" // one outcome for all of a ring's members
 	Transfer   Class = "transfer"
+	Fee        Class = "fee" // a payment that locks the fee account
 )
 
 // An Outcome is how one transaction went.

@@ -141,6 +141,12 @@ func (t *txn) LockAll(ctx context.Context, requests []rowlock.Request) ([]worklo
 	return grants, err
 }
 
+func (t *txn) LockAvailable(ctx context.Context, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) ([]keyspace.Key, error) {
+	taken, err := workload.LockAvailable(ctx, t.Txn, table, mode, limit, keys)
+	t.noteGrant(table, mode, taken, workload.Grant{})
+	return taken, err
+}
+
 func (t *txn) noteGrant(table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key, grant workload.Grant) {
 	held := heldRanges{grant.Ranges, grant.RangeModes}
 	if len(held.spans) > 0 && !(slices.Equal(held.spans, t.ranges[table].spans) && slices.Equal(held.modes, t.ranges[table].modes)) {

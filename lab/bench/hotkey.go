@@ -1,0 +1,136 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/workload"
+)
+
+// HotKey is the part of a Config for the workloads in which many want the same keys.
+type HotKey struct {
+	Fees       float64       `json:"fees,omitempty"`
+	FeeCallers int           `json:"fee_callers,omitempty"`
+	FeeCall    string        `json:"fee_call,omitempty"`
+	FeeTable   int           `json:"fee_table,omitempty"`
+	Merchants  int           `json:"merchants,omitempty"`
+	OwnRows    bool          `json:"own_rows,omitempty"`
+	Deadline   time.Duration `json:"deadline_ns,omitempty"`
+	Candidates int           `json:"candidates,omitempty"`
+}
+
+var payments = workload.Short{Rate: 2500, Tables: 1, MinTables: 1, MaxTables: 1, KeySkew: 0.6, Hold: 2 * time.Millisecond}
+
+var hotKeyPresets = []preset{
+	{"fee", "Payments that lock rows of their own and then one account, at three times what it carries, then the same at half of that",
+		"bystander_p99_us", payments, paymentDefaults(HotKey{Fees: 1200, OwnRows: true, Deadline: 5 * time.Second})},
+	{"merchants", "The same, but they hold the row of a merchant, which payments without a fee want too",
+		"bystander_p99_us", payments, paymentDefaults(HotKey{Fees: 1200, Merchants: 10_000, Deadline: 5 * time.Second})},
+	{"deadlines", "A thousand callers for that account, each with a deadline of 250 ms, then the same with eight",
+		"fees_per_s", payments, paymentDefaults(HotKey{FeeCallers: 1000, OwnRows: true, Deadline: 250 * time.Millisecond})},
+	{"pile", "Skewed traffic that piles up behind a settlement of exact keys, scattered among its own", "pile_gone_s", workload.Skewed(3000),
+		func(c *Config) {
+			jamDefaults(c)
+			c.Fault, c.Budget, c.StallFor = exactSettlement, exactRows, 8*time.Second
+		}},
+	{"jobs", "Workers that each take the oldest free job of a sharded table, by SKIP LOCKED", "txn_per_s",
+		workload.Short{Callers: 64, Tables: 1, Hold: 5 * time.Millisecond}, func(c *Config) { c.Sharded, c.Candidates = true, 1000 }},
+}
+
+func paymentDefaults(h HotKey) func(*Config) {
+	return func(c *Config) {
+		c.HotKey = h
+		c.FeeCall, c.ByBegin = string(workload.AfterRows), beginNone
+	}
+}
+
+func (c Config) hasPayments() bool { return c.FeeCall != "" }
+
+func (c *Config) hotKeyFlags(f *pflag.FlagSet) {
+	if c.Candidates > 0 {
+		f.IntVar(&c.Candidates, "candidates", c.Candidates, "how many of the oldest jobs a worker offers; it takes one, or --keys")
+	}
+	if !c.hasPayments() {
+		return
+	}
+	f.Float64Var(&c.Fees, "fees", c.Fees, "payments a second that lock the fee account; --rate is those that do not")
+	f.IntVar(&c.FeeCallers, "fee-callers", c.FeeCallers, "instead, a closed loop of this many in each generator")
+	f.StringVar(&c.FeeCall, "fee-call", c.FeeCall, fmt.Sprint("when they lock it, beside their rows: one of ", workload.FeeCalls))
+	f.IntVar(&c.FeeTable, "fee-table", 0, "its table; the rows are in table 0")
+	f.IntVar(&c.Merchants, "merchants", c.Merchants, "a payment's rows are one of this many merchants; with 0 they are daytime rows")
+	f.BoolVar(&c.OwnRows, "own-rows", c.OwnRows, "nobody else wants the rows of those that pay a fee")
+	f.DurationVar(&c.Deadline, "deadline", c.Deadline, "a payment fails unless it has committed by then")
+	f.StringVar(&c.ByBegin, "by-begin", c.ByBegin, "which payments run once by Begin, and not through Run: all or none")
+}
+
+func (c Config) validateHotKey() error {
+	switch {
+	case c.Workload == "jobs" && c.Candidates < 1:
+		return errors.New("--candidates must be positive")
+	case !c.hasPayments():
+	case !slices.Contains(workload.FeeCalls, workload.FeeCall(c.FeeCall)):
+		return fmt.Errorf("--fee-call must be one of %v", workload.FeeCalls)
+	case c.Fees < 0 || min(c.FeeCallers, c.FeeTable, c.Merchants) < 0 || c.Deadline <= 0 || c.Tables != 1:
+		return errors.New("payments take a positive --deadline, --tables 1, and no negative rate or count")
+	}
+	return nil
+}
+
+// hotKeyTraffic returns nil for any other workload.
+func (c Config) hotKeyTraffic() workload.Workload {
+	switch short := c.short(); {
+	case c.hasPayments():
+		return workload.Payments{Short: short, Fees: c.Fees, FeeCallers: c.FeeCallers, FeeCall: workload.FeeCall(c.FeeCall),
+			FeeTable: c.FeeTable, Merchants: c.Merchants, OwnRows: c.OwnRows, Deadline: c.Deadline}
+	case c.Candidates > 0:
+		return workload.Jobs{Table: short.Table(0), Workers: c.Callers, Candidates: c.Candidates, Batch: cmp.Or(c.Keys, 1), Hold: c.Hold}
+	}
+	return nil
+}
+
+// calm offers the fee account half of what it carries. A closed loop keeps just enough callers to show what that is.
+func (h HotKey) calm(hold time.Duration) HotKey {
+	const handOver = 500 * time.Microsecond
+	h.Fees, h.FeeCallers = min(h.Fees, 0.5/(hold+handOver).Seconds()), min(h.FeeCallers, 8)
+	return h
+}
+
+func (r *Result) feeFigures(fs *figures) {
+	if fees := r.tally(workload.Fee); begun(fees) > 0 {
+		fs.add("fees_per_s", float64(fees.InTime)/r.Config.Duration.Seconds())
+		fs.addCounts("fee", fees)
+		fs.addCounts("bystander", r.tally(workload.Bystander))
+	}
+}
+
+// exactRows is the size of the settlement of --fault settle. It has one key in every ten, so a twentieth of it lies among the skewed ones.
+const exactRows = 2_000_000
+
+// settleExactly works down towards the hottest keys, and gets to the skewed ones when the stall is to begin.
+func (d *disturbance) settleExactly(ctx context.Context) error {
+	txn := d.env.Clients[0].Begin(workload.Options{Class: workload.Settling})
+	rows := workload.Settlement{Shape: workload.Scattered}
+	take := func(ctx context.Context, from, downTo int64) (err error) {
+		keys := make([]keyspace.Key, 1000)
+		for first := from - 1000; first >= downTo && err == nil; first -= 1000 {
+			for i := range keys {
+				keys[i] = keyspace.Int(rows.Row(first+int64(i)) - workload.DaytimeKeys)
+			}
+			_, err = txn.Lock(ctx, d.short().Table(0), keyspace.Exclusive, keys)
+		}
+		return err
+	}
+	d.cause = func(ctx context.Context) error {
+		err := take(ctx, exactRows/20, 0)
+		d.sleepUntil(ctx, d.End)
+		return errors.Join(err, txn.Release(ctx))
+	}
+	return take(ctx, exactRows, exactRows/20)
+}
