@@ -11,7 +11,8 @@ import (
 // An index finds a table's waits by what they want and reserve.
 type index struct {
 	points, spans tree
-	unreserved    unreserved // the points that have no other role than wanted
+	unordered     [2]keySet // see unordered.go
+	ordering      int       // so many more points go into the tree, because a range has come
 }
 
 // A class says what an entry stands for. It has a byte for each role, with a bit in it for each mode.
@@ -65,7 +66,7 @@ type visitor func(e *entry, at keyspace.Range) step
 func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
 	q.begin(c)
 	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit) &&
-		(!x.hasUnreserved(q.roles) || x.unreserved.meet(c, q, visit))
+		x.unordered[watchedSet].meet(c, q, visit) && x.unordered[idleSet].meet(c, q, visit)
 }
 
 func (q *search) begin(c *held.Claim) {
@@ -90,25 +91,28 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 	return true
 }
 
-func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) || x.hasUnreserved(c) }
+func (x *index) has(c class) bool {
+	return x.points.has(c) || x.spans.has(c) || x.unordered[idleSet].has(c) || x.unordered[watchedSet].has(c)
+}
 
-func (x *index) hasUnreserved(c class) bool { return c&wanted != 0 && x.unreserved.first != nil }
-
+// put gives e a class. With none it leaves the index.
 func (x *index) put(e *entry, c class) {
-	switch {
-	case e.kind != point:
+	if e.kind != point {
 		x.spans.put(e, c)
-	case c == e.class:
-	case c.onlyWanted():
-		x.points.put(e, 0)
-		e.class = c
-		x.unreserved.add(e)
-	case e.class.onlyWanted():
-		x.unreserved.remove(e)
-		e.class = 0
-		fallthrough
-	default:
+	} else if c != e.class {
+		x.putPoint(e, c)
+	}
+}
+
+func (x *index) putPoint(e *entry, c class) {
+	if e.unordered {
+		x.unordered[setFor(e.class)].remove(e)
+	}
+	if x.needsOrder(c) {
 		x.points.put(e, c)
+	} else {
+		x.points.put(e, 0)
+		x.unordered[setFor(c)].add(e, c)
 	}
 }
 

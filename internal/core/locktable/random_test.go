@@ -43,7 +43,7 @@ type world struct {
 type shape struct {
 	keys, budget, txns int
 	short              bool // its calls are small, and most transactions make one at a time
-	tails              bool
+	tails, longQueues  bool
 	memory             int64
 }
 
@@ -74,6 +74,7 @@ func TestRandomStepsKeepTheRules(t *testing.T) {
 		"chains":       {keys: 7, budget: 40, txns: 10, short: true},
 		"hot tails":    {keys: 3, budget: 40, txns: 16, short: true, tails: true},
 		"chained tail": {keys: 5, budget: 40, txns: 16, short: true, tails: true},
+		"long queues":  {keys: 3, budget: 40, txns: 16, short: true, longQueues: true},
 		"scarce":       {keys: 20, budget: 9, txns: 10, memory: 96 << 10},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -295,6 +296,9 @@ func (w *world) newRequest(t *txn) Request {
 	if r.Manner == wire.Manner_AWAIT {
 		r.Awaits = cmp.Or(w.txns[w.number(len(w.txns))], t).Branch
 	}
+	if w.longQueues {
+		w.hasQueued(t, &r)
+	}
 	t.holds = t.holds || w.oneIn(6)
 	r.Holder = t.holds || t.Held.Weight() > 0 || len(t.open) > 1
 	if !r.Holder && w.oneIn(8) {
@@ -308,6 +312,17 @@ func (w *world) newRequest(t *txn) Request {
 		slices.Reverse(r.Keys)
 	}
 	return r
+}
+
+// hasQueued makes r likely to find a queue long, or to be too late for it.
+func (w *world) hasQueued(t *txn, r *Request) {
+	t.holds, r.QueuedBefore = t.holds || w.oneIn(2), time.Duration(w.number(2))*wire.LongAfter
+	if w.oneIn(3) {
+		r.Deadline = w.now.Add(time.Duration(1+w.number(200)) * time.Millisecond)
+	}
+	if w.oneIn(5) {
+		r.Manner, r.Awaits, r.AwaitsTurn, r.Keys = wire.Manner_AWAIT, nil, true, r.Keys[:1]
+	}
 }
 
 func (w *world) lock(t *txn) {

@@ -203,10 +203,11 @@ func (w *world) checkAlways() {
 			if clash(locksOf(h), w.heldByOthers(h)) {
 				w.Fatalf("%s holds a key that another does", BranchOf(h).Label)
 			}
-			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil)+w.checkUnreserved(&x.unreserved) != entries {
+			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil)+w.checkKeySet(x, idleSet)+w.checkKeySet(x, watchedSet) != entries {
 				w.Fatalf("the index does not have the %d entries of the waits", entries)
 			}
 			if points, tops := &holdingOf(h).table.index.points, map[uint64]*entry{}; i == 0 {
+				w.checkQueues(holdingOf(h).table)
 				if w.findTops(points.root, tops); !maps.Equal(tops, points.tops) {
 					w.Fatalf("the index has %d tops, which are not the %d of its tree", len(points.tops), len(tops))
 				}
@@ -228,18 +229,18 @@ func (w *world) checkTree(e, parent *entry) int {
 	return n
 }
 
-func (w *world) checkUnreserved(u *unreserved) (n int) {
-	groups := map[uint64]*entry{}
+func (w *world) checkKeySet(x *index, set int) (n int) {
+	u, groups := &x.unordered[set], map[uint64]*entry{}
 	var last *entry
 	for e := u.first; e != nil; e, last, n = e.right, e, n+1 {
-		if e.left != last || !e.class.onlyWanted() || e.isTop != (groups[e.group()] == nil) || !e.isTop && last.group() != e.group() {
+		if e.left != last || setFor(e.class) != set || e.class&(reservedKeys|^u.classes) != 0 || e.isTop != (groups[e.group()] == nil) || !e.isTop && last.group() != e.group() {
 			w.Fatalf("the list of unreserved keys is broken at %v", e.key)
 		}
 		if e.isTop {
 			groups[e.group()] = e
 		}
 	}
-	if last != u.last || !maps.Equal(groups, u.groups) {
+	if last != u.last || n != u.len || !maps.Equal(groups, u.groups) {
 		w.Fatalf("the unreserved keys have %d groups, which are not the %d of their list", len(u.groups), len(groups))
 	}
 	return n
@@ -301,7 +302,7 @@ func (w *world) checkQuiet() {
 		for _, v := range w.waits(id) {
 			v.Blocks(nil, 4)
 			switch {
-			case !w.quiet():
+			case !w.quiet(), v.Manner == wire.Manner_AWAIT && v.turn > 0: // see checkQueues
 			case v.Manner == wire.Manner_AWAIT:
 				if b := v.awaits.branch; v.Ahead() == nil && !w.holdsUpAwait(b, v) || v.Ahead() != nil && v.Ahead().cause.branch != b {
 					w.Fatalf("%s awaits a holder that is not in its way", name(v))
@@ -394,17 +395,34 @@ func (w *world) isLong(l lock) bool {
 	return BranchOf(l.Holding).slow() || w.now.Sub(l.Since) >= wire.LongAfter
 }
 
-// checkTail: only a newcomer stands in a tail, and its leader reserves the key that it queues for.
+// checkTail: a call in a tail reserves nothing, and one like it at the front reserves the key. Only a newcomer stays if all those are stuck.
 func (w *world) checkTail(v *Wait) {
-	end := &v.link
-	for end.of != nil {
-		end = end.next
+	key := []lock{{Mode: v.mode, Keys: only(v.key)}}
+	leads := func(o *Wait) bool {
+		return o.queue == v.queue && o.standing == v.standing && len(beyond(key, reserved(o))) == 0 && (!v.Holder() || !o.cause.long())
 	}
-	waits := w.waits(v.holding.table.id)
-	i := slices.IndexFunc(waits, func(o *Wait) bool { return &o.tail.end == end })
-	hasKey := func(l lock) bool { return l.Keys == only(v.key) }
-	if v.Holder() || len(reserved(v)) > 0 || i < 0 || !slices.ContainsFunc(reserved(waits[i]), hasKey) || !slices.ContainsFunc(locksIn(v.need), hasKey) {
-		w.Fatalf("%s stands in a tail for key %v, which has no leader", name(v), v.key)
+	if v.turn == 0 || len(reserved(v)) > 0 || !slices.ContainsFunc(w.waits(v.holding.table.id), leads) || len(beyond(key, w.needOf(v))) > 0 {
+		w.Fatalf("%s stands in a tail for key %v, which has no front", name(v), v.key)
+	}
+}
+
+// checkQueues: each counts its members, and something will move it on.
+func (w *world) checkQueues(tb *table) {
+	fronts, behind := map[*keyQueue]int{}, map[*keyQueue]int{}
+	for _, v := range w.waits(tb.id) {
+		if v.queue != nil && tb.queues[v.queue.id] != v.queue {
+			w.Fatalf("%s is in a queue that has gone", name(v))
+		} else if v.turn > 0 {
+			behind[v.queue]++
+		} else {
+			fronts[v.queue]++
+		}
+	}
+	for id, q := range tb.queues {
+		watched := len(q.tail) == 0 && slices.ContainsFunc(q.away, func(v *Wait) bool { return v.timer > 0 || v.link.inLine() })
+		if q.front != fronts[q] || q.behind() != behind[q] || q.front == 0 && !watched {
+			w.Fatalf("the queue for %v has %d at its front and %d behind, and counts %d and %d", id.key, fronts[q], behind[q], q.front, q.behind())
+		}
 	}
 }
 

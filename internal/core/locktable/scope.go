@@ -81,8 +81,10 @@ func (w *Wait) wants() class {
 // confine wakes the calls that want something in c, which a range of h has just come to block: with by, only those behind that wait.
 func (s *Shard) confine(h *holding, c *held.Claim, by *Wait) {
 	q := search{roles: confinable, except: h.branch}
-	if c.Form != held.Keys && c.Mode.Writes() {
-		q.roles = sealable
+	if c.Form != held.Keys {
+		if h.table.index.noteRange(); c.Mode.Writes() {
+			q.roles = sealable
+		}
 	}
 	h.table.index.meet(c, &q, func(e *entry, _ keyspace.Range) step {
 		w := e.wait

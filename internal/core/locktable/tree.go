@@ -19,12 +19,13 @@ type entry struct {
 	class       class         // 0 while it is not in the index
 	began       clock.Time
 
-	parent   *entry
-	wait     *Wait
-	claim    *held.Claim // a span's Range is its bounds, in any form
-	priority uint32
-	kind     entryKind
-	isTop    bool // see tree.tops, or unreserved.groups
+	parent    *entry
+	wait      *Wait
+	claim     *held.Claim // a span's Range is its bounds, in any form
+	priority  uint32
+	kind      entryKind
+	isTop     bool // see tree.tops, or keySet.groups
+	unordered bool // it is in a keySet, and in no tree
 }
 
 type entryKind uint8
