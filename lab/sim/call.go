@@ -263,15 +263,17 @@ func (r *run) start(c *call) {
 			r.counts.Doubted++
 		}
 	}
+	if r.timeouts && r.OneIn(4) {
+		patience := r.Between(0, oneOf(r.Rand, 4*r.Latency, 20*ms, time.Second))
+		c.Deadline = p.Clock().Add(patience)
+		p.After(patience, func() { r.cancel(c) })
+	}
 	p.Holder.Start(&t.Txn, &c.Call, p.Clock())
 	if c.op == unlock && !errors.Is(c.Err, holder.ErrInvalid) {
 		t.disown(c)
 		for _, o := range t.calls {
 			o.mustFail = o.mustFail || o.names(c.frees.table)
 		}
-	}
-	if r.timeouts && r.OneIn(4) {
-		p.After(r.Between(0, oneOf(r.Rand, 4*r.Latency, 20*ms, time.Second)), func() { r.cancel(c) })
 	}
 }
 

@@ -21,6 +21,7 @@ type Counts struct {
 	Spanned, Framed                      int // calls of several parts that were granted, and requests of several frames
 	Recalls, Shadows                     int
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
+	QueueYields                          int // of those below, the yields to a long queue
 	Yields, Returned, Idlers             int // calls that yielded, retries that came back, and those whom the idle limit ended
 	KeptOut                              int // times that an audit has found a call outside a gate
 	Compared                             int // times that a mirrored branch was compared with its copy
@@ -33,7 +34,7 @@ type Counts struct {
 func (c *Counts) all() []*int {
 	return []*int{
 		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
-		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.Returned, &c.Idlers,
+		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.QueueYields, &c.Returned, &c.Idlers,
 		&c.KeptOut, &c.Compared, &c.Survived,
 	}
 }
@@ -48,10 +49,10 @@ func (c *Counts) add(o Counts) {
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy, %d branches kept in failovers\n"+
-		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields, %d returns\n"+
+		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields (%d to a queue), %d returns\n"+
 		"%d victims, %d recalls, %d queues reordered, %d idlers, %d other aborts, %d calls unavailable, %d releases in doubt; longest cycle %v",
 		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared, c.Survived,
-		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.Returned,
+		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.QueueYields, c.Returned,
 		c.Victims, c.Recalls, c.Passes, c.Idlers, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(ms))
 }
 

@@ -21,6 +21,7 @@ type conduct struct {
 	yielded           int      // with earlier attempts; calls that were out together count once
 	mayHaveYielded    int      // the same, but each call counts
 	yieldedTo, awaits []*yield // its own, and those of an earlier attempt. A retry waits for the obstacle of one
+	inherited         []*yield // awaits, as it was at first
 
 	heldFrom, heldUntil time.Duration // when the views first showed a lock of it, and last
 	wasStuck            bool
@@ -47,6 +48,7 @@ func (t *txn) inherit(last *txn) {
 	if t.awaits = last.yieldedTo; t.awaits == nil && last.Awaits() {
 		t.awaits = last.awaits
 	}
+	t.inherited = t.awaits
 }
 
 // mayBeLong reports whether t has coarsened, has been stuck, or has held a lock for long.
@@ -107,8 +109,32 @@ func (r *run) checkObstacle(c *call, y *yield) {
 		}
 	case !c.canWait():
 		r.fail(RightYield, "%s waits for no transaction, and yields to one: %v", c, y)
+	case y.Queue:
+		r.checkQueue(c, y, o)
 	case keys.all&(c.claimIn(table).all|t.mayCover(table).all) == 0 || !slices.ContainsFunc(o.blocked, toLong) && !slices.ContainsFunc(o.waited, toLong):
 		r.fail(RightYield, "%s was not stuck where it says: %v", c, y)
+	}
+}
+
+// checkQueue wants two others to have asked for the key while c was out, the one that it names among them, unless some await their turn.
+func (r *run) checkQueue(c *call, y *yield, named *txn) {
+	table, key := y.keys()
+	wanted := func(q *request) bool { return q.table == table && r.mayNeed(q).all&key.all != 0 }
+	awaited := func(o *yield) bool { return o.Queue && o.Stuck.Table == y.Stuck.Table && o.Stuck.Keys == y.Stuck.Keys }
+	rivals := 0
+	for _, o := range r.txns {
+		meanwhile := len(o.calls) > 0 || o.idleSince >= c.began || !r.calm(o.client, o.began)
+		if meanwhile && slices.ContainsFunc(o.inherited, awaited) {
+			rivals++
+		}
+		for _, q := range o.made {
+			if q.call != c && wanted(q) && (q.state != returned || q.Err != nil || q.ended >= c.began) {
+				rivals++
+			}
+		}
+	}
+	if r.counts.QueueYields++; rivals < 2 || key.all&c.claimIn(table).all == 0 || !slices.ContainsFunc(named.made, wanted) {
+		r.fail(RightYield, "%s was in no long queue where it says: %v", c, y)
 	}
 }
 
@@ -128,7 +154,7 @@ func (r *run) checkReturn(t *txn, a *ask) {
 // mayHaveGone is false if the holder has had that lock ever since the yield.
 func (r *run) mayHaveGone(y *yield) bool {
 	o := r.txn(y.Stuck.Holder.Seq)
-	if o == nil || o.cause != nil || o.condemned || o.lost != nil {
+	if y.Queue || o == nil || o.cause != nil || o.condemned || o.lost != nil {
 		return true
 	}
 	table, keys := y.keys()
@@ -164,6 +190,9 @@ func (r *run) isThere(y *yield) bool {
 		return !v.served()
 	}
 	table, keys := y.keys()
+	if y.Queue { // those who only await their turn are called back by the clock
+		return slices.ContainsFunc(v.waits, func(w wait) bool { return w.table == table && w.manner == wire.Manner_WAIT && w.need.all&keys.all != 0 })
+	}
 	wanted := slices.ContainsFunc(v.waits, func(w wait) bool { return w.table == table && w.need.conflicts(keys) })
 	return slices.ContainsFunc(v.holds, func(h hold) bool {
 		return h.txn.Seq == y.Stuck.Holder.Seq && h.table == table && (wanted || h.conflicts(keys))

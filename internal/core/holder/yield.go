@@ -18,12 +18,16 @@ import (
 type YieldError struct {
 	Stuck  deadlock.Wait // the call's own wait; it has no Holder and no Keys if the shard did not answer
 	Shard  int           // where that was
+	Queue  bool          // what was long was the queue for that key, and Holder only had it just then
 	HeldUp deadlock.Wait // the other's wait for a lock of this transaction
 }
 
 func (e *YieldError) Error() string {
 	if e.Stuck.Holder == (deadlock.TxnID{}) {
 		return fmt.Sprintf("%v: it waits for shard %d, which does not answer, while %s", ErrYield, e.Shard, e.HeldUp)
+	}
+	if e.Queue {
+		return fmt.Sprintf("%v: in a long queue, %s, while %s", ErrYield, e.Stuck, e.HeldUp)
 	}
 	return fmt.Sprintf("%v: %s, while %s", ErrYield, e.Stuck, e.HeldUp)
 }
@@ -104,7 +108,7 @@ func (h *Holder) yield(br *branch, heldUp deadlock.Wait) {
 		if t.obstacle = h.shardAsObstacle(c, at); c.absent == nil && c.stuckOn != nil {
 			t.obstacle.Blocker, t.obstacle.isQueue, t.obstacle.since = *c.stuckOn, c.inQueue, c.since
 		}
-		h.fail(c, &YieldError{Stuck: t.obstacle.Wait, Shard: t.obstacle.shard, HeldUp: heldUp})
+		h.fail(c, &YieldError{Stuck: t.obstacle.Wait, Shard: t.obstacle.shard, Queue: t.obstacle.isQueue, HeldUp: heldUp})
 	}
 	o := t.obstacle
 	h.sendProgress(br, progress{}, &wire.Blocker{Wait: o.Wire(), HolderLabel: o.HolderLabel, Shard: uint32(o.shard)})

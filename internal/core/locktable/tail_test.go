@@ -166,7 +166,11 @@ func TestATailThatComesForwardLeavesRoomForShortTransactions(t *testing.T) {
 		r.open(Granted, ints(-1)...)
 		const forTwoMore = 4 << 10 // or it is chance whether the last call that fitted has left that much
 		r.memory.Reserve(forTwoMore)
+		room := []*Branch{r.lockAs(Granted, asRange(r.request(exclusive, ints(-9, -8)...))), r.open(Granted, ints(-5)...)}
 		r.fill(exclusive, others)
+		for _, b := range room {
+			r.finish(b)
+		}
 		r.memory.Free(forTwoMore)
 		before := r.memory.Used()
 		r.lockAs(Granted, asHolder(asRange(r.request(exclusive, ints(0, 1<<62)...))))
