@@ -31,9 +31,11 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 	limit := f.Int("exact-limit", 0, "the cap on keys that cannot be coarsened; never below the budget")
 	// keep-gaps is off by default: record.KeepGaps says what it gains and costs, and when to use it (journal/keeping-gaps.md).
 	policy := f.String("policy", "", "how to coarsen: "+record.SingleRange+" or "+record.KeepGaps)
+	// This is off by default too: see record.Settings.
+	maxQueue := f.Int("max-queue", 0, "fail a call with ErrLimit if this many already wait for its key")
 	adminCommand(cmd, 10*time.Second, func(ctx context.Context, t target, args []string) error {
 		change := api.TableChange{Name: given(cmd, "name", name), Budget: given(cmd, "budget", budget),
-			ExactLimit: given(cmd, "exact-limit", limit), Policy: given(cmd, "policy", policy)}
+			ExactLimit: given(cmd, "exact-limit", limit), Policy: given(cmd, "policy", policy), MaxQueue: given(cmd, "max-queue", maxQueue)}
 		tables, err := readOrChange(ctx, t, args, change)
 		if err != nil {
 			return err
@@ -41,13 +43,20 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 			return printJSON(cmd, tables)
 		}
 		w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY")
+		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY\tMAX QUEUE")
 		for _, table := range slices.SortedFunc(maps.Keys(tables), record.CompareNames) {
 			s := tables[table]
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", table, label(s.Name), s.Budget, s.ExactLimit, s.Policy)
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\n", table, label(s.Name), s.Budget, s.ExactLimit, s.Policy, limitOrNone(s.MaxQueue))
 		}
 		return w.Flush()
 	})
+}
+
+func limitOrNone(n int) string {
+	if n == 0 {
+		return "-"
+	}
+	return fmt.Sprint(n)
 }
 
 func given[T any](cmd *cobra.Command, flag string, value *T) *T {

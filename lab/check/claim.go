@@ -78,6 +78,8 @@ func (h *holding) dropReaches() {
 }
 
 type table struct {
+	hadLongQueue bool // see wasInLongQueue
+
 	history.Limits
 	id       keyspace.Table
 	holdings []*holding

@@ -103,12 +103,28 @@ func (c *Checker) wasStuck(k *call, wait period) bool {
 	if named == (history.TxnID{}) {
 		return away(k.txn) || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
 	}
+	if k.answer.Terms.ToQueue {
+		return slices.ContainsFunc(k.requests(), func(o *call) bool { return o.wasInLongQueue(named) })
+	}
 	long := func(t *txn) bool {
 		return away(t) || wait.to.Sub(t.began) >= longAfter ||
 			slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.entries > h.table.Budget })
 	}
 	obstacle := c.seekBehind(k.requests(), func(t *txn) bool { return t.id == named })
 	return obstacle != nil && (long(obstacle) || c.seekBehind(obstacle.waits, long) != nil)
+}
+
+// wasInLongQueue wants two others in the way of k, and the one that it names among them. Those who have yielded to a queue
+// go on making it long, and their calls do not show where they wait. So one other will do after such a yield in the table.
+func (k *call) wasInLongQueue(named history.TxnID) bool {
+	others, isAmong := 0, false
+	for b := range k.blockers {
+		if others, isAmong = others+1, isAmong || b.txn.id == named; isAmong && others > 1 {
+			k.table.hadLongQueue = true
+			break
+		}
+	}
+	return isAmong && k.table.hadLongQueue
 }
 
 // seekBehind returns such a transaction among those that some calls may have waited for, directly or not.

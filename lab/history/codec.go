@@ -61,7 +61,7 @@ func (c *codec) append(b []byte, now clock.Time, e *Event) []byte {
 		b = appendInts(b, int64(c.offset.at), int64(c.offset.least), int64(c.offset.most), c.offset.driftPPM)
 	}
 	if t := e.Terms; t != nil {
-		b = appendInts(b, bit(t.MayYield), bit(t.Raised), bit(t.Retry), int64(t.Yields), bit(t.Yielded),
+		b = appendInts(b, bit(t.MayYield), bit(t.Raised), bit(t.Retry), int64(t.Yields), bit(t.Yielded), bit(t.ToQueue),
 			int64(t.Obstacle.Client), int64(t.Obstacle.Seq), int64(t.HeldUp.Client), int64(t.HeldUp.Seq))
 	}
 	if e.Kind >= Stall && e.Host != 0 {
@@ -239,7 +239,7 @@ func (c *codec) decode(b []byte, e *Event) error {
 	}
 	e.Terms = nil
 	if e.Kind <= Answer && len(r.b) > 0 {
-		e.Terms = &Terms{r.int() != 0, r.int() != 0, r.int() != 0, int(r.int()), r.int() != 0,
+		e.Terms = &Terms{r.int() != 0, r.int() != 0, r.int() != 0, int(r.int()), r.int() != 0, r.int() != 0,
 			TxnID{uint64(r.int()), uint64(r.int())}, TxnID{uint64(r.int()), uint64(r.int())}}
 	}
 	e.Host = c.host

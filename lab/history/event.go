@@ -84,6 +84,7 @@ type Terms struct {
 
 	// Yielded is set on the Answer of a call that yielded, and on the first Ask of a retry that may wait for the same Obstacle.
 	Yielded          bool
+	ToQueue          bool  // only on that Answer: it was the queue for the key that was long, and not Obstacle
 	Obstacle, HeldUp TxnID // there is no Obstacle if a shard did not answer
 }
 

@@ -129,7 +129,7 @@ func (t *Txn) noteAnswer(call int, c Call, g Grant, err error) {
 		e.Details = &Details{Holder: TxnID(b.Holder)}
 	}
 	if y, ok := errors.AsType[*rowlock.YieldError](err); ok {
-		e.Terms = &Terms{Yielded: true, Obstacle: TxnID(y.Stuck.Holder), HeldUp: TxnID(y.HeldUp.Waiter)}
+		e.Terms = &Terms{Yielded: true, ToQueue: y.Queue, Obstacle: TxnID(y.Stuck.Holder), HeldUp: TxnID(y.HeldUp.Waiter)}
 		t.terms.Yielded, t.terms.Obstacle = true, e.Terms.Obstacle
 		if call > t.yieldedBy {
 			t.terms.Yields, t.yieldedBy = t.terms.Yields+1, t.calls

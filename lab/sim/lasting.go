@@ -16,6 +16,7 @@ type lasting struct {
 	deaths    int           // of connections, without a word
 	scans     bool          // short ranges follow one another at several places of a table, until the work is done
 	crowd     int           // so many transactions of two statements are at work, until the work is done
+	hotKey    bool          // their second statements all want one key
 }
 
 func (p *profile) addLasting(random *rand.Rand) {
@@ -56,6 +57,9 @@ func (p *profile) addCrowd(random *rand.Rand) {
 	}
 	if random.IntN(3) == 0 && p.roundTrip == 0 {
 		p.crowd = 4 + random.IntN(12)
+		if p.hotKey = p.crowd%2 == 1; p.hotKey {
+			p.crowd += 10
+		}
 	}
 }
 
@@ -71,12 +75,8 @@ func (r *run) twoStatements(c *world.Client) {
 	t := r.newTxn(c)
 	t.scans = true
 	statement := func(then func()) {
-		one, table := &call{op: lock, txn: t}, r.Rand.IntN(len(r.tables))
-		keys := []keyspace.Key{oneOf(r.Rand, r.tables[table].keys...)}
-		r.addRequest(one, table, keyspace.Exclusive, keys)
-		must(one.SetLock(r.Shards, r.tables[table].id, keyspace.Exclusive, false, keys))
-		one.then = func() { c.After(r.Between(scanFor/6, scanFor/3), then) }
-		r.start(one)
+		table := r.Rand.IntN(len(r.tables))
+		r.lockOne(t, table, oneOf(r.Rand, r.tables[table].keys...), func(error) { then() })
 	}
 	end := func() { r.release(t, func() { c.After(0, func() { r.twoStatements(c) }) }) }
 	statement(func() { statement(end) })
@@ -90,8 +90,12 @@ func (r *run) planLasting() {
 	if r.roundTrip > 0 {
 		sometime(r.reroute)
 	}
+	work := func() { r.twoStatements(r.Clients[0]) }
+	if r.hotKey {
+		work = func() { r.pay(r.Clients[0], nil) }
+	}
 	for range r.crowd {
-		r.After(warmUp+100*time.Millisecond, func() { r.twoStatements(r.Clients[0]) })
+		r.After(warmUp+100*time.Millisecond, work)
 	}
 	if r.scans {
 		r.After(warmUp+100*time.Millisecond, func() { r.scan(r.Clients[0], 0, func() {}) })

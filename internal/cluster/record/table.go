@@ -29,7 +29,11 @@ type Settings struct {
 	Budget     int    `json:"budget,omitempty"`
 	ExactLimit int    `json:"exact_limit,omitempty"`
 	Policy     string `json:"policy,omitempty"`
-	LeaseMs    int64  `json:"lease_ms,omitempty"` // the cluster's, so only under Default
+	// MaxQueue fails a call at once if so many wait for its key already. That bounds a hot key's latency and its waiters' memory.
+	// It is off by default because the calls that it fails might have been served. Turn it on for a table whose callers would rather
+	// fail than wait, or may not yield (journal/long-queues.md).
+	MaxQueue int   `json:"max_queue,omitempty"`
+	LeaseMs  int64 `json:"lease_ms,omitempty"` // the cluster's, so only under Default
 }
 
 // Check says what is wrong with s, if anything.
@@ -37,6 +41,8 @@ func (s Settings) Check() error {
 	switch {
 	case s.Budget < 0 || s.ExactLimit < 0:
 		return errors.New("a budget or an exact limit cannot be negative")
+	case s.MaxQueue < 0:
+		return errors.New("the longest queue cannot be negative")
 	case s.ExactLimit != 0 && s.ExactLimit < s.Budget:
 		return fmt.Errorf("the exact limit (%d) cannot be below the budget (%d)", s.ExactLimit, s.Budget)
 	case s.Policy != "" && s.Policy != SingleRange && s.Policy != KeepGaps:
@@ -73,6 +79,7 @@ func (ts Tables) Of(table string) Settings {
 	s, d := ts[table], ts[Default]
 	s.Budget = cmp.Or(max(s.Budget, 0), max(d.Budget, 0), keyspace.DefaultBudget)
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
+	s.MaxQueue = cmp.Or(max(s.MaxQueue, 0), max(d.MaxQueue, 0))
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
 	return s
 }

@@ -12,6 +12,7 @@ type Limits struct {
 	Budget     int  // entries in the writing modes that stay exact; at least 1
 	ExactLimit int  // entries in all; a value below the budget means the budget
 	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
+	MaxQueue   int  // calls that may wait for one key, or 0 for any number
 }
 
 // Config is what a Store needs from its user.

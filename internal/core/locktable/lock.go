@@ -48,6 +48,7 @@ const (
 	WouldCoarsen
 	Refused // Result.Why says why
 	TooManyWaits
+	QueueFull // see held.Limits.MaxQueue
 )
 
 // A Result is the answer to a request. Its slices are good until the next step.
@@ -298,7 +299,7 @@ func (s *Shard) tryToWait(w *Wait, res *Result) {
 		s.grant(w, res)
 		return
 	}
-	if !s.keep(w, res) {
+	if s.overMaxQueue(w, &o, res) || !s.keep(w, res) {
 		return
 	}
 	if _, room := s.want(w, s.plan.Need); !room {

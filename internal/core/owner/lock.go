@@ -245,6 +245,8 @@ func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, r
 	case result.Outcome == locktable.TooManyWaits:
 		reply.Text = fmt.Sprintf("a transaction may have %d calls waiting in one shard, and this would be one more in shard %d; "+
 			"put more keys into each call", wire.MaxWaiting, s.number)
+	case result.Outcome == locktable.QueueFull:
+		reply.Text = fmt.Sprintf("%d calls already wait where this one would, which is the limit of table %s (--max-queue); try again later", result.Limit, table)
 	case result.Why == held.OverTables:
 		reply.Text = fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
 			"split the work, or put several tables' keys into one", wire.MaxTables, table, s.number)

@@ -94,6 +94,7 @@ type TableChange struct {
 	Budget     *int    `json:"budget,omitempty"`
 	ExactLimit *int    `json:"exact_limit,omitempty"`
 	Policy     *string `json:"policy,omitempty"`
+	MaxQueue   *int    `json:"max_queue,omitempty"`
 	LeaseMs    *int64  `json:"lease_ms,omitempty"` // only for record.Default
 }
 
@@ -103,6 +104,7 @@ func (c TableChange) Apply(s record.Settings) record.Settings {
 	set(&s.Budget, c.Budget)
 	set(&s.ExactLimit, c.ExactLimit)
 	set(&s.Policy, c.Policy)
+	set(&s.MaxQueue, c.MaxQueue)
 	set(&s.LeaseMs, c.LeaseMs)
 	return s
 }
