@@ -101,6 +101,7 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
 	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1
 	m.EmptyHanded = m.Holder && !goesFirst
+	m.OnlyHere = goesFirst && len(t.branches) == 1 && t.locking.len == 1
 	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
 		m.Total = uint32(p.ask.total)
 	}

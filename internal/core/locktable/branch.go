@@ -30,6 +30,7 @@ type Branch struct {
 	waits    int       // in any manner, and staged
 	shown    [idle]int // its waits with manner WAIT, by what they show of it
 	newcomer *Wait     // one of them that does not go first, and would if there were another call
+	diverted *Wait     // one that is outside though b holds locks: see divert
 
 	progress
 }

@@ -126,7 +126,7 @@ func (h *holding) takePermit() {
 // recount must follow when h has gained or lost locks, and when its branch's activity has changed.
 func (s *Shard) recount(h *holding) {
 	g, a := h.gate, h.branch.activity
-	if h.held.Entries() == 0 || h.branch.lingers {
+	if h.held.Entries() == 0 || h.branch.lingers || h.branch.diverted != nil {
 		a = idle
 	}
 	if a == h.counted {

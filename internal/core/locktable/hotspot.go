@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -12,11 +13,12 @@ import (
 //
 // So a jammed table notes the keys of the holders that get into deep waits. A transaction that asks for one of them first
 // comes to a second gate, with the same rules, and counts there as a holder too. The first gate then sees no jam, and opens.
-// If the jam has no such keys, because its members begin with a key of their own, the first gate goes on holding it down.
+// So does one that asks for such a key later, if it has used no other table. Otherwise the gates that it has passed hold the jam down.
 
 // A hotspot is the keys that have a part in a whole table's jam, and the gate to them.
 type hotspot struct {
 	gate  gate
+	misses int
 	users int // holdings
 
 	// Each key has one place here, for 16 bits of its hash, and takes it from any other. So the set forgets by itself, and it
@@ -42,6 +44,75 @@ func (h *holding) joinGate(keys []keyspace.Key) {
 	if spot := h.table.hotspot; spot != nil && slices.ContainsFunc(keys, spot.has) {
 		h.gate = &spot.gate
 		spot.users++
+	}
+}
+
+// divert moves a holder that began with other keys to the hotspot's gate, when it asks for a hot one. It reports whether w must wait
+// outside that. It does so only while its transaction holds nobody up: see stopDiverting.
+func (s *Shard) divert(w *Wait) (keptOut bool) {
+	h, spot := w.holding, w.holding.table.hotspot
+	if trial("no-divert") || spot == nil || !w.onlyHere || h.gate == &spot.gate || h.branch.waits > 0 || len(h.branch.Held.Holdings()) > 1 {
+		return false
+	}
+	if need := s.plan.Need; len(need) != 1 || !onlyFewKeys(need) || h.held.Entries() > fewKeys || !slices.ContainsFunc(need[0].Keys, spot.has) {
+		return false
+	}
+	if _, holdsUp := h.branch.Blocking(); holdsUp {
+		return false
+	}
+	keptOut = spot.gate.closed()
+	if trial("busy") {
+		busy := false
+		s.store.Conflicts(h.held, []held.Claim{{Mode: keyspace.Exclusive, Keys: s.plan.Need[0].Keys}}, func(*held.Claim, held.Lock) bool {
+			busy = true
+			return false
+		})
+		if !busy {
+			return false
+		}
+	}
+	if trial("score") {
+		spot.misses = max(spot.misses-1, 0)
+		if spot.misses > 1024 { return false }
+		if keptOut { spot.misses = max(spot.misses-15, 0) }
+	}
+	if trial("only-closed") && !keptOut {
+		return false
+	}
+	if trial("tolerate") && 2*(h.gate.holders[blockedDeep]+h.gate.holders[blocked]) < h.gate.leastJam {
+		return false
+	}
+	if trial("deep") && 4*h.gate.holders[blockedDeep] < h.gate.leastJam {
+		return false
+	}
+	if trial("one-permit") && h.permit == taken {
+		h.permit = inConvoy
+	}
+	s.uncount(h)
+	h.gate, h.counted, h.permit = &spot.gate, idle, noPermit
+	spot.users++
+	if !keptOut {
+		h.takePermit()
+		s.recount(h)
+	}
+	return keptOut
+}
+
+// stopDiverting must follow when b has come to hold someone up, or may. Its call is then let in, and the keys that it has are hot.
+func (s *Shard) stopDiverting(b *Branch) {
+	if w := b.diverted; w != nil {
+		s.noteHotKeys(w.holding)
+		if trial("cut") {
+			w.holding.table.gate.limitPermits(0)
+		}
+		if w.onlyHere {
+			n := 64
+			if trial("32") { n = 32 }
+			if trial("128") { n = 128 }
+			w.holding.table.hotspot.misses += n
+		}
+		w.onlyHere = false
+		s.wake(w)
 	}
 }
 

@@ -28,6 +28,7 @@ type Request struct {
 	Deadline               clock.Time    // its caller's, or 0
 	QueuedBefore           time.Duration // by the earlier calls of its transaction
 	Holder, EmptyHanded    bool
+	OnlyHere               bool
 	ExactOnly, Passes      bool
 	Retreats               int
 	Total, Limit           int
@@ -294,7 +295,7 @@ func (s *Shard) tryToWait(w *Wait, res *Result) {
 		return
 	}
 	var o obstacle
-	keptOut := w.meetsClosedGate()
+	keptOut := s.divert(w) || w.meetsClosedGate()
 	if !keptOut && (w.plainlyFree(s.plan.Need) || !w.findObstacle(s.plan.Need, &o)) {
 		s.grant(w, res)
 		return

@@ -36,7 +36,7 @@ func (b *Branch) yields(l *held.Lock) bool {
 // Otherwise all who wait for it would be stuck at once, and yield too.
 func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time) {
 	b, since := BranchOf(l.Holding), l.Since
-	if b.yields(l) {
+	if s.stopDiverting(b); b.yields(l) {
 		if b.wantedAt == 0 && w.Manner == wire.Manner_WAIT {
 			s.tellWanted(w, in, l)
 		}

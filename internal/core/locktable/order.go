@@ -93,6 +93,7 @@ func (s *Shard) noteArrival(w *Wait) {
 
 // noteOtherCall says that the transaction of b has a call out. Its wait here is let in, and goes first unless it is of that same call.
 func (s *Shard) noteOtherCall(b *Branch, call uint64) {
+	s.stopDiverting(b)
 	w := b.newcomer
 	if w == nil || w.Call == call && w.standing == emptyHanded {
 		return
@@ -116,6 +117,9 @@ func (s *Shard) countPasses(w *Wait, need []held.Claim) {
 	}
 	s.countPassOutside(w, need)
 	x := &w.holding.table.index
+	if need[0].Form == held.Explicit {
+		s.countPassesByRange(w, &need[0])
+	}
 	const passable = inTurn | ahead | passableRange
 	if !x.has(passable) || !w.goesFirst(need) {
 		return
@@ -135,6 +139,23 @@ func (s *Shard) countPasses(w *Wait, need []held.Claim) {
 	if spans.before != w {
 		s.countPass(spans.before, grant)
 	}
+}
+
+// countPassesByRange counts against each earlier call that has stepped aside for a short range, and so left a key in c unreserved.
+// Its retreats alone would not bound that, since any number of ranges can be granted during one.
+func (s *Shard) countPassesByRange(w *Wait, c *held.Claim) {
+	x, grant := &w.holding.table.index, s.nextSerial()
+	x.noteRange()
+	x.meet(c, &search{roles: confinable, except: w.Branch, before: w}, func(e *entry, _ keyspace.Range) step {
+		v := e.wait
+		if v.scope.extent != inRange || v.scope.coarse || v.cause.long() || e.class&reservedKeys != 0 {
+			return next
+		}
+		if s.countPass(v, grant); v.overdue() {
+			v.retreats = max(v.retreats, wire.RetreatsForRanges+1)
+		}
+		return next
+	})
 }
 
 func (s *Shard) countPass(w *Wait, grant uint64) {

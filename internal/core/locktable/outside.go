@@ -50,6 +50,18 @@ func (s *Shard) countOutside(w *Wait, n int) {
 		g.closedTicks = 0
 		s.closedGates--
 	}
+	if b := w.Branch; n > 0 && w.standing == holder {
+		b.diverted = w
+	} else if b.diverted == w {
+		b.diverted = nil
+		if h := w.holding; trial("back") && !w.onlyHere {
+			h.gate = h.table.gate
+			h.table.hotspot.users--
+			s.entered(g, w)
+		}
+		w.holding.takePermit()
+		s.recount(w.holding)
+	}
 }
 
 // letInTo must follow when the holders of tb have changed.

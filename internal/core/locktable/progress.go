@@ -143,7 +143,7 @@ func (s *Shard) retireHolders(most int) {
 		if a := b.waiting(); a == blocked || a == blockedDeep {
 			s.restartTimer(b)
 		}
-		if b.activity == blocked {
+		if b.activity == blocked && !trial("no-return") {
 			s.returnPermits(b)
 		}
 	}

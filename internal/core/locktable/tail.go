@@ -103,7 +103,11 @@ func (q *keyQueue) hasOlder(w *Wait) bool { return q.tail.hasOlder(w) || q.away.
 // isLongFor counts the time that the transaction has spent in other queues. Those may be for keys that the members of this one hold.
 func (q *keyQueue) isLongFor(w *Wait, now clock.Time) bool {
 	ahead := q.front + q.behind()
-	return ahead >= shortFront && w.queuedBefore+now.Sub(w.Since)+time.Duration(ahead)*q.pace >= wire.LongAfter
+	wait := time.Duration(ahead) * q.pace
+	if w.holding.gate.keptOut == 0 { // or that time may have been spent outside, which says nothing of this key
+		wait += w.queuedBefore + now.Sub(w.Since)
+	}
+	return !trial("never-long") && ahead >= shortFront && wait >= wire.LongAfter
 }
 
 // frontIsFull leaves room, once there is a tail, for those who have been called back.

@@ -31,6 +31,7 @@ type Wait struct {
 	claim     [1]held.Claim // the room for an ask of one frame
 	standing  standing
 	exactOnly bool
+	onlyHere  bool
 	passes    bool // it ignores reservations
 	retreats  int
 	passed    uint8 // see countPasses
@@ -216,6 +217,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
 	w.deadline, w.queuedBefore, w.forTurn = r.Deadline, r.QueuedBefore, r.AwaitsTurn
+	w.onlyHere = r.OnlyHere && !r.More
 	w.ask.Call, w.ask.Floor, w.ask.Savepoint, w.ask.Total = r.Call, r.Floor, r.Savepoint, r.Total
 	if w.awaits = (cause{}); r.Awaits != nil {
 		w.awaits = cause{branch: r.Awaits, serial: r.Awaits.serial}

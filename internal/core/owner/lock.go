@@ -116,7 +116,7 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-claimed(r.AgeNs)),
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
 		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced,
-		QueuedBefore: claimed(r.QueuedNs), AwaitsTurn: r.Manner == wire.Manner_AWAIT && r.Blocker == nil,
+		OnlyHere: r.OnlyHere, QueuedBefore: claimed(r.QueuedNs), AwaitsTurn: r.Manner == wire.Manner_AWAIT && r.Blocker == nil,
 	}
 	if r.PatienceNs > 0 {
 		s.request.Deadline = s.now.Add(claimed(r.PatienceNs))

@@ -500,6 +500,8 @@ type Request struct {
 	PatienceNs int64 `protobuf:"varint,70,opt,name=patience_ns,json=patienceNs,proto3" json:"patience_ns,omitempty"`
 	// How long the transaction's earlier calls have waited, which counts towards making a queue long.
 	QueuedNs int64 `protobuf:"varint,71,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
+	// With holder: it has asked no other shard, and has no other call out. So this owner can tell whether it holds anyone up.
+	OnlyHere bool `protobuf:"varint,72,opt,name=only_here,json=onlyHere,proto3" json:"only_here,omitempty"`
 	// LOCK: it is a MIRROR too.
 	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// UNDO. Without in_table it is for all of the shard's tables, and with only_waits it frees nothing.
@@ -779,6 +781,13 @@ func (x *Request) GetQueuedNs() int64 {
 		return x.QueuedNs
 	}
 	return 0
+}
+
+func (x *Request) GetOnlyHere() bool {
+	if x != nil {
+		return x.OnlyHere
+	}
+	return false
 }
 
 func (x *Request) GetMirror() bool {
@@ -1500,7 +1509,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xa6\t\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xc3\t\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1537,7 +1546,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x1f\n" +
 	"\vpatience_ns\x18F \x01(\x03R\n" +
 	"patienceNs\x12\x1b\n" +
-	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x16\n" +
+	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x1b\n" +
+	"\tonly_here\x18H \x01(\bR\bonlyHere\x12\x16\n" +
 	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1b\n" +
 	"\tlast_call\x18\x1f \x01(\x04R\blastCall\x12\x19\n" +
 	"\bin_table\x18  \x01(\bR\ainTable\x12\x1d\n" +

@@ -315,9 +315,8 @@ func TestAJamAmongAFewKeysSparesTheRestOfTheTable(t *testing.T) {
 	jamAmongAFewKeys(t, func(int64) []statement { return nil })
 }
 
-// A holder counts at the gate that it came by. So these jam the one that the table's other users come by.
+// These come by the gate of the table's other users, and must not jam that one.
 func TestAJamAmongAFewKeysSparesTheRestIfSomeBeginWithAnotherKey(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	jamAmongAFewKeys(t, func(transfer int64) []statement {
 		if transfer%2 == 0 {

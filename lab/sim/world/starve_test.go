@@ -11,7 +11,6 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/net/wire"
 )
 
 // overload keeps the owner of a table busy: every 2 ms, a call begins to wait there for 100 readers.
@@ -285,8 +284,8 @@ func TestATransactionGoesFirstOnlyWhileItHoldsLocks(t *testing.T) {
 }
 
 // Twelve readers each scan one of four places for 10 ms, again and again. A writer wants one key in each place.
-// By rule 10 it steps aside for only so many ranges, and each reader can pass it once meanwhile.
-func TestAWriterIsPassedByBoundedlyManyShortRanges(t *testing.T) {
+// By rule 10 it steps aside only until so many have passed it.
+func TestAWriterIsPassedByAtMost64ShortRanges(t *testing.T) {
 	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
@@ -311,7 +310,7 @@ func TestAWriterIsPassedByBoundedlyManyShortRanges(t *testing.T) {
 	d.begin(d.Clients[0]).start(call, call.SetLock(64, table, keyspace.Exclusive, false, keys), func(err error) { written = must(true, err) })
 	d.After(5*time.Millisecond, func() { writing = true }) // it has queued by then
 	d.run(5 * time.Second)
-	if !written || passed > 12*wire.RetreatsForRanges {
+	if !written || passed > 64 {
 		t.Errorf("the writer was passed %d times, and granted: %t", passed, written)
 	}
 }
