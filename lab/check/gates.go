@@ -195,10 +195,11 @@ func (gs *gates) remove(v *visitor) {
 }
 
 // mayBeKeptOut reports whether k is a call that can have waited outside its table, and that table has been crowded since.
-// Any call that precedes the first grant may be the first to reach an owner.
+// Any call that precedes the first grant may be the first to reach an owner. A jam can also keep out a later one, if its transaction has used no other table.
 // A burst is let in in order, so it does not explain why later first calls have passed this one over.
 func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
-	if !k.opening || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
+	onlyHere := len(k.txn.holdings) == 1 && !k.table.id.IsSharded() && !k.concurrent
+	if !k.opening && !onlyHere || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
 	since, stay := k.asked.Add(-jamMemory), longestStay
@@ -206,7 +207,7 @@ func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 		stay = 0 // only a starved machine has been seen to need any, and an audit needs idle cores
 	}
 	c.gates.of(k.ask, func(g *gate) {
-		crowded = crowded || g.waiting.highSince(since, stay) || g.present.highSince(since, stay) && !k.overtaken
+		crowded = crowded || g.waiting.highSince(since, stay) || g.present.highSince(since, stay) && !k.overtaken && k.opening
 	})
 	return crowded
 }

@@ -118,7 +118,7 @@ func (r *run) auditParts() {
 	}
 }
 
-// auditGates looks for a call that is kept outside though its transaction holds a lock, or though it is the oldest
+// auditGates looks for a call that is kept outside though its transaction holds a lock that may be wanted, or though it is the oldest
 // and no holder behind that gate waits.
 func (r *run) auditGates() {
 	for shard := range r.views {
@@ -128,7 +128,7 @@ func (r *run) auditGates() {
 				continue
 			}
 			r.counts.KeptOut++
-			holds := len(w.txn.granted) > 0 && r.calm(w.txn.client, r.Now)
+			holds := len(w.txn.granted) > 0 && r.calm(w.txn.client, r.Now) && r.mayHoldUp(w)
 			busy := func(h hold) bool {
 				return r.shareGate(h.table, w.table) && (len(h.txn.calls) > 0 || !r.calm(h.txn.client, r.Now))
 			}
@@ -138,6 +138,15 @@ func (r *run) auditGates() {
 			}
 		}
 	}
+}
+
+// mayHoldUp is false if the transaction of w has no other call out, holds locks only in that table, and none that is waited for.
+func (r *run) mayHoldUp(w wait) bool {
+	elsewhere := func(v view) bool {
+		return !v.stale() && slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == w.txn && h.table != w.table })
+	}
+	return len(w.txn.calls) > 1 || r.tables[w.table].id.IsSharded() || slices.ContainsFunc(r.views, elsewhere) ||
+		slices.ContainsFunc(w.txn.blocked, func(e *edge) bool { return e.end == stands && r.queues(e) })
 }
 
 // shareGate reports whether one gate admits to both tables, in a shard that has both.

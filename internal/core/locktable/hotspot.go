@@ -17,9 +17,9 @@ import (
 
 // A hotspot is the keys that have a part in a whole table's jam, and the gate to them.
 type hotspot struct {
-	gate  gate
-	misses int
-	users int // holdings
+	gate   gate
+	misses int // see missCost
+	users  int // holdings
 
 	// Each key has one place here, for 16 bits of its hash, and takes it from any other. So the set forgets by itself, and it
 	// takes a key for another once in 65,536 times. Neither mistake does more than send a newcomer to the other gate.
@@ -47,71 +47,65 @@ func (h *holding) joinGate(keys []keyspace.Key) {
 	}
 }
 
-// divert moves a holder that began with other keys to the hotspot's gate, when it asks for a hot one. It reports whether w must wait
-// outside that. It does so only while its transaction holds nobody up: see stopDiverting.
+// A holder that is kept out and then turns out to be wanted has only slipped past the gate. Where over half do, the table is hot all
+// over, and only one in 16 is still tried.
+const (
+	missDrain  = 16
+	missCost   = 2 * missDrain
+	mostMisses = 64 * missDrain
+)
+
+// divert moves a holder that began with other keys to the hotspot's gate, when it asks for a hot key that others have.
+// It reports whether w must wait outside that. It does so only while its transaction holds nobody up: see stopDiverting.
 func (s *Shard) divert(w *Wait) (keptOut bool) {
 	h, spot := w.holding, w.holding.table.hotspot
-	if trial("no-divert") || spot == nil || !w.onlyHere || h.gate == &spot.gate || h.branch.waits > 0 || len(h.branch.Held.Holdings()) > 1 {
+	if spot == nil || h.gate == &spot.gate || !w.comesLateTo(spot, s.plan.Need) {
 		return false
 	}
-	if need := s.plan.Need; len(need) != 1 || !onlyFewKeys(need) || h.held.Entries() > fewKeys || !slices.ContainsFunc(need[0].Keys, spot.has) {
-		return false
-	}
-	if _, holdsUp := h.branch.Blocking(); holdsUp {
+	if spot.misses > mostMisses {
+		spot.misses--
 		return false
 	}
 	keptOut = spot.gate.closed()
-	if trial("busy") {
-		busy := false
-		s.store.Conflicts(h.held, []held.Claim{{Mode: keyspace.Exclusive, Keys: s.plan.Need[0].Keys}}, func(*held.Claim, held.Lock) bool {
-			busy = true
-			return false
-		})
-		if !busy {
-			return false
-		}
-	}
-	if trial("score") {
-		spot.misses = max(spot.misses-1, 0)
-		if spot.misses > 1024 { return false }
-		if keptOut { spot.misses = max(spot.misses-15, 0) }
-	}
-	if trial("only-closed") && !keptOut {
-		return false
-	}
-	if trial("tolerate") && 2*(h.gate.holders[blockedDeep]+h.gate.holders[blocked]) < h.gate.leastJam {
-		return false
-	}
-	if trial("deep") && 4*h.gate.holders[blockedDeep] < h.gate.leastJam {
-		return false
-	}
-	if trial("one-permit") && h.permit == taken {
-		h.permit = inConvoy
-	}
 	s.uncount(h)
 	h.gate, h.counted, h.permit = &spot.gate, idle, noPermit
-	spot.users++
-	if !keptOut {
+	if spot.users++; keptOut {
+		spot.misses = max(spot.misses-missDrain, 0)
+	} else {
 		h.takePermit()
 		s.recount(h)
 	}
 	return keptOut
 }
 
+// comesLateTo reports whether w is about to join the jam, and its transaction has only a few keys of this table, which nobody wants.
+func (w *Wait) comesLateTo(spot *hotspot, need []held.Claim) bool {
+	b, s := w.Branch, w.Branch.shard
+	if !w.onlyHere || w.standing != holder || b.waits > 0 || len(b.Held.Holdings()) > 1 || w.Holding.Entries() > fewKeys || len(need) != 1 || !onlyFewKeys(need) {
+		return false
+	}
+	inUse := func(k keyspace.Key) (is bool) {
+		if spot.has(k) {
+			s.store.Conflicts(w.Holding, s.probe.key(k, keyspace.Exclusive), func(*held.Claim, held.Lock) bool {
+				is = true
+				return false
+			})
+		}
+		return is
+	}
+	if !slices.ContainsFunc(need[0].Keys, inUse) {
+		return false
+	}
+	_, holdsUp := b.Blocking()
+	return !holdsUp
+}
+
 // stopDiverting must follow when b has come to hold someone up, or may. Its call is then let in, and the keys that it has are hot.
 func (s *Shard) stopDiverting(b *Branch) {
-	if w := b.diverted; w != nil {
-		s.noteHotKeys(w.holding)
-		if trial("cut") {
-			w.holding.table.gate.limitPermits(0)
-		}
-		if w.onlyHere {
-			n := 64
-			if trial("32") { n = 32 }
-			if trial("128") { n = 128 }
-			w.holding.table.hotspot.misses += n
-		}
+	if w := b.diverted; w != nil && w.onlyHere {
 		w.onlyHere = false
+		w.holding.table.hotspot.misses += missCost
+		s.noteHotKeys(w.holding)
 		s.wake(w)
 	}
 }

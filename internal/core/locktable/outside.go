@@ -54,11 +54,6 @@ func (s *Shard) countOutside(w *Wait, n int) {
 		b.diverted = w
 	} else if b.diverted == w {
 		b.diverted = nil
-		if h := w.holding; trial("back") && !w.onlyHere {
-			h.gate = h.table.gate
-			h.table.hotspot.users--
-			s.entered(g, w)
-		}
 		w.holding.takePermit()
 		s.recount(w.holding)
 	}

@@ -143,7 +143,7 @@ func (s *Shard) retireHolders(most int) {
 		if a := b.waiting(); a == blocked || a == blockedDeep {
 			s.restartTimer(b)
 		}
-		if b.activity == blocked && !trial("no-return") {
+		if b.activity == blocked {
 			s.returnPermits(b)
 		}
 	}

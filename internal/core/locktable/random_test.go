@@ -301,6 +301,7 @@ func (w *world) newRequest(t *txn) Request {
 	}
 	t.holds = t.holds || w.oneIn(6)
 	r.Holder = t.holds || t.Held.Weight() > 0 || len(t.open) > 1
+	r.OnlyHere = r.Holder && !t.holds && len(t.open) == 1
 	if !r.Holder && w.oneIn(8) {
 		r.Holder, r.EmptyHanded = true, true
 	}

@@ -272,7 +272,7 @@ func (w *world) checkGates() {
 			if gates[h.gate] == nil {
 				gates[h.gate] = &counts{}
 			}
-			if c, a := gates[h.gate], h.branch.activity; a != idle && locks.Entries() > 0 && !h.branch.lingers {
+			if c, a := gates[h.gate], h.branch.activity; a != idle && locks.Entries() > 0 && !h.branch.lingers && h.branch.diverted == nil {
 				if c.holders[a]++; a.moves() && h.permit.expected() {
 					c.expected++
 				}
@@ -349,7 +349,11 @@ func (w *world) checkWait(v *Wait) {
 	need := w.needOf(v)
 	holders := inTheWay(w.heldByOthers(v.Holding), need)
 	if v.place == outside {
-		if v.Holder() || v.holding.gate.admits() || len(reserved(v)) > 0 {
+		wanted := func(o *Wait) bool {
+			return o != v && o.Manner == wire.Manner_WAIT && o.place != outside && clash(locksOf(v.Holding), locksIn(o.need))
+		}
+		inTheWay := v.Branch.Data.(*txn).holds || v.Branch.waits > 1 || slices.ContainsFunc(w.waits(v.Holding.Table.ID), wanted)
+		if v.Holder() && inTheWay || v.holding.gate.admits() || len(reserved(v)) > 0 {
 			w.Fatalf("%s is outside for no reason", name(v))
 		}
 		return

@@ -107,7 +107,7 @@ func (q *keyQueue) isLongFor(w *Wait, now clock.Time) bool {
 	if w.holding.gate.keptOut == 0 { // or that time may have been spent outside, which says nothing of this key
 		wait += w.queuedBefore + now.Sub(w.Since)
 	}
-	return !trial("never-long") && ahead >= shortFront && wait >= wire.LongAfter
+	return ahead >= shortFront && wait >= wire.LongAfter
 }
 
 // frontIsFull leaves room, once there is a tail, for those who have been called back.
