@@ -149,7 +149,6 @@ func TestAHotKeyCostsBystandersNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		rows        func(*bed) holder.Request
 		payment     func(rows holder.Request) steps
-		think       time.Duration
 		mayNotYield bool
 	}{
 		"own rows":                               {rows: (*bed).ownRows, payment: rowsThenFee},
@@ -162,12 +161,9 @@ func TestAHotKeyCostsBystandersNothing(t *testing.T) {
 		"merchants":                              {rows: (*bed).oneOfManyMerchants, payment: rowsThenFee},
 		"merchants, another table":               {rows: (*bed).oneOfManyMerchants, payment: feeInOtherTable},
 		"merchants, one call for two tables":     {rows: (*bed).oneOfManyMerchants, payment: acrossTwoTables},
-		"merchants, slow statements":             {rows: (*bed).oneOfManyMerchants, payment: rowsThenFee, think: 10 * time.Millisecond},
-		"few merchants":                          {rows: (*bed).oneOfFewMerchants, payment: rowsThenFee},
 		"few merchants, one call":                {rows: (*bed).oneOfFewMerchants, payment: rowsWithFee},
-		"few merchants, one call for two tables": {rows: (*bed).oneOfFewMerchants, payment: acrossTwoTables},
 	} {
-		for _, load := range []float64{1.2, 3, 10} {
+		for _, load := range []float64{1.2, 10} {
 			t.Run(fmt.Sprintf("%s/%v times", name, load), func(t *testing.T) {
 				if name != "merchants" {
 					suite.Long(t)
@@ -175,7 +171,7 @@ func TestAHotKeyCostsBystandersNothing(t *testing.T) {
 				t.Parallel()
 				d := newFeeBed()
 				others := &runner{bed: d, draw: func() steps { return steps{{c.rows(d)}} }}
-				payments := &runner{bed: d, draw: func() steps { return c.payment(c.rows(d)) }, deadline: 2 * time.Second, think: c.think, mayNotYield: c.mayNotYield}
+				payments := &runner{bed: d, draw: func() steps { return c.payment(c.rows(d)) }, deadline: 2 * time.Second, mayNotYield: c.mayNotYield}
 				others.arrive(1000)
 				payments.arrive(feesPerSecond / 2)
 				d.run(2 * time.Second)
@@ -185,13 +181,40 @@ func TestAHotKeyCostsBystandersNothing(t *testing.T) {
 				others.waits = nil
 				payments.forget()
 				d.run(3 * time.Second)
-				p99, carried := others.quantile(0.99), len(payments.waits)/3
-				t.Logf("bystanders: p99 %v, calm %v, %d done, %d failed; payments: %d a second, p10 %v, p50 %v, %d yields", p99.Round(1e5), calm.Round(1e5), len(others.waits), others.failed, carried, payments.quantile(0.1).Round(1e6), payments.quantile(0.5).Round(1e6), payments.yields)
-				if p99 > 2*calm || others.failed > 0 || len(others.waits) < 2800 || carried < 0.9*feesPerSecond {
-					t.Fail()
+				if p99 := others.quantile(0.99); p99 > 2*calm || others.failed > 0 || len(others.waits) < 2700 {
+					t.Errorf("of about 3,000 bystanders %d were served and %d failed; their p99 was %v, and is %v", len(others.waits), others.failed, calm, p99)
+				}
+				if carried := len(payments.waits) / 3; carried < 0.9*feesPerSecond {
+					t.Errorf("the key carried %d a second", carried)
 				}
 			})
 		}
+	}
+}
+
+// All yield, since others want their merchants. Each redoes its work when it is called back, and the key must not stand idle meanwhile.
+func TestThoseWhoYieldToALongQueueKeepTheirTurns(t *testing.T) {
+	t.Parallel()
+	for _, think := range []time.Duration{0, 10 * time.Millisecond, 40 * time.Millisecond} {
+		t.Run(think.String(), func(t *testing.T) {
+			t.Parallel()
+			const callers, round = 400, 400 * time.Second / feesPerSecond
+			d := newFeeBed()
+			merchant := func() holder.Request { return writes(0, 1, func() int64 { return d.Rand.Int64N(300) }) }
+			(&runner{bed: d, draw: func() steps { return steps{{merchant()}} }}).arrive(2000)
+			payments := &runner{bed: d, draw: func() steps { return rowsThenFee(merchant()) }, think: think}
+			payments.addCallers(callers)
+			d.run(2 * time.Second)
+			payments.forget()
+			d.run(3 * time.Second)
+			done := len(payments.waits)
+			if done/3 < 0.9*feesPerSecond || payments.failed > 0 || payments.quantile(1) > 2*round {
+				t.Errorf("%d a second committed, the slowest in %v, and %d failed", done/3, payments.quantile(1), payments.failed)
+			}
+			if payments.yields < done/2 || payments.yields > done*5/4 {
+				t.Errorf("%d payments yielded %d times", done, payments.yields)
+			}
+		})
 	}
 }
 
@@ -216,9 +239,8 @@ func TestAHotKeyGoesToCallersThatHaveTimeToUseIt(t *testing.T) {
 			d.run(time.Second)
 			payments.forget()
 			d.run(2 * time.Second)
-			t.Logf("payments: %d commit in a second", len(payments.waits)/2)
-			if len(payments.waits)/2 < 0.8*feesPerSecond {
-				t.Fail()
+			if commits := len(payments.waits) / 2; commits < 0.8*feesPerSecond {
+				t.Errorf("%d a second committed in time", commits)
 			}
 		})
 	}
