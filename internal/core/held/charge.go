@@ -89,6 +89,9 @@ func (s *Store) spend(bytes int64) {
 // Charge takes lock memory for something that is kept on behalf of b, by the rule for its size, and reports whether that fits.
 func (s *Store) Charge(b *Branch, bytes int64) bool { return s.admit(bytes, b.entries) }
 
+// ChargeFor is Charge by the size that b will have with so many more keys.
+func (s *Store) ChargeFor(b *Branch, keys int, bytes int64) bool { return s.admit(bytes, b.entries+keys) }
+
 // Refund is the inverse of Charge.
 func (s *Store) Refund(bytes int64) {
 	if bytes != 0 {

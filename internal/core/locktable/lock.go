@@ -228,7 +228,7 @@ func (s *Shard) admit(w *Wait, res *Result) bool {
 	switch {
 	case w.Branch.waits >= wire.MaxWaiting:
 		res.Outcome, res.Limit = TooManyWaits, wire.MaxWaiting
-	case !s.charge(w, 0):
+	case !s.charge(w, 0, 0):
 		res.refuse(held.OverMemory, 0)
 	default:
 		return true

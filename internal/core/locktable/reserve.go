@@ -27,7 +27,11 @@ func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
 			bytes += keyBytes * int64(len(c.Keys))
 		}
 	}
-	if !s.charge(w, bytes+entryBytes*int64(max(entries, cap(w.entries)))) {
+	grows := 0
+	if w.place == arriving && onlyKeys(need) {
+		grows = countKeys(need) // or waiters could fill memory past what their grants are allowed
+	}
+	if !s.charge(w, grows, bytes+entryBytes*int64(max(entries, cap(w.entries)))) {
 		return false, false
 	}
 	w.unindex()

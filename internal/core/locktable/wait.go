@@ -194,11 +194,11 @@ const (
 	mostSpares = 4 // a hand-over needs two, and they are not charged
 )
 
-// charge makes sure that w has paid for itself and so many bytes more. It gets nothing back until it ends,
+// charge makes sure that w has paid for itself and so many bytes more, as a call for so many keys. It gets nothing back until it ends,
 // so a wait that has been let in is not refused for moving from one place to another.
-func (s *Shard) charge(w *Wait, bytes int64) bool {
+func (s *Shard) charge(w *Wait, keys int, bytes int64) bool {
 	more := waitBytes + bytes - w.charged
-	if more > 0 && !s.store.Charge(w.Branch.Held, more) {
+	if more > 0 && !s.store.ChargeFor(w.Branch.Held, keys, more) {
 		return false
 	}
 	w.charged += max(more, 0)

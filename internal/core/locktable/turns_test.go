@@ -1,0 +1,160 @@
+package locktable
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/net/wire"
+)
+
+func waitOf(b *Branch) *Wait { return slices.Collect(b.Waits)[0] }
+
+func (r *rig) queueAsHolder() *Branch {
+	return r.lockAs(Waiting, asHolder(r.request(exclusive, ints(0)...)))
+}
+
+// handOver has the latest holder of key 0 keep it for so long, and returns the next.
+func (r *rig) handOver(after time.Duration) *Branch {
+	holder := r.granted[len(r.granted)-1]
+	r.sleep(after)
+	r.finish(holder)
+	return r.granted[len(r.granted)-1]
+}
+
+// newPacedQueue returns a rig in which three holders wait for key 0, which has been handed over every 12 ms.
+func newPacedQueue(t *testing.T) *rig {
+	r := newRig(t, 100, 1<<30, withoutGates)
+	r.config.Done = func(w *Wait, res Result) {
+		if res.Outcome == Granted && w.Manner == wire.Manner_WAIT {
+			r.granted = append(r.granted, w.Branch)
+		}
+	}
+	r.granted = []*Branch{r.open(Granted, ints(0)...)}
+	for i := range 50 {
+		if r.queueAsHolder(); i >= 3 {
+			r.handOver(12 * time.Millisecond)
+		}
+	}
+	return r
+}
+
+func TestAQueueIsLongOnceItWillNotServeACallIn100ms(t *testing.T) {
+	r := newPacedQueue(t)
+	for ahead := 3; ahead < 12; ahead++ {
+		if got := waitOf(r.queueAsHolder()).Queuing(); got.LongQueue != (ahead >= 9) || got.Long != got.LongQueue || got.Aside != got.Long {
+			t.Errorf("behind %d calls of 12 ms each, a call is told %+v", ahead, got)
+		}
+	}
+}
+
+func TestTimeInEarlierQueuesCountsTowardsALongQueue(t *testing.T) {
+	r := newPacedQueue(t)
+	req := asHolder(r.request(exclusive, ints(0)...))
+	req.QueuedBefore = 70 * time.Millisecond
+	if !waitOf(r.lockAs(Waiting, req)).Queuing().LongQueue {
+		t.Error("it will have queued for 106 ms, and is not told so")
+	}
+}
+
+func TestAQueueIsLongUntilItsTailHasGone(t *testing.T) {
+	r := newPacedQueue(t)
+	for range 7 {
+		r.queueAsHolder()
+	}
+	for range 7 {
+		r.handOver(time.Millisecond)
+	}
+	last := r.queueAsHolder()
+	if !waitOf(last).Queuing().LongQueue {
+		t.Fatal("a call behind the tail is not told that the queue is long")
+	}
+	r.handOver(time.Millisecond)
+	if r.handOver(time.Millisecond); waitOf(last).Queuing().Long || waitOf(r.queueAsHolder()).Queuing().Long {
+		t.Error("the queue has no tail left, and is still long")
+	}
+}
+
+func (r *rig) awaitTurn() *Branch {
+	req := inManner(wire.Manner_AWAIT, r.request(exclusive, ints(0)...))
+	req.AwaitsTurn = true
+	return r.lockAs(Waiting, req)
+}
+
+func TestOneThatAwaitsItsTurnIsCalledBackWhenItWouldComeToTheFront(t *testing.T) {
+	r := newPacedQueue(t)
+	for range 17 {
+		r.queueAsHolder()
+	}
+	away := r.awaitTurn()
+	r.queueAsHolder()
+	for ahead := 20; ahead > 0; ahead-- {
+		if calledBack := away.waits == 0; calledBack != (ahead < shortFront) {
+			t.Fatalf("with %d calls ahead of it, it has been called back: %t", ahead, calledBack)
+		}
+		r.handOver(12 * time.Millisecond)
+	}
+}
+
+func TestThoseWhoAwaitTheirTurnsAreCalledBackAtTheKeysPaceThoughNoneReturns(t *testing.T) {
+	r := newPacedQueue(t)
+	for range 100 {
+		r.awaitTurn()
+	}
+	for range 3 {
+		r.handOver(12 * time.Millisecond)
+	}
+	if r.sleep(600 * time.Millisecond); r.waiting < 45 || r.waiting > 50 {
+		t.Errorf("after 50 turns, %d of 100 are left", r.waiting)
+	}
+	if r.sleep(600 * time.Millisecond); r.waiting > 0 {
+		t.Errorf("after 100 turns, %d are left", r.waiting)
+	}
+}
+
+func TestACallThatIsTooLateForItsDeadlineIsServedAfterThoseThatAreNot(t *testing.T) {
+	r := newPacedQueue(t)
+	for range 10 {
+		r.queueAsHolder()
+	}
+	within := func(d time.Duration) *Branch {
+		req := asHolder(r.request(exclusive, ints(0)...))
+		req.Deadline = r.clock.Add(d)
+		return r.lockAs(Waiting, req)
+	}
+	veryLate, late, inTime, patient := within(170*time.Millisecond), within(180*time.Millisecond), within(300*time.Millisecond), r.queueAsHolder()
+	for range 17 {
+		r.handOver(12 * time.Millisecond)
+	}
+	if !slices.Equal(r.granted[len(r.granted)-4:], []*Branch{inTime, patient, late, veryLate}) {
+		t.Error("they were served in another order")
+	}
+}
+
+// Its gates would otherwise take them for a queue that moves, and a cycle through the front could not be seen.
+func TestHoldersLeaveATailWhoseKeyStandsStill(t *testing.T) {
+	r := newPacedQueue(t)
+	var last *Branch
+	for range 100 {
+		last = r.queueAsHolder()
+	}
+	if r.sleep(2 * wire.LongAfter); waitOf(last).Queuing() != (Queuing{Long: true, Aside: true}) {
+		t.Errorf("the last is told %+v", waitOf(last).Queuing())
+	}
+}
+
+func TestMaxQueueRefusesOnlyTheCallsForAKeyThatHasSoManyWaiting(t *testing.T) {
+	for _, most := range []int{1, 5, 100} {
+		r := newRig(t, 100, 1<<30, withoutGates)
+		r.limits.MaxQueue = most
+		holder := r.open(Granted, ints(0)...)
+		r.open(Granted, ints(-1)...)
+		r.queueUp(most)
+		r.open(QueueFull, ints(0)...)
+		r.lockAs(QueueFull, asHolder(r.request(shared, ints(0)...)))
+		r.open(Waiting, ints(-1)...)
+		r.open(Granted, ints(-2)...)
+		r.finish(holder)
+		r.open(Waiting, ints(0)...)
+	}
+}
