@@ -103,8 +103,8 @@ func WithLockTimeout(timeout time.Duration) TxnOption {
 // WithYield says whether a transaction's calls may fail with ErrYield. It is on under Client.Run, and off under Client.Begin.
 //
 // A transaction that may yield does not wait long while others wait for it. If a call is stuck behind something long
-// (a settlement, a lock held for 100 ms, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock
-// that the transaction holds, the call fails. Undo, release, and begin again WithRetryOf. A transaction never yields
+// (a settlement, a lock held for 100 ms, a chain of waiters that ends in one, a queue of 100 ms, a shard that is away) and someone
+// waits for a lock that the transaction holds, the call fails. Undo, release, and begin again WithRetryOf. A transaction never yields
 // if it has a priority above 0, has locked 1,000 keys, or has yielded three times, counting its earlier attempts.
 //
 // Yielding spares bystanders: without it, when one transfer in 1,000 waited for a settlement, 9,214 of them timed out in 25 s

@@ -177,7 +177,7 @@ type BlockedError = holder.BlockedError
 type DeadlockError = deadlock.Error
 
 // A YieldError says why a call failed with ErrYield. Its field Stuck is the Wait of that call, in Shard, and has no Holder
-// if that shard did not answer. HeldUp is another transaction's Wait for a lock of this one.
+// if that shard did not answer. Queue says that it was the queue for that key that was long. HeldUp is another transaction's Wait for a lock of this one.
 type YieldError = holder.YieldError
 
 // A Wait is one step of a cycle, or of a chain: Waiter (with its Label) asked for Keys of Table in Mode, and Holder has them.

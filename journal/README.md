@@ -69,6 +69,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [queues-by-age](queues-by-age.md) | queues go by the age of calls; any lock of 100 ms is long, and gates are told which still move |
 | [hotspots](hotspots.md) | *carried over:* a jam among a few keys gets a gate of its own |
 | [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
+| [long-queues](long-queues.md) | whoever must queue for a hot key for long waits on that key alone, may yield, and keeps its turn |
 | [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | *carried over:* one covering range, or several |
 | [increments](increments.md) | a mode for credits, so the modes are no longer in one order |

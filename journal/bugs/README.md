@@ -24,7 +24,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
 |  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
-|  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -46,7 +45,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A feed that falls 200 ms behind its searcher never catches up](a-slow-feed-never-catches-up.md) |
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
-|  | [A waiter that a range stops makes nobody yield for its other keys](a-waiter-behind-a-range-makes-nobody-yield.md) |
 
 ## Physical limits
 
@@ -420,6 +418,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [`rowlock up` hung without a word after an init that was cut short](up-hung-after-an-init-that-was-cut-short.md) |
 |  | [`rowlock up` hung without a word on a full disk](up-hung-on-a-full-disk.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
+|  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
+|  | [A waiter that a range stops makes nobody yield for its other keys](a-waiter-behind-a-range-makes-nobody-yield.md) |
 |  | [Waiting for far clients made a stopping node give up or be killed](waiting-for-far-clients-made-stops-fail.md) |
 |  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
 |  | [A recovery that failed half way made the next one forget the old cluster](a-recovery-that-failed-half-way-made-the-next-forget-the-old-cluster.md) |

@@ -90,7 +90,9 @@ func (s *Store) spend(bytes int64) {
 func (s *Store) Charge(b *Branch, bytes int64) bool { return s.admit(bytes, b.entries) }
 
 // ChargeFor is Charge by the size that b will have with so many more keys.
-func (s *Store) ChargeFor(b *Branch, keys int, bytes int64) bool { return s.admit(bytes, b.entries+keys) }
+func (s *Store) ChargeFor(b *Branch, keys int, bytes int64) bool {
+	return s.admit(bytes, b.entries+keys)
+}
 
 // Refund is the inverse of Charge.
 func (s *Store) Refund(bytes int64) {

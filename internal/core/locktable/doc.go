@@ -8,7 +8,7 @@
 //	                        └── parked on one holding or one other wait, or in a tail, or kept outside the table's gate
 //
 // Read lock.go first, then obstacle.go (whether a call must wait) and queue.go (how it waits). Then order.go (who goes first),
-// long.go and progress.go (waits that will last), gate.go (who is let in) and tail.go (very long queues).
+// long.go and progress.go (waits that will last), gate.go (who is let in) and tail.go (long queues for one key).
 //
 // Steps are short. A release wakes whole lines of waits, and no more. [Shard.Work] looks at them a slice at a time, with other
 // requests served in between. Those that waited for something large are let go at a pace (wakequeue.go).
@@ -24,7 +24,7 @@
 //     in conflict with it either.
 //  3. A waiting call reserves its need, and that binds later calls. Earlier and later go by when the calls began, so a call that
 //     spans shards keeps its place in all of them. A newcomer that joins a crowded table reserves its keys one by one, as each stops it.
-//     One that comes to a very long queue waits in its tail, and reserves nothing until it is at the front.
+//     Any call for a few keys that comes to a long or crowded queue waits in its tail, and reserves nothing until it is at the front.
 //  4. Holders go first, since others may be waiting for what they hold. Their calls are bound only by replacements
 //     and by overdue calls, but a replacement itself keeps its turn. While a holder's call for exact keys is parked on
 //     a holding, it binds earlier newcomers too.
@@ -55,10 +55,11 @@
 //
 // # No wake-up is missed
 //
-// Each wait but a shadow stands in exactly one line: a holding's, another wait's followers, companions or tail, a gate's,
+// Each wait but a shadow stands in a tail or in exactly one line: a holding's, another wait's followers or companions, a gate's,
 // the wake queue, or Work's. Suppose that the last two are empty. We show that no call inside can be granted.
 // A companion needs the key at which a holder stops its leader, and is woken in its turn when that is no longer so.
-// The same goes for a call in a tail, and the key that its leader reserves. So take any other call c. At its last look
+// A call in a tail is stopped by what stops the front of its queue, and moves up when that has left.
+// So take any other call c. At its last look
 // it found an obstacle o in conflict with its need, and was parked on it. For c to be grantable since, one of these must have happened:
 //
 //   - o, a lock, went. A release wakes all that is parked on its holdings. So does a loss of records, unless they are later than any
@@ -77,7 +78,10 @@
 //
 // # Nobody starves
 //
-// Take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
+// A call joins a tail only behind an earlier call, or if its deadline is near. A later one leaves that tail before it only if it has yielded.
+// Each such grant calls back one that has.
+//
+// So take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
 // rule 3, which stops it once at each key, or under rule 8, which ends unless coarsened ranges follow one another.
 // Once it reserves all that it needs and binds everyone, it only waits for the present holders.
@@ -88,6 +92,8 @@
 //
 // Edges are derived by the [Observer], from [Wait.Need] and the locks that are held. A call that no holder stops is parked on
 // another: an earlier one, or one that is parked on a holding. So a walk along [Wait.Ahead] ends, at a call that has edges.
-// A call outside or in a tail has none, but its transaction holds and reserves nothing, so it is on no cycle.
+// A holder's call leaves its tail once the front waits for something long, as it does within 200 ms on a cycle.
+// One that is outside is let in as soon as anyone waits for its transaction.
+// A newcomer's call may stay in either place, but its transaction holds and reserves nothing, so it is on no cycle.
 // Before it can hold anything it makes a second call. Its client says so, it becomes a holder, and the first call is looked at.
 package locktable

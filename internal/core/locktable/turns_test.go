@@ -122,11 +122,12 @@ func TestACallThatIsTooLateForItsDeadlineIsServedAfterThoseThatAreNot(t *testing
 		req.Deadline = r.clock.Add(d)
 		return r.lockAs(Waiting, req)
 	}
-	veryLate, late, inTime, patient := within(170*time.Millisecond), within(180*time.Millisecond), within(300*time.Millisecond), r.queueAsHolder()
+	late, inTime, patient := within(180*time.Millisecond), within(300*time.Millisecond), r.queueAsHolder()
+	last := r.queueAsHolder() // the late one joins it at the front, where age counts again
 	for range 17 {
 		r.handOver(12 * time.Millisecond)
 	}
-	if !slices.Equal(r.granted[len(r.granted)-4:], []*Branch{inTime, patient, late, veryLate}) {
+	if !slices.Equal(r.granted[len(r.granted)-4:], []*Branch{inTime, patient, late, last}) {
 		t.Error("they were served in another order")
 	}
 }

@@ -186,8 +186,8 @@ func (w *Wait) olderThan(v *Wait) bool {
 func (w *Wait) hasEdges() bool { return w.Manner != wire.Manner_AWAIT && w.place != staged }
 
 const (
-	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 + queueBytes // with its places in two lists, its Edges, and a queue of its own
-	entryBytes = int64(unsafe.Sizeof(entry{})) + 40                   // with its place in tree.tops
+	waitBytes  = int64(unsafe.Sizeof(Wait{})) + 32 + 200 // with its places in two lists, and its Edges
+	entryBytes = int64(unsafe.Sizeof(entry{})) + 40      // with its place in tree.tops
 	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
 	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
 
@@ -197,6 +197,9 @@ const (
 // charge makes sure that w has paid for itself and so many bytes more, as a call for so many keys. It gets nothing back until it ends,
 // so a wait that has been let in is not refused for moving from one place to another.
 func (s *Shard) charge(w *Wait, keys int, bytes int64) bool {
+	if w.Manner == wire.Manner_WAIT || w.forTurn {
+		bytes += queueBytes // it may be alone in one
+	}
 	more := waitBytes + bytes - w.charged
 	if more > 0 && !s.store.ChargeFor(w.Branch.Held, keys, more) {
 		return false
