@@ -115,7 +115,10 @@ func (u *keySet) meet(c *held.Claim, q *search, visit visitor) bool {
 		}
 	}
 	for _, k := range c.Keys {
-		for _, mode := range c.Mode.Against() {
+		for _, mode := range keyspace.Modes {
+			if !u.has(q.classes & inMode(mode)) {
+				continue
+			}
 			top := u.groups[groupOf(k, mode)]
 			for e := top; e != nil && (e == top || !e.isTop); e = e.right {
 				if e.key == k && stops(e) {

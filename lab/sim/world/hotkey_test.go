@@ -151,17 +151,17 @@ func TestAHotKeyCostsBystandersNothing(t *testing.T) {
 		payment     func(rows holder.Request) steps
 		mayNotYield bool
 	}{
-		"own rows":                               {rows: (*bed).ownRows, payment: rowsThenFee},
-		"own rows, no yields":                    {rows: (*bed).ownRows, payment: rowsThenFee, mayNotYield: true},
-		"own rows, no yields, either order":      {rows: (*bed).ownRows, payment: inEitherOrder, mayNotYield: true},
-		"own rows, no yields, another table":     {rows: (*bed).ownRows, payment: feeInOtherTable, mayNotYield: true},
-		"daytime rows":                           {rows: (*bed).daytimeRows, payment: rowsThenFee},
-		"daytime rows, either order":             {rows: (*bed).daytimeRows, payment: inEitherOrder},
-		"daytime rows, one call":                 {rows: (*bed).daytimeRows, payment: rowsWithFee},
-		"merchants":                              {rows: (*bed).oneOfManyMerchants, payment: rowsThenFee},
-		"merchants, another table":               {rows: (*bed).oneOfManyMerchants, payment: feeInOtherTable},
-		"merchants, one call for two tables":     {rows: (*bed).oneOfManyMerchants, payment: acrossTwoTables},
-		"few merchants, one call":                {rows: (*bed).oneOfFewMerchants, payment: rowsWithFee},
+		"own rows":                           {rows: (*bed).ownRows, payment: rowsThenFee},
+		"own rows, no yields":                {rows: (*bed).ownRows, payment: rowsThenFee, mayNotYield: true},
+		"own rows, no yields, either order":  {rows: (*bed).ownRows, payment: inEitherOrder, mayNotYield: true},
+		"own rows, no yields, another table": {rows: (*bed).ownRows, payment: feeInOtherTable, mayNotYield: true},
+		"daytime rows":                       {rows: (*bed).daytimeRows, payment: rowsThenFee},
+		"daytime rows, either order":         {rows: (*bed).daytimeRows, payment: inEitherOrder},
+		"daytime rows, one call":             {rows: (*bed).daytimeRows, payment: rowsWithFee},
+		"merchants":                          {rows: (*bed).oneOfManyMerchants, payment: rowsThenFee},
+		"merchants, another table":           {rows: (*bed).oneOfManyMerchants, payment: feeInOtherTable},
+		"merchants, one call for two tables": {rows: (*bed).oneOfManyMerchants, payment: acrossTwoTables},
+		"few merchants, one call":            {rows: (*bed).oneOfFewMerchants, payment: rowsWithFee},
 	} {
 		for _, load := range []float64{1.2, 10} {
 			t.Run(fmt.Sprintf("%s/%v times", name, load), func(t *testing.T) {
