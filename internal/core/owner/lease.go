@@ -76,7 +76,7 @@ func (o *Owner) Stalled(now clock.Time) bool {
 // WantsLongLease reports whether a short lease would now cost more than a quick failover saves.
 // A client believes no reply that took longer than the lease, so a slow one would get nowhere.
 func (o *Owner) WantsLongLease(now clock.Time) bool {
-	return now < clock.Time(o.slowUntil.Load()) || o.hasBareSettlement()
+	return now < clock.Time(o.slowUntil.Load())
 }
 
 // raise moves a time forward, and never back.

@@ -62,7 +62,7 @@ func (s *shard) pump() {
 }
 
 func (st *stream) hasRoom() bool {
-	return st.to != "" && st.failure == "" && st.bytes < windowBytes && len(st.batches) < windowBatches
+	return st.failure == "" && st.bytes < windowBytes && len(st.batches) < windowBatches
 }
 
 func (s *shard) tendBy(due clock.Time) {
@@ -77,7 +77,7 @@ func (s *shard) tend(now clock.Time) {
 	s.lock(now)
 	s.tendAt = 0
 	for _, st := range s.streams {
-		if st.to != "" && s.isDue(st.lookAt) {
+		if s.isDue(st.lookAt) {
 			s.probe(st)
 		}
 		if st.hasRoom() {
