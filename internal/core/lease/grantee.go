@@ -179,7 +179,7 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	}
 	// It shortens its lease no faster than time passes, or a new shard would have to wait until it reached as far as the others.
 	left := g.asked.Sub(now)
-	length = min(max(length, left+left/49+1), Max) // that undoes clock.Discount
+	length = min(max(length, left+left/49+time.Microsecond), Max) // that undoes clock.Discount, and each renewal still shows
 	g.asked = max(g.asked, now.Add(clock.Discount(length)))
 
 	r := &wire.LeaseRequest{Group: g.list.Group, Version: int64(g.list.Version), Sent: int64(now), LengthNs: int64(length)}

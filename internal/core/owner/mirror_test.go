@@ -143,6 +143,21 @@ func TestAStandbyIsDroppedOnlyWhileTheCoordinatorsAnswer(t *testing.T) {
 	}
 }
 
+func TestAStandbyWhoseAnswersOnlyTrickleIsDropped(t *testing.T) {
+	s, a, b := newPair(t)
+	p := a.connect(1)
+	for txn := range uint64(10) {
+		p.waits(durable(lockOf(txn, 1, int64(txn))))
+	}
+	b.stopped = true
+	for range standbyPatience / (100 * ms) {
+		s.deliver(s.mail[0])
+		s.mail = s.mail[1:]
+		s.pass(100*ms, p)
+	}
+	s.wantStandby("")
+}
+
 func TestAReplacedOwnerAnswersNothingMoreAboutAMirroredBranch(t *testing.T) {
 	s, a, b := newPair(t)
 	p := a.connect(1)

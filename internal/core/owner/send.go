@@ -18,15 +18,24 @@ type window struct {
 	owesBatch bool   // one is to go even if it is empty, since its answer will show that the copy has caught up
 
 	lookAt   clock.Time // for an answer, or 0
-	silences int        // how many looks in a row have found none
-	renewals int        // how many of those have found the node's lease renewed
-	leaseEnd int64      // at the last
+	looks    looks      // so far
+	owedFrom looks      // when the copy began to owe the answer that it does
+	leaseEnd int64      // at the last look
+}
+
+// looks count in place of time, so that the node does not blame its own pause on the copy.
+type looks struct {
+	all     int
+	renewed int // those that have found the node's lease renewed
 }
 
 type batch struct {
 	changes *wire.Changes
 	items   []item
+	sent    looks
 }
+
+func (w *window) owesAnswer() bool { return len(w.batches) > 0 || w.looks != w.owedFrom }
 
 const (
 	// batchBytes are replayed in about a tenth of a millisecond.
@@ -101,7 +110,7 @@ func (s *shard) newChanges(st *stream) *wire.Changes {
 func (s *shard) sendBatch(st *stream) { s.o.config.Send(st.to, s.nextBatch(st)) }
 
 func (s *shard) nextBatch(st *stream) *wire.Changes {
-	b, bytes := batch{changes: s.newChanges(st)}, int64(0)
+	b, bytes := batch{changes: s.newChanges(st), sent: st.looks}, int64(0)
 	for len(st.queue) > 0 && len(b.items) < s.o.slice && bytes < batchBytes {
 		it := st.queue[0]
 		st.queue, bytes = fifo.Delete(st.queue, 0), bytes+it.bytes
@@ -110,20 +119,19 @@ func (s *shard) nextBatch(st *stream) *wire.Changes {
 	if len(st.queue) == 0 {
 		b.changes.Last, st.owesBatch = st.owesBatch && st.phase == full && st.heard != nil, false
 	}
-	if len(st.batches) == 0 && st.silences == 0 {
+	if !st.owesAnswer() {
 		st.lookAt, st.leaseEnd = s.now.Add(probeEvery), s.o.leaseEnd.Load()
 	}
 	st.batches, st.bytes = append(st.batches, b), st.bytes+bytes
 	return b.changes
 }
 
-// probe counts looks and not time, so that the node does not blame its own pause on the copy.
 func (s *shard) probe(st *stream) {
 	wasSilent, leaseEnd := s.isSilent(st), s.o.leaseEnd.Load()
-	if owed := len(st.batches)+st.silences > 0; owed && leaseEnd != st.leaseEnd {
-		st.renewals++
+	if st.owesAnswer() && leaseEnd != st.leaseEnd {
+		st.looks.renewed++
 	}
-	st.silences, st.leaseEnd, st.lookAt = st.silences+1, leaseEnd, s.now.Add(probeEvery)
+	st.looks.all, st.leaseEnd, st.lookAt = st.looks.all+1, leaseEnd, s.now.Add(probeEvery)
 	if !wasSilent && s.isSilent(st) {
 		s.stir()
 	}
@@ -133,14 +141,14 @@ func (s *shard) probe(st *stream) {
 }
 
 func (s *shard) isSilent(st *stream) bool {
-	silence := time.Duration(st.silences) * probeEvery
+	silence := time.Duration(st.looks.all-st.owedFrom.all) * probeEvery
 	switch {
 	case st.heard != nil:
 		return silence >= frozenPatience
 	case st.heed == ignored:
 		return silence >= copyPatience
 	}
-	return silence >= standbyPatience && st.renewals >= renewalsInSilence
+	return silence >= standbyPatience && st.looks.renewed-st.owedFrom.renewed >= renewalsInSilence
 }
 
 // TakeAck sends the answers and frees the keys that were waiting for a copy.
@@ -210,11 +218,16 @@ func (s *shard) advance(st *stream, position uint64) {
 	}
 }
 
+// expectAnswer gives a standby no new patience for a batch that has waited already. Otherwise a slow one could hold up keys for long.
 func (s *shard) expectAnswer(st *stream) {
-	st.lookAt, st.silences, st.renewals, st.leaseEnd = 0, 0, 0, s.o.leaseEnd.Load()
+	st.lookAt, st.owedFrom = earlier(st.lookAt, s.now.Add(probeEvery)), st.looks
 	if len(st.batches) > 0 {
-		st.lookAt = s.now.Add(probeEvery)
+		if st.heed == named && !st.whole {
+			st.owedFrom = st.batches[0].sent
+		}
 	} else if len(st.members) > 0 {
 		st.lookAt = s.now.Add(probeIdleEvery)
+	} else {
+		st.lookAt = 0
 	}
 }
