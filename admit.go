@@ -3,6 +3,7 @@ package rowlock
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
@@ -30,6 +31,7 @@ func (t *Txn) admit(call *driver.Call) error {
 	if t.standing.Load() < admitted {
 		if verdict := control.Admit(shard, clock.Now); verdict != admission.Admitted {
 			t.standing.CompareAndSwap(unadmitted, refused)
+			runtime.Gosched() // a caller that tries again at once would keep its core from those who work off the pile
 			return refusals[verdict]
 		}
 		t.firstShard.Store(int32(shard))

@@ -8,8 +8,10 @@
 //
 //  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
 //     so one that is slow or away cannot crowd out the others.
-//  2. The room is [BurstRoom]. It is [SurgeRoom] for a second after each refusal, and once a pile has cost many calls their patience.
-//  3. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
+//  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], until nothing has been refused for 2 s.
+//  3. It is also SurgeRoom for 2 s after many calls have failed in one pile, or have found no room to wait for an absent shard.
+//     Refusals do not prolong that. A fixed number of callers, who begin again when they are refused, would be refused for ever.
+//  4. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
 //
 // It is safe for concurrent use, and takes no lock: a refusal must cost next to nothing.
 package admission
@@ -29,7 +31,7 @@ const (
 	// SurgeRoom is about a tenth of a second's work for a busy client.
 	SurgeRoom = 10_000
 
-	surgeRemembered = time.Second
+	spellLasts = 2 * time.Second // long enough to work off a pile
 	// So many calls must fail in one pile before it is no burst. A few may just have short deadlines.
 	mostWasted = SurgeRoom / 10
 )
@@ -39,9 +41,9 @@ type Control struct {
 	maxOpen int64
 	byShard []atomic.Int32 // the pending calls
 
-	surgeUntil atomic.Int64 // a clock.Time
-	wasted     atomic.Int64 // calls that have failed while pending, in the present pile
-	absent     atomic.Int64 // those of the pending calls whose shards have been away
+	flood, stall spell        // see rules 2 and 3
+	wasted       atomic.Int64 // calls that have failed while pending, in the present pile
+	absent       atomic.Int64 // those of the pending calls whose shards have been away
 
 	_             [64]byte // every call writes the rest, and only reads the above
 	open, pending atomic.Int64
@@ -90,17 +92,28 @@ func (c *Control) pendingAsSeenFrom(shard int) (calls int64) {
 }
 
 func (c *Control) overflows(calls int64, now clock.Time) bool {
-	full := calls >= BurstRoom || calls >= SurgeRoom && (now < clock.Time(c.surgeUntil.Load()) || c.wasted.Load() >= mostWasted)
-	if full {
-		c.noteSurge(now)
+	switch {
+	case calls < SurgeRoom:
+		return false
+	case calls >= BurstRoom || c.flood.lasts(now):
+		c.flood.extend(now)
+		return true
+	case c.wasted.Load() >= mostWasted:
+		c.wasted.Store(0)
+		c.stall.extend(now)
 	}
-	return full
+	return c.stall.lasts(now)
 }
 
-func (c *Control) noteSurge(now clock.Time) {
+// A spell is a time for which the room is small.
+type spell struct{ until atomic.Int64 }
+
+func (s *spell) lasts(now clock.Time) bool { return now < clock.Time(s.until.Load()) }
+
+func (s *spell) extend(now clock.Time) {
 	// Not at every refusal, or the cores would pass this word around half a million times a second.
-	if until := now.Add(surgeRemembered); until.Sub(clock.Time(c.surgeUntil.Load())) > time.Millisecond {
-		c.surgeUntil.Store(int64(until))
+	if !s.lasts(now.Add(spellLasts - time.Millisecond)) {
+		s.until.Store(int64(now.Add(spellLasts)))
 	}
 }
 
@@ -154,7 +167,7 @@ func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits boo
 	switch absent := c.absent.Add(1); {
 	case absent > c.maxOpen:
 	case absent > BurstRoom || outlasted && absent > SurgeRoom:
-		c.noteSurge(now)
+		c.stall.extend(now)
 	default:
 		t.absent = true
 		return true

@@ -50,12 +50,12 @@ func TestHoldersAndWaitersLeaveRoomForABurst(t *testing.T) {
 	}
 }
 
-func TestTheRoomIsSmallUntilASecondAfterASurge(t *testing.T) {
+func TestTheRoomIsSmallUntilASurgeIsOver(t *testing.T) {
 	c := newClient(DefaultMaxOpen)
 	for _, step := range []struct {
 		pause time.Duration
 		room  int
-	}{{0, BurstRoom}, {900 * time.Millisecond, SurgeRoom}, {900 * time.Millisecond, SurgeRoom}, {time.Second, BurstRoom}} {
+	}{{0, BurstRoom}, {spellLasts - 1, SurgeRoom}, {spellLasts - 1, SurgeRoom}, {spellLasts, BurstRoom}} {
 		c.now = c.now.Add(step.pause)
 		tickets := c.begin(2*BurstRoom, 10)
 		if c.end(tickets, (*Ticket).Served); len(tickets) != step.room {
@@ -71,6 +71,16 @@ func TestAPileIsASurgeOnceManyHaveGivenUpInIt(t *testing.T) {
 		c.end(c.begin(2*SurgeRoom, 1)[:gaveUp], (*Ticket).Wasted)
 		if c.admits(0) != admits {
 			t.Errorf("after %d gave up, admitted: %t", gaveUp, !admits)
+		}
+	}
+}
+
+func TestAFixedNumberOfCallersIsNotRefusedForEver(t *testing.T) {
+	c := newClient(DefaultMaxOpen)
+	c.end(c.begin(5*SurgeRoom, 1)[:mostWasted], (*Ticket).Wasted)
+	for began := c.now; !c.admits(0); c.now = c.now.Add(time.Millisecond) {
+		if c.now.Sub(began) > spellLasts {
+			t.Fatal("refusals keep the room small")
 		}
 	}
 }
