@@ -1,7 +1,6 @@
 package rowlock
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 
@@ -54,7 +53,7 @@ func (t *Txn) dropIfRefused() bool {
 
 // settle follows each call that was admitted.
 func settle(call *driver.Call) {
-	if call.Err == holder.ErrWithdrawn || errors.Is(call.Err, ErrUnavailable) {
+	if call.Err == holder.ErrWithdrawn {
 		call.Ticket.Wasted()
 	} else {
 		call.Ticket.Served()

@@ -9,7 +9,7 @@
 //  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
 //     so one that is slow or away cannot crowd out the others.
 //  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], until nothing has been refused for 2 s.
-//  3. It is also SurgeRoom for 2 s after many calls have failed in one pile, or have found no room to wait for an absent shard.
+//  3. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
 //     Refusals do not prolong that. A fixed number of callers, who begin again when they are refused, would be refused for ever.
 //  4. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
 //
@@ -32,7 +32,7 @@ const (
 	SurgeRoom = 10_000
 
 	spellLasts = 2 * time.Second // long enough to work off a pile
-	// So many calls must fail in one pile before it is no burst. A few may just have short deadlines.
+	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.
 	mostWasted = SurgeRoom / 10
 )
 
@@ -42,7 +42,7 @@ type Control struct {
 	byShard []atomic.Int32 // the pending calls
 
 	flood, stall spell        // see rules 2 and 3
-	wasted       atomic.Int64 // calls that have failed while pending, in the present pile
+	wasted       atomic.Int64 // calls that were given up while pending, in the present pile
 	absent       atomic.Int64 // those of the pending calls whose shards have been away
 
 	_             [64]byte // every call writes the rest, and only reads the above
@@ -144,7 +144,7 @@ func (t *Ticket) Served() {
 	}
 }
 
-// Wasted says that the call has ended without an answer.
+// Wasted says that the caller has given up.
 func (t *Ticket) Wasted() {
 	if t.control != nil {
 		t.control.wasted.Add(1)
