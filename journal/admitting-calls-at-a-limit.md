@@ -4,9 +4,9 @@
 - **Options.** Calls near a limit take turns within their transaction. Or the owner keeps room for waiting calls. Or the client remembers every key. Or the client admits a call only if it fits together with the open ones.
 - **Choice.** The last, which sharded tables had already. It now serves whole tables too, while a call that spans tables coarsens.
 - **Deciding number.** It adds no round trip away from the limit, and no call waits for another's keys. Seven new scenes fail before it and pass with it.
-- **Status.** It stands. [One case](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md) is open.
+- **Status.** It stands.
 
-*The code of what lost.* The other options were worked through on paper only. The recount that merged in one step, and the range that absorbed at once, are at 2b190962.
+*The code of what lost.* The other options were worked through on paper only. The recount that merged in one step, and the range that absorbed at once, are at 2b190962. The count that took all calls as one is at 6192f7f9.
 
 ## The rule
 
@@ -15,6 +15,15 @@ A coarsened range cannot be given back. So a call may coarsen only once its outc
 - A call that spans tables first keeps its room in each. An answer says how much room there is, and the client adds up the sharing keys that its calls name. While that sum fits, nothing else happens.
   Beyond it, a new call is counted together with the open ones by one PEEK. So the call that is refused is always one that has changed nothing.
 - `LockAvailable` coarsens only for keys that its client has named, and does not fail for a limit afterwards.
+
+## A wrong guess: if all fit together, each fits
+
+The first count of a whole table asked whether all open calls would fit if they were granted as one. That is right for a sharded table, but coarsening is not monotonic.
+A call that waits, or fails, may be the one whose keys widen a range over the others' shared keys. And the weaker writing mode may be coarsened first, and stick out of the stronger one's range.
+The simulator passed 34,000 seeds, and then found each of those once.
+
+So the count now takes only what no order can change: the sharing locks outside the coarsened ranges that there are, and a range in each writing mode.
+It can refuse a call that would have fitted, which rule 9.8 says. To be exact it would have to try every subset of the open calls.
 
 ## Why not the others
 

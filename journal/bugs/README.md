@@ -24,7 +24,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
 |  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
-|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
@@ -437,6 +436,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A `LockAvailable` that asked again for a skipped key passed a sharded table's limit](a-skipped-key-passed-a-sharded-tables-limit.md) |
 |  | [A `LockAvailable` that met the limit in a later round left a range](a-lockavailable-that-met-the-limit-left-a-range.md) |
 |  | [A key that was being withdrawn from an absent shard counted twice](a-withdrawn-key-counted-twice.md) |
+|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |

@@ -1,6 +1,6 @@
 # A LockAll that passes a limit can leave a range
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed, but for calls beside concurrent ones that fit only by absorbing, where the rule has changed.
 
 **Found by** a tester of the running system.
 
@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Cause.** The parts are asked for at once, and a replacement is final as soon as its owner grants it. The other owner's refusal comes too late.
 
-**Fix.** None has landed. The first two below were worked through on paper, and the third was coded.
+**Fix.** None landed in the second core. The first two below were worked through on paper, and the third was coded.
 
 1. Ask the parts that may coarsen last. The client does not know the budgets, and two parts may both coarsen while one fails for memory. Every such call would also take a second round trip, which breaks rule 2.
 2. Keep the replaced keys beside a provisional range. A transaction that is at the budget and already has a range would then retain more than the budget plus two endpoints, and that promise comes first.
@@ -31,6 +31,6 @@ The first two show that an owner which answers in one round trip must forget key
 **In the third core.** A part that would coarsen goes last, so a call that is over a limit is refused before it has a range. `TestALockAllThatPassesALimitLeavesNoRange` passes.
 Before it coarsens, the call [keeps its room in every table](../admitting-calls-at-a-limit.md), so a concurrent call can no longer use that up: `TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange`.
 
-One case is open. The call's shared keys may fit only because its range is to reach a key of a concurrent call, and so absorbs them. If that key is given back, they no longer fit.
-To refuse the call beforehand would be a false `ErrLimit` whenever the other call succeeds, and to wait for that call would break rule 10.1. A fix would have the request carry the bounds that it was admitted with.
-The test is `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange`. All three are in `lab/sim/world`.
+Whether calls fit can also depend on which of them are granted, and in what order: one call's keys may widen a range over another's shared keys.
+That case has ended by a changed rule, 9.8, and not by a fix. The room that is kept counts on no such range, so a call that might have fitted is refused, before it has changed anything.
+The tests are `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange` and `TestALockAllKeepsItsRoomInWhateverOrderOtherCallsAreGranted`. All are in `lab/sim/world`.

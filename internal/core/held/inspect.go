@@ -32,15 +32,6 @@ func (h *Holding) Entries() int { return h.tally.entries() }
 // Retained is Entries as a client is told them: in a sharded table, only the keys.
 func (h *Holding) Retained() int { return h.tally.retained(h.Table.ID) }
 
-// Room returns how many more entries h is sure to have room for, if each writing mode counts as one range.
-func (h *Holding) Room() int {
-	limits := h.store.config.Limits(h.Table.ID)
-	if limits.Budget < 2 { // which has none for a second range
-		return 0
-	}
-	return max(limits.exact()-h.tally.sharing(), 0)
-}
-
 // Coarsened reports whether h has a coarsened range.
 func (h *Holding) Coarsened() bool { return len(h.coarse) > 0 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // A Form says what a Claim is made of.
@@ -29,6 +30,8 @@ type Claim struct {
 type Ask struct {
 	Call, Floor, Savepoint uint64
 	Total                  int
+	Room                   wire.Room
+	Writing                uint32
 	// They are borrowed, unless they came by Stage or Keep has been called. Stage folds keys into claims that are Coarsened.
 	Claims    []Claim
 	Displaced Displaced
@@ -80,7 +83,7 @@ func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
 	if p.weight = p.tally.weight() - h.tally.weight() + inRanges; a.kept != nil {
 		p.weight += a.kept.weight
 	}
-	if len(p.adds)+len(p.folded) == 0 {
+	if a.Room != wire.Room_NOT_KEPT && !s.planRoom(h, a, p) || len(p.adds)+len(p.folded) == 0 {
 		return
 	}
 	s.fit(h, a, p, had)

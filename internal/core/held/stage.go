@@ -73,8 +73,7 @@ func (s *Store) shrinks(h *Holding, a *Ask) bool {
 // Stage adds a copy of one frame's keys to a, and charges for it. Keys that could never stay exact are folded as they come.
 // They must ascend within each mode, across frames too. After a refusal, a is only good for Discard.
 func (s *Store) Stage(h *Holding, a *Ask, mode keyspace.Mode, keys []keyspace.Key) (_ Status, limit int) {
-	afterRange := len(a.Claims) > 0 && a.Claims[len(a.Claims)-1].Form == Explicit
-	if afterRange || !mode.Valid() || len(keys) == 0 || !keyspace.Ascending(keys) {
+	if !mode.Valid() || len(keys) == 0 || !keyspace.Ascending(keys) {
 		return Invalid, 0
 	}
 	if status := s.Keep(h, a); status != Fits {
@@ -93,17 +92,6 @@ func (s *Store) Stage(h *Holding, a *Ask, mode keyspace.Mode, keys []keyspace.Ke
 		return OverMemory, 0
 	}
 	return Fits, 0
-}
-
-// StageRange adds an explicit range to a, which is then only good for a plan that is not granted.
-func (s *Store) StageRange(h *Holding, a *Ask, mode keyspace.Mode, r keyspace.Range) Status {
-	if status := s.Keep(h, a); status != Fits {
-		return status
-	}
-	if a.Claims = append(a.Claims, Claim{Form: Explicit, Mode: mode, Range: r}); !s.recharge(h, a) {
-		return OverMemory
-	}
-	return Fits
 }
 
 // addFrame keeps the keys that h cannot rely on. It can forget the rest: whatever took them away would withdraw the call first.

@@ -10,6 +10,7 @@ import (
 //
 //   - A sharded table's limit is for the sum over its shards, which no owner knows (sharded.go).
 //   - A call that has coarsened in one table cannot give that range back, so no other table may refuse it afterwards.
+//     It keeps room in each for all that no coarsening takes away.
 //
 // There a call is admitted only if it fits together with all the open calls of its transaction that were admitted before it.
 // The latest thus vouches for the others, in whatever order they are granted. A guess decides that nearly always, and costs nothing:
@@ -17,10 +18,11 @@ import (
 
 // A fit is how an ask is known to fit its table.
 type fit struct {
-	basis basis
-	tally *tally // of a sharded table
-	total int    // what its owners check against the limit; 0 if it adds nothing
-	room  int    // of a whole table: see wire.Reply
+	basis  basis
+	tally  *tally    // of a sharded table
+	total  int       // what its owners check against the limit; 0 if it adds nothing
+	room   int       // of a whole table: see wire.Reply
+	within wire.Room // NONE_LEFT if its count has been refused
 }
 
 // A basis is what a fit rests on. Each round of LockAvailable begins again.
@@ -37,7 +39,7 @@ const (
 )
 
 func (a *ask) isAdmitted() bool {
-	return a.basis == counted || a.basis == guessed && (a.tally == nil || a.total <= a.tally.limit)
+	return a.basis == counted && a.within != wire.Room_NONE_LEFT || a.basis == guessed && (a.tally == nil || a.total <= a.tally.limit)
 }
 
 // A guard keeps room in a whole table for the open calls that span tables and coarsen.
@@ -127,7 +129,7 @@ func (c *Call) keepRoom() {
 			r.guard.most = math.MaxInt64
 		}
 		r.guard = guard{max(r.guard.until, c.number), min(r.guard.most, c.demandBefore.others+int64(a.room))}
-		if a.basis = guessed; !alone && t.demand > r.guard.most {
+		if a.basis, a.within = guessed, wire.Room_NOT_KEPT; !alone && t.demand > r.guard.most {
 			c.mustCount(a)
 		}
 	}

@@ -47,9 +47,9 @@ func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode
 
 func (c *Call) missing() int { return min(c.limit-len(c.Picked), len(c.candidates)) }
 
-// mostToTake is all the keys of a sharded table's part, since they are in no order of the caller's.
+// mostToTake is all the keys of a sharded table's part, since they are in no order of the caller's. A peek too is for all.
 func (c *Call) mostToTake(p *part) int {
-	if p.ask.table.IsSharded() {
+	if p.ask.table.IsSharded() || p.state == peeking {
 		return p.frames[0].keys
 	}
 	return c.missing()

@@ -92,18 +92,16 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	if q.frame == 0 {
 		q.floor = m.Floor
 	}
-	if q.recount == nil {
-		m.ExactOnly, m.Displaced = len(c.parts) > 1 && !p.coarsens, c.displaced
-	} else if f.isRange() {
-		m.Shape = wire.Shape_RANGE
-	}
+	m.ExactOnly, m.Displaced = len(c.parts) > 1 && !p.coarsens, c.displaced
 	// A call's own parts do not make it go first, or calls that span shards would not be served in the order of their ages.
 	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
 	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1
 	m.EmptyHanded = m.Holder && !goesFirst
 	m.OnlyHere = goesFirst && len(t.branches) == 1 && t.locking.len == 1
 	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
-		m.Total = uint32(p.ask.total)
+		m.Total, m.Room = uint32(p.ask.total), p.ask.within
+	} else if r := q.recount; r != nil && !r.table.IsSharded() {
+		m.Total, m.Room, m.Writing = uint32(r.total), wire.Room_COUNT, r.writing
 	}
 	if q.manner == wire.Manner_AWAIT && !c.inQueue {
 		m.Blocker = &wire.Blocker{Wait: &wire.Wait{Holder: c.Blocker.Holder.Wire()}}

@@ -32,12 +32,16 @@ type count struct {
 	calls    int   // that are counted
 	admitted int   // the other calls in the union
 	union    union
-	ranges   []frame
 	peeks    int // that are out
 	refusal  error
 
+	total int // of a whole table, only the entries of sharing ranges
+
+	// Of a whole table.
+	writing uint32 // see wire.Request
+	demand  int64  // Txn.demand as it began
+
 	// Of a sharded table.
-	total  int
 	beside int // see tally.beside
 	added  int // how much of that is not held yet
 }
@@ -117,8 +121,12 @@ func (h *Holder) beginCount(r *recount) {
 			r.include(c, a)
 		}
 	}
+	if r.counter == nil {
+		return
+	}
+	r.demand, r.guard.most = t.demand, 0 // no guess may admit a call that the count leaves out
 	for c, a := range r.asks {
-		if r.counter != nil && a.isAdmitted() {
+		if a.isAdmitted() {
 			r.admitted++
 			r.include(c, a)
 		}
@@ -137,9 +145,9 @@ func (r *recount) include(c *Call, a *ask) {
 	for i := range c.parts {
 		switch p, whole := &c.parts[i], a.tally == nil; {
 		case p.ask != a:
-		case whole && a.shape == wire.Shape_RANGE:
-			r.ranges = append(r.ranges, p.frames...)
 		case whole && a.shape == wire.Shape_PICK && a.basis != counting: // its owner has picked by the time that it reads the PEEK
+		case whole:
+			frames = r.sharingKeys(p)
 		case p.keys > 0:
 			frames = append(frames, p.frames...)
 		}
@@ -149,8 +157,26 @@ func (r *recount) include(c *Call, a *ask) {
 	}
 }
 
+// sharingKeys returns those frames of a whole table's part, and notes the rest.
+func (n *count) sharingKeys(p *part) (frames []frame) {
+	for _, f := range p.frames {
+		switch {
+		case f.mode.Writes():
+			n.writing |= 1 << f.mode.Index()
+		case f.isRange():
+			n.total += 2
+		default:
+			frames = append(frames, f)
+		}
+	}
+	return frames
+}
+
 func (h *Holder) peek(r *recount) {
-	all, y := Call{packing: packing{frames: append(r.union.frames, r.ranges...)}}, r.txn.tallies[r.table]
+	all, y := Call{packing: packing{frames: r.union.frames}}, r.txn.tallies[r.table]
+	if y == nil && len(all.frames) == 0 {
+		all.frames = []frame{{shard: r.table.Shard(len(h.routes)), mode: keyspace.Shared}}
+	}
 	if all.divide(&ask{table: r.table}, 0); y != nil {
 		r.total, r.beside = y.entries+y.beside(), y.beside()
 	}
@@ -174,6 +200,8 @@ func (h *Holder) countAnswered(r *recount, br *branch, reply *wire.Reply) {
 	} else if y != nil {
 		r.total += int(reply.Entries)
 		r.added += int(reply.Entries) - br.shareOf(y).entries
+	} else {
+		r.guard.most = r.demand + int64(reply.Entries)
 	}
 	if r.peeks--; r.peeks == 0 {
 		h.endCount(r)
@@ -201,6 +229,11 @@ func (h *Holder) endCount(r *recount) {
 		r.mostCalls = n.calls / 2
 	case stillAdmitted < n.admitted || y != nil && y.beside() < n.beside:
 	// It may be the doing of a call that has failed, or of keys that have been freed since. So it is counted again.
+	case y == nil && !n.counter.keepsRoom: // it may only ask again for what is held
+		a := n.counter.askIn(r.table)
+		a.basis, a.within = counted, wire.Room_NONE_LEFT
+		n.counter.uncounted--
+		h.step(n.counter)
 	default:
 		h.turnDown(n.counter, n.refusal)
 		h.step(n.counter)
@@ -209,7 +242,7 @@ func (h *Holder) endCount(r *recount) {
 
 // totalFor returns what a count that has ended lets a say.
 func (n *count) totalFor(a *ask) int {
-	if n.added <= 0 && a.shape != wire.Shape_RANGE {
+	if a.tally == nil || n.added <= 0 && a.shape != wire.Shape_RANGE {
 		return 0 // to ask again for what is held changes nothing, even if the limit has been lowered
 	}
 	return n.total

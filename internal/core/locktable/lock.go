@@ -22,6 +22,8 @@ type Request struct {
 	Mode                   keyspace.Mode
 	Keys                   []keyspace.Key // only borrowed
 	Displaced              held.Displaced // likewise
+	Room                   wire.Room
+	Writing                uint32
 	Frame                  uint32
 	More                   bool
 	Began                  clock.Time    // the call, by its age
@@ -82,13 +84,16 @@ func (r *Request) valid() bool {
 	if !r.Mode.Valid() || r.Call == 0 || r.Manner < wire.Manner_WAIT || r.Manner > wire.Manner_PEEK || r.Retreats < 0 || r.Total < 0 {
 		return false
 	}
+	if r.Room == wire.Room_COUNT && r.Manner != wire.Manner_PEEK {
+		return false
+	}
 	oneFrame := r.Frame == 0 && !r.More
 	switch r.Shape {
 	case wire.Shape_KEYS:
 		return keyspace.Ascending(r.Keys) && (oneFrame || len(r.Keys) > 0)
 	case wire.Shape_RANGE:
 		// A sharded table has its keys in no order, so a range must be all of them.
-		return (oneFrame || r.Manner == wire.Manner_PEEK) && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
+		return oneFrame && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
 	case wire.Shape_PICK:
 		return oneFrame && r.Limit >= 0 && r.Manner != wire.Manner_SHADOW && r.Manner != wire.Manner_AWAIT
 	}
@@ -161,7 +166,7 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		s.withdraw(h, r.Call, r.Call, nil)
 	}
 	w := s.arrival(h, r)
-	w.ask.Displaced = r.Displaced
+	w.ask.Displaced, w.ask.Room, w.ask.Writing = r.Displaced, r.Room, r.Writing
 	if b.waits > 0 {
 		s.noteArrival(w)
 	}
@@ -207,13 +212,8 @@ func (s *Shard) stage(w *Wait, r *Request, res *Result) (whole bool) {
 	if !s.admit(w, res) {
 		return false
 	}
-	if r.Shape == wire.Shape_RANGE {
-		res.Why = s.store.StageRange(w.Holding, &w.ask, r.Mode, r.span())
-	} else {
-		res.Why, res.Limit = s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys)
-	}
-	if res.Why != held.Fits {
-		res.Outcome = Refused
+	if status, limit := s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys); status != held.Fits {
+		res.refuse(status, limit)
 		return false
 	}
 	if w.frames++; r.More {

@@ -174,7 +174,6 @@ const (
 	// With no blocker it is answered when its turn has come in the queue for its one key.
 	Manner_AWAIT Manner = 4
 	// It takes nothing, and is answered at once with the entries that a grant would leave, or for PICK with what is free.
-	// Its last frames may be ranges.
 	Manner_PEEK Manner = 5
 )
 
@@ -223,6 +222,59 @@ func (x Manner) Number() protoreflect.EnumNumber {
 // Deprecated: Use Manner.Descriptor instead.
 func (Manner) EnumDescriptor() ([]byte, []int) {
 	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{2}
+}
+
+// What a LOCK on a whole table does about the room that its transaction keeps there for a call that spans tables and coarsens.
+type Room int32
+
+const (
+	Room_NOT_KEPT Room = 0
+	// A PEEK with all the sharing keys that open calls name, and in total the entries of their sharing ranges.
+	// It is refused unless there is room for those whatever else happens, and is answered in entries with what is left.
+	Room_COUNT Room = 1
+	// None is left, so it is refused unless it adds nothing.
+	Room_NONE_LEFT Room = 2
+)
+
+// Enum value maps for Room.
+var (
+	Room_name = map[int32]string{
+		0: "NOT_KEPT",
+		1: "COUNT",
+		2: "NONE_LEFT",
+	}
+	Room_value = map[string]int32{
+		"NOT_KEPT":  0,
+		"COUNT":     1,
+		"NONE_LEFT": 2,
+	}
+)
+
+func (x Room) Enum() *Room {
+	p := new(Room)
+	*p = x
+	return p
+}
+
+func (x Room) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Room) Descriptor() protoreflect.EnumDescriptor {
+	return file_rowlock_wire_link_proto_enumTypes[3].Descriptor()
+}
+
+func (Room) Type() protoreflect.EnumType {
+	return &file_rowlock_wire_link_proto_enumTypes[3]
+}
+
+func (x Room) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Room.Descriptor instead.
+func (Room) EnumDescriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
 }
 
 // A wait is deep if the holder that it waits for is waiting too.
@@ -275,11 +327,11 @@ func (x Progress) String() string {
 }
 
 func (Progress) Descriptor() protoreflect.EnumDescriptor {
-	return file_rowlock_wire_link_proto_enumTypes[3].Descriptor()
+	return file_rowlock_wire_link_proto_enumTypes[4].Descriptor()
 }
 
 func (Progress) Type() protoreflect.EnumType {
-	return &file_rowlock_wire_link_proto_enumTypes[3]
+	return &file_rowlock_wire_link_proto_enumTypes[4]
 }
 
 func (x Progress) Number() protoreflect.EnumNumber {
@@ -288,7 +340,7 @@ func (x Progress) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress.Descriptor instead.
 func (Progress) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 type Kind int32
@@ -362,11 +414,11 @@ func (x Kind) String() string {
 }
 
 func (Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_rowlock_wire_link_proto_enumTypes[4].Descriptor()
+	return file_rowlock_wire_link_proto_enumTypes[5].Descriptor()
 }
 
 func (Kind) Type() protoreflect.EnumType {
-	return &file_rowlock_wire_link_proto_enumTypes[4]
+	return &file_rowlock_wire_link_proto_enumTypes[5]
 }
 
 func (x Kind) Number() protoreflect.EnumNumber {
@@ -375,7 +427,7 @@ func (x Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Kind.Descriptor instead.
 func (Kind) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 type Status int32
@@ -425,11 +477,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_rowlock_wire_link_proto_enumTypes[5].Descriptor()
+	return file_rowlock_wire_link_proto_enumTypes[6].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_rowlock_wire_link_proto_enumTypes[5]
+	return &file_rowlock_wire_link_proto_enumTypes[6]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -438,7 +490,7 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 // Fields 1 to 15 take one byte less, and are those of a short transaction.
@@ -496,6 +548,9 @@ type Request struct {
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a range's LOCK, and the UNDO of its call: what its latest refusal gave.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	Room      Room     `protobuf:"varint,61,opt,name=room,proto3,enum=rowlock.wire.Room" json:"room,omitempty"`
+	// With COUNT: a bit for the index of each writing mode that open calls name.
+	Writing uint32 `protobuf:"varint,62,opt,name=writing,proto3" json:"writing,omitempty"`
 	// How long until the caller's deadline, if it has one. A long queue serves last those who would have no time to use their grant.
 	PatienceNs int64 `protobuf:"varint,70,opt,name=patience_ns,json=patienceNs,proto3" json:"patience_ns,omitempty"`
 	// How long the transaction's earlier calls have waited, which counts towards making a queue long.
@@ -767,6 +822,20 @@ func (x *Request) GetDisplaced() [][]byte {
 		return x.Displaced
 	}
 	return nil
+}
+
+func (x *Request) GetRoom() Room {
+	if x != nil {
+		return x.Room
+	}
+	return Room_NOT_KEPT
+}
+
+func (x *Request) GetWriting() uint32 {
+	if x != nil {
+		return x.Writing
+	}
+	return 0
 }
 
 func (x *Request) GetPatienceNs() int64 {
@@ -1509,7 +1578,8 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xc3\t\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\x85\n" +
+	"\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1543,7 +1613,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05limit\x18\x1c \x01(\rR\x05limit\x12\x16\n" +
 	"\x06traced\x18\x1d \x01(\bR\x06traced\x12!\n" +
 	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x1c\n" +
-	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x1f\n" +
+	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12&\n" +
+	"\x04room\x18= \x01(\x0e2\x12.rowlock.wire.RoomR\x04room\x12\x18\n" +
+	"\awriting\x18> \x01(\rR\awriting\x12\x1f\n" +
 	"\vpatience_ns\x18F \x01(\x03R\n" +
 	"patienceNs\x12\x1b\n" +
 	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x1b\n" +
@@ -1658,7 +1730,11 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06SHADOW\x10\x03\x12\t\n" +
 	"\x05AWAIT\x10\x04\x12\b\n" +
-	"\x04PEEK\x10\x05*l\n" +
+	"\x04PEEK\x10\x05*.\n" +
+	"\x04Room\x12\f\n" +
+	"\bNOT_KEPT\x10\x00\x12\t\n" +
+	"\x05COUNT\x10\x01\x12\r\n" +
+	"\tNONE_LEFT\x10\x02*l\n" +
 	"\bProgress\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\x10\n" +
@@ -1710,43 +1786,45 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_link_proto_rawDescData
 }
 
-var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rowlock_wire_link_proto_goTypes = []any{
 	(Op)(0),          // 0: rowlock.wire.Op
 	(Shape)(0),       // 1: rowlock.wire.Shape
 	(Manner)(0),      // 2: rowlock.wire.Manner
-	(Progress)(0),    // 3: rowlock.wire.Progress
-	(Kind)(0),        // 4: rowlock.wire.Kind
-	(Status)(0),      // 5: rowlock.wire.Status
-	(*Request)(nil),  // 6: rowlock.wire.Request
-	(*Hello)(nil),    // 7: rowlock.wire.Hello
-	(*Reply)(nil),    // 8: rowlock.wire.Reply
-	(*Retained)(nil), // 9: rowlock.wire.Retained
-	(*Cluster)(nil),  // 10: rowlock.wire.Cluster
-	(*Route)(nil),    // 11: rowlock.wire.Route
-	(*Blocker)(nil),  // 12: rowlock.wire.Blocker
-	(*Cycle)(nil),    // 13: rowlock.wire.Cycle
+	(Room)(0),        // 3: rowlock.wire.Room
+	(Progress)(0),    // 4: rowlock.wire.Progress
+	(Kind)(0),        // 5: rowlock.wire.Kind
+	(Status)(0),      // 6: rowlock.wire.Status
+	(*Request)(nil),  // 7: rowlock.wire.Request
+	(*Hello)(nil),    // 8: rowlock.wire.Hello
+	(*Reply)(nil),    // 9: rowlock.wire.Reply
+	(*Retained)(nil), // 10: rowlock.wire.Retained
+	(*Cluster)(nil),  // 11: rowlock.wire.Cluster
+	(*Route)(nil),    // 12: rowlock.wire.Route
+	(*Blocker)(nil),  // 13: rowlock.wire.Blocker
+	(*Cycle)(nil),    // 14: rowlock.wire.Cycle
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
 	0,  // 0: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
 	1,  // 1: rowlock.wire.Request.shape:type_name -> rowlock.wire.Shape
-	7,  // 2: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	8,  // 2: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
 	2,  // 3: rowlock.wire.Request.manner:type_name -> rowlock.wire.Manner
-	3,  // 4: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
-	12, // 5: rowlock.wire.Request.blocker:type_name -> rowlock.wire.Blocker
-	4,  // 6: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	5,  // 7: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	10, // 8: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	11, // 9: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	9,  // 10: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	12, // 11: rowlock.wire.Reply.blocker:type_name -> rowlock.wire.Blocker
-	13, // 12: rowlock.wire.Reply.cycle:type_name -> rowlock.wire.Cycle
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 4: rowlock.wire.Request.room:type_name -> rowlock.wire.Room
+	4,  // 5: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
+	13, // 6: rowlock.wire.Request.blocker:type_name -> rowlock.wire.Blocker
+	5,  // 7: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	6,  // 8: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	11, // 9: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	12, // 10: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	10, // 11: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	13, // 12: rowlock.wire.Reply.blocker:type_name -> rowlock.wire.Blocker
+	14, // 13: rowlock.wire.Reply.cycle:type_name -> rowlock.wire.Cycle
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }
@@ -1760,7 +1838,7 @@ func file_rowlock_wire_link_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -11,7 +11,6 @@ import (
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 func (d *bed) setLimits(limits held.Limits) {
@@ -71,7 +70,6 @@ func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
 
 // Rule 9.4. The LockAll's shared keys fit only inside a range that reaches the key of another call, which is then withdrawn.
 func TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.setLimits(held.Limits{Budget: 10})
@@ -102,6 +100,72 @@ func TestALockAvailableThatHasCoarsenedDoesNotFailForTheLimit(t *testing.T) {
 	})
 	if d.run(time.Second); *outcome != nil || len(call.Picked) <= 1000 || d.entries(x, 3) != 2+len(call.Picked) {
 		t.Errorf("it has picked %d keys, and %d entries are retained: %v", len(call.Picked), d.entries(x, 3), *outcome)
+	}
+}
+
+// Rule 9.4. A LockAll waits in table 4. It would fit there with all the later calls, but not with those that are granted first.
+func TestALockAllKeepsItsRoomInWhateverOrderOtherCallsAreGranted(t *testing.T) {
+	t.Parallel()
+	in := func(mode keyspace.Mode, from, n int) holder.Request {
+		return holder.Request{Table: 4, Mode: mode, Keys: consecutive(from, n)}
+	}
+	for name, later := range map[string][]holder.Request{
+		"the range that would absorb shared keys waits": {in(keyspace.Exclusive, 1000, 1), in(keyspace.Shared, 200, 2)},
+		"the weaker mode is coarsened first":            {in(keyspace.NoKeyUpdate, 10, 11)},
+	} {
+		d := newBed(1, time.Millisecond)
+		d.setLimits(held.Limits{Budget: 10})
+		a, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		d.take(inGap, 4, 5)
+		d.take(d.begin(d.Clients[2]), 4, 1000)
+		_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), in(keyspace.Exclusive, 0, 20), in(keyspace.Shared, 100, 9)))
+		for _, r := range later {
+			d.run(20 * time.Millisecond)
+			a.launch(lockAllOf(r))
+		}
+		d.run(20 * time.Millisecond)
+		inGap.release()
+		if d.run(time.Second); *ofAll != nil {
+			t.Errorf("%s: %v", name, *ofAll)
+		}
+	}
+}
+
+// besideALockAll returns a transaction that shares key 50 of table 4, and whose LockAll waits there with so many more shared keys.
+func (d *bed) besideALockAll(shared int) *txn {
+	d.setLimits(held.Limits{Budget: 10})
+	a := d.begin(d.Clients[0])
+	d.take(d.begin(d.Clients[1]), 4, 5)
+	d.do(a, lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(50, 1)}))
+	a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, append(consecutive(0, 11), keyspace.Int(500))),
+		holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(100, shared)}))
+	d.run(20 * time.Millisecond)
+	return a
+}
+
+// Rule 1.2.
+func TestAskingAgainIsGrantedWhereALockAllKeepsAllTheRoom(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	a := d.besideALockAll(20)
+	for i, want := range []error{nil, holder.ErrLimit} {
+		_, outcome := a.launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(50+i, 1)}))
+		if d.run(20 * time.Millisecond); !errors.Is(*outcome, want) {
+			t.Errorf("key %d: %v", 50+i, *outcome)
+		}
+	}
+}
+
+// Its first candidate is free at its peek, and is taken while the call is counted.
+func TestALockAvailableThatIsCountedKeepsItsLaterCandidates(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	keys := consecutive(1000, 2)
+	call, outcome := d.besideALockAll(9).launch(func(c *holder.Call) error { return c.SetAvailable(64, 4, keyspace.Exclusive, 1, keys) })
+	d.run(time.Millisecond)
+	d.take(d.begin(d.Clients[2]), 4, 1000)
+	if d.run(20 * time.Millisecond); *outcome != nil || !slices.Equal(call.Picked, keys[1:]) {
+		t.Errorf("it has picked %v: %v", call.Picked, *outcome)
 	}
 }
 
