@@ -137,6 +137,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first; replaced: let one trigger judge |
 | [stamps-apart-from-rows](stamps-apart-from-rows.md) | a read must fire no trigger, so its stamp is in a table of its own |
+| [cheap-fences-in-postgresql](cheap-fences-in-postgresql.md) | a fenced read and write of one row cost three plain updates, with any number of partitions |
 | [pinning-the-cluster](pinning-the-cluster.md) | storage accepts the grants of one cluster id, until an operator moves the pin |
 | [a-ledger-on-three-servers](a-ledger-on-three-servers.md) | fences as a package, two-phase commit, and where PostgreSQL alone wins |
 | [typescript-client](typescript-client.md) | over the public API; it found first grants held back by 0.4 s |

@@ -4,7 +4,7 @@
 - **Options.** Turn triggers off for the stamp; rewrite the user's triggers; stamp in a trigger that cancels the update; check only at the write; or keep stamps in a table of their own.
 - **Choice.** A table of their own, `rowlock_stamps`. The next write moves the stamp into the row.
 - **Deciding number.** None: it is the only option that fires nothing and needs no superuser. It costs about a quarter more time.
-- **Status.** It stands.
+- **Status.** It stands. One row has [since become cheaper](cheap-fences-in-postgresql.md).
 
 *The code of what lost.* Stamps in the row are in ae9974d2. The other options were not built.
 

@@ -14,7 +14,8 @@ begin
         insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
         select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write <= mine
         on conflict do nothing;
-    elsif current_setting('transaction_isolation') <> 'serializable' and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
+    elsif operation in ('UPDATE', 'DELETE') and current_setting('transaction_isolation') <> 'serializable'
+        and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
         delete from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine)
             and exists (select from @home@.rowlock_usual(top, its_table, cluster));
     end if;

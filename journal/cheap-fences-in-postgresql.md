@@ -1,0 +1,64 @@
+# A fence in PostgreSQL costs three plain updates
+
+- **Problem.** `pgfence`'s `Read` and `Update` of one row cost 5 to 8 times a plain `UPDATE`, and 27 to 45 times among 256 partitions. Two round trips and two commits make the floor 2.
+- **Options.** Check only the partitions that a write touches; give one row statements of its own; check its stamp after the `UPDATE`; or trust a cached check of the guards.
+- **Choice.** The first three. A connection caches how to write a table's statements, but the guards are checked in the catalog each time.
+- **Deciding number.** 2.7 to 3.04 times with durable commits, with 0, 32 and 256 partitions. Without `fsync` it is 3.3 to 3.9, which misses the goal of 3.
+- **Status.** It stands.
+
+*The code of what lost.* The start is ff8f625f, and the table below names each step's commit. The other options were not built, unless a figure is given.
+
+## Where the time went
+
+Three of the five statements walked the catalog through every partition. And they joined the table to `unnest` of the ids, from which the planner prunes nothing, so each was planned for all partitions and locked them.
+Once both were mended, `perf` was flat. `pg_stat_statements` and `track_functions` showed about 8 µs for each call of a small PL/pgSQL function, and 30 to 100 µs to plan each statement on a partitioned table, which never keeps its plan.
+So the rest came from having fewer statements and calls.
+
+## What each change gains
+
+`BenchmarkReadAndWrite` alternates a plain `UPDATE` with a fenced one, on 200,000 rows with Zipf's distribution, and then compares all balances. PostgreSQL 15 ran on a busy machine, where times varied twofold and their ratios little.
+These are multiples of the plain `UPDATE` without `fsync`, from three runs of each version in turn. Each line adds one change to the line above.
+
+| change | no partitions | 32 partitions |
+| --- | --- | --- |
+| the start | 6.7 to 7.4 | 12.0 to 12.6 |
+| 67d42d32: check and plan only the touched partitions, and take an id in place of an array | 3.8 to 3.9 | 4.2 to 4.4 |
+| e854709e: lock one row without a join or an aggregate | 3.7 | 3.8 to 4.0 |
+| b3f09110: check the guard, the rights and the pin within the statement that stamps | 3.3 to 3.4 | 3.7 to 3.8 |
+| fc538243: the `UPDATE` locks its row by itself, and the stamp is checked afterwards | 3.4 to 3.5 | 3.4 to 3.5 |
+| a prototype of f1571212: stamp and select plain columns in one statement | 3.2 to 3.4 | 3.3 to 3.4 |
+
+The parts of the first step were not timed apart. f1571212 also builds two statements once for each connection. Leaving them out altogether gave 3.7 to 4.0 against 3.8 to 4.1, on two busier cores.
+
+The whole, in three runs. The first two of each version alternated on eight cores. The new one's third had two cores, and gave its worst figures without `fsync`.
+
+| partitions | durable, before | durable, after | no `fsync`, before | no `fsync`, after |
+| --- | --- | --- | --- | --- |
+| 0 | 5.6, 5.5, 5.2 | 2.84, 2.82, 2.68 | 8.1, 8.0, 6.5 | 3.65, 3.35, 3.92 |
+| 32 | 9.8, 10.1, 9.5 | 2.99, 2.92, 3.03 | 13.8, 13.5, 11.9 | 3.41, 3.35, 3.62 |
+| 256 | 34, 31, 27 | 3.04, 2.83, 2.84 | 45, 36, 35 | 3.29, 3.28, 3.53 |
+| 1,024, one run | | 2.51 | | 2.99 |
+
+The old figures for 256 are too kind: those runs had 16 to 32 rounds, so the plain `UPDATE` had not warmed up.
+Many rows gain little or nothing. 30 rows went from 5.5–6.7 times to 5.2–5.7. 5,000 rows took 214 to 253 ms and take 205 to 254, which is 5.9–7.7 times and 6.7–7.3. Among 256 partitions they still take 1.5 s.
+
+## One rule has changed
+
+A partition whose guard was disabled used to stop all use of its table. Now it stops what can reach its rows: a read or a write of them, and any other statement on a table above it.
+A cascade that returns to the written table fires no second trigger for the statement, so a table that could have one is still checked whole.
+A trigger that names such a partition directly, with both of its guards off, now passes, as any plain statement on it always did.
+
+## What lost
+
+| option | why not |
+| --- | --- |
+| Cache the check of the guards | A guard that was disabled later would go unnoticed. Event triggers could tell, but need a superuser. |
+| Write to the partition by its name, which would keep the plan | It skips the rights, policies and triggers of the table above. |
+| Use up the stamp before the row is locked | A later holder's read locks the row first, so the two could deadlock. |
+| No `search_path` on the function that has its owner's rights | A wrong guess: 3.9 to 4.0 times against 3.8 to 4.1. It would be unsafe too. |
+| One fixed schema, so that nothing is looked up | `Install` would need `CREATE` on the database, which today's programs may lack. |
+
+## Room for a mode that increments
+
+`rowlock_stamp` takes the operation by name, and holds every rule. The shortcut for one row acts only where there is no stamp, or just the writer's own, and leaves the rest to it.
+An increment would be another operation there, with its highest fence as a column of `rowlock_stamps`, which the shortcut's `DELETE` must then test too. Changed definitions are installed by their checksum.
