@@ -42,6 +42,11 @@ func (t *Txn) admit(call *driver.Call) error {
 	return nil
 }
 
+// admitAlways is for a prepared transaction, which must be neither refused nor dropped. It takes no place under WithMaxOpen.
+func (t *Txn) admitAlways() {
+	_ = t.standing.CompareAndSwap(unadmitted, over) || t.standing.CompareAndSwap(refused, over)
+}
+
 // dropIfRefused reports whether it has released t. In a surge most transactions end so, and to wait for the driver would pile them up too.
 func (t *Txn) dropIfRefused() bool {
 	if t.standing.Load() != refused {

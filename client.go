@@ -65,7 +65,7 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 func (c *Client) Shards() int { return c.drivers.Shards() }
 
 // Close aborts and releases the transactions that are still open, and closes the connections.
-// Locks at an owner that does not answer at once go when their lease ends.
+// Locks at an owner that does not answer at once go when their lease ends. Those of prepared transactions stay.
 func (c *Client) Close() error {
 	c.drivers.Close()
 	return nil

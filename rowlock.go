@@ -155,6 +155,8 @@ var (
 	// ErrYield asks a transaction to let go, because it waits for something long while others wait for it. It comes as
 	// a *YieldError. The transaction is not aborted, and keeps its locks until it releases or rolls back. See WithYield.
 	ErrYield = holder.ErrYield
+	// ErrNotFound means that Attach has found no transaction of that name: it was never prepared, has ended, or has lost all its locks.
+	ErrNotFound = holder.ErrNotFound
 	// ErrTimeout means that a call outlasted WithLockTimeout. It is also context.DeadlineExceeded.
 	ErrTimeout = fmt.Errorf("rowlock: lock timeout: %w", context.DeadlineExceeded)
 )

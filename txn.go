@@ -26,6 +26,7 @@ type Txn struct {
 	firstShard  atomic.Int32
 	observed    atomic.Bool // Done has been called
 	lockTimeout time.Duration
+	attached    *TxnID       // that of the transaction which it has taken over
 	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 
 	// Touched only in the driver's steps.
@@ -41,7 +42,12 @@ func init() {
 }
 
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.
-func (t *Txn) ID() TxnID { return TxnID{Client: t.driver.ID(), Seq: t.state.Seq} }
+func (t *Txn) ID() TxnID {
+	if t.attached != nil {
+		return *t.attached
+	}
+	return TxnID{Client: t.driver.ID(), Seq: t.state.Seq}
+}
 
 // Lock waits until it can have all the keys, and is granted all of them or none. They may come in any order and
 // any number, with duplicates. Asking for a key in a stronger mode than it is held in upgrades it.

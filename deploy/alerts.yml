@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: Tables have been jammed for a minute, and keep calls awaiting admission. Run "rowlock status".
 
+      - alert: RowlockPreparedBlocksOthers
+        # No lease and no idle limit ends it, and its waiters may each give up too soon for any other alert.
+        expr: max(max_over_time(rowlock_prepared_blocker_age_seconds[2m])) > 60
+        labels: {severity: page}
+        annotations:
+          summary: Others wait for a transaction that was prepared {{ $value | humanizeDuration }} ago. Run "rowlock prepared".
+
       - alert: RowlockSlowWaits
         # Over 1% of all calls, whether they had to wait or not, waited more than 102 ms.
         expr: >

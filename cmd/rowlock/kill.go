@@ -15,7 +15,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "kill TXN",
 		Short: "End a transaction, and wait until its locks are gone",
-		Long: `End a transaction. Its client is told first, and has at most 0.8 s to undo its work.
+		Long: `End a transaction, given its id or the name under which it is prepared. Its client is told first, and has at most 0.8 s to undo its work.
 Then the locks go, even if the client is paused or will not let go. Its other transactions carry on.
 If an owner fails meanwhile, the command waits until its shards are served again, since the client may trust its locks until then.`,
 		Args: cobra.ExactArgs(1),

@@ -29,7 +29,7 @@ var root = &cobra.Command{
 var groups = []struct{ title, commands string }{
 	{"Try it on this machine:", "demo up shell bench"},
 	{"Run a cluster:", "node init coordinators certs table lease drain"},
-	{"See what it is doing:", "status owner locks waits deadlocks top"},
+	{"See what it is doing:", "status owner locks waits deadlocks top prepared"},
 	{"Repair it:", "kill move-coordinator recover backup restore pin"},
 }
 

@@ -187,7 +187,9 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 }
 
 func (n *node) run(ctx context.Context) error {
-	routes := n.routes()
+	inspector := n.newInspector()
+	n.tasks.Go(func() { inspector.ClearRemains(ctx) })
+	routes := n.routes(inspector)
 	public := gateway.New(gateway.Config{Node: n.self.Name, Seeds: []string{n.self.Addr}, Options: n.clientOptions(), Ready: n.ready,
 		CutOff: func() bool { return n.lease.Left() == 0 }})
 	defer public.Close()

@@ -23,11 +23,14 @@ const (
 	maxPeerRequest = 64 << 20
 )
 
-// routes is the whole admin interface. Package api has its messages and a client, and package access says who may use what.
-func (n *node) routes() *http.ServeMux {
-	commands := n.commands()
-	inspector := inspect.New(inspect.Config{Self: n.self, Server: n.server.Load, Incarnation: n.incarnation, Peers: n.network.peers, Log: n.log,
+func (n *node) newInspector() *inspect.Inspector {
+	return inspect.New(inspect.Config{Self: n.self, Server: n.server.Load, Incarnation: n.incarnation, Peers: n.network.peers, Log: n.log,
 		Checkpoint: func() record.Checkpoint { return n.supervisor.Disk().Checkpoint }, WhyNoQuorum: n.greeter.WhyNoQuorum, CheckWrites: n.checkWrites})
+}
+
+// routes is the whole admin interface. Package api has its messages and a client, and package access says who may use what.
+func (n *node) routes(inspector *inspect.Inspector) *http.ServeMux {
+	commands := n.commands()
 	mux := http.NewServeMux()
 
 	// What operators read.
@@ -46,6 +49,7 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("GET /v1/waits", query(inspector.Waits))
 	mux.Handle("GET /v1/deadlocks", query(inspector.Deadlocks))
 	mux.Handle("GET /v1/top", query(inspector.Top))
+	mux.Handle("GET /v1/prepared", query(inspector.Prepared))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -75,6 +79,8 @@ func (n *node) routes() *http.ServeMux {
 	mux.Handle("POST /v1/node/offer", accept(n.considerOffer))
 	mux.HandleFunc("POST /v1/node/streams", n.serveStreams)
 	n.mountCore(mux)
+	mux.Handle("GET /v1/node/prepared", query(inspector.PreparedHere))
+	mux.Handle("POST /v1/node/lacking", acceptUpTo(maxPeerRequest, inspector.Lacking))
 	mux.Handle("POST /v1/node/kill", accept(inspector.KillHere))
 	mux.HandleFunc("GET /v1/node/report/{parts}", func(w http.ResponseWriter, r *http.Request) {
 		query(func(ctx context.Context, q api.Query) (api.Report, error) {

@@ -37,6 +37,8 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   release                end the transaction; the next lock begins another
   begin [LABEL]          begin one with a label; "begin --yield [LABEL]" begins one that may yield,
                          and "begin --durable [LABEL]" one that outlives the loss of an owner from its first lock
+  prepare NAME           name the transaction, so that its locks outlive this shell
+  attach NAME            take over the transaction that was prepared under that name
   retry                  release, and begin another attempt; after a yield, its first lock waits for the obstacle to go
   sleep DURATION         do nothing for a while, such as 2s
   help, quit             Ctrl-C withdraws a waiting call, and Ctrl-D quits
@@ -138,6 +140,10 @@ func (s *shell) do(ctx context.Context, verb string, args []string) error {
 		return s.unlock(ctx, args)
 	case "begin":
 		return s.begin(args)
+	case "prepare":
+		return s.prepare(ctx, strings.Join(args, " "))
+	case "attach":
+		return s.attach(ctx, strings.Join(args, " "))
 	case "retry":
 		return s.retry(ctx, args)
 	case "sleep":

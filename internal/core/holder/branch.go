@@ -14,9 +14,11 @@ type branch struct {
 	lastCall uint64 // the latest that has asked for anything here
 
 	// As the owner last said.
-	weight   int64
-	retained []retained
-	copied   bool // to a standby
+	weight    int64
+	retained  []retained
+	copied    bool // to a standby
+	listed    int  // how many tickets it has, if it is prepared
+	enlisting bool // a PREPARE is out
 	// As it was last told.
 	told progress
 
@@ -90,6 +92,7 @@ func (t *Txn) branchIn(r *route) *branch {
 func (h *Holder) branch(t *Txn, shard int) *branch {
 	r := &h.routes[shard]
 	if br := t.branchIn(r); br != nil {
+		h.enlist(br)
 		return br
 	}
 	if len(t.branches) == 0 {
@@ -111,6 +114,7 @@ func (h *Holder) branch(t *Txn, shard int) *branch {
 		h.hurry(t.branches[0])
 	}
 	h.want(r)
+	h.enlist(br)
 	return br
 }
 

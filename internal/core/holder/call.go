@@ -27,6 +27,7 @@ type Call struct {
 
 	op        op
 	savepoint Savepoint // the one to go back to, or for a call for locks the latest before it
+	name      string    // to prepare or attach
 	packing
 
 	txn      *Txn // nil once finished
@@ -49,6 +50,8 @@ const (
 	unlockOp
 	validateOp
 	releaseOp
+	prepareOp
+	attachOp
 )
 
 func (o op) locks() bool { return o <= pickOp }
@@ -130,6 +133,10 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.finish(c, err)
 		return
 	}
+	if t.prepared != nil && t.prepared.stage != prepared && c.op != prepareOp {
+		h.finish(c, errPreparing)
+		return
+	}
 	if c.op.locks() {
 		h.startLock(c)
 		return
@@ -142,6 +149,10 @@ func (h *Holder) Start(t *Txn, c *Call, now clock.Time) {
 		h.startUnlock(c)
 	case validateOp:
 		h.startValidate(c)
+	case prepareOp:
+		h.startPrepare(c)
+	case attachOp:
+		h.startAttach(c)
 	}
 	h.step(c)
 }
@@ -164,6 +175,8 @@ func (h *Holder) step(c *Call) {
 		h.stepCancel(c)
 	case c.op.locks():
 		h.stepLock(c)
+	case c.op == prepareOp || c.op == attachOp:
+		h.stepPrepare(c)
 	case c.requests.len > 0:
 		if q := h.absentAt(c); q != nil {
 			h.giveUp(c, q.branch)

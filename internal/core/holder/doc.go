@@ -15,7 +15,7 @@
 //	leases and doubt      trust.go, mirror.go
 //	flow control          credit.go, backlog.go
 //	long waits            progress.go, yield.go
-//	the other calls       cancel.go, savepoint.go, validate.go, available.go, sharded.go, report.go
+//	the other calls       cancel.go, savepoint.go, validate.go, prepare.go, available.go, sharded.go, report.go
 //
 // # Rules
 //

@@ -15,6 +15,7 @@ var (
 	ErrConflict    = errors.New("rowlock: lock not available")
 	ErrUnavailable = errors.New("rowlock: shard unavailable")
 	ErrInvalid     = errors.New("rowlock: invalid call")
+	ErrNotFound    = errors.New("rowlock: no such prepared transaction")
 	ErrYield       = errors.New("rowlock: transaction yields")
 )
 

@@ -151,6 +151,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.left(l, r)
 	case wire.Kind_VICTIM:
 		h.condemned(r)
+	case wire.Kind_TAKEN:
+		h.taken(r)
 	}
 	regained := h.extendTrust(l, r)
 	switch r.Kind {
@@ -166,6 +168,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.recalled(r)
 	case wire.Kind_MIRRORED:
 		h.mirroredIn(r)
+	case wire.Kind_CYCLE:
+		h.onCycle(r)
 	}
 	if regained {
 		h.endDoubts()

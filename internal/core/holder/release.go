@@ -12,6 +12,9 @@ func (h *Holder) startRelease(c *Call) {
 	t := c.txn
 	switch _ = h.ended(t); t.state {
 	case active:
+		if t.prepared != nil {
+			t.prepared.frees = true
+		}
 		h.end(t, released, errReleased, errReleased)
 		h.releaseAll(t, released)
 	case victim:

@@ -121,8 +121,13 @@ func (h *Holder) transmit(q *request) {
 		} else {
 			h.describeLock(m, q)
 		}
-		q.frame, m.Mirror = q.frame+1, br.txn.Mirrored()
+		q.frame, m.Mirror, m.IsPrepared = q.frame+1, br.txn.Mirrored(), br.txn.prepared != nil
 		br.state = max(br.state, asked)
+	case wire.Op_PREPARE:
+		describePrepare(m, br)
+		br.state = max(br.state, asked)
+	case wire.Op_RELEASE:
+		m.IsPrepared = br.txn.prepared != nil && !br.txn.prepared.frees
 	case wire.Op_UNDO:
 		m.Call, m.LastCall, m.Keys, m.Displaced = u.first, u.last, u.keys, u.displaced
 		m.Table, m.InTable, m.OnlyWaits = uint64(u.table), u.scope != allTables, u.scope == waitsInTable
@@ -168,6 +173,10 @@ func (h *Holder) forget(q *request) {
 	}
 	if q.part != nil {
 		q.part.request = nil
+	}
+	if q.op == wire.Op_PREPARE {
+		br.enlisting = false
+		br.txn.prepared.out--
 	}
 	br.countUndo(&q.undo, -1)
 	q.unread.leave()
@@ -230,6 +239,9 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		h.removeBranch(br)
 		h.stepCalls(t)
 		return
+	case wire.Op_PREPARE:
+		h.prepareAnswered(br, reply)
+		return
 	case wire.Op_LOCK:
 		if br.weigh(reply.Weight); report != nil {
 			h.reportAnswered(c, report, br, reply)
@@ -242,7 +254,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		for _, r := range reply.Retained {
 			br.retain(t.tallies[keyspace.Table(r.Table)], int(r.Entries))
 		}
-		if br.weigh(reply.Weight); br.weight == 0 && br.state == holding && t.state == active {
+		if br.weigh(reply.Weight); br.weight == 0 && br.state == holding && t.state == active && t.prepared == nil {
 			br.become(asked)
 		}
 		if c != nil {

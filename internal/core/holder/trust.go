@@ -2,6 +2,7 @@ package holder
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"rowlock/internal/clock"
@@ -74,7 +75,10 @@ func (h *Holder) longPatience() time.Duration { return max(h.config.Lease, wire.
 
 // patience returns how long the locks of br may be in doubt.
 func (h *Holder) patience(br *branch) time.Duration {
-	if br.copied || br.route.left {
+	if br.txn.prepared != nil && br.txn.state == active {
+		return math.MaxInt64 / 2 // its locks outlast any lease
+	}
+	if br.copied || br.route.left || br.txn.prepared != nil {
 		return h.longPatience()
 	}
 	return h.config.Lease

@@ -39,6 +39,7 @@ type Txn struct {
 	dropped   atomic.Bool  // see Drop
 	heldUp    map[*route]doubts
 	watched   place[*Txn]
+	prepared  *preparation // nil unless it is, or is about to be
 	aging
 
 	branches      []*branch

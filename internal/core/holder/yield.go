@@ -38,7 +38,7 @@ func (e *YieldError) Unwrap() error { return ErrYield }
 const maxYields = 3
 
 func (t *Txn) mayYield() bool {
-	return t.MayYield && t.yields < maxYields && t.Priority <= 0 && !t.isLarge()
+	return t.MayYield && t.prepared == nil && t.yields < maxYields && t.Priority <= 0 && !t.isLarge()
 }
 
 // An obstacle is what an attempt gave way to: a holder's lock in a shard, or if there is no holder, the shard itself.
@@ -118,7 +118,7 @@ func (h *Holder) yield(br *branch, heldUp deadlock.Wait) {
 // enforceIdleLimit ends a transaction that has kept others waiting for the whole limit, and made no call in that time.
 // An owner cannot judge that: a transaction that is quiet there may be busy, or waiting, somewhere else.
 func (h *Holder) enforceIdleLimit(t *Txn, limit, blocking time.Duration) {
-	if limit <= 0 || t.locking.len+t.others.len > 0 {
+	if limit <= 0 || t.prepared != nil || t.locking.len+t.others.len > 0 {
 		return
 	}
 	idleSince := t.lastActive

@@ -28,7 +28,7 @@ func (o *Owner) rebind(b *branch, ss *Session) bool {
 	if o.bind(b, ss) {
 		return true
 	}
-	heir := o.newHeir(b.id.Client)
+	heir := o.newHeir(b.handle().Client)
 	heir.inherit(b)
 	o.agenda.set(&heir.expiry, heir.end())
 	return false

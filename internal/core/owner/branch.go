@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -19,6 +20,7 @@ type head struct {
 	priority int64
 	born     int64
 	lease    time.Duration // its client's, or if longer the time that it needs to find another owner
+	prepared *preparation  // nil unless it has been
 	verdict  *verdict      // nil unless it is a victim
 }
 
@@ -63,7 +65,7 @@ func (s *shard) begin(h head) *branch {
 	}
 	h.label = s.keepLabel(h.label, b.label)
 	b.branchState = branchState{head: h, locks: locks, place: len(s.list), began: s.now, lastCall: s.now}
-	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, h.priority, h.born
+	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, min(h.priority, math.MaxInt64-1), h.born // the highest is for prepared ones
 	if !s.locks.Store().Charge(locks.Held, b.bytes()) {
 		s.locks.Release(locks, s.now)
 		return nil
@@ -75,7 +77,7 @@ func (s *shard) begin(h head) *branch {
 // isEnding is true of a victim, and while a release waits for the standby.
 func (b *branch) isEnding() bool { return b.verdict != nil || b.locks.Doomed() }
 
-func (b *branch) bytes() int64 { return branchBytes + int64(len(b.label)) }
+func (b *branch) bytes() int64 { return branchBytes + int64(len(b.label)) + b.prepared.bytes() }
 
 // keepLabel copies a label whose bytes are borrowed. A program has few, so mostly there is a copy at hand.
 func (s *shard) keepLabel(label, spare string) string {
@@ -99,6 +101,7 @@ func (s *shard) release(b *branch) {
 // forget is release but for the lock table.
 func (s *shard) forget(b *branch) {
 	s.streamEnd(b)
+	s.unlist(b)
 	s.dropDebts(b, len(b.debts))
 	s.o.unbind(b)
 	s.o.rations.giveBack(b.draw)
@@ -127,17 +130,25 @@ func (s *shard) reap(b *branch, of *Session, now clock.Time) (more bool) {
 
 // abandon ends a branch whose client is gone. While that waits for a standby the branch has a session of its own, and can still be resumed.
 func (s *shard) abandon(b *branch) {
-	if s.unmirror(b) {
+	switch {
+	case b.isPrepared():
+		s.orphan(b)
+	case s.unmirror(b):
 		s.endAbandoned(b)
-		return
+	default:
+		s.orphan(b)
+		s.owe(b, func() (more bool) {
+			s.endAbandoned(b)
+			return false
+		})
 	}
+}
+
+// orphan binds b to a session that has no connection and never expires.
+func (s *shard) orphan(b *branch) {
 	s.o.unbind(b)
-	s.o.newHeir(b.id.Client).inherit(b)
+	s.o.newHeir(b.handle().Client).inherit(b)
 	s.forgetRequests(b)
-	s.owe(b, func() (more bool) {
-		s.endAbandoned(b)
-		return false
-	})
 }
 
 func (s *shard) endAbandoned(b *branch) {
@@ -148,16 +159,19 @@ func (s *shard) endAbandoned(b *branch) {
 }
 
 func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
+	if r.IsPrepared && b != nil && b.isPrepared() {
+		s.orphan(b)
+		b = nil
+	}
 	for b == nil || s.unmirror(b) {
 		if !s.releaseSome(b) {
 			s.finishRelease(ss, b, r.Id)
 			return
 		}
-		id := b.id
 		if s.letOthersIn(); s.state != serving || s.epoch != r.Epoch || !ss.is(open) {
 			return // the client asks again
 		}
-		b = s.branches[id]
+		b = s.branchFor(ss, r.Txn)
 	}
 	s.oweRelease(ss, b, r.Id)
 }
@@ -197,7 +211,7 @@ func (s *shard) resumeAll(ss *Session, r *wire.Request) {
 	}
 	var lost []uint64
 	for _, seq := range r.Txns {
-		b := s.branches[deadlock.TxnID{Client: ss.client.id, Seq: seq}]
+		b := s.branchFor(ss, seq)
 		if b != nil && b.session != ss && !s.resume(b, ss) {
 			return
 		}
@@ -236,6 +250,13 @@ func (s *shard) forgetRequests(b *branch) {
 	if b.locks.Progress() != wire.Progress_RUNNING {
 		s.locks.SetProgress(b.locks, wire.Progress_RUNNING, 0, s.now)
 	}
+}
+
+func (b *branch) holdings() []*held.Holding {
+	if b.locks == nil {
+		return nil
+	}
+	return b.locks.Held.Holdings()
 }
 
 func (b *branch) weight() int64 {

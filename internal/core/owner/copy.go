@@ -150,6 +150,8 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 	switch {
 	case b == nil || b.locks == nil && len(e.Change) > 0:
 		return fmt.Errorf("the stream changes %v, which the copy does not have", id)
+	case !s.replayPrepared(b, e.Head.GetPrepared()):
+		return errNoRoom
 	case e.Head != nil:
 		s.replayHead(b, e)
 	case len(e.Change) > 0:
@@ -177,7 +179,7 @@ func (s *shard) replayHead(b *branch, e *wire.Entry) {
 		if in.silences == nil {
 			in.silences = map[uint64]time.Duration{}
 		}
-		in.silences[e.Client] = max(time.Duration(e.Silence.Ns), 0)
+		in.silences[b.handle().Client] = max(time.Duration(e.Silence.Ns), 0)
 	}
 }
 
@@ -248,7 +250,7 @@ func (s *shard) adopt(b *branch, handed *stream) {
 	if s.intake.silences == nil {
 		return
 	}
-	b.heard = s.frozenAt.Add(-s.intake.silences[b.id.Client])
+	b.heard = s.frozenAt.Add(-s.intake.silences[b.handle().Client])
 	if d := b.drawn; d != nil {
 		b.draw, b.drawn = s.o.rations.count(nil, d.by, d.bytes), nil
 	}

@@ -185,7 +185,7 @@ func (s *shard) newReporter() *edges.Reporter {
 			ss := branchOf(b).session
 			return ss.lastHeard(), ss.Open()
 		},
-		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) { s.condemn(branchOf(b), cycle, "") },
+		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) { s.breakCycle(branchOf(b), cycle) },
 		Recall:  func(b *locktable.Branch, call uint64) { s.recall(branchOf(b), call) },
 		Pass: func(w *locktable.Wait) {
 			s.counts.Passes++

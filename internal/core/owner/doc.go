@@ -15,6 +15,7 @@
 //	load and memory      credit.go, ration.go, agenda.go
 //	long waits           yield.go, idle.go
 //	victims              victim.go
+//	two-phase commits    prepare.go
 //	operators            stats.go, survey.go, history.go
 //
 // # Rules

@@ -125,7 +125,7 @@ func (s *shard) drop() {
 	s.locks.Close()
 	s.reporter.Close()
 	s.state, s.locks, s.reporter, s.branches, s.list = absent, nil, nil, nil, nil
-	s.intake.silences = nil
+	s.names, s.handles, s.intake.silences = nil, nil, nil
 	s.countSpare()
 }
 
@@ -135,10 +135,10 @@ func (s *shard) thaw(epoch uint64) {
 	var sessions []*Session
 	var victims []*verdict
 	s.inSlices(func(b *branch) {
-		ss := heirs[b.id.Client]
+		ss := heirs[b.handle().Client]
 		if ss == nil {
-			ss = o.newHeir(b.id.Client)
-			heirs[b.id.Client], sessions = ss, append(sessions, ss)
+			ss = o.newHeir(b.handle().Client)
+			heirs[b.handle().Client], sessions = ss, append(sessions, ss)
 		}
 		s.adopt(b, handed)
 		ss.inherit(b)

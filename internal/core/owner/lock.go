@@ -14,7 +14,7 @@ import (
 
 // lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet.
 func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
-	if b == nil && r.Frame > 0 || b != nil && b.isEnding() || s.spent() {
+	if b == nil && (r.Frame > 0 || r.IsPrepared) || b != nil && b.isEnding() || s.spent() {
 		s.o.pong(ss, 0) // or its client would take the node for silent
 		return
 	}
@@ -35,7 +35,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	}
 	first := b == nil
 	if first {
-		if b = s.beginFor(ss, r); b == nil {
+		if b = s.beginFor(ss, deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}, r); b == nil {
 			return
 		}
 	}
@@ -58,14 +58,18 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 }
 
 // beginFor returns the branch for a transaction's first LOCK here, or refuses that.
-func (s *shard) beginFor(ss *Session, r *wire.Request) *branch {
+func (s *shard) beginFor(ss *Session, id deadlock.TxnID, r *wire.Request) *branch {
+	if len(s.handles) > 0 && s.branches[id] != nil {
+		s.refuseLock(ss, nil, r, wire.Status_INVALID, "another client has attached the transaction")
+		return nil
+	}
 	if most := s.o.config.MaxTxns; ss.client.branches.Load() >= int64(most) {
 		s.counts.Refused++
 		s.refuseLock(ss, nil, r, wire.Status_OVER_MEMORY,
 			fmt.Sprintf("this client has %d transactions open at one node, which is its limit (--max-txns); release some", most))
 		return nil
 	}
-	b := s.begin(head{id: deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}, label: r.Label, priority: r.Priority, born: r.Born})
+	b := s.begin(head{id: id, label: r.Label, priority: r.Priority, born: r.Born})
 	if b == nil {
 		s.counts.Refused++
 		s.refuseLock(ss, nil, r, wire.Status_OVER_MEMORY, "")

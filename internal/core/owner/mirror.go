@@ -46,10 +46,15 @@ const (
 
 // mirror may be called from the lock table.
 func (s *shard) mirror(b *branch) {
-	if b.isEnding() || b.mirrored {
-		return
+	if !b.isEnding() && !b.mirrored && b.prepared == nil {
+		b.streamedWaits = 0
+		s.markMirrored(b)
 	}
-	b.mirrored, b.streamedWaits = true, 0
+}
+
+// markMirrored also serves to send a mirrored branch's head again.
+func (s *shard) markMirrored(b *branch) {
+	b.mirrored = true
 	b.changes++
 	b.marked = b.changes
 	for _, st := range s.streams {
@@ -72,7 +77,7 @@ func (s *shard) answerMirror(b *branch) {
 
 func (s *shard) tellMirrored(st *stream, b *branch) {
 	if onlyForMove := st.whole && st.heed == ignored; !onlyForMove && s.state == serving {
-		s.o.send(b.session, &wire.Reply{Kind: wire.Kind_MIRRORED, Txn: b.id.Seq, Shard: uint32(s.number)})
+		s.o.send(b.session, &wire.Reply{Kind: wire.Kind_MIRRORED, Txn: b.handle().Seq, Shard: uint32(s.number)})
 	}
 }
 
@@ -231,10 +236,17 @@ func (s *shard) sweepDebts() {
 func (o *Owner) Mirrored(number int, id deadlock.TxnID) (is bool) {
 	s := o.shards[number]
 	s.look(0, func() {
-		if b, st := s.branches[id], s.streamTo(s.record.Standby); b != nil && b.mirrored && st != nil && st.heed == named {
-			m := st.members[b]
-			is = m != nil && m.acked >= b.marked && m.acked != allChanges
-		}
+		b := s.branches[id]
+		is = b != nil && s.isAtStandby(b)
 	})
 	return is
+}
+
+func (s *shard) isAtStandby(b *branch) bool {
+	st := s.streamTo(s.record.Standby)
+	if !b.mirrored || st == nil || st.heed != named {
+		return false
+	}
+	m := st.members[b]
+	return m != nil && m.acked >= b.marked && m.acked != allChanges
 }

@@ -123,7 +123,7 @@ func (o *Owner) Receive(ss *Session, r *wire.Request, now clock.Time) {
 		o.pong(ss, r.Id)
 	case wire.Op_LOOKUP:
 		o.lookup(ss, r)
-	case wire.Op_RESUME, wire.Op_LOCK, wire.Op_UNDO, wire.Op_RELEASE, wire.Op_PROGRESS, wire.Op_MIRROR:
+	case wire.Op_RESUME, wire.Op_LOCK, wire.Op_UNDO, wire.Op_RELEASE, wire.Op_PROGRESS, wire.Op_MIRROR, wire.Op_PREPARE:
 		if !o.leased(now) {
 			o.refuse(ss, noLease)
 		} else if s := o.shard(int(r.Shard)); s != nil {

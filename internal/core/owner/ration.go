@@ -3,7 +3,6 @@ package owner
 import (
 	"sync"
 
-	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 )
 
@@ -81,7 +80,7 @@ func (s *shard) ration(ss *Session, txn uint64) (done func()) {
 	store.Ration(rations.spent(by))
 	return func() {
 		store.Ration(false)
-		if b := s.branches[deadlock.TxnID{Client: ss.client.id, Seq: txn}]; b != nil {
+		if b := s.branchFor(ss, txn); b != nil {
 			b.draw = rations.count(b.draw, by, store.Bytes()-before)
 		}
 	}

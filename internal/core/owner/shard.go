@@ -46,7 +46,9 @@ type shard struct {
 	reporter   *edges.Reporter  // likewise
 	feeds      []shardFeed      // while it is served
 	branches   map[deadlock.TxnID]*branch
-	list       []*branch // the same, in an order that a replay repeats
+	list       []*branch            // the same, in an order that a replay repeats
+	names      map[string][]*branch // the prepared ones, like the next
+	handles    map[deadlock.TxnID]*branch
 	idle       idleRound
 	streams    []*stream // to its standby, its candidate and its next owner
 	lastStream uint64
@@ -156,7 +158,7 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 		s.resumeAll(ss, r)
 		return
 	}
-	b := s.branches[deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}]
+	b := s.branchFor(ss, r.Txn)
 	if b != nil && b.session != ss && !s.resume(b, ss) {
 		return
 	}
@@ -169,6 +171,8 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 		s.answerRelease(ss, b, r)
 	case wire.Op_PROGRESS:
 		s.noteProgress(b, r)
+	case wire.Op_PREPARE:
+		s.prepare(ss, b, r)
 	case wire.Op_MIRROR:
 		if b != nil {
 			s.answerMirror(b)
@@ -191,7 +195,7 @@ func (s *shard) newAnswer(id uint64, status wire.Status) *wire.Reply {
 
 func (s *shard) newNotice(kind wire.Kind, b *branch) *wire.Reply {
 	reply := s.newReply(kind)
-	reply.Txn, reply.Shard = b.id.Seq, uint32(s.number)
+	reply.Txn, reply.Shard = b.handle().Seq, uint32(s.number)
 	return reply
 }
 

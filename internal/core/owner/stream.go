@@ -159,11 +159,11 @@ func (s *shard) visit(st *stream, b *branch) (effort int) {
 	if st.heard == nil {
 		return effort
 	}
-	heard, known := st.heard[b.id.Client]
+	heard, known := st.heard[b.handle().Client]
 	if heardLater := !known || b.heard > heard; heardLater || b.verdict != nil || b.carried != nil || b.draw != nil {
 		heard = max(heard, b.heard)
 		e := s.headOf(b, st.members[b])
-		st.heard[b.id.Client], e.Waits, e.Silence = heard, b.carried, &wire.Silence{Ns: int64(s.frozenAt.Sub(heard))}
+		st.heard[b.handle().Client], e.Waits, e.Silence = heard, b.carried, &wire.Silence{Ns: int64(s.frozenAt.Sub(heard))}
 		st.push(s.charge(st, e))
 	}
 	return effort
@@ -248,7 +248,7 @@ func changeEntry(id deadlock.TxnID, c *held.Change) *wire.Entry {
 }
 
 func (s *shard) headOf(b *branch, m *member) *wire.Entry {
-	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease)}
+	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease), Prepared: s.describePrepared(b)}
 	h.Mirrored = b.mirrored && m != nil && m.image == nil
 	if d := b.draw; d != nil {
 		h.Drawn, h.Caller = d.bytes, d.by[1].caller

@@ -37,15 +37,20 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 		if !r.OnlyWaits {
 			s.locks.Undo(h, r.Call, r.LastCall, keys, s.now)
 		}
-		if h.Table.ID.IsSharded() { // changed or not: this may be a repeat
-			retained = append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Retained())})
-		}
+		retained = appendRetained(retained, h) // changed or not: this may be a repeat
 	}
 	reply := s.newAnswer(r.Id, wire.Status_OK)
 	reply.Weight, reply.Retained = b.weight(), retained
 	reply.Blocker, reply.WaitedNs = withdrawn.blocker, withdrawn.waitedNs
 	reply.Retreats, reply.Passes = withdrawn.retreats, withdrawn.passes
 	s.tell(b, reply)
+}
+
+func appendRetained(retained []*wire.Retained, h *held.Holding) []*wire.Retained {
+	if !h.Table.ID.IsSharded() {
+		return retained
+	}
+	return append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Retained())})
 }
 
 // A withdrawal is what the client is told of the first wait that an UNDO has ended.

@@ -50,8 +50,10 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
 	s.streamHead(b)
 	s.o.agenda.set(&b.verdict.timer, b.verdict.deadline)
 	if cycle != nil {
-		s.counts.Deadlocks++
-		s.o.history.addDeadlock(Deadlock{s.now, deadlock.ErrorOf(cycle)})
+		s.noteDeadlock(cycle)
+	}
+	if b.prepared != nil {
+		s.o.agenda.set(&b.session.expiry, b.verdict.deadline) // an orphan's is not set
 	}
 	left := defaultSlice // it can have 65,536
 	for w := range b.locks.Waits {
@@ -61,6 +63,11 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
 		}
 	}
 	s.locks.Doom(b.locks, s.now)
+}
+
+func (s *shard) noteDeadlock(cycle *wire.Cycle) {
+	s.counts.Deadlocks++
+	s.o.history.addDeadlock(Deadlock{s.now, deadlock.ErrorOf(cycle)})
 }
 
 // sentence gives b a verdict, whose timer is not yet set.

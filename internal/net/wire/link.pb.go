@@ -47,21 +47,24 @@ const (
 	Op_PROGRESS Op = 8
 	// From now on the shard's standby is to have the transaction's locks too. It is said again after RESUME. Not answered.
 	Op_MIRROR Op = 9
+	// One step in preparing a transaction, or in taking one over. It is answered once the standby has it.
+	Op_PREPARE Op = 10
 )
 
 // Enum value maps for Op.
 var (
 	Op_name = map[int32]string{
-		0: "OP_UNSPECIFIED",
-		1: "HELLO",
-		2: "PING",
-		3: "LOOKUP",
-		4: "RESUME",
-		5: "LOCK",
-		6: "UNDO",
-		7: "RELEASE",
-		8: "PROGRESS",
-		9: "MIRROR",
+		0:  "OP_UNSPECIFIED",
+		1:  "HELLO",
+		2:  "PING",
+		3:  "LOOKUP",
+		4:  "RESUME",
+		5:  "LOCK",
+		6:  "UNDO",
+		7:  "RELEASE",
+		8:  "PROGRESS",
+		9:  "MIRROR",
+		10: "PREPARE",
 	}
 	Op_value = map[string]int32{
 		"OP_UNSPECIFIED": 0,
@@ -74,6 +77,7 @@ var (
 		"RELEASE":        7,
 		"PROGRESS":       8,
 		"MIRROR":         9,
+		"PREPARE":        10,
 	}
 )
 
@@ -369,6 +373,10 @@ const (
 	Kind_VICTIM Kind = 10
 	// A standby is getting the transaction's locks in this shard, so they are worth waiting for if the node is lost.
 	Kind_MIRRORED Kind = 11
+	// Another client has attached the transaction. No later reply renews the trust in its locks.
+	Kind_TAKEN Kind = 12
+	// The transaction is on a cycle of prepared ones. Its waiting calls are to fail, and it keeps its locks.
+	Kind_CYCLE Kind = 13
 )
 
 // Enum value maps for Kind.
@@ -386,6 +394,8 @@ var (
 		9:  "RECALL",
 		10: "VICTIM",
 		11: "MIRRORED",
+		12: "TAKEN",
+		13: "CYCLE",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -400,6 +410,8 @@ var (
 		"RECALL":           9,
 		"VICTIM":           10,
 		"MIRRORED":         11,
+		"TAKEN":            12,
+		"CYCLE":            13,
 	}
 )
 
@@ -441,19 +453,23 @@ const (
 	Status_OVER_MEMORY Status = 4
 	Status_INVALID     Status = 5
 	// RELEASE: the shard had nothing of the transaction, or had freed its locks already.
+	// PREPARE: it has no such prepared branch.
 	Status_LOST Status = 6
+	// PREPARE: the branch belongs to a generation that is at least as high.
+	Status_SUPERSEDED Status = 12
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0: "OK",
-		1: "CONFLICT",
-		2: "WOULD_COARSEN",
-		3: "OVER_LIMIT",
-		4: "OVER_MEMORY",
-		5: "INVALID",
-		6: "LOST",
+		0:  "OK",
+		1:  "CONFLICT",
+		2:  "WOULD_COARSEN",
+		3:  "OVER_LIMIT",
+		4:  "OVER_MEMORY",
+		5:  "INVALID",
+		6:  "LOST",
+		12: "SUPERSEDED",
 	}
 	Status_value = map[string]int32{
 		"OK":            0,
@@ -463,6 +479,7 @@ var (
 		"OVER_MEMORY":   4,
 		"INVALID":       5,
 		"LOST":          6,
+		"SUPERSEDED":    12,
 	}
 )
 
@@ -491,6 +508,62 @@ func (x Status) Number() protoreflect.EnumNumber {
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
+}
+
+type Prepared_Step int32
+
+const (
+	// Prepare the branch of txn, add the tickets to its list, and take it over if the generation is higher.
+	Prepared_LIST Prepared_Step = 0
+	// Likewise, but answer CONFLICT if another transaction has the name.
+	Prepared_NAME Prepared_Step = 1
+	// Take over the branch that has the name, under its next generation.
+	Prepared_ATTACH Prepared_Step = 2
+	// Only describe that branch.
+	Prepared_FIND Prepared_Step = 3
+)
+
+// Enum value maps for Prepared_Step.
+var (
+	Prepared_Step_name = map[int32]string{
+		0: "LIST",
+		1: "NAME",
+		2: "ATTACH",
+		3: "FIND",
+	}
+	Prepared_Step_value = map[string]int32{
+		"LIST":   0,
+		"NAME":   1,
+		"ATTACH": 2,
+		"FIND":   3,
+	}
+)
+
+func (x Prepared_Step) Enum() *Prepared_Step {
+	p := new(Prepared_Step)
+	*p = x
+	return p
+}
+
+func (x Prepared_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Prepared_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_rowlock_wire_link_proto_enumTypes[7].Descriptor()
+}
+
+func (Prepared_Step) Type() protoreflect.EnumType {
+	return &file_rowlock_wire_link_proto_enumTypes[7]
+}
+
+func (x Prepared_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Prepared_Step.Descriptor instead.
+func (Prepared_Step) EnumDescriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Fields 1 to 15 take one byte less, and are those of a short transaction.
@@ -559,6 +632,9 @@ type Request struct {
 	OnlyHere bool `protobuf:"varint,72,opt,name=only_here,json=onlyHere,proto3" json:"only_here,omitempty"`
 	// LOCK: it is a MIRROR too.
 	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// The transaction is prepared. A LOCK then begins no branch, and a RELEASE leaves a prepared one for another client.
+	IsPrepared bool      `protobuf:"varint,52,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	Prepared   *Prepared `protobuf:"bytes,53,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// UNDO. Without in_table it is for all of the shard's tables, and with only_waits it frees nothing.
 	LastCall  uint64 `protobuf:"varint,31,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	InTable   bool   `protobuf:"varint,32,opt,name=in_table,json=inTable,proto3" json:"in_table,omitempty"`
@@ -866,6 +942,20 @@ func (x *Request) GetMirror() bool {
 	return false
 }
 
+func (x *Request) GetIsPrepared() bool {
+	if x != nil {
+		return x.IsPrepared
+	}
+	return false
+}
+
+func (x *Request) GetPrepared() *Prepared {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
 func (x *Request) GetLastCall() uint64 {
 	if x != nil {
 		return x.LastCall
@@ -1076,8 +1166,10 @@ type Reply struct {
 	IdleLimitNs int64 `protobuf:"varint,30,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
 	BlockingNs  int64 `protobuf:"varint,31,opt,name=blocking_ns,json=blockingNs,proto3" json:"blocking_ns,omitempty"`
 	// VICTIM: on the client's clock, and no earlier than any trust that it has been given.
-	Deadline      int64  `protobuf:"fixed64,32,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Cycle         *Cycle `protobuf:"bytes,33,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Deadline int64  `protobuf:"fixed64,32,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Cycle    *Cycle `protobuf:"bytes,33,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// PREPARE, with weight and retained.
+	Prepared      *Prepared `protobuf:"bytes,52,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,6 +1484,152 @@ func (x *Reply) GetCycle() *Cycle {
 	return nil
 }
 
+func (x *Reply) GetPrepared() *Prepared {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
+// What a prepared branch has beside its locks.
+type Prepared struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The id stays when another client attaches.
+	Txn        *TxnID `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// One for each of the transaction's branches: see Ticket.
+	Tickets []uint64 `protobuf:"varint,4,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	// In a request.
+	Step Prepared_Step `protobuf:"varint,5,opt,name=step,proto3,enum=rowlock.wire.Prepared_Step" json:"step,omitempty"`
+	// No other branch lists this one yet, so it is made if it is missing.
+	Creates bool `protobuf:"varint,6,opt,name=creates,proto3" json:"creates,omitempty"`
+	// In an answer: for how much longer an earlier client may trust the locks; and that no standby has them, though one should.
+	TrustedNs int64  `protobuf:"varint,7,opt,name=trusted_ns,json=trustedNs,proto3" json:"trusted_ns,omitempty"`
+	Bare      bool   `protobuf:"varint,8,opt,name=bare,proto3" json:"bare,omitempty"`
+	Label     string `protobuf:"bytes,9,opt,name=label,proto3" json:"label,omitempty"`
+	// In a stream: its present client and that one's sequence number; its own ticket; and how long ago it was prepared.
+	Handle        *TxnID `protobuf:"bytes,10,opt,name=handle,proto3" json:"handle,omitempty"`
+	Ticket        uint64 `protobuf:"varint,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	AgeNs         int64  `protobuf:"varint,12,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prepared) Reset() {
+	*x = Prepared{}
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prepared) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prepared) ProtoMessage() {}
+
+func (x *Prepared) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
+func (*Prepared) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Prepared) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Prepared) GetTxn() *TxnID {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
+func (x *Prepared) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Prepared) GetTickets() []uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Prepared) GetStep() Prepared_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Prepared_LIST
+}
+
+func (x *Prepared) GetCreates() bool {
+	if x != nil {
+		return x.Creates
+	}
+	return false
+}
+
+func (x *Prepared) GetTrustedNs() int64 {
+	if x != nil {
+		return x.TrustedNs
+	}
+	return 0
+}
+
+func (x *Prepared) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
+}
+
+func (x *Prepared) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Prepared) GetHandle() *TxnID {
+	if x != nil {
+		return x.Handle
+	}
+	return nil
+}
+
+func (x *Prepared) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Prepared) GetAgeNs() int64 {
+	if x != nil {
+		return x.AgeNs
+	}
+	return 0
+}
+
 type Retained struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1402,7 +1640,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1652,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[3]
+	mi := &file_rowlock_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1665,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Retained) GetTable() uint64 {
@@ -1456,7 +1694,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1706,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[4]
+	mi := &file_rowlock_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1719,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cluster) GetId() string {
@@ -1518,7 +1756,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1768,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_link_proto_msgTypes[5]
+	mi := &file_rowlock_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1781,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1578,7 +1816,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\x85\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xda\n" +
 	"\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
@@ -1620,7 +1858,10 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"patienceNs\x12\x1b\n" +
 	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x1b\n" +
 	"\tonly_here\x18H \x01(\bR\bonlyHere\x12\x16\n" +
-	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1b\n" +
+	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1f\n" +
+	"\vis_prepared\x184 \x01(\bR\n" +
+	"isPrepared\x122\n" +
+	"\bprepared\x185 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\x12\x1b\n" +
 	"\tlast_call\x18\x1f \x01(\x04R\blastCall\x12\x19\n" +
 	"\bin_table\x18  \x01(\bR\ainTable\x12\x1d\n" +
 	"\n" +
@@ -1643,7 +1884,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"wantRoutes\x12\x1d\n" +
 	"\n" +
 	"pool_token\x18\n" +
-	" \x01(\fR\tpoolToken\"\x81\t\n" +
+	" \x01(\fR\tpoolToken\"\xb5\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1691,7 +1932,31 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vblocking_ns\x18\x1f \x01(\x03R\n" +
 	"blockingNs\x12\x1a\n" +
 	"\bdeadline\x18  \x01(\x10R\bdeadline\x12)\n" +
-	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\":\n" +
+	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x122\n" +
+	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\"\xa1\x03\n" +
+	"\bPrepared\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x03txn\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x03txn\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\atickets\x18\x04 \x03(\x04R\atickets\x12/\n" +
+	"\x04step\x18\x05 \x01(\x0e2\x1b.rowlock.wire.Prepared.StepR\x04step\x12\x18\n" +
+	"\acreates\x18\x06 \x01(\bR\acreates\x12\x1d\n" +
+	"\n" +
+	"trusted_ns\x18\a \x01(\x03R\ttrustedNs\x12\x12\n" +
+	"\x04bare\x18\b \x01(\bR\x04bare\x12\x14\n" +
+	"\x05label\x18\t \x01(\tR\x05label\x12+\n" +
+	"\x06handle\x18\n" +
+	" \x01(\v2\x13.rowlock.wire.TxnIDR\x06handle\x12\x16\n" +
+	"\x06ticket\x18\v \x01(\x04R\x06ticket\x12\x15\n" +
+	"\x06age_ns\x18\f \x01(\x03R\x05ageNs\"0\n" +
+	"\x04Step\x12\b\n" +
+	"\x04LIST\x10\x00\x12\b\n" +
+	"\x04NAME\x10\x01\x12\n" +
+	"\n" +
+	"\x06ATTACH\x10\x02\x12\b\n" +
+	"\x04FIND\x10\x03\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +
@@ -1704,7 +1969,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x1f\n" +
 	"\vserved_here\x18\x04 \x01(\bR\n" +
-	"servedHere*\x80\x01\n" +
+	"servedHere*\x8d\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\b\n" +
@@ -1718,7 +1983,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aRELEASE\x10\a\x12\f\n" +
 	"\bPROGRESS\x10\b\x12\n" +
 	"\n" +
-	"\x06MIRROR\x10\t*&\n" +
+	"\x06MIRROR\x10\t\x12\v\n" +
+	"\aPREPARE\x10\n" +
+	"*&\n" +
 	"\x05Shape\x12\b\n" +
 	"\x04KEYS\x10\x00\x12\t\n" +
 	"\x05RANGE\x10\x01\x12\b\n" +
@@ -1743,7 +2010,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STUCK_DEEP\x10\x05\x12\v\n" +
-	"\aYIELDED\x10\x06*\xa0\x01\n" +
+	"\aYIELDED\x10\x06*\xb6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -1763,7 +2030,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06VICTIM\x10\n" +
 	"\x12\f\n" +
-	"\bMIRRORED\x10\v*i\n" +
+	"\bMIRRORED\x10\v\x12\t\n" +
+	"\x05TAKEN\x10\f\x12\t\n" +
+	"\x05CYCLE\x10\r*y\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x11\n" +
@@ -1772,7 +2041,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"OVER_LIMIT\x10\x03\x12\x0f\n" +
 	"\vOVER_MEMORY\x10\x04\x12\v\n" +
 	"\aINVALID\x10\x05\x12\b\n" +
-	"\x04LOST\x10\x06B\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\x04LOST\x10\x06\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\fB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_link_proto_rawDescOnce sync.Once
@@ -1786,45 +2057,53 @@ func file_rowlock_wire_link_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_link_proto_rawDescData
 }
 
-var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rowlock_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_rowlock_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rowlock_wire_link_proto_goTypes = []any{
-	(Op)(0),          // 0: rowlock.wire.Op
-	(Shape)(0),       // 1: rowlock.wire.Shape
-	(Manner)(0),      // 2: rowlock.wire.Manner
-	(Room)(0),        // 3: rowlock.wire.Room
-	(Progress)(0),    // 4: rowlock.wire.Progress
-	(Kind)(0),        // 5: rowlock.wire.Kind
-	(Status)(0),      // 6: rowlock.wire.Status
-	(*Request)(nil),  // 7: rowlock.wire.Request
-	(*Hello)(nil),    // 8: rowlock.wire.Hello
-	(*Reply)(nil),    // 9: rowlock.wire.Reply
-	(*Retained)(nil), // 10: rowlock.wire.Retained
-	(*Cluster)(nil),  // 11: rowlock.wire.Cluster
-	(*Route)(nil),    // 12: rowlock.wire.Route
-	(*Blocker)(nil),  // 13: rowlock.wire.Blocker
-	(*Cycle)(nil),    // 14: rowlock.wire.Cycle
+	(Op)(0),            // 0: rowlock.wire.Op
+	(Shape)(0),         // 1: rowlock.wire.Shape
+	(Manner)(0),        // 2: rowlock.wire.Manner
+	(Room)(0),          // 3: rowlock.wire.Room
+	(Progress)(0),      // 4: rowlock.wire.Progress
+	(Kind)(0),          // 5: rowlock.wire.Kind
+	(Status)(0),        // 6: rowlock.wire.Status
+	(Prepared_Step)(0), // 7: rowlock.wire.Prepared.Step
+	(*Request)(nil),    // 8: rowlock.wire.Request
+	(*Hello)(nil),      // 9: rowlock.wire.Hello
+	(*Reply)(nil),      // 10: rowlock.wire.Reply
+	(*Prepared)(nil),   // 11: rowlock.wire.Prepared
+	(*Retained)(nil),   // 12: rowlock.wire.Retained
+	(*Cluster)(nil),    // 13: rowlock.wire.Cluster
+	(*Route)(nil),      // 14: rowlock.wire.Route
+	(*Blocker)(nil),    // 15: rowlock.wire.Blocker
+	(*Cycle)(nil),      // 16: rowlock.wire.Cycle
+	(*TxnID)(nil),      // 17: rowlock.wire.TxnID
 }
 var file_rowlock_wire_link_proto_depIdxs = []int32{
 	0,  // 0: rowlock.wire.Request.op:type_name -> rowlock.wire.Op
 	1,  // 1: rowlock.wire.Request.shape:type_name -> rowlock.wire.Shape
-	8,  // 2: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
+	9,  // 2: rowlock.wire.Request.hello:type_name -> rowlock.wire.Hello
 	2,  // 3: rowlock.wire.Request.manner:type_name -> rowlock.wire.Manner
 	3,  // 4: rowlock.wire.Request.room:type_name -> rowlock.wire.Room
-	4,  // 5: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
-	13, // 6: rowlock.wire.Request.blocker:type_name -> rowlock.wire.Blocker
-	5,  // 7: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
-	6,  // 8: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
-	11, // 9: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
-	12, // 10: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
-	10, // 11: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
-	13, // 12: rowlock.wire.Reply.blocker:type_name -> rowlock.wire.Blocker
-	14, // 13: rowlock.wire.Reply.cycle:type_name -> rowlock.wire.Cycle
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 5: rowlock.wire.Request.prepared:type_name -> rowlock.wire.Prepared
+	4,  // 6: rowlock.wire.Request.progress:type_name -> rowlock.wire.Progress
+	15, // 7: rowlock.wire.Request.blocker:type_name -> rowlock.wire.Blocker
+	5,  // 8: rowlock.wire.Reply.kind:type_name -> rowlock.wire.Kind
+	6,  // 9: rowlock.wire.Reply.status:type_name -> rowlock.wire.Status
+	13, // 10: rowlock.wire.Reply.cluster:type_name -> rowlock.wire.Cluster
+	14, // 11: rowlock.wire.Reply.routes:type_name -> rowlock.wire.Route
+	12, // 12: rowlock.wire.Reply.retained:type_name -> rowlock.wire.Retained
+	15, // 13: rowlock.wire.Reply.blocker:type_name -> rowlock.wire.Blocker
+	16, // 14: rowlock.wire.Reply.cycle:type_name -> rowlock.wire.Cycle
+	11, // 15: rowlock.wire.Reply.prepared:type_name -> rowlock.wire.Prepared
+	17, // 16: rowlock.wire.Prepared.txn:type_name -> rowlock.wire.TxnID
+	7,  // 17: rowlock.wire.Prepared.step:type_name -> rowlock.wire.Prepared.Step
+	17, // 18: rowlock.wire.Prepared.handle:type_name -> rowlock.wire.TxnID
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_link_proto_init() }
@@ -1838,8 +2117,8 @@ func file_rowlock_wire_link_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_link_proto_rawDesc), len(file_rowlock_wire_link_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   6,
+			NumEnums:      8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -327,7 +327,8 @@ type Head struct {
 	Drawn  int64  `protobuf:"varint,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The copy has all of the branch, and keeps it if it is promoted.
-	Mirrored      bool `protobuf:"varint,8,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
+	Mirrored      bool      `protobuf:"varint,8,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
+	Prepared      *Prepared `protobuf:"bytes,12,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +417,13 @@ func (x *Head) GetMirrored() bool {
 		return x.Mirrored
 	}
 	return false
+}
+
+func (x *Head) GetPrepared() *Prepared {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
 }
 
 type Verdict struct {
@@ -561,7 +569,7 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
 	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12+\n" +
-	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\xe2\x01\n" +
+	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\x96\x02\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
@@ -570,7 +578,8 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\averdict\x18\x05 \x01(\v2\x15.rowlock.wire.VerdictR\averdict\x12\x14\n" +
 	"\x05drawn\x18\x06 \x01(\x03R\x05drawn\x12\x16\n" +
 	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1a\n" +
-	"\bmirrored\x18\b \x01(\bR\bmirrored\"y\n" +
+	"\bmirrored\x18\b \x01(\bR\bmirrored\x122\n" +
+	"\bprepared\x18\f \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\"y\n" +
 	"\aVerdict\x12\x19\n" +
 	"\bgrace_ns\x18\x01 \x01(\x03R\agraceNs\x12)\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x12\n" +
@@ -593,14 +602,15 @@ func file_rowlock_wire_stream_proto_rawDescGZIP() []byte {
 
 var file_rowlock_wire_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rowlock_wire_stream_proto_goTypes = []any{
-	(*Changes)(nil), // 0: rowlock.wire.Changes
-	(*Ack)(nil),     // 1: rowlock.wire.Ack
-	(*Entry)(nil),   // 2: rowlock.wire.Entry
-	(*Head)(nil),    // 3: rowlock.wire.Head
-	(*Verdict)(nil), // 4: rowlock.wire.Verdict
-	(*Silence)(nil), // 5: rowlock.wire.Silence
-	(*Request)(nil), // 6: rowlock.wire.Request
-	(*Cycle)(nil),   // 7: rowlock.wire.Cycle
+	(*Changes)(nil),  // 0: rowlock.wire.Changes
+	(*Ack)(nil),      // 1: rowlock.wire.Ack
+	(*Entry)(nil),    // 2: rowlock.wire.Entry
+	(*Head)(nil),     // 3: rowlock.wire.Head
+	(*Verdict)(nil),  // 4: rowlock.wire.Verdict
+	(*Silence)(nil),  // 5: rowlock.wire.Silence
+	(*Request)(nil),  // 6: rowlock.wire.Request
+	(*Prepared)(nil), // 7: rowlock.wire.Prepared
+	(*Cycle)(nil),    // 8: rowlock.wire.Cycle
 }
 var file_rowlock_wire_stream_proto_depIdxs = []int32{
 	2, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
@@ -608,12 +618,13 @@ var file_rowlock_wire_stream_proto_depIdxs = []int32{
 	5, // 2: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
 	6, // 3: rowlock.wire.Entry.waits:type_name -> rowlock.wire.Request
 	4, // 4: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
-	7, // 5: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 5: rowlock.wire.Head.prepared:type_name -> rowlock.wire.Prepared
+	8, // 6: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_stream_proto_init() }

@@ -20,6 +20,7 @@ type Query struct {
 	Key     string        // a number, or text
 	Txns    []string      // any of these
 	Label   string        // a part of it
+	Name    string        // of a prepared transaction
 	Older   time.Duration // the age of a holder, or how long a call has waited
 	Largest bool          // list the largest holdings, not the oldest
 	Limit   int           // rows of each list
@@ -36,6 +37,7 @@ func (q Query) Encode() string {
 	set("table", q.Table, q.Table != "")
 	set("key", q.Key, q.Key != "")
 	set("label", q.Label, q.Label != "")
+	set("name", q.Name, q.Name != "")
 	set("older", q.Older.String(), q.Older != 0)
 	set("largest", "1", q.Largest)
 	set("limit", strconv.Itoa(q.Limit), q.Limit != 0)
@@ -44,7 +46,7 @@ func (q Query) Encode() string {
 
 // DecodeQuery is the inverse of Encode, and fills in the limit.
 func DecodeQuery(v url.Values) (q Query, err error) {
-	q = Query{Table: v.Get("table"), Key: v.Get("key"), Txns: v["txn"], Label: v.Get("label"), Largest: v.Has("largest"), Limit: DefaultLimit}
+	q = Query{Table: v.Get("table"), Key: v.Get("key"), Txns: v["txn"], Label: v.Get("label"), Name: v.Get("name"), Largest: v.Has("largest"), Limit: DefaultLimit}
 	if v.Has("limit") {
 		q.Limit, _ = strconv.Atoi(v.Get("limit"))
 		if q.Limit < 1 || q.Limit > MaxLimit {

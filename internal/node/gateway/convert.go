@@ -104,6 +104,7 @@ var codes = []struct {
 	{rowlock.ErrUnavailable, connect.CodeUnavailable},
 	{rowlock.ErrConflict, connect.CodeFailedPrecondition},
 	{rowlock.ErrYield, connect.CodeFailedPrecondition}, // not ABORTED, which says that the locks are lost
+	{rowlock.ErrNotFound, connect.CodeNotFound},
 	{rowlock.ErrLimit, connect.CodeResourceExhausted},
 	{rowlock.ErrInvalid, connect.CodeInvalidArgument},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},

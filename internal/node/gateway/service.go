@@ -27,6 +27,13 @@ const (
 type service struct{ *Gateway }
 
 func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginResponse, error) {
+	return g.start(ctx, r, func(s *session, opts []rowlock.TxnOption) (*rowlock.Txn, error) { return s.client.Begin(opts...), nil })
+}
+
+// An opener returns the transaction of a new session.
+type opener func(*session, []rowlock.TxnOption) (*rowlock.Txn, error)
+
+func (g service) start(ctx context.Context, r *pb.BeginRequest, open opener) (*pb.BeginResponse, error) {
 	lease := cmp.Or(millis(r.LeaseMs), holder.DefaultLease)
 	if err := wire.CheckLease(lease); err != nil {
 		return nil, status(fmt.Errorf("%w: %w", rowlock.ErrInvalid, err))
@@ -47,7 +54,7 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 			opts, yielded = append(opts, earlier.retry), earlier.yielded
 		}
 	}
-	s, err := g.begin(ctx, lease, opts)
+	s, err := g.begin(ctx, lease, opts, open)
 	if err != nil {
 		return nil, status(err)
 	}

@@ -51,7 +51,7 @@ type session struct {
 	calls      map[*openCall]struct{}
 }
 
-func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock.TxnOption) (*session, error) {
+func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock.TxnOption, open opener) (*session, error) {
 	callers.ChargeOf(ctx).Heard() // it renews nothing, and may wait for a connection
 	charge, err := callers.ChargeOf(ctx).Transaction(txnCost)
 	if err != nil {
@@ -64,7 +64,11 @@ func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock
 		return nil, err
 	}
 	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, charge: charge, named: map[rowlock.Table]namedKeys{}}
-	s.txn = client.Begin(append(opts, s.relay)...)
+	if s.txn, err = open(s, append(opts, s.relay)); err != nil {
+		g.clients.giveBack(client)
+		charge.Free()
+		return nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.renew(ctx)
@@ -123,7 +127,9 @@ func (s *session) reap() {
 	}
 	s.reaped = s.ended == nil
 	s.end(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
+	cause := s.ended
 	s.mu.Unlock()
+	s.leave(cause)
 	_ = s.txn.Release(context.Background()) // if a shard is away, the client carries on
 	s.forget(true)
 }

@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/owner"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 )
 
@@ -22,6 +23,11 @@ const killTimeout = 10 * time.Second
 // That also follows it to a shard's next owner. A node that does not serve a shard proves nothing about it: the locks may be on
 // their way there, or their owner may have died while the holder still trusts it. No shard is served again before that trust is over.
 func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
+	if _, err := deadlock.ParseTxnID(k.Txn); err != nil && wire.CheckName(k.Txn) == nil {
+		if k.Txn, err = in.idOfName(ctx, k.Txn); err != nil {
+			return api.Killed{}, err
+		}
+	}
 	if _, _, err := parseKill(k); err != nil {
 		return api.Killed{}, err
 	}

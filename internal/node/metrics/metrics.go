@@ -126,6 +126,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		out.unreachable(n.Server)
 		out.jams(n.Server.Jams())
 		out.survey(n.Server)
+		out.prepared(n.Server)
 	}
 }
 

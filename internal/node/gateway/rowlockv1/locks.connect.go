@@ -61,6 +61,10 @@ const (
 	LocksValidateProcedure = "/rowlock.v1.Locks/Validate"
 	// LocksReleaseProcedure is the fully-qualified name of the Locks's Release RPC.
 	LocksReleaseProcedure = "/rowlock.v1.Locks/Release"
+	// LocksPrepareProcedure is the fully-qualified name of the Locks's Prepare RPC.
+	LocksPrepareProcedure = "/rowlock.v1.Locks/Prepare"
+	// LocksAttachProcedure is the fully-qualified name of the Locks's Attach RPC.
+	LocksAttachProcedure = "/rowlock.v1.Locks/Attach"
 )
 
 // LocksClient is a client for the rowlock.v1.Locks service.
@@ -96,6 +100,12 @@ type LocksClient interface {
 	// Release ends the transaction, and with it the trust. Once it has succeeded, nothing of the transaction
 	// blocks anyone. If it fails, the node carries on releasing.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// Prepare gives the transaction a name. Its locks then outlive its caller, its lease and any one node, this one too. They stay
+	// until Release. A name that is in use is INVALID_ARGUMENT, and so is a Prepare while another call is out.
+	Prepare(context.Context, *PrepareRequest) (*PrepareResponse, error)
+	// Attach takes a prepared transaction over, at any node, and ends the handle that it had. It fails with NOT_FOUND if nothing has
+	// that name, and with ABORTED if some locks have been lost, when it frees the rest. It can take 0.8 s.
+	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 }
 
 // NewLocksClient constructs a client for the rowlock.v1.Locks service. By default, it uses the
@@ -187,6 +197,18 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(locksMethods.ByName("Release")),
 			connect.WithClientOptions(opts...),
 		),
+		prepare: connect.NewClient[PrepareRequest, PrepareResponse](
+			httpClient,
+			baseURL+LocksPrepareProcedure,
+			connect.WithSchema(locksMethods.ByName("Prepare")),
+			connect.WithClientOptions(opts...),
+		),
+		attach: connect.NewClient[AttachRequest, AttachResponse](
+			httpClient,
+			baseURL+LocksAttachProcedure,
+			connect.WithSchema(locksMethods.ByName("Attach")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -205,6 +227,8 @@ type locksClient struct {
 	keepAlive     *connect.Client[KeepAliveRequest, KeepAliveResponse]
 	validate      *connect.Client[ValidateRequest, ValidateResponse]
 	release       *connect.Client[ReleaseRequest, ReleaseResponse]
+	prepare       *connect.Client[PrepareRequest, PrepareResponse]
+	attach        *connect.Client[AttachRequest, AttachResponse]
 }
 
 // Begin calls rowlock.v1.Locks.Begin.
@@ -324,6 +348,24 @@ func (c *locksClient) Release(ctx context.Context, req *ReleaseRequest) (*Releas
 	return nil, err
 }
 
+// Prepare calls rowlock.v1.Locks.Prepare.
+func (c *locksClient) Prepare(ctx context.Context, req *PrepareRequest) (*PrepareResponse, error) {
+	response, err := c.prepare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Attach calls rowlock.v1.Locks.Attach.
+func (c *locksClient) Attach(ctx context.Context, req *AttachRequest) (*AttachResponse, error) {
+	response, err := c.attach.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LocksHandler is an implementation of the rowlock.v1.Locks service.
 type LocksHandler interface {
 	// Begin starts a transaction.
@@ -357,6 +399,12 @@ type LocksHandler interface {
 	// Release ends the transaction, and with it the trust. Once it has succeeded, nothing of the transaction
 	// blocks anyone. If it fails, the node carries on releasing.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// Prepare gives the transaction a name. Its locks then outlive its caller, its lease and any one node, this one too. They stay
+	// until Release. A name that is in use is INVALID_ARGUMENT, and so is a Prepare while another call is out.
+	Prepare(context.Context, *PrepareRequest) (*PrepareResponse, error)
+	// Attach takes a prepared transaction over, at any node, and ends the handle that it had. It fails with NOT_FOUND if nothing has
+	// that name, and with ABORTED if some locks have been lost, when it frees the rest. It can take 0.8 s.
+	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 }
 
 // NewLocksHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -444,6 +492,18 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(locksMethods.ByName("Release")),
 		connect.WithHandlerOptions(opts...),
 	)
+	locksPrepareHandler := connect.NewUnaryHandlerSimple(
+		LocksPrepareProcedure,
+		svc.Prepare,
+		connect.WithSchema(locksMethods.ByName("Prepare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	locksAttachHandler := connect.NewUnaryHandlerSimple(
+		LocksAttachProcedure,
+		svc.Attach,
+		connect.WithSchema(locksMethods.ByName("Attach")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/rowlock.v1.Locks/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LocksBeginProcedure:
@@ -472,6 +532,10 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 			locksValidateHandler.ServeHTTP(w, r)
 		case LocksReleaseProcedure:
 			locksReleaseHandler.ServeHTTP(w, r)
+		case LocksPrepareProcedure:
+			locksPrepareHandler.ServeHTTP(w, r)
+		case LocksAttachProcedure:
+			locksAttachHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -531,4 +595,12 @@ func (UnimplementedLocksHandler) Validate(context.Context, *ValidateRequest) (*V
 
 func (UnimplementedLocksHandler) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Release is not implemented"))
+}
+
+func (UnimplementedLocksHandler) Prepare(context.Context, *PrepareRequest) (*PrepareResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Prepare is not implemented"))
+}
+
+func (UnimplementedLocksHandler) Attach(context.Context, *AttachRequest) (*AttachResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Attach is not implemented"))
 }

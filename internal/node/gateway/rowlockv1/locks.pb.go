@@ -2390,6 +2390,209 @@ func (x *Wait) GetGap() bool {
 	return false
 }
 
+type PrepareRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// 1 to 256 bytes. Whoever knows it can take the transaction over.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRequest) Reset() {
+	*x = PrepareRequest{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRequest) ProtoMessage() {}
+
+func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRequest) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PrepareRequest) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *PrepareRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type PrepareResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareResponse) Reset() {
+	*x = PrepareResponse{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareResponse) ProtoMessage() {}
+
+func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
+func (*PrepareResponse) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{36}
+}
+
+type AttachRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in BeginRequest. The end of this lease ends only the handle.
+	LeaseMs       uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	LockTimeoutMs uint32 `protobuf:"varint,3,opt,name=lock_timeout_ms,json=lockTimeoutMs,proto3" json:"lock_timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachRequest) Reset() {
+	*x = AttachRequest{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachRequest) ProtoMessage() {}
+
+func (x *AttachRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
+func (*AttachRequest) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *AttachRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttachRequest) GetLeaseMs() uint32 {
+	if x != nil {
+		return x.LeaseMs
+	}
+	return 0
+}
+
+func (x *AttachRequest) GetLockTimeoutMs() uint32 {
+	if x != nil {
+		return x.LockTimeoutMs
+	}
+	return 0
+}
+
+// As in BeginResponse. It brings no trust: KeepAlive or Validate does.
+type AttachResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Txn           string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachResponse) Reset() {
+	*x = AttachResponse{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachResponse) ProtoMessage() {}
+
+func (x *AttachResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
+func (*AttachResponse) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *AttachResponse) GetTxn() string {
+	if x != nil {
+		return x.Txn
+	}
+	return ""
+}
+
+func (x *AttachResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 var File_rowlock_v1_locks_proto protoreflect.FileDescriptor
 
 const file_rowlock_v1_locks_proto_rawDesc = "" +
@@ -2552,7 +2755,18 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\asharded\x18\x05 \x01(\bR\asharded\x12$\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x10.rowlock.v1.ModeR\x04mode\x12%\n" +
 	"\x04keys\x18\a \x01(\v2\x11.rowlock.v1.RangeR\x04keys\x12\x10\n" +
-	"\x03gap\x18\b \x01(\bR\x03gap*h\n" +
+	"\x03gap\x18\b \x01(\bR\x03gap\"6\n" +
+	"\x0ePrepareRequest\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x11\n" +
+	"\x0fPrepareResponse\"f\n" +
+	"\rAttachRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12&\n" +
+	"\x0flock_timeout_ms\x18\x03 \x01(\rR\rlockTimeoutMs\"2\n" +
+	"\x0eAttachResponse\x12\x10\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id*h\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKEY_SHARE\x10\x03\x12\n" +
@@ -2560,7 +2774,7 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x06SHARED\x10\x01\x12\r\n" +
 	"\tINCREMENT\x10\x05\x12\x11\n" +
 	"\rNO_KEY_UPDATE\x10\x04\x12\r\n" +
-	"\tEXCLUSIVE\x10\x022\xa8\a\n" +
+	"\tEXCLUSIVE\x10\x022\xad\b\n" +
 	"\x05Locks\x12<\n" +
 	"\x05Begin\x12\x18.rowlock.v1.BeginRequest\x1a\x19.rowlock.v1.BeginResponse\x129\n" +
 	"\x04Lock\x12\x17.rowlock.v1.LockRequest\x1a\x18.rowlock.v1.LockResponse\x12B\n" +
@@ -2576,7 +2790,9 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x06Unlock\x12\x19.rowlock.v1.UnlockRequest\x1a\x1a.rowlock.v1.UnlockResponse\x12H\n" +
 	"\tKeepAlive\x12\x1c.rowlock.v1.KeepAliveRequest\x1a\x1d.rowlock.v1.KeepAliveResponse\x12E\n" +
 	"\bValidate\x12\x1b.rowlock.v1.ValidateRequest\x1a\x1c.rowlock.v1.ValidateResponse\x12B\n" +
-	"\aRelease\x12\x1a.rowlock.v1.ReleaseRequest\x1a\x1b.rowlock.v1.ReleaseResponseB)Z'rowlock/internal/node/gateway/rowlockv1b\x06proto3"
+	"\aRelease\x12\x1a.rowlock.v1.ReleaseRequest\x1a\x1b.rowlock.v1.ReleaseResponse\x12B\n" +
+	"\aPrepare\x12\x1a.rowlock.v1.PrepareRequest\x1a\x1b.rowlock.v1.PrepareResponse\x12?\n" +
+	"\x06Attach\x12\x19.rowlock.v1.AttachRequest\x1a\x1a.rowlock.v1.AttachResponseB)Z'rowlock/internal/node/gateway/rowlockv1b\x06proto3"
 
 var (
 	file_rowlock_v1_locks_proto_rawDescOnce sync.Once
@@ -2591,7 +2807,7 @@ func file_rowlock_v1_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_v1_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_rowlock_v1_locks_proto_goTypes = []any{
 	(Mode)(0),                     // 0: rowlock.v1.Mode
 	(*Key)(nil),                   // 1: rowlock.v1.Key
@@ -2629,6 +2845,10 @@ var file_rowlock_v1_locks_proto_goTypes = []any{
 	(*Yield)(nil),                 // 33: rowlock.v1.Yield
 	(*Blocked)(nil),               // 34: rowlock.v1.Blocked
 	(*Wait)(nil),                  // 35: rowlock.v1.Wait
+	(*PrepareRequest)(nil),        // 36: rowlock.v1.PrepareRequest
+	(*PrepareResponse)(nil),       // 37: rowlock.v1.PrepareResponse
+	(*AttachRequest)(nil),         // 38: rowlock.v1.AttachRequest
+	(*AttachResponse)(nil),        // 39: rowlock.v1.AttachResponse
 }
 var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	1,  // 0: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
@@ -2676,21 +2896,25 @@ var file_rowlock_v1_locks_proto_depIdxs = []int32{
 	25, // 42: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
 	28, // 43: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
 	30, // 44: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
-	4,  // 45: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
-	6,  // 46: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
-	9,  // 47: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
-	11, // 48: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
-	13, // 49: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
-	15, // 50: rowlock.v1.Locks.LockPrefix:output_type -> rowlock.v1.LockPrefixResponse
-	17, // 51: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
-	20, // 52: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
-	22, // 53: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
-	24, // 54: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
-	26, // 55: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
-	29, // 56: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
-	31, // 57: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
-	45, // [45:58] is the sub-list for method output_type
-	32, // [32:45] is the sub-list for method input_type
+	36, // 45: rowlock.v1.Locks.Prepare:input_type -> rowlock.v1.PrepareRequest
+	38, // 46: rowlock.v1.Locks.Attach:input_type -> rowlock.v1.AttachRequest
+	4,  // 47: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
+	6,  // 48: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
+	9,  // 49: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
+	11, // 50: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
+	13, // 51: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
+	15, // 52: rowlock.v1.Locks.LockPrefix:output_type -> rowlock.v1.LockPrefixResponse
+	17, // 53: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
+	20, // 54: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
+	22, // 55: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
+	24, // 56: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
+	26, // 57: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
+	29, // 58: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
+	31, // 59: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
+	37, // 60: rowlock.v1.Locks.Prepare:output_type -> rowlock.v1.PrepareResponse
+	39, // 61: rowlock.v1.Locks.Attach:output_type -> rowlock.v1.AttachResponse
+	47, // [47:62] is the sub-list for method output_type
+	32, // [32:47] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2709,7 +2933,7 @@ func file_rowlock_v1_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_v1_locks_proto_rawDesc), len(file_rowlock_v1_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,53 @@
+package rowlock
+
+import (
+	"cmp"
+	"context"
+
+	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+)
+
+// Prepare gives the transaction a name, as the first phase of a two-phase commit does. Once it has returned nil, the locks outlive
+// this process and the loss of any one node. They stay until Release, here or in a process that has called [Client.Attach], or until
+// an operator kills the transaction. They do not outlive a stop of the whole cluster.
+//
+// The transaction may go on locking. It no longer yields, no idle limit ends it, and it is no deadlock's victim. If all on a cycle are
+// prepared, the waiting calls of one fail with ErrDeadlock, and it keeps its locks.
+//
+// A name is 1 to 256 bytes of UTF-8, and any client that knows it can take the transaction over. Prepare fails with ErrInvalid, and
+// changes nothing, if the name is in use or another call is out. It waits for each of its shards to have a standby, unless one node
+// has all shards, and fails with ErrUnavailable after 10 s. After that, or if ctx ends first, repeat it or release the transaction.
+func (t *Txn) Prepare(ctx context.Context, name string) error {
+	call := driver.NewCall()
+	defer call.Free()
+	if err := cmp.Or(call.SetPrepare(name), ctx.Err()); err != nil {
+		return err
+	}
+	t.admitAlways()
+	return t.driver.Do(ctx, &t.state, call)
+}
+
+// Attach takes over the transaction that was prepared under name, with its ID and all its locks, but none of its savepoints.
+// The client that had it is aborted, and can free nothing. Attach returns only once that one has stopped trusting the locks,
+// which takes up to 0.8 s. To get a fence for a key that is held, lock it again.
+//
+// It fails with ErrNotFound if nothing has that name. It fails with ErrAborted if some locks have been lost, and then frees the rest,
+// or if another client has attached meanwhile. After any other error the transaction stays prepared.
+func (c *Client) Attach(ctx context.Context, name string, opts ...TxnOption) (*Txn, error) {
+	call := driver.NewCall()
+	defer call.Free()
+	if err := cmp.Or(call.SetAttach(name), ctx.Err()); err != nil {
+		return nil, err
+	}
+	t := c.Begin(opts...)
+	t.admitAlways()
+	if err := t.driver.Do(ctx, &t.state, call); err != nil {
+		t.driver.With(func(h *holder.Holder, now clock.Time) { h.Leave(&t.state, err, now) })
+		_ = t.release(ctx, releaseAfterFailure) // err says more
+		return nil, err
+	}
+	t.driver.With(func(*holder.Holder, clock.Time) { t.attached = new(t.state.PreparedID()) })
+	return t, nil
+}
