@@ -1,0 +1,186 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+func (t *txn) prepare(name string, then func(error)) {
+	c := new(holder.Call)
+	t.start(c, c.SetPrepare(name), then)
+}
+
+// attach does what Client.Attach does.
+func (t *txn) attach(name string, then func(error)) {
+	c := new(holder.Call)
+	t.start(c, c.SetAttach(name), func(err error) {
+		if err != nil {
+			t.client.Holder.Leave(&t.Txn, err, t.client.Clock())
+			t.release()
+		}
+		then(err)
+	})
+}
+
+// outcomeOf runs the world until a call that takes a name has returned.
+func (d *bed) outcomeOf(call func(string, func(error)), name string) (outcome error) {
+	returned := false
+	for call(name, func(err error) { outcome, returned = err, true }); !returned; {
+		d.Step()
+	}
+	return outcome
+}
+
+// prepared returns a transaction that holds key 1 of the tables.
+func (d *bed) prepared(c *Client, name string, tables ...int) *txn {
+	t := d.begin(c)
+	for _, table := range tables {
+		d.take(t, table, 1)
+	}
+	return must(t, d.outcomeOf(t.prepare, name))
+}
+
+func (d *bed) freeOf(tables []int) (free int) {
+	for _, table := range tables {
+		if d.canTake(keyspace.Table(table), keyspace.Int(1)) {
+			free++
+		}
+	}
+	return free
+}
+
+func newBedWithStandbys() *bed {
+	d := newBed(1, time.Millisecond)
+	d.nameStandbys()
+	return d
+}
+
+func TestPreparedLocksOutliveTheirClientAndEachOwner(t *testing.T) {
+	d := newBedWithIdleLimit(1, time.Millisecond, time.Second)
+	d.nameStandbys()
+	tables := d.apart(4)
+	a := d.prepared(d.Clients[0], "x", tables[:2]...)
+	d.take(a, tables[2], 1)
+	waiter := d.begin(d.Clients[2])
+	waiter.lock(tables[0], keyspace.Exclusive, 1, func(error) { waiter.release() })
+	if d.run(3 * time.Second); a.Cause() != nil {
+		t.Fatal(a.Cause())
+	}
+	d.Crash(&a.client.Process, false)
+	for _, shard := range []int{tables[0], tables[2], wire.Home("x", 64)} {
+		d.Crash(&d.etcd.shards[shard].owner.node.Process, true)
+		d.run(3 * time.Second)
+	}
+	b := d.begin(d.Clients[1])
+	if err := d.outcomeOf(b.attach, "x"); err != nil || b.Locked() != 3 || b.PreparedID() != a.PreparedID() {
+		t.Fatalf("Attach got %d keys, and %v", b.Locked(), err)
+	}
+	if d.take(b, tables[3], 1); d.freeOf(tables) > 0 {
+		t.Fatal("a key is free")
+	}
+	b.release()
+	if d.run(100 * time.Millisecond); d.freeOf(tables) != len(tables) {
+		t.Error("a key is still held")
+	}
+	if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "x"); !errors.Is(err, holder.ErrNotFound) {
+		t.Errorf("after the release Attach got %v", err)
+	}
+}
+
+func TestANameThatIsInUseIsRefusedAndChangesNothing(t *testing.T) {
+	d := newBedWithStandbys()
+	a, b := d.prepared(d.Clients[0], "x", 1), d.begin(d.Clients[1])
+	d.take(b, 2, 1)
+	if err := d.outcomeOf(b.prepare, "x"); !errors.Is(err, holder.ErrInvalid) {
+		t.Fatalf("got %v", err)
+	}
+	d.take(b, 3, 1)
+	a.release()
+	d.run(100 * time.Millisecond)
+	if err := d.outcomeOf(b.prepare, "x"); err != nil {
+		t.Errorf("once the name was free: %v", err)
+	}
+}
+
+func TestAttachReturnsOnlyOnceTheEarlierClientTrustsNothingAndThatOneFreesNothing(t *testing.T) {
+	for name, next := range map[string]int{"another client, while the first is cut off": 1, "the same client": 0} {
+		t.Run(name, func(t *testing.T) {
+			d := newBedWithStandbys()
+			tables := d.apart(2)
+			a, b := d.prepared(d.Clients[0], "x", tables...), d.begin(d.Clients[next])
+			if b.client != a.client {
+				d.Partition(a.client.Host, ^a.client.Host, time.Second)
+			}
+			if err := d.outcomeOf(b.attach, "x"); err != nil || a.Trusted(a.client.Clock()) {
+				t.Fatalf("Attach got %v, and the earlier client's trust runs: %t", err, err == nil)
+			}
+			a.release()
+			if d.run(3 * time.Second); !errors.Is(a.Cause(), holder.ErrAborted) || b.Cause() != nil || d.freeOf(tables) > 0 {
+				t.Errorf("the earlier one has ended with %v, the later with %v, and %d keys are free", a.Cause(), b.Cause(), d.freeOf(tables))
+			}
+		})
+	}
+}
+
+func TestAttachTellsOfALostShardAndFreesTheRest(t *testing.T) {
+	for name, lost := range map[string]int{"one with locks": 1, "the name's home": wire.Home("x", 64)} {
+		t.Run(name, func(t *testing.T) {
+			d := newBedWithStandbys()
+			tables := d.apart(5)
+			d.Crash(&d.prepared(d.Clients[0], "x", tables...).client.Process, false)
+			d.Crash(&d.etcd.incarnations[d.etcd.shards[lost].Standby].node.Process, true)
+			d.Crash(&d.etcd.shards[lost].owner.node.Process, true)
+			d.run(5 * time.Second)
+			if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "x"); !errors.Is(err, holder.ErrAborted) {
+				t.Fatalf("got %v", err)
+			}
+			if d.run(100 * time.Millisecond); d.freeOf(tables) != len(tables) {
+				t.Error("a key is still held")
+			}
+		})
+	}
+}
+
+func TestPrepareWaitsForAStandby(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	a := d.begin(d.Clients[0])
+	d.take(a, 1, 1)
+	if err := d.outcomeOf(a.prepare, "x"); !errors.Is(err, holder.ErrUnavailable) {
+		t.Fatalf("without a standby it got %v", err)
+	}
+	d.etcd.After(time.Second, d.etcd.proposeStandbys)
+	if err := d.outcomeOf(a.prepare, "x"); err != nil || !d.isAtStandby(a, 1) {
+		t.Errorf("its repeat got %v", err)
+	}
+}
+
+func TestAPreparedTransactionIsNoVictim(t *testing.T) {
+	for name, both := range map[string]bool{"the other is stronger": false, "the other is prepared too": true} {
+		t.Run(name, func(t *testing.T) {
+			d := newBedWithStandbys()
+			tables := d.apart(2)
+			other := d.begin(d.Clients[1])
+			other.Priority = 1<<63 - 1
+			d.take(other, tables[1], 1, 2, 3)
+			a, loser := d.prepared(d.Clients[0], "x", tables[0]), other
+			if both {
+				loser = must(a, d.outcomeOf(other.prepare, "y"))
+			}
+			got := map[*txn]error{}
+			a.lock(tables[1], keyspace.Exclusive, 1, func(err error) { got[a] = err })
+			other.lock(tables[0], keyspace.Exclusive, 1, func(err error) { got[other] = err })
+			d.run(wire.CycleBound)
+			if !errors.Is(got[loser], deadlock.Err) || errors.Is(got[a], deadlock.Err) != both || a.Cause() != nil || d.freeOf(tables) > 0 {
+				t.Errorf("the prepared one got %v and has ended with %v; the other got %v", got[a], a.Cause(), got[other])
+			}
+		})
+	}
+}
