@@ -285,3 +285,31 @@ func ExampleGrant_FenceOf() {
 	fmt.Println("the later fence is larger:", fences[1] > fences[0])
 	// Output: the later fence is larger: true
 }
+
+// A prepared transaction keeps its locks when its process dies, until the one that recovers it has decided its outcome.
+func ExampleClient_Attach() {
+	ctx := context.Background()
+	coordinator, recovery := connect(ctx), connect(ctx)
+	defer recovery.Close()
+
+	const accounts = rowlock.Table(127)
+	txn := coordinator.Begin()
+	_, err := txn.Lock(ctx, accounts, rowlock.Exclusive, rowlock.Int(1))
+	check(err)
+	check(txn.Prepare(ctx, "payout-17"))
+	coordinator.Close()
+
+	payment := recovery.Begin()
+	defer payment.Release(ctx)
+	_, err = payment.TryLock(ctx, accounts, rowlock.Exclusive, rowlock.Int(1))
+	fmt.Println("still held:", errors.Is(err, rowlock.ErrConflict))
+
+	txn, err = recovery.Attach(ctx, "payout-17")
+	check(err)
+	check(txn.Release(ctx)) // after the commit or the rollback
+	_, err = payment.TryLock(ctx, accounts, rowlock.Exclusive, rowlock.Int(1))
+	fmt.Println("free:", err == nil)
+	// Output:
+	// still held: true
+	// free: true
+}

@@ -1,0 +1,111 @@
+package clustertest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+)
+
+func prepare(t testing.TB, c *rowlock.Client, name string, tables ...rowlock.Table) *rowlock.Txn {
+	t.Helper()
+	txn := c.Begin()
+	for _, table := range tables {
+		lock(t, txn, table, rowlock.Exclusive, 1)
+	}
+	if err := txn.Prepare(soon(t), name); err != nil {
+		t.Fatal(err)
+	}
+	return txn
+}
+
+func isFree(t testing.TB, c *rowlock.Client, table rowlock.Table) bool {
+	t.Helper()
+	txn := c.Begin()
+	defer release(t, txn)
+	_, err := txn.TryLock(soon(t), table, rowlock.Exclusive, rowlock.Int(1))
+	if err != nil && !errors.Is(err, rowlock.ErrConflict) {
+		t.Fatal(err)
+	}
+	return err == nil
+}
+
+func TestAPreparedTransactionOutlivesItsClientAndItsOwner(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3})
+	first, second := dial(t, cluster), dial(t, cluster)
+	id := prepare(t, first, "xid", 1, 2, rowlock.Sharded(3)).ID()
+	first.Close()
+	if err := cluster.Kill(ownerOf(t, cluster, 1)); err != nil {
+		t.Fatal(err)
+	}
+	if isFree(t, second, 1) {
+		t.Fatal("its lock has gone with its owner")
+	}
+	txn, err := second.Attach(soon(t), "xid")
+	if err != nil || txn.ID() != id {
+		t.Fatalf("Attach got %v, and %v", txn, err)
+	}
+	if entries := lock(t, txn, rowlock.Sharded(3), rowlock.Exclusive, 2).Entries; entries != 2 {
+		t.Errorf("it retains %d keys of the sharded table", entries)
+	}
+	if release(t, txn); !isFree(t, second, 1) || !isFree(t, second, 2) {
+		t.Error("a key is still held")
+	}
+	if _, err := second.Attach(soon(t), "xid"); !errors.Is(err, rowlock.ErrNotFound) {
+		t.Errorf("after the release Attach got %v", err)
+	}
+}
+
+func TestABadPrepareOrAttachChangesNothing(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newTable()
+	name := table.String()
+	holder, txn := prepare(t, c, name, table), c.Begin()
+	for _, bad := range []string{"", strings.Repeat("x", 257), "\xff", name} {
+		if err := txn.Prepare(soon(t), bad); !errors.Is(err, rowlock.ErrInvalid) {
+			t.Errorf("Prepare as %q got %v", bad, err)
+		}
+	}
+	if _, err := c.Attach(soon(t), ""); !errors.Is(err, rowlock.ErrInvalid) {
+		t.Errorf("Attach without a name got %v", err)
+	}
+	if again, other := holder.Prepare(soon(t), name), holder.Prepare(soon(t), "other"); again != nil || !errors.Is(other, rowlock.ErrInvalid) {
+		t.Errorf("a repeat got %v, and a second name %v", again, other)
+	}
+	lock(t, txn, table, rowlock.Exclusive, 2)
+	release(t, holder, txn)
+}
+
+func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 5, Shards: 5})
+	first, second := dial(t, cluster), dial(t, cluster)
+	lost := []int{ownerOf(t, cluster, 0), standbyOf(t, cluster, 0)}
+	kept := rowlock.Table(1)
+	for slices.Contains(lost, ownerOf(t, cluster, kept)) {
+		kept++
+	}
+	whole := "w"
+	for wire.Home(whole, 5) != int(kept) {
+		whole += "w"
+	}
+	prepare(t, first, "broken", 0, kept)
+	prepare(t, first, whole, kept+5)
+	first.Close()
+	if err := errors.Join(cluster.Kill(lost[0]), cluster.Kill(lost[1])); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := second.Begin(rowlock.WithLockTimeout(time.Minute)).Lock(t.Context(), kept, rowlock.Exclusive, rowlock.Int(1)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := second.Attach(soon(t), whole); err != nil {
+		t.Errorf("the one that has lost nothing: %v", err)
+	}
+}
