@@ -9,6 +9,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 )
@@ -25,29 +26,16 @@ func prepare(t testing.TB, c *rowlock.Client, name string, tables ...rowlock.Tab
 	return txn
 }
 
-func isFree(t testing.TB, c *rowlock.Client, table rowlock.Table) bool {
-	t.Helper()
-	txn := c.Begin()
-	defer release(t, txn)
-	_, err := txn.TryLock(soon(t), table, rowlock.Exclusive, rowlock.Int(1))
-	if err != nil && !errors.Is(err, rowlock.ErrConflict) {
-		t.Fatal(err)
-	}
-	return err == nil
-}
-
 func TestAPreparedTransactionOutlivesItsClientAndItsOwner(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{Nodes: 3})
 	first, second := dial(t, cluster), dial(t, cluster)
 	id := prepare(t, first, "xid", 1, 2, rowlock.Sharded(3)).ID()
 	first.Close()
-	if err := cluster.Kill(ownerOf(t, cluster, 1)); err != nil {
+	if err := cluster.Kill(nodesOf(t, cluster, 1)[0]); err != nil {
 		t.Fatal(err)
 	}
-	if isFree(t, second, 1) {
-		t.Fatal("its lock has gone with its owner")
-	}
+	wantHeld(t, second, 1, 1)
 	txn, err := second.Attach(soon(t), "xid")
 	if err != nil || txn.ID() != id {
 		t.Fatalf("Attach got %v, and %v", txn, err)
@@ -55,9 +43,9 @@ func TestAPreparedTransactionOutlivesItsClientAndItsOwner(t *testing.T) {
 	if entries := lock(t, txn, rowlock.Sharded(3), rowlock.Exclusive, 2).Entries; entries != 2 {
 		t.Errorf("it retains %d keys of the sharded table", entries)
 	}
-	if release(t, txn); !isFree(t, second, 1) || !isFree(t, second, 2) {
-		t.Error("a key is still held")
-	}
+	release(t, txn)
+	wantFree(t, second, 1, 1)
+	wantFree(t, second, 2, 1)
 	if _, err := second.Attach(soon(t), "xid"); !errors.Is(err, rowlock.ErrNotFound) {
 		t.Errorf("after the release Attach got %v", err)
 	}
@@ -87,9 +75,9 @@ func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T
 	t.Parallel()
 	cluster := localtest.Start(t, local.Config{Nodes: 5, Shards: 5})
 	first, second := dial(t, cluster), dial(t, cluster)
-	lost := []int{ownerOf(t, cluster, 0), standbyOf(t, cluster, 0)}
+	lost := nodesOf(t, cluster, 0)
 	kept := rowlock.Table(1)
-	for slices.Contains(lost, ownerOf(t, cluster, kept)) {
+	for slices.Contains(lost, nodesOf(t, cluster, kept)[0]) {
 		kept++
 	}
 	whole := "w"
@@ -108,4 +96,19 @@ func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T
 	if _, err := second.Attach(soon(t), whole); err != nil {
 		t.Errorf("the one that has lost nothing: %v", err)
 	}
+}
+
+// nodesOf returns the owner of a table, and its standby.
+func nodesOf(t testing.TB, cluster *local.Cluster, table rowlock.Table) []int {
+	t.Helper()
+	var nodes []int
+	eventually(t, "the shard has a standby", func() bool {
+		placed, _ := api.Client{}.Owner(soon(t), cluster.Seeds()[0], table.String())
+		nodes = nil
+		for _, name := range []string{placed.Node, placed.Standby} {
+			nodes = append(nodes, slices.IndexFunc(cluster.Nodes(), func(n local.Node) bool { return n.Name == name }))
+		}
+		return !slices.Contains(nodes, -1)
+	})
+	return nodes
 }

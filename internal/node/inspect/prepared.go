@@ -23,7 +23,7 @@ func (in *Inspector) Prepared(ctx context.Context, q api.Query) (api.Prepared, e
 		return api.Prepared{}, err
 	}
 	nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool { return len(n.Shards) == 0 })
-	answers, from, unanswered := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) (api.Prepared, error) {
+	answers, from, unanswered := askAll(ctx, in.config.Log, nodes, reportWithin, func(ctx context.Context, addr string) (api.Prepared, error) {
 		return in.config.Peers.PreparedHere(ctx, addr, q)
 	})
 	sums, more, coverage := preparedSums{}, false, api.Coverage{Unanswered: unanswered, Unfinished: []string{}}

@@ -85,7 +85,7 @@ func (in *Inspector) findRemains(ctx context.Context, orphans map[string][]int) 
 			break
 		}
 	}
-	answers, _, _ := askAll(ctx, nodes, reportWithin, func(ctx context.Context, addr string) ([]string, error) {
+	answers, _, _ := askAll(ctx, in.config.Log, nodes, reportWithin, func(ctx context.Context, addr string) ([]string, error) {
 		return in.config.Peers.Lacking(ctx, addr, questions[addr])
 	})
 	return slices.Concat(answers...)
