@@ -93,3 +93,73 @@ func FuzzReceive(f *testing.F) {
 		r.wantNothingLeft(bystander, p, third)
 	})
 }
+
+// mirroredRequest may prepare or take over any transaction of the given ones.
+func (t *tape) mirroredRequest(among []*peer) *wire.Request {
+	r := t.request()
+	r.Mirror, r.IsPrepared = t.next(3) == 1, t.next(4) == 1
+	switch t.next(6) {
+	case 1:
+		r.Op = wire.Op_MIRROR
+	case 2, 3:
+		r.Op, r.Prepared = wire.Op_PREPARE, &wire.Prepared{
+			Name: "ab"[:1+t.next(2)], Txn: among[t.next(len(among))].id(uint64(t.next(4))).Wire(), Generation: uint64(t.next(4)),
+			Tickets: []uint64{uint64(t.next(2))}[:t.next(2)], Step: wire.Prepared_Step(t.next(5)), Creates: t.next(2) == 1,
+		}
+	}
+	return r
+}
+
+// Nor can two clients that mirror and prepare whatever they like, while the shard moves and its standby lags.
+func FuzzReceiveBesideAStandby(f *testing.F) {
+	noise := rand.NewChaCha8([32]byte{})
+	for range 100 {
+		seed := make([]byte, 6000)
+		noise.Read(seed)
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		s := newSite(t, Config{Slice: 2}, Config{Slice: 2})
+		at, standby := s.nodes[0], s.nodes[1]
+		withBudget(at.rig, 4)
+		withBudget(standby.rig, 4)
+		s.name(standby)
+		peers := []*peer{at.connectAs("", 1), at.connect(2), at.connect(3)}
+		s.ok(peers[0], durable(lockOf(1, 1, 7)))
+		for tape := tape(script); len(tape) > 0; {
+			switch i := 1 + tape.next(2); tape.next(30) {
+			case 1:
+				peers[i] = peers[i].reconnect()
+			case 2:
+				s.pass(time.Duration(tape.next(256)) * 8 * ms)
+			case 3:
+				at.Kill(peers[i].id(uint64(tape.next(4))), "why", at.now)
+			case 4:
+				s.move(standby)
+				at, standby = standby, at
+				for i, p := range peers {
+					p.Disconnect(p.session)
+					p.rig = at.rig
+					peers[i] = p.reconnect()
+				}
+			case 5, 6, 7, 8:
+				for n := tape.next(20); n > 0 && s.step(); n-- {
+				}
+			default:
+				if peers[i].closed {
+					peers[i] = peers[i].reconnect()
+				}
+				peers[i].send(tape.mirroredRequest(peers))
+			}
+		}
+		s.settle()
+		s.wantStandby(standby.name)
+		peers = append(peers, at.connect(4))
+		peers[3].gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(1, 1, 7)))
+		s.ok(peers[0], releaseOf(1))
+		for i := range 12 {
+			at.Kill(peers[i/4].id(uint64(i%4)), "why", at.now)
+		}
+		s.wantNothingLeft(peers...)
+	})
+}

@@ -167,6 +167,7 @@ func (s *shard) enlist(ss *Session, b *branch, r *wire.Request) bool {
 	if from := b.session; earlier != nil && earlier.handle != handle {
 		s.tellTaken(from, earlier.handle.Seq)
 		trusted = from.lastHeard().Add(wire.MaxTrust).Sub(s.now)
+		s.forgetRequests(b) // or they would stay as shadows, which this client will never undo
 		s.resume(b, ss)
 	}
 	s.markMirrored(b)
