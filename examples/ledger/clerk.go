@@ -98,9 +98,14 @@ func (c *clerk) run(ctx context.Context) error {
 func keepRecovering(ctx context.Context, servers twophase.Servers, server int) {
 	for range time.Tick(200 * time.Millisecond) {
 		// After an error, the next round tries again.
-		if committed, rolledBack, _ := servers.Recover(ctx, server, recoverAfter); committed+rolledBack > 0 {
-			fmt.Println("recovered", committed, rolledBack)
-		}
+		committed, rolledBack, _ := servers.Recover(ctx, server, recoverAfter)
+		printRecovered(committed, rolledBack)
+	}
+}
+
+func printRecovered(committed, rolledBack int) {
+	if committed+rolledBack > 0 {
+		fmt.Println("recovered", committed, rolledBack)
 	}
 }
 

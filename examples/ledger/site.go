@@ -151,7 +151,7 @@ func (a access) openLedger(ctx context.Context, process int, watch pgx.QueryTrac
 	if a.Without == "rowlock" {
 		return native{servers}, hangUp, nil
 	}
-	b := books.Books{Servers: servers, FirstTable: firstTable}
+	b := books.Books{Servers: servers, FirstTable: firstTable, Recovered: printRecovered}
 	if a.Without == "locks" {
 		b.FirstTable += rowlock.Table(process * databases) // tables of its own, where its locks keep no other process out
 	}

@@ -42,6 +42,7 @@ type Books struct {
 	Servers    twophase.Servers
 	Locks      *rowlock.Client
 	FirstTable rowlock.Table
+	Recovered  func(committed, rolledBack int) // told of the prepared parts that Settle has finished for an earlier attempt
 }
 
 // ServerOf returns which of so many servers has an account.
@@ -76,10 +77,16 @@ func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64
 
 // Settle pays interest to the accounts from 1 to last, in one transaction on all servers at once. However many
 // there are, rowlock soon holds them as one range for each server, and accounts above last stay free.
+//
+// Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
+// with that name. So no payment into those accounts gets ahead of the recovery.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
 	const batch = 5000
 	step := int64(len(b.Servers))
 	return b.run(ctx, name, Treasury, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
+		if err := b.finishEarlier(ctx, name); err != nil {
+			return err
+		}
 		servers, inGroup := errgroup.WithContext(ctx)
 		for next := range step {
 			servers.Go(func() error {
@@ -111,8 +118,25 @@ func (b Books) Settle(ctx context.Context, name string, last, interest int64) er
 		if err := servers.Wait(); err != nil {
 			return err
 		}
-		return txn.Validate(ctx)
+		return txn.Prepare(ctx, name) // which validates too
 	})
+}
+
+// finishEarlier decides what an earlier attempt at the work has left undecided, and only then frees that attempt's locks.
+func (b Books) finishEarlier(ctx context.Context, name string) error {
+	earlier, err := b.Locks.Attach(ctx, name)
+	if errors.Is(err, rowlock.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for server := range b.Servers {
+		committed, rolledBack, err := b.Servers.Recover(ctx, server, 0)
+		if b.Recovered(committed, rolledBack); err != nil {
+			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err) // so Run attaches again
+		}
+	}
+	return earlier.Release(ctx)
 }
 
 // rows are accounts of one server, as they were read under a lock.
