@@ -66,12 +66,25 @@ func (r *run) auditCycles() {
 		_, lost := r.outageSince(since, shards)
 		grown := r.growth(since, lost)
 		if age := r.Now - since; age > cycleBound+grown {
-			r.fail(Broken, "after %v, and %v without an owner or a searcher: %v", age, lost, needs)
+			r.fail(Broken, "%s, after %v, and %v without an owner or a searcher: %v", r.diagnose(needs), age, lost, needs)
 		} else if grown == 0 {
 			r.counts.LongestCycle = max(r.counts.LongestCycle, age)
 		}
 		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })
 	}
+}
+
+// diagnose says where to begin to look for the cause of a cycle that still stands.
+func (r *run) diagnose(needs []timedNeed) string {
+	switch {
+	case slices.ContainsFunc(needs, func(n timedNeed) bool { return !r.views[n.shard].served() }):
+		return "a shard is still away"
+	case slices.ContainsFunc(needs, func(n timedNeed) bool { return n.holder.condemned }):
+		return "its victim still has its locks"
+	case slices.ContainsFunc(needs, func(n timedNeed) bool { return !r.shown(n.need) }):
+		return "no owner has one of its waits"
+	}
+	return "it has had no verdict"
 }
 
 // growth is rule 12.3, for a cycle that has lost so much time without an owner or a searcher.
@@ -266,6 +279,18 @@ func (t *txn) noteWithdrawn(m *wire.Request) {
 	for _, c := range t.calls {
 		if c.Number() >= m.Call && c.Number() <= m.LastCall {
 			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == int(m.Shard) })
+		}
+	}
+}
+
+// noteRefused follows an answer. A call that an owner has refused for lock memory waits for nobody, whether or not its client hears that.
+func (r *run) noteRefused(c *world.Client, m *wire.Reply) {
+	if m.Status != wire.Status_OVER_MEMORY {
+		return
+	}
+	for _, t := range r.open {
+		if a := t.asks[m.Id]; t.client == c && a != nil {
+			a.blockers = nil
 		}
 	}
 }

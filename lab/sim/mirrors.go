@@ -59,7 +59,7 @@ func (r *run) auditShortCalls() {
 			continue
 		}
 		for _, c := range t.calls {
-			done := c.op == release && len(t.calls) == 1 && !t.condemned || c.wasGranted && !c.spans && c.op != lockAvailable
+			done := c.op == release && len(t.calls) == 1 && !t.condemned || c.wasGranted && !c.spans && c.op != lockAvailable && r.greeted[t.client] < c.began
 			if done && !r.disturbed(t.began, t.hosts) && !r.cutOff(t.client, t.began) && r.lasts(Unmirrored, c, promptly) {
 				r.fail(Unmirrored, "%s has not returned", c)
 			}

@@ -132,6 +132,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 	switch t := r.txn(m.Txn); m.Kind {
 	case wire.Kind_ANSWER:
+		r.noteRefused(c, m)
 		if call := r.mayCoarsen[lockID{c, m.Id}]; call != nil && m.Coarsened {
 			call.coarsened = true
 		}

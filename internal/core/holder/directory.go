@@ -135,7 +135,8 @@ func (h *Holder) lookup(shards []uint32) {
 		m.Shards = shards
 		h.write(asked, m)
 	}
-	if slices.ContainsFunc(h.linkList, func(l *Link) bool { return l != asked && h.knowsRoutes(l) }) {
+	inVain := slices.ContainsFunc(shards, func(shard uint32) bool { return h.routes[shard].away })
+	if asked != nil && (!inVain || slices.ContainsFunc(h.linkList, func(l *Link) bool { return l != asked && h.knowsRoutes(l) })) {
 		return
 	}
 	// An address that owns nothing may be another name of the node that was asked, and a session by it would fence one that is in use.

@@ -215,3 +215,14 @@ func (w *World) SetLease(d time.Duration) {
 
 // search is not metered, and nor is anything else that a searcher does: it has a goroutine of its own, and no request waits for it.
 func (c *coordinator) search(now clock.Time) { meter.Exempt(func() { c.searcher.Work(now) }) }
+
+// lacksMajority reports whether most coordinators are dead or paused. A real etcd would then be away too.
+func (e *etcd) lacksMajority() bool {
+	running := 0
+	for _, name := range e.coordinators {
+		if c := e.coordinatorAt(name); c != nil && !c.Paused() {
+			running++
+		}
+	}
+	return running <= len(e.coordinators)/2
+}

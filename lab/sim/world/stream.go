@@ -126,5 +126,5 @@ func (n *Node) CannotDrop(shard int) bool {
 	between := func(f *Fault) bool {
 		return slices.Contains([]Kind{Partition, OneWay, Delay, Stale}, f.Kind) && f.To+2*f.Extra+timeToDrop > w.Now && f.Among(n.Host|Etcd)
 	}
-	return slices.ContainsFunc(n.streams[shard], silent) && (w.etcd.resumes+timeToDrop > w.Now || slices.ContainsFunc(w.Faults, between))
+	return slices.ContainsFunc(n.streams[shard], silent) && (w.etcd.resumes+timeToDrop > w.Now || w.etcd.lacksMajority() || slices.ContainsFunc(w.Faults, between))
 }
