@@ -41,7 +41,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
-|  | [A feed that falls 200 ms behind its searcher never catches up](a-slow-feed-never-catches-up.md) |
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 
@@ -80,6 +79,14 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A feed that fell 200 ms behind its searcher never caught up](a-slow-feed-never-catches-up.md) |
+|  | [A client asked the way only of a node that had an old map](a-client-asked-only-a-node-with-an-old-map.md) |
+|  | [An idle link whose last replies were late was taken for away](an-idle-link-stayed-under-suspicion.md) |
+|  | [Replies from before a break put off the next connection](replies-from-before-a-break-put-off-the-next-dial.md) |
+|  | [A call gave up on its shard at once after its client's pause](a-call-gave-up-at-once-after-its-clients-pause.md) |
+|  | [A survey of a shard that was being dropped made its node panic](a-survey-of-a-dropped-shard-panicked.md) |
+|  | [An owner with no lock memory refused the link of a mirrored transaction for ever](a-full-owner-refused-a-mirrored-link-for-ever.md) |
+|  | [A standby was named after it had dropped its copy](a-candidate-was-named-without-its-copy.md) |
 |  | [A planned move aborts a client on the longest routes, though it has connected to the next owner](a-move-aborts-a-client-on-the-longest-routes.md) |
 |  | [A planned move aborts a far client that has no connection to the next owner](a-planned-move-aborts-a-far-client.md) |
 | a1 | [Fifty small calls took a node past its memory](grants-repeated-ranges-that-were-not-charged.md) |

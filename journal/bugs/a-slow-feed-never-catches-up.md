@@ -1,13 +1,13 @@
-# A feed that falls 200 ms behind its searcher never catches up
+# A feed that fell 200 ms behind its searcher never caught up
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**Found by** [the scenes of overload](../porting-scenes-of-links.md), while a simulated owner read only 25 orders a second.
+**Found by** [the scenes of overload](../porting-scenes-of-links.md). It has not been seen on real processes.
 
-**How it shows.** 72 of 600 cycles in a flood were late or never ended. It has not been seen on real processes, where a feed has a goroutine of its own.
+**How it showed.** An owner that read 100 orders a second was on 100 cycles with another. None of them had ended after 15 s.
 
-**Cause.** A searcher asks again every 200 ms, however many of its orders are unread. An owner drops a verdict whose check is over 400 ms old.
+**Cause.** All cycles were tried at once. Each CUT waited behind the CHECKs of the others until its pins, which last 400 ms, had run out. Then all were tried again. The first guess was that a searcher only had to wait for its answers before asking again. That would have repeated the same burst.
 
-**What a fix needs.** A searcher should hold back its orders for an owner that has not answered the last ones. That has not been tried.
+**Fix.** An owner that lets a trial run out is given one at a time. Each trial that ends in time raises that to what its duration shows to fit into 300 ms. Owners that never let one run out have no limit, as before. The 100 cycles now end within 10 s. Their orders alone take that owner 3 s, and three searchers repeat much of one another's work, so rule 12.5 still applies.
 
-**Test.** None. The simulated world no longer makes orders wait for a turn, so no scene shows it.
+**Test.** `TestASlowOwnerIsGivenNoMoreCyclesAtOnceThanItCanEnd` in `lab/sim/world`.

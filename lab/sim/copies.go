@@ -65,8 +65,11 @@ func (r *run) checkOpening(shard int, was *view) {
 	if record.Inherit && v.digest != was.digest {
 		r.fail(Copied, "%s opens shard %d with other locks than were frozen", n.Name, shard)
 	}
+	if !record.Inherit { // a standby that has missed a verdict may keep its victim
+		r.verdicts = slices.DeleteFunc(r.verdicts, func(given verdict) bool { return given.shard == shard })
+	}
 	for _, given := range r.verdicts {
-		if given.shard == shard && record.Inherit && v.has(given.txn) && !slices.Contains(v.doomed, given.txn) {
+		if given.shard == shard && v.has(given.txn) && !slices.Contains(v.doomed, given.txn) {
 			r.fail(Copied, "%s opens shard %d without the verdict on %s", n.Name, shard, given.txn)
 		}
 	}

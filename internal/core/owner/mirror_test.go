@@ -345,3 +345,26 @@ func TestAStandbyIsKeptThroughANewEpochOfTheSameOwner(t *testing.T) {
 	s.wantStandby("B")
 	a.wantCopiedTo(b.rig)
 }
+
+func TestAnOwnerWithNoLockMemoryStillAnswersAMirroredTransaction(t *testing.T) {
+	s, a, _ := newPair(t)
+	p, memory := a.connect(1), a.config.Memory
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	memory.Reserve(memory.Limit() - memory.Used())
+	s.ok(p, releaseOf(1))
+}
+
+func TestACandidateThatDroppedItsCopyUnseenIsNotNamed(t *testing.T) {
+	s := newSite(t, Config{}, Config{})
+	a, b := s.nodes[0], s.nodes[1]
+	s.noEtcd = true
+	s.propose(b, nil)
+	a.stale = true
+	withdrawn := s.record
+	withdrawn.Candidate = ""
+	s.write(withdrawn)
+	s.propose(b, nil)
+	a.stale = false
+	s.restoreEtcd()
+	s.wantStandby("")
+}

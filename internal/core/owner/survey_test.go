@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -97,5 +98,22 @@ func TestSamplesAndTimesStandForEveryWait(t *testing.T) {
 	}
 	if times := r.WaitTimes(); sampled != waits || times.Sum != waits*ms || times.Counts[5] != waits {
 		t.Errorf("the samples stand for %d, and the times are %v", sampled, times)
+	}
+}
+
+func TestASurveyShowsNoWaitsOfAShardThatIsBeingDropped(t *testing.T) {
+	r := newRig(t, Config{Slice: 1})
+	p := r.connect(1)
+	p.ok(lockOf(1, 1, 1))
+	p.ok(lockOf(2, 1, 2))
+	p.waits(lockOf(1, 2, 2))
+	v := &Survey{Waits: true}
+	r.config.Between = func() clock.Time {
+		for r.Survey(v, r.now) {
+		}
+		return r.now
+	}
+	if r.Drop(0, r.now); len(v.Waiting) > 0 {
+		t.Errorf("it shows %+v", v.Waiting)
 	}
 }

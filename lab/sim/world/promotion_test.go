@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // nameStandbys gives every shard one, now and after each loss.
@@ -58,6 +59,15 @@ func TestACycleThroughADeadClientEndsInTimeThoughItsShardFailsOver(t *testing.T)
 }
 
 func TestAFailoverHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
+	failOverUnderAPausedWaiter(t, time.Second)
+}
+
+func TestACycleEndsInTimeThoughAnOwnerAndThenAShortWaitersClientFail(t *testing.T) {
+	suite.KnownIssue(t)
+	failOverUnderAPausedWaiter(t, 0)
+}
+
+func failOverUnderAPausedWaiter(t *testing.T, after time.Duration) {
 	d := newBed(1, time.Millisecond)
 	paused := d.begin(d.AddClient(time.Minute))
 	d.nameStandbys()
@@ -68,7 +78,7 @@ func TestAFailoverHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
 	paused.lock(tables[1], keyspace.Exclusive, 1, ignore)
 	d.run(10 * time.Millisecond)
 	d.Pause(&paused.client.Process, 20*time.Second)
-	d.run(time.Second)
+	d.run(after)
 	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, false)
 	d.run(2 * time.Second)
 	d.wantCycleEnded(t, live, tables[0], 1)
