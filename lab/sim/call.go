@@ -279,7 +279,7 @@ func (r *run) start(c *call) {
 
 func (r *run) cancel(c *call) {
 	p := c.txn.client
-	if c.state == returned {
+	if c.state != out {
 		return
 	}
 	r.Logf("%s: its context ends", c)

@@ -19,6 +19,7 @@ func (r *run) planFaults() {
 	sometime(r.hangups, r.hangUpUnused)
 	sometime(r.searchFaults, r.harmSearch)
 	sometime(r.standbyFaults, func() { r.harmStandby(r.Rand.IntN(r.Shards)) })
+	sometime(r.standbyAmbushes, func() { r.ReplaceStandby(r.Rand.IntN(r.Shards)) })
 	if r.faults > 0 && r.OneIn(4) {
 		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
 	}
@@ -69,30 +70,44 @@ func (r *run) ambushAnswer(c *world.Client, m *wire.Request) {
 
 // ambushOrder strikes a member's client, its owner or the searcher while a cycle is being ended.
 func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
-	if r.orderAmbushes == 0 || r.Now > r.length || o.Step != wire.Order_RECALL && !r.OneIn(4) {
+	if r.orderAmbushes == 0 || r.Now > r.length || o.Step != wire.Order_RECALL && o.Step != wire.Order_CUT && !r.OneIn(4) {
 		return
 	}
 	r.orderAmbushes--
 	if len(o.Hops) == 0 || o.Step == wire.Order_PASS {
-		r.StallFeed(n, r.Between(0, time.Second)) // this order comes late
+		oneOf(r.Rand, r.StallFeed, r.StallFeeds)(n, r.Between(0, time.Second)) // this order comes late
+		if o.Step == wire.Order_CUT && r.OneIn(2) {
+			r.leaveCycle(r.txn(o.Cycle.Waits[0].Waiter.Seq))
+		}
 		return
 	}
 	c, shard := r.txn(oneOf(r.Rand, o.Hops...).Seq).client, int(o.Shard)
+	if len(r.views[shard].mirrored) > 1 && r.OneIn(2) { // the cycle outlasts its owner, and one member cannot ask again
+		r.After(0, func() {
+			r.replace(c)
+			r.harm(n)
+		})
+		return
+	}
 	r.After(r.Between(0, 2*r.Latency), oneOf(r.Rand,
 		func() { r.Pause(&c.Process, r.faultLength()) },
 		func() { r.Pause(&c.Process, r.Between(2*time.Second, 4*time.Second)) },
 		func() { r.replace(c) },
 		func() { r.fault(c) },
 		func() { r.harm(n) },
-		func() {
-			r.replace(c)
-			r.harm(n)
-		},
 		func() { r.Stall(r.faultLength()) },
 		func() { r.Slow(n.Host, world.Etcd, r.faultLength()/4, r.faultLength()) },
 		func() { r.MoveAtOnce(0, shard, oneOf(r.Rand, r.Nodes...), r.harmMove) },
 		r.harmSearch,
 	))
+}
+
+// leaveCycle has t give up its calls, and keep its locks for a second.
+func (r *run) leaveCycle(t *txn) {
+	for _, c := range t.calls {
+		t.client.After(0, func() { r.cancel(c) })
+	}
+	r.After(ms/100, func() { r.Pause(&t.client.Process, time.Second) })
 }
 
 func (r *run) harmSearch() {
@@ -198,7 +213,11 @@ func (r *run) ambushStandby(shard int) {
 	if r.standbyAmbushes == 0 || r.Now < warmUp || r.Now > r.length {
 		return
 	}
-	if standby, idle := n.Standby(shard); standby != nil && !idle && r.OneIn(r.moveOdds) || n.Record(shard).Candidate != "" && r.OneIn(8) {
+	if n.Naming(shard) && r.OneIn(2) {
+		r.standbyAmbushes--
+		r.Stale(n, time.Second)
+		r.loseUnanswered(shard)
+	} else if standby, idle := n.Standby(shard); standby != nil && !idle && r.OneIn(r.moveOdds) || n.Record(shard).Candidate != "" && r.OneIn(8) {
 		r.standbyAmbushes--
 		r.After(r.Between(0, 2*r.Latency), func() { r.harmStandby(shard) })
 	}
@@ -268,11 +287,8 @@ func (r *run) harmStandby(shard int) {
 }
 
 // loseUnanswered has an owner fail soon after its stream has stalled, so that a promotion lacks all that it has sent since.
-// It may not even hear that its standby has been named.
 func (r *run) loseUnanswered(shard int) {
 	n := r.views[shard].node
-	if r.StallStreams(shard, 5*time.Second); r.OneIn(2) {
-		r.Stale(n, time.Second)
-	}
+	r.StallStreams(shard, 5*time.Second)
 	r.After(r.Between(0, 300*ms), func() { r.harm(n) })
 }

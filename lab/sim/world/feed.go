@@ -203,6 +203,16 @@ func (w *World) StallFeed(n *Node, d time.Duration) {
 	}
 }
 
+// StallFeeds is StallFeed for all searchers.
+func (w *World) StallFeeds(n *Node, d time.Duration) {
+	w.StallFeed(n, d)
+	for _, f := range w.feeds {
+		if f.node == n && n.first != nil {
+			f.orders.held = max(f.orders.held, w.Now+d)
+		}
+	}
+}
+
 // PauseCoordinator stops one of them, with its searcher, for d.
 func (w *World) PauseCoordinator(d time.Duration) {
 	if c := w.etcd.coordinatorAt(w.etcd.coordinators[w.Rand.IntN(len(w.etcd.coordinators))]); c != nil {

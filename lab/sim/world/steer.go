@@ -121,3 +121,9 @@ func (n *Node) Keeps(shard int) bool {
 	s, opened := n.shards[shard].steered, n.epochs[shard]
 	return opened != 0 && s.owner == n.incarnation && (s.Epoch == opened || s.Inherit && s.Epoch == opened+1)
 }
+
+// Naming reports whether n has asked etcd to name a shard's candidate, and has yet to hear of that.
+func (n *Node) Naming(shard int) bool {
+	h := &n.shards[shard]
+	return h.writing != nil && h.writing.Standby != "" && h.writing.Standby == h.steered.Candidate
+}

@@ -85,6 +85,9 @@ func (n *Node) Standby(shard int) (_ *Node, idle bool) {
 // StallStreams holds up a shard's batches, or their answers, for d.
 func (w *World) StallStreams(shard int, d time.Duration) {
 	for _, st := range w.streamsOf(shard) {
+		if s := w.etcd.shards[shard]; s.Candidate != "" && st.to.id == s.Standby && !w.OneIn(4) {
+			continue // so that only the candidate can hold up an answer
+		}
 		st.note(d)
 		p := []*pipe{&st.batches, &st.acks}[w.Rand.IntN(2)]
 		p.held = max(p.held, w.Now+d)
@@ -116,7 +119,7 @@ func (w *World) streamsOf(shard int) (streams []*stream) {
 	return streams
 }
 
-// CannotDrop reports whether the standby or the candidate of a shard does not answer n, and faults keep n from etcd, or have just done so.
+// CannotDrop reports whether the standby or the candidate of a shard has failed n, and faults keep n from etcd, or have just done so.
 func (n *Node) CannotDrop(shard int) bool {
 	const overdue, timeToDrop = 50 * time.Millisecond, 400 * time.Millisecond
 	w, r := n.world, n.Record(shard)
@@ -126,5 +129,8 @@ func (n *Node) CannotDrop(shard int) bool {
 	between := func(f *Fault) bool {
 		return slices.Contains([]Kind{Partition, OneWay, Delay, Stale}, f.Kind) && f.To+2*f.Extra+timeToDrop > w.Now && f.Among(n.Host|Etcd)
 	}
-	return slices.ContainsFunc(n.streams[shard], silent) && (w.etcd.resumes+timeToDrop > w.Now || w.etcd.lacksMajority() || slices.ContainsFunc(w.Faults, between))
+	write := n.shards[shard].writing
+	drops := write != nil && write.Standby == "" && write.Candidate == ""
+	return (drops || slices.ContainsFunc(n.streams[shard], silent)) &&
+		(w.etcd.resumes+timeToDrop > w.Now || w.etcd.lacksMajority() || slices.ContainsFunc(w.Faults, between))
 }
