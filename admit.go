@@ -2,6 +2,7 @@ package rowlock
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 
 	"rowlock/internal/client/driver"
@@ -25,20 +26,23 @@ var refusals = [...]error{
 }
 
 // admit comes before each call for locks, and can refuse only a transaction that has yet to make one.
-func (t *Txn) admit(call *driver.Call) error {
-	control, shard := t.client.admission, call.FirstShard(t.driver.Shards())
-	if t.standing.Load() < admitted {
-		if verdict := control.Admit(shard, clock.Now); verdict != admission.Admitted {
-			t.standing.CompareAndSwap(unadmitted, refused)
-			runtime.Gosched() // a caller that tries again at once would keep its core from those who work off the pile
-			return refusals[verdict]
-		}
-		t.firstShard.Store(int32(shard))
-		if !t.standing.CompareAndSwap(unadmitted, admitted) && !t.standing.CompareAndSwap(refused, admitted) {
-			control.Leave() // another call was quicker, or the transaction has ended
-		}
+func (t *Txn) admit(shard int) error {
+	if t.standing.Load() >= admitted {
+		return nil
 	}
-	call.Ticket = control.Pend(shard)
+	control := t.client.admission
+	if verdict := control.Admit(shard, clock.Now); verdict != admission.Admitted {
+		t.standing.CompareAndSwap(unadmitted, refused)
+		// A caller that tries again at once would keep its core from those who work off the pile. But each that yields lengthens the run queue.
+		if rand.N(8) == 0 {
+			runtime.Gosched()
+		}
+		return refusals[verdict]
+	}
+	t.firstShard.Store(int32(shard))
+	if !t.standing.CompareAndSwap(unadmitted, admitted) && !t.standing.CompareAndSwap(refused, admitted) {
+		control.Leave() // another call was quicker, or the transaction has ended
+	}
 	return nil
 }
 

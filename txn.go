@@ -52,6 +52,11 @@ func (t *Txn) ID() TxnID {
 // Lock waits until it can have all the keys, and is granted all of them or none. They may come in any order and
 // any number, with duplicates. Asking for a key in a stronger mode than it is held in upgrades it.
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
+	if !table.IsSharded() { // so that a refusal costs no packing
+		if err := t.admit(table.Shard(t.driver.Shards())); err != nil {
+			return Grant{}, err
+		}
+	}
 	call := driver.NewCall()
 	defer call.Free()
 	return t.lock(ctx, table, call, call.SetLock(t.driver.Shards(), table, mode, false, keys))
@@ -147,9 +152,11 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 	if invalid != nil {
 		return invalid
 	}
-	if err := t.admit(call); err != nil {
+	shard := call.FirstShard(t.driver.Shards())
+	if err := t.admit(shard); err != nil {
 		return err
 	}
+	call.Ticket = t.client.admission.Pend(shard)
 	defer settle(call)
 	if tracer := t.client.tracer; tracer != nil && tracer.Traces(ctx) {
 		return t.traced(ctx, call)

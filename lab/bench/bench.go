@@ -87,6 +87,10 @@ func (r runner) traffic(ctx context.Context) (*Result, error) {
 	if err := r.leaveOpen(ctx); err != nil {
 		return nil, err
 	}
+	r, err := r.atItsLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
 	start := clock.Now().Add(r.Warmup + 100*time.Millisecond)
 	if !r.StartAt.IsZero() {
 		start = clock.Now().Add(time.Until(r.StartAt))

@@ -191,7 +191,9 @@ func (c *Config) roughFlags(f *pflag.FlagSet, pattern workload.Pattern) {
 	f.StringVar(&c.ByBegin, "by-begin", c.ByBegin, "which short transactions run once by Begin, and not through Run: all, waiters or none")
 	f.IntVar(&c.OneIn, "one-in", c.OneIn, "with --rows, one transaction in `N` needs a settled row as its last step; 0 for none")
 	f.BoolVar(&c.Private, "private", false, "begin each transaction with a lock that nobody else wants")
-	f.StringVar(&c.Fault, "fault", c.Fault, "kill, pause or cut off an owner (kill, pause, cut), hold the hottest keys (idle) or every tenth (settle), or leave it to you (outside)")
+	f.StringVar(&c.Fault, "fault", c.Fault, "kill, pause or cut off an owner (kill, pause, cut), hold the hottest keys (idle) or every tenth (settle), "+
+		"pause most coordinators (quorum), add load (surge), or leave it to you (outside)")
+	c.Shares.flags(f)
 	f.IntSliceVar(&c.WillLose, "will-lose", nil, "with --fault outside, the `shards` whose owners you will make fail at --fault-at")
 	f.DurationVar(&c.FaultAt, "fault-at", c.FaultAt, "when the fault or the waiting begins; 0 for halfway")
 	f.DurationVar(&c.StallFor, "stall", c.StallFor, "how long it lasts, unless an owner is killed; the default --duration changes by as much")

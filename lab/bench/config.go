@@ -86,6 +86,8 @@ type Config struct {
 	WaitingCall string        `json:"waiting_call,omitempty"`
 	Lull        time.Duration `json:"lull_ns,omitempty"`
 
+	Shares
+
 	Case  string  `json:"case,omitempty"`
 	Scale float64 `json:"scale,omitempty"`
 
@@ -128,6 +130,9 @@ var presets = append([]preset{
 			c.Rows, c.Inside, c.OneIn, c.NoDay = []int64{8_000_000, 3_000_000}, 0, 1000, true
 			c.AnyOrder, c.ByBegin, c.Fault = true, beginNone, killOwner
 		}},
+	{"surge", "Uniform transactions through Run, offered for a while at a multiple of their peak rate",
+		"surge_done_percent", workload.Uniform(1000), surgeDefaults},
+	{"stall", "Uniform transactions through Run, while most coordinators pause", "p99_back_s", workload.Uniform(1000), stallDefaults},
 	{"large-step", "How long unrelated calls wait beside one very large request", "longest_wait_us", workload.Short{Tables: 1, Rate: 1000},
 		func(c *Config) {
 			c.Case, c.Scale, c.Nodes, c.Clients, c.Duration = stepCases[0].name, 1, 1, 2, 5*time.Second
@@ -147,7 +152,9 @@ const (
 )
 
 // isRough reports whether the workload is meant to go wrong. Such a one has more flags, and a result with a timeline.
-func (p preset) isRough() bool { return p.short.Pattern != "" || p.name == "rough-night" }
+func (p preset) isRough() bool {
+	return p.short.Pattern != "" || slices.Contains([]string{"rough-night", "surge", "stall"}, p.name)
+}
 
 func presetNamed(name string) preset {
 	if i := slices.IndexFunc(presets, func(p preset) bool { return p.name == name }); i >= 0 {
@@ -207,7 +214,7 @@ func (c Config) Validate() error {
 	case c.HotTables >= c.Tables:
 		return errors.New("--hot-tables must be fewer than --tables")
 	}
-	return cmp.Or(c.validateFault(), c.validateObstacle(), c.validateHotKey())
+	return cmp.Or(c.validateFault(), c.validateShares(), c.validateObstacle(), c.validateHotKey())
 }
 
 func (c Config) validateFault() error {

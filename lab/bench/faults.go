@@ -25,6 +25,8 @@ const (
 	cutOwner        = "cut"     // from this generator alone, for --stall, so its shards stay away
 	idleHolder      = "idle"    // holds the hottest keys of the two busiest tables, for --stall
 	exactSettlement = "settle"  // holds every tenth key of the busiest table, exact, for --stall
+	pauseQuorum     = "quorum"  // most coordinators, with SIGSTOP, for --stall
+	surge           = "surge"   // of load, for --stall
 	outsideFault    = "outside" // somebody else causes it, and the run only reports around it
 )
 
@@ -37,7 +39,7 @@ const (
 )
 
 var (
-	faults    = []string{killOwner, pauseOwner, cutOwner, idleHolder, exactSettlement, outsideFault}
+	faults    = []string{killOwner, pauseOwner, cutOwner, idleHolder, exactSettlement, pauseQuorum, surge, outsideFault}
 	obstacles = []string{heldSettlement, idleTxn, pausedClient, shardAway}
 )
 
@@ -76,10 +78,14 @@ func (d *disturbance) prepare(ctx context.Context, checker *exclusion.Checker) e
 	switch {
 	case len(d.WillLose) > 0:
 		return d.prepareOutsideLoss(ctx)
+	case d.Fault == surge:
+		d.cause = d.addSurge
 	case d.Fault == outsideFault || d.Generator > 0:
 		d.cause = func(context.Context) error { return nil }
 	case d.Fault == exactSettlement:
 		return d.settleExactly(ctx)
+	case d.Fault == pauseQuorum:
+		d.cause = d.pauseMostCoordinators
 	case d.Fault == idleHolder:
 		d.cause = d.holdHottestKeys
 	case d.Fault != "":

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -80,7 +79,8 @@ func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
 	addCounts(t.Retries, o.Retries)
 	if failed {
 		t.Failures[workload.CauseOf(o.Err)]++
-		t.addError(fmt.Sprintf("%.120s", o.Err), 1)
+		text := o.Err.Error()
+		t.addError(text[:min(len(text), 120)], 1)
 	} else if o.Released <= end {
 		t.InTime++
 	}

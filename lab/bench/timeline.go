@@ -87,6 +87,7 @@ func (r *Result) troubleFigures(fs *figures) {
 		fs.add("elsewhere_worst_half_second_p99_us", worst(within(r.Elsewhere, halfSecond, r.Stall.Start, duration), 0.99))
 		fs.add("elsewhere_failed", float64(elsewhere.Failed))
 	}
+	r.peakFigures(fs)
 	fs.add("stall_s", (r.Stall.End - r.Stall.Start).Seconds())
 	over := r.Stall.End.Round(time.Second) // times to acquire are kept by the second
 	for i, edges := range [][2]time.Duration{{0, r.Stall.Start}, {r.Stall.Start, over}, {over, duration + time.Second}} {

@@ -28,12 +28,14 @@ const (
 	DefaultMaxOpen = 250_000
 	// BurstRoom lets 100,000 callers begin at once.
 	BurstRoom = 110_000
-	// SurgeRoom is about a tenth of a second's work for a busy client.
-	SurgeRoom = 10_000
+	// SurgeRoom is enough to keep a client busy. With more, its callers no longer fit the caches.
+	SurgeRoom = 3000
+	// AbsenceRoom is how many calls may wait for shards that have been away for longer than a failover.
+	AbsenceRoom = 10_000
 
 	spellLasts = 2 * time.Second // long enough to work off a pile
 	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.
-	mostWasted = SurgeRoom / 10
+	mostWasted = 1000
 )
 
 // A Control is shared by all the holders of one client.
@@ -166,7 +168,7 @@ func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits boo
 	}
 	switch absent := c.absent.Add(1); {
 	case absent > c.maxOpen:
-	case absent > BurstRoom || outlasted && absent > SurgeRoom:
+	case absent > BurstRoom || outlasted && absent > AbsenceRoom:
 		c.stall.extend(now)
 	default:
 		t.absent = true

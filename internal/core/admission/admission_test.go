@@ -103,7 +103,7 @@ func TestThoseWhoWaitForAbsentShardsHaveABoundOfTheirOwn(t *testing.T) {
 		maxOpen   int
 		outlasted bool
 		want      int
-	}{{100, false, 100}, {DefaultMaxOpen, false, 50_000}, {DefaultMaxOpen, true, SurgeRoom}} {
+	}{{100, false, 100}, {DefaultMaxOpen, false, 50_000}, {DefaultMaxOpen, true, AbsenceRoom}} {
 		c, waiting := newClient(tc.maxOpen), 0
 		for range 50_000 {
 			tickets := c.begin(1, 1)
