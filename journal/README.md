@@ -126,6 +126,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-line-for-a-shard](one-line-for-a-shard.md) | *carried over:* retries and holders wait in the backlog too |
 | [credit](credit.md) | *carried over:* the owner says how much may be sent; replaced: one pool for all links |
 | [credit-by-wait](credit-by-wait.md) | *carried over:* links are read fairly, and each one's credit follows its own wait |
+| [admission](admission.md) | a client refuses new transactions when calls pile up that wait for no lock |
 | [fewer-frames](fewer-frames.md) | *gone:* one release for a node. Committing within `HeldUntil` stands |
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |

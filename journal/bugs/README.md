@@ -453,3 +453,5 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |
+|  | [A busy client could draw its caller's whole ration of lock memory](a-busy-client-drew-its-callers-whole-ration.md) |
+|  | [A surge or a stall outlasted its cause, and took all of a client's memory](a-surge-or-a-stall-outlasted-its-cause.md) |

@@ -170,7 +170,7 @@ func (s *shard) replayHead(b *branch, e *wire.Entry) {
 		s.replayVerdict(b, clone(h.Verdict))
 	}
 	if b.mirrored = h.Mirrored && b.verdict == nil; h.Drawn > 0 {
-		b.drawn = &draw{drawers(e.Client, strings.Clone(h.Caller)), h.Drawn}
+		b.drawn = &draw{drawers(h.Pool, strings.Clone(h.Caller)), h.Drawn}
 	}
 	if len(e.Waits) > 0 || !b.mirrored {
 		s.carry(b, clone(e).Waits)

@@ -251,7 +251,7 @@ func (s *shard) headOf(b *branch, m *member) *wire.Entry {
 	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease), Prepared: s.describePrepared(b)}
 	h.Mirrored = b.mirrored && m != nil && m.image == nil
 	if d := b.draw; d != nil {
-		h.Drawn, h.Caller = d.bytes, d.by[1].caller
+		h.Drawn, h.Pool, h.Caller = d.bytes, d.by[0].client, d.by[1].caller
 	}
 	if v := b.verdict; v != nil {
 		h.Verdict = &wire.Verdict{GraceNs: int64(v.deadline.Sub(s.now)), Cycle: v.cycle, Text: v.reason, Freed: b.locks == nil}

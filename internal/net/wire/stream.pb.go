@@ -325,6 +325,7 @@ type Head struct {
 	Verdict  *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// What it has taken of its client's and this caller's rations of scarce memory. Otherwise each move would bring them new ones.
 	Drawn  int64  `protobuf:"varint,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	Pool   uint64 `protobuf:"fixed64,20,opt,name=pool,proto3" json:"pool,omitempty"`
 	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The copy has all of the branch, and keeps it if it is promoted.
 	Mirrored      bool      `protobuf:"varint,8,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
@@ -401,6 +402,13 @@ func (x *Head) GetVerdict() *Verdict {
 func (x *Head) GetDrawn() int64 {
 	if x != nil {
 		return x.Drawn
+	}
+	return 0
+}
+
+func (x *Head) GetPool() uint64 {
+	if x != nil {
+		return x.Pool
 	}
 	return 0
 }
@@ -569,14 +577,15 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
 	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12+\n" +
-	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\x96\x02\n" +
+	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\xaa\x02\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
 	"\x04born\x18\x03 \x01(\x10R\x04born\x12\x19\n" +
 	"\blease_ns\x18\x04 \x01(\x03R\aleaseNs\x12/\n" +
 	"\averdict\x18\x05 \x01(\v2\x15.rowlock.wire.VerdictR\averdict\x12\x14\n" +
-	"\x05drawn\x18\x06 \x01(\x03R\x05drawn\x12\x16\n" +
+	"\x05drawn\x18\x06 \x01(\x03R\x05drawn\x12\x12\n" +
+	"\x04pool\x18\x14 \x01(\x06R\x04pool\x12\x16\n" +
 	"\x06caller\x18\a \x01(\tR\x06caller\x12\x1a\n" +
 	"\bmirrored\x18\b \x01(\bR\bmirrored\x122\n" +
 	"\bprepared\x18\f \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\"y\n" +

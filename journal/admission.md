@@ -1,0 +1,36 @@
+# A client bounds its own pile
+
+- **Problem.** At twice an owner's peak a client completed nothing and grew to 14 GiB, and a stall of 5 s never ended. Credit did not help: the client was the bottleneck, so no owner said that it was overloaded.
+- **Options.** A bound on open transactions; a bound on how long calls wait; or a bound on the calls that wait for the service and not for a lock.
+- **Choice.** The last, with a large room for bursts that shrinks once it has overflowed. `WithMaxOpen` bounds the open transactions too, by default far higher.
+- **Deciding number.** The client stays under 2 GiB, and serves as before within about a second of the surge's end.
+- **Status.** It stands.
+
+*The code of what lost.* The first version, whose refusals prolonged every spell, is 495c2b77.
+
+## Why pending calls
+
+A bound of 20,000 open transactions ends both collapses, but refuses a program that has 100,000 callers behind a settlement. What tells the two apart is whom a call waits for.
+A link's echo says which requests the owner has read, and one that is read and unanswered waits for a lock. So that needs no message.
+
+A bound on time was not built. It lets in all or none between two ticks, which at five times the peak is 13,000 callers, and it refuses a burst on a slow machine.
+No rule can tell a burst of 100,000 from the start of a surge, so the room begins that large.
+
+One sum shares the room among the shards: each counts for at most as many calls as the newcomer's own shard has. An absent shard with 50,000 then counts for a handful at a shard that answers.
+
+## What each step gained
+
+One process offers twice the peak of a one-core owner, with six cores and deadlines of 2 s. These are single runs on a busy machine, where the peak itself varied from 54,000 to 120,000 a second.
+
+| | completed once the first pile has gone, of the peak | the client's memory |
+| --- | --- | --- |
+| no bound | 0 | 14 GiB, and growing |
+| a room of 110,000, then 10,000 | 0.10; in another run 0 | 1.9 GiB; 2.5 |
+| and a refused transaction is released without the driver, while other releases count as pending | 0.67 to 0.85 | 1.4 GiB |
+
+## Wrong guesses
+
+- *That a refusal is cheap once the call fails at once.* Its `Release` still took a turn, under a timer, and that was 44% of the process.
+- *That any refusal may prolong the small room.* 50,000 callers in a closed loop began again whenever they were refused. They were refused for ever, and their spinning starved the drivers: 28 transactions a second.
+  Now only an overflow of the large room is prolonged, which shows that there are over 110,000 callers. A refusal also yields the core now and then.
+- *That an owner's refusals show a surge.* A jam causes them too. Only callers who give up count.
