@@ -388,9 +388,20 @@ func TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster(t *testing.T) {
 // Some of the drained node's shards are frozen as the stall begins.
 func TestAStallOfEtcdDuringAMoveAbortsNobody(t *testing.T) {
 	suite.KnownIssueByTiming(t)
+	stallEtcdDuringADrain(t, 12*time.Second, 10*time.Second)
+}
+
+func TestAStallOfEtcdDuringAMoveMayOutlastTheClientsLease(t *testing.T) {
+	suite.Long(t)
+	stallEtcdDuringADrain(t, 2*wire.DefaultLease, wire.DefaultLease)
+}
+
+func stallEtcdDuringADrain(t *testing.T, lasts, lease time.Duration) {
 	t.Parallel()
 	c, _, stall := startBesideAnEtcdThatCanStall(t, 128)
-	client := c.dialSeeds(c.Seeds()...)
+	client, err := rowlock.Dial(t.Context(), c.Seeds(), rowlock.WithLease(lease))
+	c.must(err)
+	defer client.Close()
 	var held []*rowlock.Txn
 	for table := range rowlock.Table(128) {
 		txn, _ := c.hold(client, table)
@@ -401,7 +412,7 @@ func TestAStallOfEtcdDuringAMoveAbortsNobody(t *testing.T) {
 	go c.admin.Drain(t.Context(), c.addr(3), api.Drain{})
 	for deadline := time.Now().Add(patience); moves() == before && time.Now().Before(deadline); {
 	}
-	stall(12 * time.Second)
+	stall(lasts)
 	for _, txn := range held {
 		c.must(txn.Validate(t.Context()))
 	}

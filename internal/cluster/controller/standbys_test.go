@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+)
+
+// nominate returns the nodes that were nominated as the standby within d. Each is turned down at once.
+func (s *scene) nominate(d time.Duration) (nominees []string) {
+	for end := s.now.Add(d); s.now < end; s.now = s.now.Add(roundEvery) {
+		changes := map[int]placement.Change{}
+		if s.placeStandbys(s.round, changes); len(changes) > 0 {
+			nominees = append(nominees, s.shards[0].nominee)
+		}
+	}
+	return nominees
+}
+
+func TestEveryNodeIsTriedAsAStandbyAtOnceAndThenSeldom(t *testing.T) {
+	s := newScene(4)
+	s.members[3].Zone = "other"
+	if got := s.nominate(3 * roundEvery); !slices.Equal(got, []string{"n3", "n1", "n2"}) {
+		t.Errorf("the first nominees are %v", got)
+	}
+	s.nominate(time.Minute)
+	if tries := len(s.nominate(time.Minute)); tries < 5 || tries > 8 {
+		t.Errorf("a shard that no node can keep was copied %d times in a minute", tries)
+	}
+}
+
+func TestOnlyAStandbyThatCanBeBelievedIsPromoted(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*scene)
+		promoted bool
+	}{
+		"it is well":                   {func(*scene) {}, true},
+		"it is draining":               {func(s *scene) { s.members[1].Draining = true }, true},
+		"it is late, but not overdue":  {func(s *scene) { s.fit[1] = false }, true},
+		"it is lost too":               {func(s *scene) { delete(s.index, "n1") }, false},
+		"etcd has forgotten the epoch": {func(s *scene) { s.forgotten = 1 }, false},
+	} {
+		s := newScene(3)
+		s.Shards[0].Standby = record.Owner{ID: "n1"}
+		delete(s.index, "n0")
+		test.change(s)
+		if _, promoted := s.heir(s.Shards[0]); promoted != test.promoted || len(s.place(s.round)) != 1 {
+			t.Errorf("when %s, it is promoted: %t; or the shard gets no owner", name, promoted)
+		}
+	}
+}
+
+func TestAStandbyThatJoinedAfterTheMembersWereReadIsNotDismissed(t *testing.T) {
+	s := newScene(1)
+	s.listed = 10
+	for revision, want := range map[int64]string{10: "new", 11: ""} {
+		if got := s.lostBeside(record.Shard{Standby: record.Owner{ID: "new"}, Revision: revision}); got != want {
+			t.Errorf("for a record of revision %d, %q is lost", revision, got)
+		}
+	}
+}
