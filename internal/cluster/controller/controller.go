@@ -24,6 +24,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -109,7 +110,11 @@ func (c *controller) round(ctx context.Context) error {
 	if m.HighestEpoch() > 0 || c.isFounded(r) {
 		byShard := c.place(r)
 		c.placeStandbys(r, byShard)
-		changes = slices.AppendSeq(changes, maps.Values(byShard))
+		// Many changes take several writes. An owner that gets all its candidates in one also names them in one.
+		byOwner := func(a, b int) int { return cmp.Compare(m.Shards[a].Owner.ID, m.Shards[b].Owner.ID) }
+		for _, shard := range slices.SortedFunc(maps.Keys(byShard), byOwner) {
+			changes = append(changes, byShard[shard])
+		}
 	}
 	if changes = append(changes, placement.NotePlaced(m)...); len(changes) == 0 {
 		return nil

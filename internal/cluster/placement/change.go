@@ -53,7 +53,7 @@ func End(lost record.Member) Change {
 	return Change{when: []clientv3.Cmp{notWrittenAfter(key, lost.Revision)}, then: []clientv3.Op{clientv3.OpDelete(key)}}
 }
 
-// Propose asks a shard's owner to hand it over. With the zero Owner, it withdraws the request.
+// Propose asks a shard's owner to hand it over.
 func Propose(shard int, old record.Shard, to record.Owner) Change {
 	s := old
 	s.Next, s.Candidate = to, record.Owner{}

@@ -50,7 +50,9 @@ func (a *Agent) followMove(shard int, s record.Shard, claim owner.Claim) {
 		}
 	case m.verdict.Load() == nil:
 	case *m.verdict.Load() != m.to:
-		a.writes.add(shard, s, placement.Propose(shard, s, *m.verdict.Load()))
+		next := s
+		next.Next = *m.verdict.Load()
+		a.writes.add(shard, s, next)
 	case !m.begun:
 		m.begun = true
 		a.Server.BeginMove(shard)

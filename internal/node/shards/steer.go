@@ -1,14 +1,9 @@
 package shards
 
 import (
-	"context"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/notify"
@@ -73,7 +68,7 @@ func (a *Agent) step(shard int, s record.Shard) (done bool, _ error) {
 	}
 	if order.Write != nil {
 		next := fromCore(*order.Write, s)
-		a.writes.add(shard, s, placement.Rewrite(shard, s, next))
+		a.writes.add(shard, s, next)
 		if slot := &a.slots[shard]; order.Why != "" && slot.logged != s.Revision {
 			slot.logged = s.Revision
 			go a.Log.Warn("giving up on a shard's copy", "shard", shard, "at", leftOut(s, next).Name, "why", order.Why) // the log may have stalled
@@ -142,55 +137,4 @@ func (a *Agent) open(shard int, s record.Shard, inherit bool) error {
 func (a *Agent) drop(shard int) {
 	a.Server.Drop(shard)
 	a.Lease.Forget(shard)
-}
-
-// writes are the changes that wait for etcd, the latest for each shard. They go together, since every node hears of each write.
-type writes struct {
-	mu      sync.Mutex
-	changes map[int]placement.Change
-	after   map[int]int64 // the revision that each is to replace
-	added   notify.Signal
-}
-
-func (w *writes) add(shard int, old record.Shard, c placement.Change) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.changes == nil {
-		w.changes, w.after = map[int]placement.Change{}, map[int]int64{}
-	}
-	w.changes[shard], w.after[shard] = c, old.Revision
-	w.added.Send()
-}
-
-func (w *writes) take() (changes map[int]placement.Change, after map[int]int64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	changes, after, w.changes, w.after = w.changes, w.after, nil, nil
-	return changes, after
-}
-
-// keepWriting has a shard looked at again, after a pause, if its write has had no effect.
-func (a *Agent) keepWriting() {
-	for {
-		select {
-		case <-a.writes.added:
-		case <-a.ctx.Done():
-			return
-		}
-		changes, after := a.writes.take()
-		if len(changes) == 0 {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
-		if err := a.In.Apply(ctx, slices.Collect(maps.Values(changes))...); err != nil {
-			a.Log.Debug("shards' records could not be written", "shards", len(changes), "err", err)
-		}
-		cancel()
-		m, _ := a.In.View.Map()
-		for shard, revision := range after {
-			if m.Shards[shard].Revision == revision {
-				time.AfterFunc(retryAfter, func() { a.Stir(shard) })
-			}
-		}
-	}
 }
