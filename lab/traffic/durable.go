@@ -35,6 +35,7 @@ func (l *durableLane) play(ctx context.Context, recorder *history.Recorder, r *r
 	txn := recorder.BeginWith(history.Options{Durable: true})
 	defer txn.Release(ctx)
 	l.calls = l.calls[max(0, len(l.calls)-mostRemembered):]
+	earlier := len(l.calls)
 	lock := func() bool {
 		call := history.Call{Table: firstDurable + keyspace.Table(r.IntN(durableTables)), Mode: keyspace.Exclusive,
 			Keys: []keyspace.Key{keyspace.Int(r.Int64N(math.MaxInt64))}}
@@ -56,13 +57,19 @@ func (l *durableLane) play(ctx context.Context, recorder *history.Recorder, r *r
 			return
 		}
 	}
-	for until := clock.Now().Add(workload.Between(r, 20*ms, 2*time.Second)); clock.Now() < until && workload.Sleep(ctx, 20*ms); {
-		rival, try := recorder.BeginWith(history.Options{}), l.calls[r.IntN(len(l.calls))]
-		try.NoWait = true
-		if _, err := rival.Do(ctx, try); err == nil {
+	try := func(call history.Call) {
+		rival := recorder.BeginWith(history.Options{})
+		defer rival.Release(ctx)
+		call.NoWait = true
+		if _, err := rival.Do(ctx, call); err == nil {
 			_ = txn.Err()
 		}
-		_ = rival.Release(ctx)
+	}
+	for until := clock.Now().Add(workload.Between(r, 20*ms, 2*time.Second)); clock.Now() < until && workload.Sleep(ctx, 20*ms); {
+		try(l.calls[r.IntN(len(l.calls))])
+	}
+	for _, own := range l.calls[earlier:] {
+		try(own)
 	}
 	_ = txn.Validate(ctx)
 }
