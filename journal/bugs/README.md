@@ -41,7 +41,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
-|  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 
 ## Physical limits
@@ -79,6 +78,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [A feed that fell 200 ms behind its searcher never caught up](a-slow-feed-never-catches-up.md) |
 |  | [A client asked the way only of a node that had an old map](a-client-asked-only-a-node-with-an-old-map.md) |
 |  | [An idle link whose last replies were late was taken for away](an-idle-link-stayed-under-suspicion.md) |

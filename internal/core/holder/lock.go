@@ -226,14 +226,19 @@ func (c *Call) waitEnded(reply *wire.Reply) {
 func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 
 // castShadows shows the owners what else a slow call needs, since it can be deadlocked there too.
-// A transaction's only call cannot be, unless it has left a range or its client fails. The default lease ends such a cycle in time.
+// A transaction's only call can be only if it has left a range, keeps a part, or its client fails. Parts mostly go back soon by themselves,
+// and the default lease ends a failed client's cycle in time.
 // Under a longer one every call that waits casts them at once, while its client still can.
 func (h *Holder) castShadows(c *Call) {
 	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
-	if c.count[idle] == 0 || c.op != lockOp || c.uncounted > 0 || t.lockCalls == 1 && !c.coarsened && !atOnce {
+	alone, after := t.lockCalls == 1 && !c.coarsened, wire.LongAfter
+	if c.count[idle] == 0 || c.op != lockOp || c.uncounted > 0 || alone && !atOnce && c.count[held] == 0 {
 		return
 	}
-	if !atOnce && h.now.Sub(c.since) < wire.LongAfter {
+	if alone {
+		after = wire.CycleBound / 4
+	}
+	if !atOnce && h.now.Sub(c.since) < after {
 		h.watch(t)
 		return
 	}
