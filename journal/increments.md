@@ -19,3 +19,8 @@ A key counts in one mode, its strongest. One that is held in both `Shared` and `
 
 `Increment` is numbered between `Shared` and `NoKeyUpdate`, and not last. Code that sorts a call's modes then still has each before all that it covers.
 The price is that two constants have new numbers, and that older history files are refused. Nothing that users store has a mode's number.
+
+## In PostgreSQL
+
+A row needs two fences, and `pgfence` has one column for them. A second column would have changed every guarded table. So an increment leaves a row in the table of stamps,
+with the highest increment's fence as its stamp, and the last writer's in a field that was scratch space. Reads and writes are as they were, and so is all that users have stored.

@@ -36,7 +36,7 @@
 //
 // # What is left to you
 //
-//   - Lock in a writing mode. Holders that share a row would refuse each other's stamps.
+//   - Lock in a writing mode. Holders that share a row would refuse each other's stamps. For credits, see [Table.Increment].
 //   - If you lock and read a row twice, write it with the later Stamp.
 //   - Keep stamps as durable as writes: do not turn synchronous_commit off for them, or fail over to a replica that lags.
 //   - A row that does not exist cannot be stamped. Let a unique index refuse the second of two inserts.

@@ -24,12 +24,9 @@ var ErrNoRow = errors.New("pgfence: no such row")
 // Pass a pool or a connection, so that the stamps commit at once. A transaction is as safe, but then a process that
 // is paused keeps PostgreSQL's own locks on the rows.
 func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Grant, ids []ID, columns string, scan pgx.RowToFunc[Row]) ([]Row, Stamp[ID], error) {
-	s := Stamp[ID]{table: t, cluster: grant.Cluster, ids: slices.Clone(ids), fences: make([]int64, len(ids))}
-	for i, id := range ids {
-		s.fences[i] = grant.FenceOf(t.LockKey(id))
-		if s.fences[i] == 0 {
-			return nil, Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
-		}
+	s, err := t.stampFor(grant, ids)
+	if err != nil {
+		return nil, Stamp[ID]{}, err
 	}
 	// The stamping may wait for an earlier holder that is replacing a row, and cannot see the new one then.
 	for range mostReads {
@@ -101,10 +98,7 @@ func distinctNames(columns string) bool {
 // stamping gives s its layout and its keys before it asks for the statement.
 func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, statement func() string) lateQuery {
 	return func(conn *pgx.Conn) (sql string, args []any, err error) {
-		if s.layout, err = layoutAt(ctx, conn); err != nil {
-			return "", nil, err
-		}
-		s.keys, err = s.encodeKeys(conn.TypeMap())
+		err = s.complete(ctx, conn, layoutAt)
 		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg()}, err
 	}
 }

@@ -1,10 +1,13 @@
 package pgfence
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"rowlock"
 )
 
 // A Stamp is the right to change the rows that were read, until someone else reads one of them under a later grant.
@@ -15,6 +18,26 @@ type Stamp[ID any] struct {
 	fences  []int64
 	layout  layout
 	keys    *string // the ids, as a parameter
+}
+
+// stampFor returns one that has yet to be completed.
+func (t Table[ID]) stampFor(grant rowlock.Grant, ids []ID) (Stamp[ID], error) {
+	s := Stamp[ID]{table: t, cluster: grant.Cluster, ids: slices.Clone(ids), fences: make([]int64, len(ids))}
+	for i, id := range ids {
+		s.fences[i] = grant.FenceOf(t.LockKey(id))
+		if s.fences[i] == 0 {
+			return Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
+		}
+	}
+	return s, nil
+}
+
+// complete gives s its layout and its keys.
+func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layoutSource) (err error) {
+	if s.layout, err = layoutAt(ctx, conn); err == nil {
+		s.keys, err = s.encodeKeys(conn.TypeMap())
+	}
+	return err
 }
 
 // Update queues an update of all the rows. set is a SET clause with args as its parameters, and in it rowlock_n is a
@@ -29,7 +52,11 @@ func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
 		s.updateOne(batch, set, args)
 		return
 	}
-	s.change(batch, "UPDATE", fmt.Sprintf("update %s set %s, fence = rowlock_mine from %s", s.table.Name, set, s.rows(len(args)+1)), args)
+	s.change(batch, "UPDATE", s.update(set, args), args)
+}
+
+func (s Stamp[ID]) update(set string, args []any) string {
+	return fmt.Sprintf("update %s set %s, fence = rowlock_mine from %s", s.table.Name, set, s.rows(len(args)+1))
 }
 
 // updateOne is explained in sql/single.sql.
@@ -47,10 +74,22 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 	s.change(batch, "DELETE", fmt.Sprintf("delete from %s using %s", s.table.Name, s.rows(1)), nil)
 }
 
-// change has PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
-	name, home := s.table.Name, s.layout.home
-	batch.Queue(s.open(operation), name, s.cluster, s.keys, s.fenceArg(), len(s.ids))
-	batch.Queue(s.noteChanges(sql), append(slices.Clip(args), s.keys, s.fenceArg())...)
-	batch.Queue("select "+home+"rowlock_close($1, $2, $3, $4)", len(s.ids), s.layout.unstamp, name, s.cluster)
+	for _, st := range s.statements(s.open(operation), sql, args) {
+		batch.Queue(st.sql, st.args...)
+	}
+}
+
+type statement struct {
+	sql  string
+	args []any
+}
+
+// statements are those of a write. They have PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
+func (s Stamp[ID]) statements(opening, sql string, args []any) [3]statement {
+	return [3]statement{
+		{opening, []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids)}},
+		{s.noteChanges(sql), append(slices.Clip(args), s.keys, s.fenceArg())},
+		{"select " + s.layout.home + "rowlock_close($1, $2, $3, $4)", []any{len(s.ids), s.layout.unstamp, s.table.Name, s.cluster}},
+	}
 }

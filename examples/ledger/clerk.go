@@ -144,7 +144,11 @@ func (c *clerk) tell(ctx, open context.Context, l ledger, late bool) error {
 			to = 1 + mathrand.N(c.Settled)
 		}
 		fmt.Println("asked", name, from, to, amount)
-		if err := l.Transfer(ctx, name, from, to, amount); err == nil {
+		move := l.Transfer
+		if mathrand.Float64() < c.Increments {
+			move = l.Pay
+		}
+		if err := move(ctx, name, from, to, amount); err == nil {
 			fmt.Println("moved", name, int64(time.Since(due)))
 		} else if errors.Is(err, books.ErrFunds) {
 			fmt.Println("refused", name)

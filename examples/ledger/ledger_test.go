@@ -35,10 +35,13 @@ func check(t *testing.T, err error) {
 var rows = flag.Int64("rows", 45_000, "how many accounts each settlement updates; the default passes the budget on each database")
 
 func audited(t *testing.T, without string, faults ...string) report {
+	return auditedFrom(t, defaults, without, faults...)
+}
+
+func auditedFrom(t *testing.T, s scenario, without string, faults ...string) report {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute+time.Duration(*rows)*time.Millisecond)
 	defer cancel()
-	s := defaults
 	s.Settled, s.Busy, s.Tellers, s.Without, s.Faults = *rows, 16, 2, without, faults
 	r, err := run(ctx, s, t.Output())
 	check(t, err)
@@ -48,6 +51,15 @@ func audited(t *testing.T, without string, faults ...string) report {
 func TestTheBooksBalanceThroughKillsAndPauses(t *testing.T) {
 	suite.Long(t)
 	if r := audited(t, "", everyFault...); !r.balanced() || r.fenced == 0 || r.completed == 0 || r.rolledBack == 0 {
+		t.Fatal(r)
+	}
+}
+
+func TestNoPauseLosesACreditThatIsAnIncrement(t *testing.T) {
+	suite.Long(t)
+	s := defaults
+	s.Increments = 0.9
+	if r := auditedFrom(t, s, "", "pause a writer", "pause the settlement", "pause undecided", "pause a writer"); !r.balanced() || r.moved == 0 {
 		t.Fatal(r)
 	}
 }

@@ -21,6 +21,7 @@ type scenario struct {
 	Tellers     int           // in each process that transfers
 	Late        int           // further tellers in each, who pay from a busy account into a settled one
 	Rate        float64       // transfers a second in all, or 0 for as many as the tellers can do
+	Increments  float64       // the share of them whose credit is locked in Increment
 	Duration    time.Duration // the least time for which they transfer
 	Faults      []string      // names from faults.go, in order
 	Without     string        // "rowlock", "locks" or "fences", to see what they are for
@@ -37,13 +38,14 @@ func main() {
 	flag.IntVar(&s.Tellers, "tellers", s.Tellers, "how many transfers each of three processes has under way")
 	flag.IntVar(&s.Late, "late", s.Late, "how many more it has under way into accounts of the settlement")
 	flag.Float64Var(&s.Rate, "rate", 0, "transfers a second, each timed from when it was due (default: as many as possible)")
+	flag.Float64Var(&s.Increments, "increments", 0, "the share of transfers that credit without reading, in the mode Increment")
 	flag.DurationVar(&s.Duration, "duration", s.Duration, "transfer for at least this long, and until the faults are over and a settlement has committed")
 	rounds := flag.Int("faults", 1, "how often to do each kind of harm")
 	flag.StringVar(&s.Without, "without", "", `"rowlock": use PostgreSQL's own row locks; "locks" or "fences": leave them out, and lose money`)
 	flag.DurationVar(&s.LockTimeout, "lock-timeout", s.LockTimeout, "PostgreSQL's lock_timeout, without rowlock")
 	deadlock := flag.Bool("deadlock", false, "only show one deadlock across two servers, without rowlock and with it")
 	flag.Parse()
-	if s.Settled < 1 || s.Busy < 2 || s.Tellers < 1 || *rounds < 0 || flag.NArg() > 0 || !slices.Contains([]string{"", "rowlock", "locks", "fences"}, s.Without) {
+	if s.Settled < 1 || s.Busy < 2 || s.Tellers < 1 || s.Increments < 0 || s.Increments > 1 || *rounds < 0 || flag.NArg() > 0 || !slices.Contains([]string{"", "rowlock", "locks", "fences"}, s.Without) {
 		flag.Usage()
 		os.Exit(2)
 	}

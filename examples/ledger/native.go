@@ -15,6 +15,7 @@ import (
 // A ledger is books.Books, or native.
 type ledger interface {
 	Transfer(ctx context.Context, name string, from, to, amount int64) error
+	Pay(ctx context.Context, name string, from, to, amount int64) error
 	Settle(ctx context.Context, name string, last, interest int64) error
 }
 
@@ -67,4 +68,9 @@ func (n native) run(ctx context.Context, name string, home int64, f func(*twopha
 		}
 		time.Sleep(rand.N(10 * time.Millisecond)) // or both members of a deadlock would meet again
 	}
+}
+
+// Pay is the same as Transfer, since no UPDATE here reads first.
+func (n native) Pay(ctx context.Context, name string, from, to, amount int64) error {
+	return n.Transfer(ctx, name, from, to, amount)
 }

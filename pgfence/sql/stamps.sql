@@ -36,6 +36,32 @@ create or replace function rowlock_caller() returns name language sql stable as 
     select coalesce(nullif(current_setting('role'), 'none')::name, session_user)
 $$;
 
+-- rowlock_stamp_increments leaves a stamp with the highest fence of any increment, which refuses earlier readers and writers as any stamp does.
+-- Its previous is then minus one, less the last reader's or writer's fence, which refuses earlier increments. It stays until the next write.
+create or replace function rowlock_stamp_increments(top oid, relations oid[], keys text[], writtens bigint[], fences bigint[]) returns void language sql as $$
+    with asked as (
+        select distinct on (1, 2) coalesce(relation, top) as relation, @home@.rowlock_digest(key) as id, written, fence
+        from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
+    ), stamped as (
+        insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
+        select relation, id, fence, fence, -1 - written from asked
+        on conflict (relation, id) do update set written = excluded.written,
+            fence = case when stamp.written = -1 - excluded.previous then greatest(stamp.fence, excluded.fence) else excluded.fence end,
+            previous = case when stamp.written <> -1 - excluded.previous then excluded.previous when stamp.previous < 0 then stamp.previous else -1 - stamp.fence end
+        returning @home@.rowlock_fence(-1 - previous, written, false)
+    )
+    select count(*) from stamped
+$$;
+
+-- rowlock_open_increment is rowlock_open for rows that nobody has read. If one is missing no lock has been lost, and a retry would not help.
+create or replace function rowlock_open_increment(locked bigint, expected bigint) returns void language plpgsql as $$
+begin
+    if locked <> expected then
+        raise no_data_found using message = format('no such row: %s ids match %s rows', expected, locked);
+    end if;
+    perform @home@.rowlock_open(locked, expected);
+end $$;
+
 -- rowlock_stamp takes rows of top that the caller has locked. For a READ it stamps them. Before an UPDATE or a DELETE it checks their
 -- stamps, and uses them up. After a NEW KEY it stamps 0, since the old key's fence may be of another shard, and too high for the new one.
 -- A relation is null if the caller cannot see which table the row is in, as in a view.
@@ -71,6 +97,10 @@ begin
         top := tables[1];
     end if;
     perform @home@.rowlock_need_pin(cluster);
+    if operation = 'INCREMENT' then
+        perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences), set_config('rowlock.checked', top::oid::text, true);
+        return;
+    end if;
     with stamped as (
         insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
         select distinct on (1, 2) coalesce(relation, top), @home@.rowlock_digest(key), written, fence, written

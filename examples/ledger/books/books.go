@@ -37,6 +37,8 @@ const Treasury = 0
 // ErrFunds refuses a transfer that would overdraw an account.
 var ErrFunds = errors.New("insufficient funds")
 
+var errSameAccount = errors.New("an account cannot pay itself")
+
 // Books are the accounts on all servers. Those of server s are locked in table FirstTable + s.
 type Books struct {
 	Servers    twophase.Servers
@@ -53,16 +55,12 @@ func ServerOf(id int64, servers int) int { return int(id % int64(servers)) }
 // It locks each account when it comes to it, as two SQL statements would. So two transfers can deadlock.
 func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64) error {
 	if from == to { // it would read one row twice, and its second stamp would refuse its first write
-		return errors.New("an account cannot pay itself")
+		return errSameAccount
 	}
 	return b.run(ctx, name, from, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
-		debit, err := b.lockAndRead(ctx, txn, from)
+		debit, err := b.debit(ctx, txn, from, amount)
 		if err != nil {
 			return err
-		}
-		debit.balances[0] -= amount
-		if debit.balances[0] < 0 {
-			return ErrFunds
 		}
 		credit, err := b.lockAndRead(ctx, txn, to)
 		if err != nil {
@@ -73,6 +71,41 @@ func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64
 		credit.write(tx.AtCommit(credit.server))
 		return txn.Validate(ctx)
 	})
+}
+
+// Pay is Transfer to a busy account. It credits that without reading it, so payments to one account need not wait for one another in rowlock.
+func (b Books) Pay(ctx context.Context, name string, from, to, amount int64) error {
+	if from == to {
+		return errSameAccount
+	}
+	return b.run(ctx, name, from, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
+		debit, err := b.debit(ctx, txn, from, amount)
+		if err != nil {
+			return err
+		}
+		server := ServerOf(to, len(b.Servers))
+		grant, err := txn.Lock(ctx, b.FirstTable+rowlock.Table(server), rowlock.Increment, Accounts.LockKey(to))
+		if err != nil {
+			return err
+		}
+		debit.write(tx.AtCommit(debit.server))
+		if err := Accounts.Increment(ctx, tx.AtCommit(server), grant, []int64{to}, "balance = balance + $1", amount); err != nil {
+			return err
+		}
+		return txn.Validate(ctx)
+	})
+}
+
+// debit returns an account as it is to be written.
+func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (rows, error) {
+	r, err := b.lockAndRead(ctx, txn, id)
+	if err != nil {
+		return r, err
+	}
+	if r.balances[0] -= amount; r.balances[0] < 0 {
+		return r, ErrFunds
+	}
+	return r, nil
 }
 
 // Settle pays interest to the accounts from 1 to last, in one transaction on all servers at once. However many

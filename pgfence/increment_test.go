@@ -1,0 +1,117 @@
+package pgfence_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"rowlock"
+	"rowlock/pgfence"
+)
+
+// credit locks the rows in Increment, and loses the locks at once. It returns the function that adds 1 to them.
+func (b bank) credit(ids ...int64) func() error {
+	var keys []rowlock.Key
+	for _, id := range ids {
+		keys = append(keys, rowlock.Int(id))
+	}
+	txn := b.locks.Begin()
+	grant, err := txn.Lock(b.Context(), b.table, rowlock.Increment, keys...)
+	b.must(errors.Join(err, txn.Release(b.Context())))
+	return func() error {
+		var batch pgx.Batch
+		b.must(accounts.Increment(b.Context(), &batch, grant, ids, "balance = balance + $1", 1))
+		return b.db.SendBatch(b.Context(), &batch).Close()
+	}
+}
+
+func TestIncrements(t *testing.T) {
+	play(t, map[string]func(bank){
+		"they are accepted in any order": func(b bank) {
+			first, second := b.credit(1, 2), b.credit(2)
+			b.must(second())
+			b.must(first())
+			b.wantBalances(11, 22, 30)
+			b.wantNoFence("update accounts set balance = 0 where id = 1")
+		},
+		"one row that a later holder has read refuses them all": func(b bank) {
+			paused := b.credit(1, 2)
+			b.read(2)
+			b.wantStale(paused())
+			b.wantBalances(10, 20)
+		},
+		"a missing row is no reason to retry": func(b bank) {
+			for _, ids := range [][]int64{{99}, {1, 99}} {
+				if err := b.credit(ids...)(); err == nil || pgfence.Stale(err) {
+					b.Errorf("%v: got %v", ids, err)
+				}
+			}
+			b.wantBalances(10)
+		},
+		"a role needs only its rights to the table": func(b bank) {
+			b.db = b.as("payer", "select, update on accounts")
+			b.must(b.credit(1)())
+			if _, err := b.db.Exec(b.Context(), "select rowlock_stamp_increments('accounts'::regclass, '{null}', '{2}', '{0}', '{99}')"); err == nil {
+				b.Error("it can stamp a row without the checks")
+			}
+		},
+		"a write takes their stamp away": func(b bank) {
+			b.must(b.credit(1)())
+			b.must(b.delete(b.read(1)))
+			if n := b.number("select count(*) from rowlock_stamps"); n != 0 {
+				b.Errorf("%d stamps are left", n)
+			}
+		},
+		"no pause loses a credit": func(b bank) {
+			b.pauseAtRandom(1)
+			b.pauseAtRandom(2, 3)
+		},
+	})
+}
+
+// pauseAtRandom has holders of the rows take their steps in any order. Just those must be refused that rule 20.4 refuses.
+func (b bank) pauseAtRandom(ids ...int64) {
+	random, balance := rand.New(rand.NewPCG(1, 2)), 10*ids[0]
+	var paused []func()
+	var stamp, highestCredit int // holders, in the order of their grants
+	judge := func(holder int, accepted bool, err error) bool {
+		if accepted && err != nil || !accepted && !pgfence.Stale(err) {
+			b.Fatalf("holder %d, after the stamp of %d and the credit of %d: got %v", holder, stamp, highestCredit, err)
+		}
+		return accepted
+	}
+	for holder := 1; holder <= 150; holder++ {
+		if random.IntN(3) > 0 {
+			credit := b.credit(ids...)
+			paused = append(paused, func() {
+				if judge(holder, holder > stamp, credit()) {
+					balance, highestCredit = balance+1, max(highestCredit, holder)
+				}
+			})
+		} else {
+			grant := b.grant(ids...)
+			paused = append(paused, func() {
+				found, right, err := pgfence.Read(b.Context(), b.db, accounts, grant, ids, "balance", pgx.RowTo[int64])
+				if judge(holder, holder > max(stamp, highestCredit), err) {
+					stamp, paused = holder, append(paused, func() {
+						if judge(holder, holder >= max(stamp, highestCredit), b.write(found[0]+1000, right)) {
+							balance += 1000
+						}
+					})
+				}
+			})
+		}
+		for len(paused) > random.IntN(5) {
+			random.Shuffle(len(paused), func(i, j int) { paused[i], paused[j] = paused[j], paused[i] })
+			step := paused[0]
+			paused = paused[1:]
+			step()
+		}
+	}
+	if got := b.number(fmt.Sprint("select balance from accounts where id = ", ids[0])); got != balance || balance < 1000 {
+		b.Errorf("the balance is %d, want %d", got, balance)
+	}
+}
