@@ -12,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"rowlock"
+	"rowlock/examples/ledger/books"
 	"rowlock/internal/node/api"
 )
 
@@ -58,6 +60,10 @@ func showDeadlock(ctx context.Context, without string, lockTimeout time.Duration
 		defer hangUp()
 		if err := l.Transfer(ctx, fmt.Sprint("opening connections ", i), int64(1+i), int64(2-i), 1); err != nil {
 			return d, err
+		}
+		if b, ok := l.(books.Books); ok { // if they are held back for 100 ms, one would yield before it is a victim
+			b.Options = []rowlock.TxnOption{rowlock.WithYield(false)}
+			l = b
 		}
 		ledgers[i] = l
 	}

@@ -45,6 +45,7 @@ type Books struct {
 	Locks      *rowlock.Client
 	FirstTable rowlock.Table
 	Recovered  func(committed, rolledBack int) // told of the prepared parts that Settle has finished for an earlier attempt
+	Options    []rowlock.TxnOption             // for every transaction
 }
 
 // ServerOf returns which of so many servers has an account.
@@ -206,5 +207,5 @@ func (b Books) run(ctx context.Context, name string, home int64, f func(context.
 			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err) // so Run tries again
 		}
 		return err
-	}, rowlock.WithLabel(name))
+	}, append([]rowlock.TxnOption{rowlock.WithLabel(name)}, b.Options...)...)
 }
