@@ -31,6 +31,7 @@ func (o *Owner) addSession(ss *Session, id uint64, lease time.Duration) {
 	c.sessions++
 	ss.client, ss.pool, ss.lease = c, id, lease
 	ss.expiry.run = func(now clock.Time) { o.expire(ss, now) }
+	ss.reassure.run = func(clock.Time) { o.pong(ss, 0) }
 }
 
 func (o *Owner) forgetSession(ss *Session) {

@@ -157,8 +157,8 @@ func (s *shard) owe(b *branch, pay func() (more bool)) {
 	s.payDebts(b)
 }
 
-// oweFor is owe for what a client waits for, and must wait. It sends a PONG meanwhile.
-// Otherwise a slow standby would make the client take all of this node's shards to be away.
+// oweFor is owe for what a client waits for, and must wait. A PONG follows soon, or a slow standby would make the client
+// take all of this node's shards to be away. One for each answer would wake the client twice for every call.
 func (s *shard) oweFor(ss *Session, b *branch, bytes int64, pay func() (more bool)) {
 	if s.o.debts.Load() < unchargedDebts && bytes <= unchargedDebtBytes {
 		bytes = 0
@@ -168,7 +168,7 @@ func (s *shard) oweFor(ss *Session, b *branch, bytes int64, pay func() (more boo
 	}
 	s.o.debts.Add(1)
 	b.debts = append(b.debts, debt{b.changes, bytes, pay})
-	s.o.pong(ss, 0)
+	s.o.agenda.set(&ss.reassure, s.now.Add(wire.Tick))
 }
 
 func (s *shard) oweReply(b *branch, r *wire.Reply) {

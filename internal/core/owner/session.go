@@ -39,10 +39,11 @@ type Session struct {
 	MostCredit int    // unless 0, its window never has more bytes; the simulator narrows it
 
 	// These are set when it opens.
-	client *client
-	pool   uint64 // the client whose ration it draws on
-	lease  time.Duration
-	expiry timer
+	client   *client
+	pool     uint64 // the client whose ration it draws on
+	lease    time.Duration
+	expiry   timer
+	reassure timer // see oweFor
 
 	waited time.Duration // see NoteWait; it belongs to the reader
 	place  int           // in Owner.sessions, under the Owner's mutex

@@ -17,10 +17,15 @@ func (s *Server) BeginMove(shard int) {
 	s.Each(func(o *owner.Owner, now clock.Time) { o.BeginMove(shard, now) })
 }
 
+// smallBatch is the bytes of a few changes, whose call waits for the acknowledgement.
+const smallBatch = 1 << 10
+
 // TakeBatch is owner.Owner.TakeBatch. A large copy comes without a break, so the node's own clients get a turn now and then.
 func (s *Server) TakeBatch(batch *wire.Changes) (ack *wire.Ack) {
 	s.Each(func(o *owner.Owner, now clock.Time) { ack = o.TakeBatch(batch, now) })
-	s.between()
+	if batch.SizeVT() > smallBatch {
+		s.between()
+	}
 	return ack
 }
 
