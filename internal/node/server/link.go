@@ -197,6 +197,7 @@ func (l *link) takeTurn(message []byte) error {
 	s.unwritten.write() // first, since a grant to another is what more calls wait for
 	l.flush()
 	s.timing.note(clock.Now().Sub(began), handled)
+	s.yieldToStreams()
 	if err == nil && l.conn.Unsent() > congestedBytes {
 		return errCongested
 	}

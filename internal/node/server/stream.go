@@ -1,6 +1,8 @@
 package server
 
 import (
+	"runtime"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
@@ -34,4 +36,17 @@ func (s *Server) TakeAck(ack *wire.Ack) {
 	defer endOnPanic()
 	s.owner.TakeAck(ack, clock.Now())
 	s.unwritten.write()
+}
+
+func (s *Server) send(to string, batch *wire.Changes) {
+	s.config.Send(to, batch)
+	s.streamed.Store(true)
+}
+
+// yieldToStreams lets the goroutine that writes a batch run on this thread. The poller is about to block in a system call,
+// and another thread would take that goroutine over only after a sleep.
+func (s *Server) yieldToStreams() {
+	if s.streamed.Load() && s.streamed.Swap(false) {
+		runtime.Gosched()
+	}
 }
