@@ -11,7 +11,7 @@
 // To follow a lock, read owner.go ([Owner.Receive]), lock.go, session.go (the trust on the reply) and branch.go. Then, as you need them:
 //
 //	shards and epochs    lease.go, epoch.go, routes.go
-//	moves                stream.go, copy.go, carry.go
+//	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, copy.go, carry.go
 //	load and memory      credit.go, ration.go, agenda.go
 //	long waits           yield.go, idle.go
 //	victims              victim.go
@@ -25,7 +25,7 @@
 //  1. A reply is stamped and queued under its session's mutex. Its trust ends before the session does, and before the node's lease.
 //  2. A session is renewed and ended under that mutex too. So no trust is given for a session whose branches are being freed.
 //  3. VICTIM is queued in the same step in which its deadline is read off the session. So every trust that reaches further comes after it.
-//  4. LEFT is queued for every session before Freeze or Drop returns, under the mutex under which WELCOME lists the shards.
+//  4. LEFT is queued for every session before a shard is frozen or dropped, under the mutex under which WELCOME lists the shards.
 //  5. A request is dropped only if its session is closed, its epoch is over or about to be, or its transaction has been sent VICTIM.
 //     A closed session's requests are dropped under the shard's mutex, so none lands after a later session's RESUME.
 //  6. No step takes time in proportion to the branches of a shard or a session. Such work goes in slices.

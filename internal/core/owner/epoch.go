@@ -53,24 +53,6 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 	return nil
 }
 
-// Freeze ends a shard's epoch, and keeps its branches for the next. Once it has returned, no reply renews a client's trust in the shard.
-func (o *Owner) Freeze(number int, now clock.Time) error {
-	s := o.shard(number)
-	if s == nil {
-		return fmt.Errorf("there is no shard %d", number)
-	}
-	s.lock(now)
-	was := s.state
-	if was == serving {
-		s.freeze()
-	}
-	s.unlock()
-	if was == absent {
-		return fmt.Errorf("shard %d is not here", number)
-	}
-	return nil
-}
-
 // Drop forgets a shard, whatever state it is in. Once it has returned, no reply renews a client's trust in the shard.
 func (o *Owner) Drop(number int, now clock.Time) {
 	if s := o.shard(number); s != nil {
@@ -103,6 +85,7 @@ func (s *shard) stop() {
 	s.leaveFeeds()
 }
 
+// freeze ends the epoch, and keeps its branches for the next.
 func (s *shard) freeze() {
 	s.stop()
 	room := int64(mostCarriedBytes)

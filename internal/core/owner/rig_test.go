@@ -3,6 +3,7 @@ package owner
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
@@ -51,6 +53,15 @@ func (r *rig) must(err error) {
 func (r *rig) open(shard int, inherit bool) {
 	r.epochs[shard]++
 	r.must(r.Open(shard, r.epochs[shard], inherit, r.now))
+}
+
+// Freeze has the owner learn that it is to go on in the next epoch.
+func (r *rig) Freeze(shard int, now clock.Time) error {
+	epoch, _ := r.Txns(shard, func(*locktable.Branch) {})
+	if order := r.Steer(shard, "A", Record{Owner: "A", Epoch: epoch + 1, Inherit: true}, now); order.Lease != Inherited {
+		return fmt.Errorf("shard %d was not frozen: %+v", shard, order)
+	}
+	return nil
 }
 
 // pass moves the clock, and does all that falls due at its time. The peers renew their sessions meanwhile.
