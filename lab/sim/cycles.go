@@ -81,6 +81,8 @@ func (r *run) diagnose(needs []timedNeed) string {
 		return "a shard is still away"
 	case slices.ContainsFunc(needs, func(n timedNeed) bool { return n.holder.condemned }):
 		return "its victim still has its locks"
+	case slices.ContainsFunc(needs, func(n timedNeed) bool { return n.call.txn.dropped && !r.views[n.shard].has(n.call.txn) }):
+		return "a failover has lost a waiter that no standby had"
 	case slices.ContainsFunc(needs, func(n timedNeed) bool { return !r.shown(n.need) }):
 		return "no owner has one of its waits"
 	}

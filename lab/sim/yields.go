@@ -238,7 +238,7 @@ func (r *run) auditIdlers() {
 		if r.IdleLimit == 0 || !r.isIdle(t, auditEvery) || t.cause != nil || !r.aloneStops(e) {
 			continue
 		}
-		if r.calm(t.client, r.Now) && r.lasts(IdleLimit, e, r.IdleLimit+time.Second) {
+		if r.calm(t.client, r.Now) && r.lasts(IdleLimit, [2]any{e, t.idleSince}, r.IdleLimit+time.Second) {
 			r.fail(IdleLimit, "%s lives on, and %v", t, e)
 		}
 	}
