@@ -38,6 +38,9 @@ func printStatus(out io.Writer, s api.Status) error {
 		fmt.Fprintln(out, "keepers:", names(s.Keepers.All()))
 		printAwaitedKeepers(out, s)
 	}
+	if len(s.WithoutStandby) > 0 && s.MayHaveStandbys() {
+		fmt.Fprintf(out, "NO STANDBY: %d shards would lose their mirrored transactions with their owner\n", len(s.WithoutStandby))
+	}
 	printZones(out, s.Nodes)
 	printVersions(out, s.Nodes)
 	fmt.Fprintln(out)

@@ -18,7 +18,7 @@
 //
 // For example, a node dies and returns:
 //
-//	it is overdue       one write ends its incarnation, and promotes its shards' standbys; the next round nominates new ones
+//	it is overdue       one write ends its incarnation, and promotes its shards' standbys and nominates new ones
 //	it joins again      nothing happens for a second, in case others are joining too
 //	then                the fullest nodes are asked to hand shards over to it, locks and all
 package controller
@@ -111,7 +111,7 @@ func (c *controller) round(ctx context.Context) error {
 		byShard := c.place(r)
 		c.placeStandbys(r, byShard)
 		// Many changes take several writes. An owner that gets all its candidates in one also names them in one.
-		byOwner := func(a, b int) int { return cmp.Compare(m.Shards[a].Owner.ID, m.Shards[b].Owner.ID) }
+		byOwner := func(a, b int) int { return cmp.Compare(byShard[a].Shard.Owner.ID, byShard[b].Shard.Owner.ID) }
 		for _, shard := range slices.SortedFunc(maps.Keys(byShard), byOwner) {
 			changes = append(changes, byShard[shard])
 		}

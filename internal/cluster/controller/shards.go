@@ -196,7 +196,8 @@ func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 			shards[i] = balance.Shard{Owner: balance.Nobody, Load: c.shards[i].load, Pinned: s.OutOfEpochs(r.floor)}
 			continue
 		}
-		pinned := !r.fit[owner] || s.Incoming().ID != "" || r.now < c.shards[i].failures.pinned || s.OutOfEpochs(r.floor)
+		busy := s.Next.ID != "" || s.Candidate.ID != "" && !nodes[owner].Leaving // a move calls the candidate off
+		pinned := !r.fit[owner] || busy || r.now < c.shards[i].failures.pinned || s.OutOfEpochs(r.floor)
 		if next, ok := r.index[s.Next.ID]; ok {
 			owner = next // count a move under way as done
 		}

@@ -11,8 +11,8 @@ import (
 const (
 	// reviewEvery is how often every shard's standby is compared with every other node, which takes milliseconds in a large cluster.
 	reviewEvery = time.Second
-	// maxStandbyDoublings lets a shard wait for 8 s at most before it is copied again to a node that has failed to keep it.
-	maxStandbyDoublings = 5
+	// The first failure costs no pause. A shard that no node can keep is then copied after up to 1 s to an untried one, or 8 s to any other.
+	maxUntriedDoublings, maxStandbyDoublings = 2, 5
 	// forgiveAfter is when such a node counts like any other again. It may be the only one in another zone.
 	forgiveAfter = 10 * time.Second
 )
@@ -25,21 +25,23 @@ func (r round) heir(s record.Shard) (node int, ok bool) {
 	return node, ok && !alive && s.Epoch > r.forgotten && !s.OutOfEpochs(r.floor)
 }
 
-// placeStandbys is rule 7. It leaves alone the shards that the round has changed already.
+// placeStandbys is rule 7. It adds to the round's changes, so that a shard gets its candidate in the same write as its new owner.
 func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 	nodes, shards := c.model(r)
 	standbys := make([]balance.Standby, len(shards))
 	calm := len(changes) == 0 && r.now.Sub(c.membersChanged) > joinWait
 	for i, s := range r.Shards {
+		change, busy := changes[i]
+		if busy && change.Shard.Owner != s.Owner {
+			s, busy, shards[i].Owner = change.Shard, false, r.node(change.Shard.Owner)
+		}
 		failed := c.shards[i].reviewStandby(r, s)
 		owner, alive := r.index[s.Owner.ID]
-		_, changed := changes[i]
-		if lost := r.lostBeside(s); lost != "" && alive && !changed {
-			changes[i], changed = placement.Dismiss(i, s, lost), true
+		if lost := r.lostBeside(s); lost != "" && alive && !busy {
+			changes[i], busy = placement.Dismiss(i, s, lost), true
 		}
-		busy := changed || s.Incoming().ID != ""
 		standbys[i] = balance.Standby{Node: r.node(s.Candidate, s.Standby), Tried: r.nodes(failed.receivers),
-			Pinned: busy || !alive || !r.fit[owner] || r.now < failed.pinned}
+			Pinned: busy || !alive || !r.fit[owner] || s.Incoming().ID != "" || r.now < failed.pinned}
 		calm = calm && s.Next.ID == ""
 	}
 	choose := balance.Standbys
@@ -48,7 +50,12 @@ func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 	}
 	for _, move := range choose(nodes, shards, standbys) {
 		to := r.members[move.To].Owner()
-		c.shards[move.Shard].nominee, changes[move.Shard] = to.ID, placement.Nominate(move.Shard, r.Shards[move.Shard], to)
+		if change, placed := changes[move.Shard]; placed {
+			changes[move.Shard] = change.Nominating(move.Shard, to)
+		} else {
+			changes[move.Shard] = placement.Nominate(move.Shard, r.Shards[move.Shard], to)
+		}
+		c.shards[move.Shard].nominee = to.ID
 	}
 	for i, s := range r.Shards {
 		if _, changed := changes[i]; !changed && s.Incoming().ID == "" && r.stateOf(s.Standby.ID).draining {
@@ -77,10 +84,13 @@ func (h *history) reviewStandby(r round, s record.Shard) *failures {
 		*f = failures{owner: f.owner}
 	}
 	if h.nominee != "" && !s.Names(h.nominee) {
-		if f.note(h.nominee) {
-			f.pinned = r.now
-		} else {
+		switch untried := f.note(h.nominee); {
+		case !untried:
 			f.backOff(r.now, maxStandbyDoublings)
+		case len(f.receivers) > 1:
+			f.backOff(r.now, maxUntriedDoublings)
+		default:
+			f.pinned = r.now
 		}
 		h.nominee = ""
 	}

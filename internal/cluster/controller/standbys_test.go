@@ -20,10 +20,10 @@ func (s *scene) nominate(d time.Duration) (nominees []string) {
 	return nominees
 }
 
-func TestEveryNodeIsTriedAsAStandbyAtOnceAndThenSeldom(t *testing.T) {
+func TestEveryNodeIsTriedAsAStandbySoonAndThenSeldom(t *testing.T) {
 	s := newScene(4)
 	s.members[3].Zone = "other"
-	if got := s.nominate(3 * roundEvery); !slices.Equal(got, []string{"n3", "n1", "n2"}) {
+	if got := s.nominate(time.Second); !slices.Equal(got, []string{"n3", "n1", "n2"}) {
 		t.Errorf("the first nominees are %v", got)
 	}
 	s.nominate(time.Minute)
@@ -50,6 +50,18 @@ func TestOnlyAStandbyThatCanBeBelievedIsPromoted(t *testing.T) {
 		if _, promoted := s.heir(s.Shards[0]); promoted != test.promoted || len(s.place(s.round)) != 1 {
 			t.Errorf("when %s, it is promoted: %t; or the shard gets no owner", name, promoted)
 		}
+	}
+}
+
+func TestAFailoverNominatesTheNextStandbyInTheSameWrite(t *testing.T) {
+	s := newScene(3)
+	s.Shards[0].Standby, s.Shards[0].Stream = record.Owner{ID: "n2"}, 7
+	s.fit[0] = false
+	delete(s.index, "n0")
+	changes := s.place(s.round)
+	s.placeStandbys(s.round, changes)
+	if got, want := changes[0].Shard, (record.Shard{Owner: record.Owner{ID: "n2"}, Epoch: 2, From: 7, Candidate: record.Owner{ID: "n1"}}); got != want {
+		t.Errorf("it writes %+v", got)
 	}
 }
 

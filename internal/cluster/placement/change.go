@@ -16,13 +16,22 @@ type Change struct {
 	when []clientv3.Cmp
 	then []clientv3.Op
 	err  error // why it cannot be made
+
+	Shard record.Shard // that it writes, if any
 }
 
 func replace(shard int, old, s record.Shard, when ...clientv3.Cmp) Change {
 	if s.Epoch > wire.MaxEpoch {
 		return Change{err: fmt.Errorf("shard %d: %w", shard, record.ErrOutOfEpochs)}
 	}
-	return Change{when: append(when, unchanged(shardKey(shard), old.Revision)), then: []clientv3.Op{put(shardKey(shard), s)}}
+	return Change{when: append(when, unchanged(shardKey(shard), old.Revision)), then: []clientv3.Op{put(shardKey(shard), s)}, Shard: s}
+}
+
+// Nominating adds what Nominate does to an Assign or a Promote.
+func (c Change) Nominating(shard int, candidate record.Owner) Change {
+	c.Shard.Candidate = candidate
+	c.then = []clientv3.Op{put(shardKey(shard), c.Shard)}
+	return c
 }
 
 // Assign gives a shard, empty, to a live owner, under an epoch above floor. The old owner's incarnation must have ended, and

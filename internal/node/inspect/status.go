@@ -168,7 +168,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 			}
 		}
 	}
-	countShards(s, m)
+	copying := countShards(s, m)
 	lostForGood := slices.IndexFunc(m.Shards, func(s record.Shard) bool { return !alive[s.Owner.ID] && s.OutOfEpochs(floor) })
 
 	note := func(bad bool, format string, args ...any) {
@@ -179,7 +179,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
-	note(len(s.WithoutStandby) > 0 && s.MayHaveStandbys(), "%d shards have no standby", len(s.WithoutStandby))
+	note(copying > 0, "%d shards are getting a standby", copying)
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
 	note(len(cutOff) > 0, "cannot reach etcd: %s", strings.Join(cutOff, ", "))
@@ -191,7 +191,8 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	return problems
 }
 
-func countShards(s *api.Status, m *placement.Map) {
+// countShards also returns how many of those without a standby are being copied to one.
+func countShards(s *api.Status, m *placement.Map) (copying int) {
 	s.WithoutStandby = []int{}
 	for i, shard := range m.Shards {
 		if shard.Next.ID != "" {
@@ -199,8 +200,12 @@ func countShards(s *api.Status, m *placement.Map) {
 		}
 		if shard.Standby.ID == "" {
 			s.WithoutStandby = append(s.WithoutStandby, i)
+			if shard.Candidate.ID != "" {
+				copying++
+			}
 		}
 	}
+	return copying
 }
 
 // lostKeepers names the keepers that do not answer, if those that do are no majority.
