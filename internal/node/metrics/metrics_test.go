@@ -174,3 +174,19 @@ func TestAPanicInAScrapeCostsOnlyThatScrape(t *testing.T) {
 		broken = false
 	}
 }
+
+func TestAnOwnerShowsEachShardsStandbyOrThatItHasNone(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 2, Zones: 2, Shards: 1})
+	shows := func(lines ...string) {
+		for _, line := range lines {
+			localtest.Eventually(t, "the metrics have "+line, func() bool {
+				return strings.Contains(get(t, "http://"+cluster.Nodes()[0].HTTP+"/metrics"), "\nrowlock_"+line+"\n")
+			})
+		}
+	}
+	shows(`zone_info{zone="z0"} 1`, `shard_standby_info{shard="0",standby="n1"} 1`, "shards_without_standby 0")
+	if err := cluster.Kill(1); err != nil {
+		t.Fatal(err)
+	}
+	shows("shards_without_standby 1")
+}

@@ -71,3 +71,15 @@ tests:
       - expr: ALERTS
         eval_time: 16m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockOwnerUnreachable",alertstate="firing",severity="page"}', value: 1}]
+
+  - name: a node that is alone needs no standby, and one of two does
+    interval: 1m
+    input_series:
+      - {series: 'up{job="rowlock",instance="a"}', values: 1x10}
+      - {series: 'up{job="rowlock",instance="b"}', values: _x5 1x5}
+      - {series: 'rowlock_shards_without_standby{instance="a"}', values: 3x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 8m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockShardWithoutStandby",alertstate="firing",severity="ticket"}', value: 1}]
