@@ -21,7 +21,9 @@ type picking struct {
 	candidates []keyspace.Key // those that are left, in the caller's order: the end of all
 	round      int            // how many of the first are out
 	seenFree   int            // how many of the first a peek has found free
-	taken      []*branch      // where earlier rounds have taken keys; none if those have been given back
+	seenHeld   int
+	lost       int       // rounds that found a key taken
+	taken      []*branch // where earlier rounds have taken keys; none if those have been given back
 }
 
 // SetAvailable makes c lock the first limit keys that are free.
@@ -73,6 +75,8 @@ func (c *Call) planRound(shards int, peek bool) {
 		}
 		if !peek {
 			keys = keys[:min(len(keys), c.missing())]
+		} else {
+			keys = keys[:min(len(keys), max(firstWindow+2*c.missing(), growth*c.seenHeld))]
 		}
 		c.packByShard(shards, a.table, a.mode, keys)
 	}
@@ -148,6 +152,10 @@ func (c *Call) endPeek() (peekAgain bool) {
 	found := c.found()
 	c.candidates, c.seenFree = c.candidates[c.round-len(found):], len(found)
 	copy(c.candidates, found)
+	c.seenHeld = 0
+	if len(found) == 0 {
+		c.seenHeld = c.round
+	}
 	return c.seenFree == 0 && c.hasChoice()
 }
 
@@ -167,7 +175,11 @@ func (c *Call) endRound() (peek bool) {
 	if len(found) == c.round {
 		return false
 	}
-	c.seenFree = 0 // others are taking the same keys
+	// Others are taking the same keys. If each loser asked all shards again, the work for one key would grow with both their numbers.
+	if c.lost++; (c.seenFree > 0 || blind > 0 && c.lost >= blind) && c.lost%lossesPerPeek != 0 && c.asks[0].table.IsSharded() {
+		return false
+	}
+	c.seenFree = 0
 	return c.asks[0].table.IsSharded() && c.hasChoice()
 }
 
