@@ -12,7 +12,7 @@ import (
 // LockAvailable goes through its candidates in rounds. A whole table's owner gets as many as fit a frame, and picks.
 // No owner of a sharded table knows which are the first free ones, and to take more than are missing would keep them
 // from other callers. So a round asks all shards for just the next so many. If some were held, the next round only peeks,
-// to drop the candidates that are not free, and the one after takes the rest: three round trips, however many are held.
+// to drop the candidates that are not free, and the one after takes the rest.
 //
 // Each round has a call number of its own, since a LOCK replaces what its call has. The call reserves one for each candidate.
 type picking struct {
@@ -21,10 +21,13 @@ type picking struct {
 	candidates []keyspace.Key // those that are left, in the caller's order: the end of all
 	round      int            // how many of the first are out
 	seenFree   int            // how many of the first a peek has found free
-	seenHeld   int
-	lost       int       // rounds that found a key taken
-	taken      []*branch // where earlier rounds have taken keys; none if those have been given back
+	seenHeld   int            // how many the last peek looked at, if none was free
+	lost       int            // rounds that found a key taken
+	taken      []*branch      // where earlier rounds have taken keys; none if those have been given back
 }
+
+// A peek costs a request and a release in each shard that it touches, so it goes further only while it finds nothing free.
+const leastPeek, peekGrowth, lossesPerPeek = 14, 8, 16
 
 // SetAvailable makes c lock the first limit keys that are free.
 func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) error {
@@ -76,7 +79,7 @@ func (c *Call) planRound(shards int, peek bool) {
 		if !peek {
 			keys = keys[:min(len(keys), c.missing())]
 		} else {
-			keys = keys[:min(len(keys), max(firstWindow+2*c.missing(), growth*c.seenHeld))]
+			keys = keys[:min(len(keys), max(leastPeek+2*c.missing(), peekGrowth*c.seenHeld))]
 		}
 		c.packByShard(shards, a.table, a.mode, keys)
 	}
@@ -176,7 +179,7 @@ func (c *Call) endRound() (peek bool) {
 		return false
 	}
 	// Others are taking the same keys. If each loser asked all shards again, the work for one key would grow with both their numbers.
-	if c.lost++; (c.seenFree > 0 || blind > 0 && c.lost >= blind) && c.lost%lossesPerPeek != 0 && c.asks[0].table.IsSharded() {
+	if c.lost++; c.seenFree > 0 && c.lost%lossesPerPeek != 0 && c.asks[0].table.IsSharded() {
 		return false
 	}
 	c.seenFree = 0

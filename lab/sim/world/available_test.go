@@ -134,3 +134,30 @@ func TestALockAvailableStartsOverWhenItsShardIsBack(t *testing.T) {
 		}
 	}
 }
+
+// Each worker takes the oldest free job of 500, and keeps it for 5 ms. Only one wins each race, and the others must lose it cheaply.
+func TestWorkersThatRaceForJobsDoNotEachAskEveryShardAgain(t *testing.T) {
+	t.Parallel()
+	const workers = 32
+	d, jobs, done := newBed(1, 400*time.Microsecond), consecutive(0, 2000), 0
+	var work func()
+	work = func() {
+		worker, call := d.begin(d.anyClient()), new(holder.Call)
+		worker.start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 1, jobs[:500]), func(err error) {
+			d.After(must(5*time.Millisecond, err), func() {
+				if i := slices.Index(jobs, call.Picked[0]); i >= 0 {
+					jobs, done = slices.Delete(jobs, i, i+1), done+1
+				}
+				worker.release()
+				work()
+			})
+		})
+	}
+	for range workers {
+		work()
+	}
+	d.locks = 0
+	if d.run(200 * time.Millisecond); done < 300 || d.locks > 3*workers*done {
+		t.Errorf("%d jobs took %d requests", done, d.locks)
+	}
+}
