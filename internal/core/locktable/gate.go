@@ -132,6 +132,10 @@ func (s *Shard) recount(h *holding) {
 	if a == h.counted {
 		return
 	}
+	if a == blockedDeep && h.branch.wasStuck {
+		s.moveToHotspot(h)
+		g = h.gate
+	}
 	h.count(-1)
 	h.counted = a
 	switch {

@@ -14,6 +14,8 @@ import (
 // So a jammed table notes the keys of the holders that get into deep waits. A transaction that asks for one of them first
 // comes to a second gate, with the same rules, and counts there as a holder too. The first gate then sees no jam, and opens.
 // So does one that asks for such a key later, if it has used no other table. Otherwise the gates that it has passed hold the jam down.
+//
+// What has piled up behind something long is a jam too, once that has gone. So its members move to the second gate, whatever their keys.
 
 // A hotspot is the keys that have a part in a whole table's jam, and the gate to them.
 type hotspot struct {
@@ -67,9 +69,7 @@ func (s *Shard) divert(w *Wait) (keptOut bool) {
 		return false
 	}
 	keptOut = spot.gate.closed()
-	s.uncount(h)
-	h.gate, h.counted, h.permit = &spot.gate, idle, noPermit
-	if spot.users++; keptOut {
+	if s.moveToHotspot(h); keptOut {
 		spot.misses = max(spot.misses-missDrain, 0)
 	} else {
 		h.takePermit()
@@ -120,22 +120,35 @@ func (h *holding) feedsJam() bool {
 // noteHotKeys adds the keys of h to the hotspot. It passes over a holder of many keys, most of which are bystanders'.
 func (s *Shard) noteHotKeys(h *holding) {
 	tb := h.table
-	if tb.gate.sharded || h.held.Entries() > fewKeys {
+	if h.held.Entries() > fewKeys || !s.openHotspot(h) {
 		return
-	}
-	if tb.hotspot == nil {
-		if !s.store.Charge(h.branch.Held, hotspotBytes) {
-			return
-		}
-		tb.hotspot = &hotspot{gate: s.config.Bounds.newGate()}
-		tb.hotspot.gate.first = tb.gate
-		tb.hotspot.gate.limitPermits(jammedPermits)
 	}
 	var keys [32]keyspace.Key
 	for _, k := range h.held.Sample(keys[:0]) {
 		at, print := tb.hotspot.place(k)
 		*at = print
 	}
+}
+
+// openHotspot reports whether the table of h has one, or could be given one.
+func (s *Shard) openHotspot(h *holding) bool {
+	tb := h.table
+	if tb.hotspot == nil && !tb.gate.sharded && s.store.Charge(h.branch.Held, hotspotBytes) {
+		tb.hotspot = &hotspot{gate: s.config.Bounds.newGate()}
+		tb.hotspot.gate.first = tb.gate
+		tb.hotspot.gate.limitPermits(jammedPermits)
+	}
+	return tb.hotspot != nil
+}
+
+// moveToHotspot makes h count at the second gate from now on, unless it has a call outside the first.
+func (s *Shard) moveToHotspot(h *holding) {
+	if h.gate != h.table.gate || h.gate.sharded || slices.ContainsFunc(h.waits, func(w *Wait) bool { return w.place == outside }) || !s.openHotspot(h) {
+		return
+	}
+	s.uncount(h)
+	h.gate, h.counted, h.permit = &h.table.hotspot.gate, idle, noPermit
+	h.table.hotspot.users++
 }
 
 // leaveGate must follow when h has left its table, and come before its locks go. The jam is over once the hotspot has saved up all its permits again.

@@ -106,13 +106,17 @@ func (w *Wait) queuesInside() bool { return w.place >= follower && !w.cause.stan
 
 // goesBackOut reports whether w, which has just found o, must pass the gate again. Newcomers pile up behind
 // something long without taking permits, and all of them together would jam the table when it has gone.
-func (w *Wait) goesBackOut(o *obstacle) bool {
-	h, g := w.holding, w.holding.gate
+// They go to the hotspot's gate, or everyone else would stand in line behind them.
+func (s *Shard) goesBackOut(w *Wait, o *obstacle) bool {
+	h := w.holding
 	if w.standing != newcomer || w.overdue() || w.outOfPatience() {
 		return false
 	}
 	freed := w.cause.standsStill() && !o.cause.standsStill()
-	itsTurn := !o.found() && w.queuesInside()
+	if freed && (h.gate.closed() || h.table.hotspot != nil) {
+		s.moveToHotspot(h)
+	}
+	g, itsTurn := h.gate, !o.found() && w.queuesInside()
 	return freed && g.closed() || itsTurn && g.sharded && h.permit != exempt && !g.admits()
 }
 

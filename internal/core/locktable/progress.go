@@ -32,6 +32,7 @@ type progress struct {
 	stuckCall uint64     // the call that waits, by its client's word
 	wantedAt  clock.Time // when Config.Wanted was told, since that word
 	coarsened bool
+	wasStuck  bool // so it is part of a pile
 
 	holdsSince clock.Time
 	timer      link[Branch] // in Shard.active, unless it has run for too long or is stuck
@@ -157,7 +158,7 @@ func (s *Shard) noteActivity(b *Branch) {
 	if a == was {
 		return
 	}
-	b.activity = a
+	b.activity, b.wasStuck = a, b.wasStuck || a == stuck || a == stuckDeep
 	b.lingers = b.lingers || was.waits() && a == running && s.now.Sub(b.holdsSince) >= wire.CycleBound
 	for _, locks := range b.Held.Holdings() {
 		h := holdingOf(locks)

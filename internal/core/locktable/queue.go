@@ -11,7 +11,7 @@ func (s *Shard) look(w *Wait) {
 		s.cancel(w)
 		return
 	}
-	h := w.holding
+	h, g := w.holding, w.holding.gate
 	res := Result{Holding: h.held, Entries: h.held.Retained()}
 	ends := true
 	if w.Manner == wire.Manner_AWAIT {
@@ -27,14 +27,14 @@ func (s *Shard) look(w *Wait) {
 		s.config.Done(w, res)
 		s.recycle(w)
 	}
-	s.entered(h.gate, w)
+	s.entered(g, w)
 }
 
 // decide is the look at a wait whose plan fits, and reports whether that ends it.
 func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 	var o obstacle
 	blocked := w.findObstacle(s.plan.Need, &o)
-	goesOut := w.goesBackOut(&o)
+	goesOut := s.goesBackOut(w, &o)
 	if !blocked && !goesOut {
 		if s.plan.Status == held.Fits || s.makeRoom(w, res) {
 			s.grant(w, res)

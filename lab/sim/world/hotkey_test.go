@@ -245,3 +245,42 @@ func TestAHotKeyGoesToCallersThatHaveTimeToUseIt(t *testing.T) {
 		})
 	}
 }
+
+// A settlement holds every tenth key for 3 s. Skewed transactions that may not yield pile up behind it, some holding keys of their own.
+func TestAPileDrainsAtThePaceOfItsHottestKeyAndOthersDoNotNotice(t *testing.T) {
+	t.Parallel()
+	inOneTable := func() *ledger {
+		l := newLedger("skewed", feeRoundTrip)
+		l.draw = func() []statement {
+			all := l.skewed()
+			for i := range all {
+				all[i].table = 0
+			}
+			return all
+		}
+		return l
+	}
+	busy := inOneTable()
+	busy.addCallers(100)
+	busy.run(time.Second)
+	peak, _ := busy.measure(2 * time.Second)
+
+	l := inOneTable()
+	others := &ledger{bed: l.bed, draw: func() []statement { return []statement{{mode: keyspace.Exclusive, keys: l.ownRows().Keys}} }}
+	settlement, rows := l.begin(l.Clients[0]), statement{mode: keyspace.Exclusive}
+	for row := range int64(9000) {
+		rows.keys = append(rows.keys, keyspace.Int(10*row+5))
+	}
+	settlement.run([]statement{rows}, func(err error) { must(0, err) })
+	l.arrive(600)
+	others.arrive(1000)
+	_, calm := others.measure(3 * time.Second)
+	settlement.release()
+	l.done = 0
+	if rate, p99 := others.measure(2 * time.Second); p99 > 2*calm || rate < 900 {
+		t.Errorf("%.0f of 1,000 others a second were served; their p99 was %v, and is %v", rate, calm, p99)
+	}
+	if rate := float64(l.done) / 2; rate < 0.85*peak {
+		t.Errorf("the pile was served at %.0f a second, and 100 callers get %.0f", rate, peak)
+	}
+}
