@@ -148,11 +148,12 @@ func (s *Shard) countPassesByRange(w *Wait, c *held.Claim) {
 	x.noteRange()
 	x.meet(c, &search{roles: confinable, except: w.Branch, before: w}, func(e *entry, _ keyspace.Range) step {
 		v := e.wait
-		if v.scope.extent != inRange || v.scope.coarse || v.cause.long() || e.class&reservedKeys != 0 {
+		if v.scope.extent != inRange || v.scope.coarse || v.cause.long() || e.class&reservedKeys != 0 || v.passedBy == grant {
 			return next
 		}
-		if s.countPass(v, grant); v.overdue() {
+		if v.passedBy, v.passedAside = grant, v.passedAside+1; v.passedAside == s.config.Bounds.Passes {
 			v.retreats = max(v.retreats, wire.RetreatsForRanges+1)
+			s.wake(v)
 		}
 		return next
 	})

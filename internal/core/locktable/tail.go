@@ -128,10 +128,10 @@ func (s *Shard) standInTail(w *Wait, o *obstacle) {
 }
 
 func (s *Shard) turnLong(q *keyQueue) {
-	if q.long {
+	was := q.long
+	if q.long = true; was || q.id.standing == newcomer {
 		return
 	}
-	q.long = true
 	for _, w := range q.tail {
 		w.deep = false
 		s.show(w, blocked)

@@ -80,6 +80,7 @@ type queued struct {
 	retreatedAt   clock.Time
 	passedBy      uint64 // the last grant that was counted in passed
 	passedOutside uint8  // see countPassOutside
+	passedAside   uint8  // see countPassesByRange
 	inquiry       uint64 // see isBlockedBy
 	isBlocked     bool
 
