@@ -84,7 +84,7 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 		return q.keys(t.root, c.Keys, visit)
 	}
 	for i := len(c.Keys) - 1; i >= 0; i-- {
-		if !q.keys(t.tops[firstWord(c.Keys[i])], c.Keys[i:i+1], visit) {
+		if !q.keys(t.tops.of[firstWord(c.Keys[i])], c.Keys[i:i+1], visit) {
 			return false
 		}
 	}
@@ -105,7 +105,7 @@ func (x *index) put(e *entry, c class) {
 }
 
 func (x *index) putPoint(e *entry, c class) {
-	if e.unordered {
+	if e.home != inTree {
 		x.unordered[setFor(e.class)].remove(e)
 	}
 	if x.needsOrder(c) {

@@ -208,8 +208,8 @@ func (w *world) checkAlways() {
 			}
 			if points, tops := &holdingOf(h).table.index.points, map[uint64]*entry{}; i == 0 {
 				w.checkQueues(holdingOf(h).table)
-				if w.findTops(points.root, tops); !maps.Equal(tops, points.tops) {
-					w.Fatalf("the index has %d tops, which are not the %d of its tree", len(points.tops), len(tops))
+				if w.findTops(points.root, tops); !maps.Equal(tops, points.tops.of) {
+					w.Fatalf("the index has %d tops, which are not the %d of its tree", len(points.tops.of), len(tops))
 				}
 			}
 		}
@@ -232,7 +232,7 @@ func (w *world) checkTree(e, parent *entry) int {
 func (w *world) checkKeySet(x *index, set int) (n int) {
 	u, groups := &x.unordered[set], map[uint64]*entry{}
 	var last *entry
-	for e := u.first; e != nil; e, last, n = e.right, e, n+1 {
+	for e := u.hashed.first; e != nil; e, last, n = e.right, e, n+1 {
 		if e.left != last || setFor(e.class) != set || e.class&(reservedKeys|^u.classes) != 0 || e.isTop != (groups[e.group()] == nil) || !e.isTop && last.group() != e.group() {
 			w.Fatalf("the list of unreserved keys is broken at %v", e.key)
 		}
@@ -240,8 +240,13 @@ func (w *world) checkKeySet(x *index, set int) (n int) {
 			groups[e.group()] = e
 		}
 	}
-	if last != u.last || n != u.len || !maps.Equal(groups, u.groups) {
-		w.Fatalf("the unreserved keys have %d groups, which are not the %d of their list", len(u.groups), len(groups))
+	for e := u.unhashed.first; e != nil; e, n = e.right, n+1 {
+		if e.home != unhashed || setFor(e.class) != set || e.class&(reservedKeys|^u.classes) != 0 {
+			w.Fatalf("%v has no place among the keys that are not hashed", e.key)
+		}
+	}
+	if last != u.hashed.last || n != u.len() || !maps.Equal(groups, u.groups.of) {
+		w.Fatalf("the unreserved keys have %d groups, which are not the %d of their list", len(u.groups.of), len(groups))
 	}
 	return n
 }
@@ -414,7 +419,7 @@ func (w *world) checkTail(v *Wait) {
 func (w *world) checkQueues(tb *table) {
 	fronts, behind := map[*keyQueue]int{}, map[*keyQueue]int{}
 	for _, v := range w.waits(tb.id) {
-		if v.queue != nil && tb.queues[v.queue.id] != v.queue {
+		if v.queue != nil && tb.queues.of[v.queue.id] != v.queue {
 			w.Fatalf("%s is in a queue that has gone", name(v))
 		} else if v.turn > 0 {
 			behind[v.queue]++
@@ -422,7 +427,7 @@ func (w *world) checkQueues(tb *table) {
 			fronts[v.queue]++
 		}
 	}
-	for id, q := range tb.queues {
+	for id, q := range tb.queues.of {
 		watched := len(q.tail) == 0 && slices.ContainsFunc(q.away, func(v *Wait) bool { return v.timer > 0 || v.link.inLine() })
 		if q.front != fronts[q] || q.behind() != behind[q] || q.front == 0 && !watched {
 			w.Fatalf("the queue for %v has %d at its front and %d behind, and counts %d and %d", id.key, fronts[q], behind[q], q.front, q.behind())

@@ -92,7 +92,7 @@ type Shard struct {
 type table struct {
 	id      keyspace.Table
 	index   index
-	queues  map[queueID]*keyQueue
+	queues  shrinkingMap[queueID, *keyQueue]
 	gate    *gate
 	ownGate gate
 	hotspot *hotspot

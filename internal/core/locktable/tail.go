@@ -60,13 +60,10 @@ func (w *Wait) queueFor(o *obstacle) *keyQueue {
 	if w.queue != nil && w.queue.id == id {
 		return w.queue
 	}
-	q := tb.queues[id]
+	q := tb.queues.of[id]
 	if q == nil {
-		if tb.queues == nil {
-			tb.queues = map[queueID]*keyQueue{}
-		}
 		q = &keyQueue{id: id}
-		tb.queues[id] = q
+		tb.queues.put(id, q)
 	}
 	return q
 }
@@ -160,13 +157,9 @@ func (s *Shard) leaveQueue(w *Wait) {
 		q.front--
 		s.moveUp(q)
 	}
-	tb := w.holding.table
 	q.long = q.long && (q.behind() > 0 || q.front > shortFront)
-	if s.watchAway(q); q.front+len(q.away) > 0 {
-		return
-	}
-	if delete(tb.queues, q.id); len(tb.queues) == 0 {
-		tb.queues = nil // a map never shrinks
+	if s.watchAway(q); q.front+len(q.away) == 0 {
+		w.holding.table.queues.delete(q.id)
 	}
 }
 
@@ -205,7 +198,7 @@ func (q *keyQueue) nextCallBack(now clock.Time) clock.Time {
 func (s *Shard) awaitTurn(w *Wait, res *Result) {
 	var q *keyQueue
 	if c := w.ask.Claims; onlyKeys(c) && countKeys(c) == 1 {
-		q = w.holding.table.queues[queueID{c[0].Keys[0], c[0].Mode, holder}]
+		q = w.holding.table.queues.of[queueID{c[0].Keys[0], c[0].Mode, holder}]
 	}
 	if q == nil || q.front < shortFront && q.behind() == 0 {
 		res.Outcome = Granted

@@ -19,14 +19,23 @@ type entry struct {
 	class       class         // 0 while it is not in the index
 	began       clock.Time
 
-	parent    *entry
-	wait      *Wait
-	claim     *held.Claim // a span's Range is its bounds, in any form
-	priority  uint32
-	kind      entryKind
-	isTop     bool // see tree.tops, or keySet.groups
-	unordered bool // it is in a keySet, and in no tree
+	parent   *entry
+	wait     *Wait
+	claim    *held.Claim // a span's Range is its bounds, in any form
+	priority uint32
+	kind     entryKind
+	isTop    bool // see tree.tops, or keySet.groups
+	home     home
 }
+
+// A home says where an entry is while it has a class.
+type home uint8
+
+const (
+	inTree   home = iota
+	unhashed      // in a keySet
+	hashed
+)
 
 type entryKind uint8
 
@@ -40,7 +49,7 @@ type tree struct {
 	root *entry
 	// The points whose keys begin with the same word are neighbours, so one of them is above all the others. A search for a key
 	// begins at that one, and most end at once, since nobody wants their key. From the root each would miss the cache a dozen times.
-	tops map[uint64]*entry
+	tops shrinkingMap[uint64, *entry]
 }
 
 func (e *entry) word() uint64 { return firstWord(e.key) }
@@ -76,7 +85,7 @@ func (e *entry) before(o *entry) bool {
 func (t *tree) insert(e *entry) {
 	at := &t.root
 	e.parent, e.left, e.right = nil, nil, nil
-	if top := t.tops[e.word()]; top != nil {
+	if top := t.tops.of[e.word()]; top != nil {
 		at = &top
 	} else if e.kind == point {
 		t.addTop(e)
@@ -96,10 +105,8 @@ func (t *tree) insert(e *entry) {
 }
 
 func (t *tree) addTop(e *entry) {
-	if t.tops == nil {
-		t.tops = map[uint64]*entry{}
-	}
-	t.tops[e.word()], e.isTop = e, true
+	t.tops.put(e.word(), e)
+	e.isTop = true
 }
 
 // removeTop is for an entry that leaves with at most one child.
@@ -112,13 +119,10 @@ func (t *tree) removeTop(e, child *entry) {
 			child = child.left
 		}
 	}
-	switch e.isTop = false; {
-	case child != nil:
+	if e.isTop = false; child != nil {
 		t.addTop(child)
-	case t.root == nil:
-		t.tops = nil // a map never shrinks
-	default:
-		delete(t.tops, word)
+	} else {
+		t.tops.delete(word)
 	}
 }
 

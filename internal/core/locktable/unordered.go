@@ -1,6 +1,8 @@
 package locktable
 
 import (
+	"cmp"
+
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
@@ -32,24 +34,29 @@ func (x *index) needsOrder(c class) bool {
 		return true
 	}
 	x.ordering = max(x.ordering-1, 0)
-	return setFor(c) == watchedSet && (x.ordering > 0 || x.unordered[watchedSet].len == mostScanned)
+	return setFor(c) == watchedSet && (x.ordering > 0 || x.unordered[watchedSet].len() == mostScanned)
 }
 
 // noteRange must come before a range asks whom it confines.
 func (x *index) noteRange() {
 	x.ordering = mostScanned
-	for set, n := &x.unordered[watchedSet], 0; set.len > 0 && n < orderedByRange; n++ {
-		x.putPoint(set.first, set.first.class)
+	for set, n := &x.unordered[watchedSet], 0; set.len() > 0 && n < orderedByRange; n++ {
+		e := cmp.Or(set.hashed.first, set.unhashed.first)
+		x.putPoint(e, e.class)
 	}
 }
 
-// A keySet is one list of points, by left and right, in which those of a key and mode are neighbours.
+// A keySet hashes its latest points only when it is searched. Most waits are over before that.
 type keySet struct {
-	first, last *entry
-	groups      map[uint64]*entry // the first of each
-	len         int
-	classes     class // all since it was last empty
+	unhashed entryList
+	hashed   entryList                    // those of a key and mode are neighbours
+	groups   shrinkingMap[uint64, *entry] // the first of each
+	classes  class                        // all since it was last empty
 }
+
+const mostUnhashed = 1 << 13
+
+func (u *keySet) len() int { return u.unhashed.len + u.hashed.len }
 
 func (u *keySet) has(c class) bool { return u.classes&c != 0 }
 
@@ -58,44 +65,70 @@ func groupOf(k keyspace.Key, mode keyspace.Mode) uint64 { return k.Hash() + uint
 func (e *entry) group() uint64 { return groupOf(e.key, e.claim.Mode) }
 
 func (u *keySet) add(e *entry, c class) {
-	e.class, e.unordered, u.classes, u.len = c, true, u.classes|c, u.len+1
-	if u.groups == nil {
-		u.groups = map[uint64]*entry{}
+	e.class, e.home, u.classes = c, unhashed, u.classes|c
+	u.unhashed.insert(e, u.unhashed.last)
+	u.hashAllBut(mostUnhashed)
+}
+
+func (u *keySet) hashAllBut(latest int) {
+	for u.unhashed.len > latest {
+		e := u.unhashed.first
+		u.unhashed.remove(e)
+		after := u.groups.of[e.group()]
+		if e.home, e.isTop = hashed, after == nil; e.isTop {
+			u.groups.put(e.group(), e)
+			after = u.hashed.last
+		}
+		u.hashed.insert(e, after)
 	}
-	group := e.group()
-	after := u.groups[group]
-	if e.isTop = after == nil; e.isTop {
-		u.groups[group], after = e, u.last
-	}
-	if after == nil {
-		u.link(e, nil)
-	} else {
-		u.link(e, after.right)
-	}
-	u.link(after, e)
 }
 
 func (u *keySet) remove(e *entry) {
-	u.link(e.left, e.right)
-	switch heir := e.right; {
-	case u.first == nil:
-		u.groups, u.classes = nil, 0 // a map never shrinks
-	case e.isTop && heir != nil && !heir.isTop:
-		u.groups[e.group()], heir.isTop = heir, true
-	case e.isTop:
-		delete(u.groups, e.group())
+	if e.home == unhashed {
+		u.unhashed.remove(e)
+	} else {
+		u.hashed.remove(e)
 	}
-	e.class, e.unordered, e.isTop, u.len = 0, false, false, u.len-1
+	if heir := e.right; e.isTop && heir != nil && !heir.isTop {
+		heir.isTop = true
+		u.groups.put(e.group(), heir)
+	} else if e.isTop {
+		u.groups.delete(e.group())
+	}
+	if e.class, e.home, e.isTop = 0, inTree, false; u.len() == 0 {
+		u.classes = 0
+	}
 }
 
-func (u *keySet) link(left, right *entry) {
+// An entryList is linked by left and right.
+type entryList struct {
+	first, last *entry
+	len         int
+}
+
+// insert puts e after another, which is nil only if the list is empty.
+func (l *entryList) insert(e, after *entry) {
+	if l.len++; after == nil {
+		l.link(e, nil)
+	} else {
+		l.link(e, after.right)
+	}
+	l.link(after, e)
+}
+
+func (l *entryList) remove(e *entry) {
+	l.link(e.left, e.right)
+	l.len--
+}
+
+func (l *entryList) link(left, right *entry) {
 	if left == nil {
-		u.first = right
+		l.first = right
 	} else {
 		left.right = right
 	}
 	if right == nil {
-		u.last = left
+		l.last = left
 	} else {
 		right.left = left
 	}
@@ -106,9 +139,10 @@ func (u *keySet) meet(c *held.Claim, q *search, visit visitor) bool {
 	if !u.has(q.classes) {
 		return true
 	}
+	u.hashAllBut(0)
 	stops := func(e *entry) bool { return q.selects(e) && visit(e, only(e.key)) == stop }
 	if c.Form != held.Keys {
-		for e, seen := u.first, 0; e != nil && seen < mostScanned; e, seen = e.right, seen+1 {
+		for e, seen := u.hashed.first, 0; e != nil && seen < mostScanned; e, seen = e.right, seen+1 {
 			if c.Range.Contains(e.key) && stops(e) {
 				return false
 			}
@@ -119,7 +153,7 @@ func (u *keySet) meet(c *held.Claim, q *search, visit visitor) bool {
 			if !u.has(q.classes & inMode(mode)) {
 				continue
 			}
-			top := u.groups[groupOf(k, mode)]
+			top := u.groups.of[groupOf(k, mode)]
 			for e := top; e != nil && (e == top || !e.isTop); e = e.right {
 				if e.key == k && stops(e) {
 					return false

@@ -192,7 +192,8 @@ const (
 	claimBytes = int64(unsafe.Sizeof(held.Claim{}))
 	keyBytes   = int64(unsafe.Sizeof(keyspace.Key{}))
 
-	mostSpares = 4 // a hand-over needs two, and they are not charged
+	// A hand-over needs two spares, and they are not charged. Beside a backlog more are kept, since garbage makes the collector visit all of it.
+	leastSpares, waitsPerSpare, mostSpares = 4, 32, 512
 )
 
 // charge makes sure that w has paid for itself and so many bytes more, as a call for so many keys. It gets nothing back until it ends,
@@ -256,7 +257,9 @@ func (s *Shard) recycle(w *Wait) {
 		w.need, w.clipped, w.entries, w.queued = w.need[:0], w.clipped[:0], w.entries[:0], queued{}
 	}
 	w.ask.Claims, w.ask.Displaced, w.claim[0].Keys, w.place, w.serial = nil, nil, nil, arriving, 0
-	if len(s.spares) < mostSpares && cap(w.entries) <= fewKeys/2 && cap(w.need) <= keyspace.NumModes {
+	if most := min(leastSpares+s.waiting/waitsPerSpare, mostSpares); len(s.spares) >= most {
+		s.spares = slices.Delete(s.spares, most, len(s.spares))
+	} else if cap(w.entries) <= fewKeys/2 && cap(w.need) <= keyspace.NumModes {
 		s.spares = append(s.spares, w)
 	}
 }
