@@ -133,7 +133,7 @@ func (s *Shard) recount(h *holding) {
 		return
 	}
 	if a == blockedDeep && h.branch.wasStuck {
-		s.moveToHotspot(h)
+		s.joinPile(h)
 		g = h.gate
 	}
 	h.count(-1)

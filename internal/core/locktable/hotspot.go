@@ -141,11 +141,16 @@ func (s *Shard) openHotspot(h *holding) bool {
 	return tb.hotspot != nil
 }
 
-// moveToHotspot makes h count at the second gate from now on, unless it has a call outside the first.
-func (s *Shard) moveToHotspot(h *holding) {
-	if h.gate != h.table.gate || h.gate.sharded || slices.ContainsFunc(h.waits, func(w *Wait) bool { return w.place == outside }) || !s.openHotspot(h) {
-		return
+// joinPile moves h to the hotspot, unless the pile has long since closed the first gate. Two gates would let in twice as many of it.
+func (s *Shard) joinPile(h *holding) {
+	g, isOutside := h.gate, func(w *Wait) bool { return w.place == outside }
+	if g == &h.table.ownGate && g.closedTicks <= conflictTicks && !slices.ContainsFunc(h.waits, isOutside) && s.openHotspot(h) {
+		s.moveToHotspot(h)
 	}
+}
+
+// moveToHotspot makes h count at the second gate from now on. None of its calls may be outside the first.
+func (s *Shard) moveToHotspot(h *holding) {
 	s.uncount(h)
 	h.gate, h.counted, h.permit = &h.table.hotspot.gate, idle, noPermit
 	h.table.hotspot.users++

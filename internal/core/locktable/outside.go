@@ -114,7 +114,7 @@ func (s *Shard) goesBackOut(w *Wait, o *obstacle) bool {
 	}
 	freed := w.cause.standsStill() && !o.cause.standsStill()
 	if freed && (h.gate.closed() || h.table.hotspot != nil) {
-		s.moveToHotspot(h)
+		s.joinPile(h)
 	}
 	g, itsTurn := h.gate, !o.found() && w.queuesInside()
 	return freed && g.closed() || itsTurn && g.sharded && h.permit != exempt && !g.admits()

@@ -139,7 +139,7 @@ func (s *Shard) reviewSome(h *holding) {
 		w := h.waits[i%len(h.waits)]
 		i, r.left, r.next = i+1, r.left-1, w.Call+1
 		staysExact := !hasForm(w.need, held.Coarsened) && onlyKeys(w.ask.Claims) && countKeys(w.ask.Claims) <= room
-		restless := !staysExact || w.place == follower || w.place == companion || w.place == inTail || w.place == shadow
+		restless := !staysExact || w.looked == 0 || w.place == follower || w.place == companion || w.place == inTail || w.place == shadow
 		if !w.hasEdges() || r.which == restlessWaits && !restless {
 			continue
 		}
