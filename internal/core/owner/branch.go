@@ -120,7 +120,7 @@ func (s *shard) forget(b *branch) {
 // reap ends b, unless it has left the session whose lease has run out. If it has very many waits, it only withdraws some, and says so.
 func (s *shard) reap(b *branch, of *Session, now clock.Time) (more bool) {
 	s.lock(now)
-	ours := b.session == of
+	ours := b.session == of && !s.spare(b)
 	if more = ours && b.locks != nil && s.locks.WithdrawSome(b.locks, s.now); ours && !more {
 		s.abandon(b)
 	}

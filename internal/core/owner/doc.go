@@ -10,7 +10,7 @@
 //
 // To follow a lock, read owner.go ([Owner.Receive]), lock.go, session.go (the trust on the reply) and branch.go. Then, as you need them:
 //
-//	shards and epochs    lease.go, epoch.go, routes.go
+//	shards and epochs    lease.go, contact.go, epoch.go, routes.go
 //	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, copy.go, carry.go
 //	load and memory      credit.go, ration.go, agenda.go
 //	long waits           yield.go, idle.go

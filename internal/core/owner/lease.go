@@ -35,6 +35,9 @@ const noLease = "the node cannot renew its lease: no majority of the coordinator
 func (o *Owner) SetLease(until, now clock.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if int64(until) > o.leaseEnd.Load() {
+		o.contact.note(now)
+	}
 	raise(&o.leaseEnd, until)
 	was := o.lease
 	if was == inForce || !o.leased(now) {

@@ -70,6 +70,7 @@ type Owner struct {
 	mu          sync.Mutex
 	lease       leaseState
 	stallEnd    clock.Time
+	contact     contact
 	clients     map[uint64]*client
 	sessions    []*Session // the open ones
 	announced   []uint64   // by shard: the epoch that is served, or 0

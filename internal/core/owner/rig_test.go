@@ -250,8 +250,10 @@ func (r *rig) wantNothingLeft(peers ...*peer) {
 	for _, p := range peers {
 		r.Disconnect(p.session)
 	}
-	r.SetLease(r.now.Add(2*wire.MaxLease), r.now)
-	r.now = r.now.Add(wire.MaxLease + time.Second)
+	for range (wire.MaxLease + time.Second) / wire.RenewEvery {
+		r.now = r.now.Add(wire.RenewEvery)
+		r.SetLease(r.now.Add(2*wire.MaxLease), r.now)
+	}
 	r.pass(time.Second)
 	if stats := r.Stats(r.now); stats.Txns+stats.Waiters+stats.Clients != 0 || r.WantsLongLease(r.now) {
 		r.Fatalf("when all have gone: %+v", stats)
