@@ -511,7 +511,7 @@ func TestLargeShardMoves(t *testing.T) {
 		from := l.etcd.shards[0].owner.node
 		to := l.Nodes[1-slices.Index(l.Nodes, from)]
 		began, last := l.Now, l.Now
-		l.MoveSlowly(200*time.Millisecond, 0, to, func(_, _ *Node) { last = l.Now }) // for each of some twenty batches
+		l.MoveSlowly(4*time.Second, 0, to, func(_, _ *Node) { last = l.Now })
 		l.run(6 * time.Second)
 		if l.etcd.shards[0].owner.node != to || from.epochs[0] != 0 || last-began < 3*time.Second {
 			t.Fatalf("the shard has not moved, or not slowly: the last step came after %v", last-began)

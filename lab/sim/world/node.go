@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/sim/meter"
 )
 
 // A Node is a process that runs an owner, as packages server and node do.
@@ -165,6 +166,7 @@ func (n *Node) ask() {
 				}
 				n.Owner.SetLease(n.grantee.Until(), n.Clock())
 				for shard := range n.shards {
+					meter.End() // a real node takes a step for each shard
 					n.open(shard)
 				}
 			})
