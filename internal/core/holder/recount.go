@@ -131,6 +131,9 @@ func (h *Holder) beginCount(r *recount) {
 			r.include(c, a)
 		}
 	}
+	if u := &r.union; y != nil && len(u.unread) == 1 { // they are in order already
+		u.frames, u.unread = u.unread[0], nil
+	}
 }
 
 // withdrawsInVain reports whether br is giving back keys of a sharded table to a shard that is away.
