@@ -92,6 +92,9 @@ func TestASettlementOutlivesItsOwnerAndThenTheNext(t *testing.T) {
 	for name, lose := range map[string]func(cluster, proxies, int){
 		"killed": func(c cluster, _ proxies, i int) { c.kill(i) },
 		"paused": func(c cluster, _ proxies, i int) { c.must(c.Signal(i, syscall.SIGSTOP)) },
+		"deaf": func(_ cluster, network proxies, i int) {
+			network.Add(proxy.Fault{From: []string{"n0", "n1", "n2", "n3"}, To: []string{"n" + itoa(i)}, Block: true})
+		},
 		"cut off": func(_ cluster, network proxies, i int) {
 			network.apart([]int{i}, slices.Delete(everyNode(4), i, i+1))
 		},
