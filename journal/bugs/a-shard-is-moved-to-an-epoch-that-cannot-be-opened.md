@@ -14,4 +14,5 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Test.** `TestAShardIsNotMovedToAnEpochThatCannotBeOpened` in `internal/node/move_test.go`.
 
-**Still open.** SIGTERM at the limit aborts the node's transactions, and its shard does not serve until the disks do. A new owner needs a new epoch, and one beyond the limit could be used again after a full stop, so that fences would fall. A larger margin only moves the limit. What remains is for the node not to stop, which would leave it to be killed, with the same result. `TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody` in `internal/node/move_test.go` shows it.
+**Still open.** SIGTERM at the limit aborts the node's transactions, and its shard does not serve until the disks do. A new owner needs a new epoch, and one beyond the limit could be used again after a full stop, so that fences would fall. A larger margin only moves the limit: a start after a full stop must skip every epoch that may have been used, so only finitely many can be used between two saves. A standby needs a new epoch too.
+A move could keep its epoch and count on, but requests, leases and routes all tell owners apart by it, and that has not been tried. What remains is for the node not to stop, which would leave it to be killed, with the same result. `TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody` in `internal/node/move_test.go` shows it.
