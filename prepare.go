@@ -26,7 +26,11 @@ func (t *Txn) Prepare(ctx context.Context, name string) error {
 		return err
 	}
 	t.admitAlways()
-	return t.driver.Do(ctx, &t.state, call)
+	err := t.driver.Do(ctx, &t.state, call)
+	if err == nil {
+		t.prepared.Store(true)
+	}
+	return err
 }
 
 // Attach takes over the transaction that was prepared under name, with its ID and all its locks, but none of its savepoints.

@@ -25,6 +25,7 @@ type Txn struct {
 	standing    atomic.Int32 // see admit
 	firstShard  atomic.Int32
 	observed    atomic.Bool // Done has been called
+	prepared    atomic.Bool // Prepare has succeeded, for Run
 	lockTimeout time.Duration
 	attached    *TxnID       // that of the transaction which it has taken over
 	waited      atomic.Int64 // the sum of its grants' Waited, for Run

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -48,6 +49,28 @@ func TestAPreparedTransactionOutlivesItsClientAndItsOwner(t *testing.T) {
 	wantFree(t, second, 2, 1)
 	if _, err := second.Attach(soon(t), "xid"); !errors.Is(err, rowlock.ErrNotFound) {
 		t.Errorf("after the release Attach got %v", err)
+	}
+}
+
+func TestRunDoesNotRepeatWorkThatAnotherClientHasAttachedAndFinished(t *testing.T) {
+	t.Parallel()
+	c, recovery, name, calls := dial(t, shared), dial(t, shared), newTable().String(), 0
+	err := c.Run(soon(t), func(ctx context.Context, txn *rowlock.Txn) error {
+		if calls++; calls > 1 {
+			return nil
+		}
+		if err := txn.Prepare(ctx, name); err != nil {
+			t.Fatal(err)
+		}
+		taken, err := recovery.Attach(ctx, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		release(t, taken)
+		return txn.Validate(ctx)
+	})
+	if calls != 1 || !errors.Is(err, rowlock.ErrAborted) {
+		t.Errorf("Run made %d calls, and returned %v", calls, err)
 	}
 }
 
