@@ -114,6 +114,8 @@ func main() {
 	_, err = stuck.Lock(bg, 7, r.Exclusive, r.Int(1))
 	want(errors.Is(err, r.ErrYield) && stuck.Release(bg) == nil && <-heldUp == nil, err)
 
+	settlement, t := t, c.Begin() // only the first is mirrored
+	g = must(t.Lock(bg, 7, r.Exclusive, r.Int(-1)))
 	for _, n := range cluster.Nodes {
 		if n.Name == owner.Node {
 			want(syscall.Kill(n.PID, syscall.SIGKILL) == nil)
@@ -121,11 +123,12 @@ func main() {
 	}
 	killed := time.Now()
 	want(c.Run(bg, func(bg ctx, next *r.Txn) error {
-		later, err := next.Lock(bg, 7, r.Exclusive, r.Int(1))
+		later, err := next.Lock(bg, 7, r.Exclusive, r.Int(-1))
 		want(err != nil || later.Fence > g.Fence && errors.Is(t.Err(), r.ErrAborted), "the old holder does not know")
 		return err
 	}) == nil)
 	want(time.Since(killed) < 6*time.Second, "the shard was back after ", time.Since(killed))
+	want(settlement.Validate(bg) == nil && settlement.Release(bg) == nil, "the settlement has not survived")
 	<-t.Done()
 	_, err = t.Lock(bg, 11, r.Shared, r.Int(1))
 	for _, err := range []error{err, t.Validate(bg), t.Release(bg), t.Release(bg), t.Err()} {
