@@ -92,7 +92,7 @@
 //
 // Edges are derived by the [Observer], from [Wait.Need] and the locks that are held. A call that no holder stops is parked on
 // another: an earlier one, or one that is parked on a holding. So a walk along [Wait.Ahead] ends, at a call that has edges.
-// A holder's call leaves its tail once the front waits for something long, as it does within 200 ms on a cycle.
+// A holder's call that no lock stops leaves its tail once the front is stuck, as it is within 200 ms on a cycle.
 // One that is outside is let in as soon as anyone waits for its transaction.
 // A newcomer's call may stay in either place, but its transaction holds and reserves nothing, so it is on no cycle.
 // Before it can hold anything it makes a second call. Its client says so, it becomes a holder, and the first call is looked at.

@@ -404,11 +404,11 @@ func (w *world) isLong(l lock) bool {
 	return BranchOf(l.Holding).slow() || w.now.Sub(l.Since) >= wire.LongAfter
 }
 
-// checkTail: a call in a tail reserves nothing, and one like it at the front reserves the key. Only a newcomer stays if all those are stuck.
+// checkTail: a call in a tail reserves nothing, and one like it at the front reserves the key. If all those are stuck, a holder stays only if it knows that, and has an edge.
 func (w *world) checkTail(v *Wait) {
 	key := []lock{{Mode: v.mode, Keys: only(v.key)}}
 	leads := func(o *Wait) bool {
-		return o.queue == v.queue && o.standing == v.standing && len(beyond(key, reserved(o))) == 0 && (!v.Holder() || !o.cause.long())
+		return o.queue == v.queue && o.standing == v.standing && len(beyond(key, reserved(o))) == 0 && (!v.Holder() || !o.cause.long() || v.Queuing().Long && o.behind == nil)
 	}
 	if v.turn == 0 || len(reserved(v)) > 0 || !slices.ContainsFunc(w.waits(v.holding.table.id), leads) || len(beyond(key, w.needOf(v))) > 0 {
 		w.Fatalf("%s stands in a tail for key %v, which has no front", name(v), v.key)

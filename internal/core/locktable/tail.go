@@ -19,8 +19,9 @@ import (
 // served. It stays long until its tail has gone. A call in a long tail steps aside, and its transaction may yield. That one then
 // keeps its turn with an AWAIT, and is called back when its turn has come.
 //
-// All the calls of a queue have one key, mode and standing, so whatever stops the front stops the tail. Only newcomers, who are
-// on no cycle and have nothing to yield, stay in a tail whose front waits for something long.
+// All the calls of a queue have one key, mode and standing, so whatever stops the front stops the tail. A holder's call that is stuck leaves
+// its queue, and so the tail follows: it must hear of that, and might be on a cycle that no edge shows. Neither is so in a long queue that a
+// lock on its key stops. To look at all of that for each slow holder would make the next one slow.
 
 // A queueID says which calls queue together.
 type queueID struct {
@@ -53,12 +54,14 @@ const (
 // queueFor returns the queue that w belongs to while o stops it, or nil.
 func (w *Wait) queueFor(o *obstacle) *keyQueue {
 	byKeys := o.scope.extent == everywhere && o.lock.Form == held.Keys && (o.entry == nil || o.entry.claim.Form == held.Keys)
-	if !byKeys || !onlyFewKeys(w.need) || w.passes || w.standing != newcomer && (o.cause.long() || w.Holding.Holds(o.at.Lo)) {
+	if !byKeys || !onlyFewKeys(w.need) || w.passes || w.Holder() && w.Holding.Holds(o.at.Lo) {
 		return nil
 	}
-	tb, id := w.holding.table, queueID{o.at.Lo, o.in.Mode, w.standing}
-	if w.queue != nil && w.queue.id == id {
-		return w.queue
+	tb, id, stuck := w.holding.table, queueID{o.at.Lo, o.in.Mode, w.standing}, w.Holder() && o.cause.long()
+	if q := w.queue; q != nil && q.id == id && (!stuck || q.long && o.entry == nil) {
+		return q
+	} else if stuck {
+		return nil
 	}
 	q := tb.queues.of[id]
 	if q == nil {

@@ -132,9 +132,21 @@ func TestACallThatIsTooLateForItsDeadlineIsServedAfterThoseThatAreNot(t *testing
 	}
 }
 
-// Its gates would otherwise take them for a queue that moves, and a cycle through the front could not be seen.
-func TestHoldersLeaveATailWhoseKeyStandsStill(t *testing.T) {
+func TestASlowHolderCostsNoWorkForTheTailOfALongQueue(t *testing.T) {
 	r := newPacedQueue(t)
+	for range 2000 {
+		r.queueAsHolder()
+	}
+	told := 0
+	r.config.Queuing = func(*Wait) { told++ }
+	if r.handOver(2 * wire.LongAfter); told > 10 {
+		t.Errorf("%d calls were told of it", told)
+	}
+}
+
+func TestHoldersInATailThatIsNotLongHearThatItsKeyStandsStill(t *testing.T) {
+	r := newRig(t, 100, 1<<30, withoutGates)
+	r.open(Granted, ints(0)...)
 	var last *Branch
 	for range 100 {
 		last = r.queueAsHolder()
