@@ -119,7 +119,7 @@ func (r *run) checkObstacle(c *call, y *yield) {
 // checkQueue wants two others to have asked for the key while c was out, the one that it names among them, unless some await their turn.
 func (r *run) checkQueue(c *call, y *yield, named *txn) {
 	table, key := y.keys()
-	wanted := func(q *request) bool { return q.table == table && r.mayNeed(q).all&key.all != 0 }
+	wanted := func(q *request) bool { return q.table == table && (q.keys|r.mayNeed(q).all)&key.all != 0 }
 	awaited := func(o *yield) bool { return o.Queue && o.Stuck.Table == y.Stuck.Table && o.Stuck.Keys == y.Stuck.Keys }
 	rivals := 0
 	for _, o := range r.txns {
@@ -128,7 +128,7 @@ func (r *run) checkQueue(c *call, y *yield, named *txn) {
 			rivals++
 		}
 		for _, q := range o.made {
-			if q.call != c && wanted(q) && (q.state != returned || q.Err != nil || q.ended >= c.began) {
+			if q.call != c && wanted(q) && (q.state != returned || q.ended >= c.began || q.Err != nil && !r.calm(o.client, q.began)) {
 				rivals++
 			}
 		}

@@ -137,10 +137,24 @@ func TestASlowHolderCostsNoWorkForTheTailOfALongQueue(t *testing.T) {
 	for range 2000 {
 		r.queueAsHolder()
 	}
+	told := 0 // the nine at the front hear that it is slow, and that it has gone
+	r.config.Queuing = func(*Wait) { told++ }
+	if r.handOver(2 * wire.LongAfter); told > 2*9 {
+		t.Errorf("%d calls were told of it", told)
+	}
+}
+
+func TestTheFirstNoticeOfAShardIsDueAtOnce(t *testing.T) {
+	r := newRig(t, 100, 1<<30, withoutGates)
+	r.open(Granted, ints(0)...)
+	for range crowd + 1 {
+		r.queueAsHolder()
+	}
 	told := 0
 	r.config.Queuing = func(*Wait) { told++ }
-	if r.handOver(2 * wire.LongAfter); told > 10 {
-		t.Errorf("%d calls were told of it", told)
+	r.awaitTurn()
+	if r.drain(); told != 1 || r.Due() == 0 {
+		t.Errorf("%d calls were told that their queue is long, and the next work is due at %v", told, r.Due())
 	}
 }
 

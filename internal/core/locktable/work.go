@@ -61,7 +61,7 @@ func (s *Shard) Due() (due clock.Time) {
 		consider(s.wakeQueue.next)
 	}
 	if s.notices.untold.first() != nil {
-		consider(s.notices.next)
+		consider(max(s.notices.next, 1)) // before the first it is 0, which would say that nothing is due
 	}
 	if s.outside > 0 {
 		consider(s.nextTick)
