@@ -83,8 +83,11 @@ func (r *run) diagnose(needs []timedNeed) string {
 		return "its victim still has its locks"
 	case slices.ContainsFunc(needs, func(n timedNeed) bool { return n.call.txn.dropped && !r.views[n.shard].has(n.call.txn) }):
 		return "a failover has lost a waiter that no standby had"
-	case slices.ContainsFunc(needs, func(n timedNeed) bool { return !r.shown(n.need) }):
-		return "no owner has one of its waits"
+	}
+	for _, n := range needs {
+		if t := n.call.txn; !r.shown(n.need) {
+			return fmt.Sprintf("no owner has one of its waits, that of call %d of %s in shard %d under a lease of %v", n.call.Number(), t, n.shard, t.client.Lease)
+		}
 	}
 	return "it has had no verdict"
 }
