@@ -79,6 +79,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [`Run` repeated work that a recovery had finished](run-repeated-work-that-a-recovery-had-finished.md) |
+|  | [A wait with no room for its many holders was reported again for ever](a-wait-with-many-holders-was-reported-for-ever.md) |
 |  | [An owner that was out of reach reaped mirrored transactions](an-owner-out-of-reach-reaped-mirrored-transactions.md) |
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [A feed that fell 200 ms behind its searcher never caught up](a-slow-feed-never-catches-up.md) |

@@ -150,12 +150,16 @@ func (c *claim) hasWork() bool {
 }
 
 func (r *Reporter) askNextHolding(c *claim) {
-	holdings := c.needs.First().wait.Holding.Table.Holdings()
+	w := c.needs.First().wait
+	holdings := w.Holding.Table.Holdings()
 	c.unseen = min(c.unseen, len(holdings))
 	if h := holdings[c.unseen-1]; c.isBlockedBy(h) {
 		r.block(c, h)
 	}
-	c.unseen-- // only now, since that can drop c
+	c.unseen--             // only now, since that can drop c
+	if w.reported == nil { // c was abandoned. A new report would fit, and come to the same end
+		r.cfg.Refuse(w.Wait)
+	}
 }
 
 func (c *claim) isBlockedBy(h *held.Holding) (is bool) {
