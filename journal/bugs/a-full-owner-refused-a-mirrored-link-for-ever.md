@@ -8,6 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Cause.** An answer that waits for the standby is charged to lock memory, and the link was closed if it did not fit. The client repeated its requests on the next one.
 
-**Fix.** A node's first 512 such answers, of up to 8 KiB each, are part of its fixed size. Beyond those a link is still closed.
+**Fix.** A node's first MiB of such answers is part of its fixed size. Beyond that a link is still closed.
 
 **Test.** `TestAnOwnerWithNoLockMemoryStillAnswersAMirroredTransaction` in `internal/core/owner`.

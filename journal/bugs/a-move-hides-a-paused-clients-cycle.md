@@ -12,7 +12,8 @@ Ids: none (found later). State: fixed, but for cases that are open.
 
 - A freeze carries them under any lease.
 - A standby has those of every mirrored branch. The end of a wait is a change like any other, so no answer overtakes it, and no promotion brings back a wait that has been answered.
-- Under a longer lease than the default, a branch that waits is mirrored once its client has been silent for 0.5 s. `RESUME` keeps its waits as shadows, and a `TRY` that is refused leaves one, since the client may fail before it asks again.
+- Under a longer lease than the default, a branch that waits is mirrored once its client has been silent for 0.5 s. A `TRY` that is refused leaves a shadow, since the client may fail before it asks again.
+- For the same reason `RESUME` keeps waits as shadows, under such a lease and for mirrored branches.
 - A victim that has not resumed has used up to 0.5 s of its grace while its shard was away.
 
 To mirror every waiter under a long lease would close the case below. It was not done, because short transactions would then wait for standbys, and most of all in a jam. To stream their waits without waiting was weighed too: a promotion could then bring back a wait that had been granted, and make a victim of no cycle.

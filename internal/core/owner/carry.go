@@ -1,8 +1,11 @@
 package owner
 
 import (
+	"slices"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
@@ -32,7 +35,7 @@ func (s *shard) shadowsOf(b *branch, room int64) (locks []*wire.Request) {
 		for _, r := range frames {
 			locks = append(locks, &wire.Request{
 				Id: r.ID, Table: uint64(r.Table), Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Total: uint32(r.Total),
-				Shape: r.Shape, Manner: r.Manner, Mode: uint32(r.Mode), Keys: keyspace.Pack(nil, r.Keys), Frame: r.Frame, More: r.More,
+				Shape: r.Shape, Manner: r.Manner, Mode: uint32(r.Mode), Keys: keyspace.Pack(nil, r.Keys), More: r.More,
 				AgeNs: int64(s.now.Sub(r.Began)), Holder: r.Holder, Retreats: uint32(r.Retreats), Weight: r.Weight,
 			})
 		}
@@ -109,9 +112,16 @@ func (s *shard) waitsEntry(b *branch) *wire.Entry {
 func (s *shard) castCarried(b *branch) {
 	locks := b.carried
 	s.carry(b, nil)
+	var frames []locktable.Request
 	for _, m := range locks {
-		if r, problem := s.parse(m); problem == "" && b.verdict == nil {
-			s.locks.CastShadow(b.locks, r, s.now)
+		r, problem := s.parse(m)
+		if problem != "" || b.verdict != nil {
+			break
+		}
+		r.Keys = slices.Clone(r.Keys)
+		if frames = append(frames, *r); !r.More {
+			s.locks.CastShadow(b.locks, frames, s.now)
+			frames = nil
 		}
 	}
 	b.streamedWaits = unknownWaits
@@ -120,7 +130,7 @@ func (s *shard) castCarried(b *branch) {
 // forgetAllButShadows is forgetRequests for a RESUME, whose client may fail before it has repeated its waits.
 // It will repeat or undo each of them, since none has been answered.
 func (s *shard) forgetAllButShadows(b *branch) {
-	if b.session.lease > wire.DefaultLease && !b.isEnding() {
+	if (b.session.lease > wire.DefaultLease || b.mirrored) && !b.isEnding() {
 		s.carry(b, s.shadowsOf(b, batchBytes))
 	}
 	s.forgetRequests(b)

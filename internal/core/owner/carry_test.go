@@ -72,3 +72,15 @@ func TestAFreezeCarriesOnlySoManyWaitsAndKeys(t *testing.T) {
 	r.wantShadows(want[:mostCarriedWaits]...)
 	r.wantNothingLeft(holder, patient)
 }
+
+func TestAWaitWhoseKeysHaveBeenFoldedIsCarried(t *testing.T) {
+	r := withBudget(newRig(t, Config{}), 3)
+	holder, waiter := r.connect(1), r.connect(2)
+	holder.ok(lockOf(1, 1, 3))
+	id := waiter.send(with(lockOf(1, 2, 1, 2, 4, 5), func(q *wire.Request) { q.More = true }))
+	waiter.waits(with(lockOf(1, 2, 6), func(q *wire.Request) { q.Id, q.Frame = id, 1 }))
+	r.must(r.Freeze(0, r.now))
+	r.open(0, true)
+	r.wantShadows(2)
+	r.wantNothingLeft(holder, waiter)
+}

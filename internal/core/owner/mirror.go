@@ -32,7 +32,7 @@ type mirroring struct {
 // A debt is something to be done once the standbys have so many changes of a branch.
 type debt struct {
 	changes uint64
-	bytes   int64
+	bytes   int64              // negative if they are not charged
 	pay     func() (more bool) // it does a slice
 }
 
@@ -40,8 +40,8 @@ const (
 	allChanges = math.MaxUint64
 	// debtBytes is what a reply that waits takes beside its encoded size.
 	debtBytes = 512
-	// A node's first few are part of its fixed size. A link that is refused for one repeats its requests, and would be refused for ever.
-	unchargedDebts, unchargedDebtBytes = 512, 8 << 10
+	// So many bytes of those are part of a node's fixed size. A link that is refused for one repeats its requests, and would be refused for ever.
+	unchargedDebts = 1 << 20
 )
 
 // mirror may be called from the lock table.
@@ -152,7 +152,6 @@ func (s *shard) owesNothing(b *branch) bool {
 
 // owe has pay called once the standbys have all changes to b so far, and its earlier debts are paid.
 func (s *shard) owe(b *branch, pay func() (more bool)) {
-	s.o.debts.Add(1)
 	b.debts = append(b.debts, debt{changes: b.changes, pay: pay})
 	s.payDebts(b)
 }
@@ -160,13 +159,13 @@ func (s *shard) owe(b *branch, pay func() (more bool)) {
 // oweFor is owe for what a client waits for, and must wait. A PONG follows soon, or a slow standby would make the client
 // take all of this node's shards to be away. One for each answer would wake the client twice for every call.
 func (s *shard) oweFor(ss *Session, b *branch, bytes int64, pay func() (more bool)) {
-	if s.o.debts.Load() < unchargedDebts && bytes <= unchargedDebtBytes {
-		bytes = 0
+	if s.o.debts.Load()+bytes <= unchargedDebts {
+		s.o.debts.Add(bytes)
+		bytes = -bytes
 	} else if !s.o.ChargeUnread(&b.unread, ss.Caller, bytes) {
 		s.o.refuse(ss, "the node has no lock memory left for answers that wait for a standby")
 		return
 	}
-	s.o.debts.Add(1)
 	b.debts = append(b.debts, debt{b.changes, bytes, pay})
 	s.o.agenda.set(&ss.reassure, s.now.Add(wire.Tick))
 }
@@ -210,9 +209,10 @@ func (s *shard) dropDebts(b *branch, n int) {
 	for range n {
 		if bytes := b.debts[0].bytes; bytes > 0 {
 			s.o.ChargeUnread(&b.unread, "", -bytes)
+		} else {
+			s.o.debts.Add(bytes)
 		}
 		b.debts = fifo.Delete(b.debts, 0)
-		s.o.debts.Add(-1)
 	}
 }
 

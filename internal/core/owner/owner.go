@@ -60,7 +60,7 @@ type Owner struct {
 	slowUntil       atomic.Int64
 	overloadedUntil atomic.Int64
 	spare           atomic.Int64 // the lock memory of the copies that it keeps as a standby
-	debts           atomic.Int64 // of all branches (mirror.go)
+	debts           atomic.Int64 // the bytes of those that are not charged (mirror.go)
 
 	agenda  agenda
 	rations rations
