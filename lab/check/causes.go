@@ -252,7 +252,7 @@ func (c *Checker) holdsInShardOf(k *call) bool {
 }
 
 // judgeDoubt is given each Err. A holder whose client is kept from every node for longer than its lease is aborted
-// when that lease ends (rule 17). It is not left in doubt, nor does it carry on.
+// when that lease ends (rule 17). One that has more patience is in doubt meanwhile, and may find its locks kept.
 func (c *Checker) judgeDoubt(t *txn, e *history.Event) {
 	if e.Outcome != history.OK && e.Outcome != history.Unavailable || t.via != "" || t.doubtedTooLong {
 		return
@@ -262,7 +262,11 @@ func (c *Checker) judgeDoubt(t *txn, e *history.Event) {
 		if f.from < t.holdsSince {
 			return
 		}
-		if f.host == t.host && f.Silence > lease+onset && e.Began() > f.from.Add(lease+onset) {
+		limit := lease + onset
+		if isOver := e.At.Latest > f.from.Add(f.Silence); isOver || e.Outcome == history.Unavailable {
+			limit = c.patience(t, f.from.Add(onset)) + onset
+		}
+		if f.host == t.host && f.Silence > limit && e.Began() > f.from.Add(limit) {
 			t.doubtedTooLong = true
 			why := fmt.Sprintf("%v was not aborted %v into %s, under a lease of %v", t.id, round(e.Began().Sub(f.from)), f.note, lease)
 			c.accuse(LossReported, why, func() bool { return c.causes.starved(period{f.from, f.from.Add(onset)}, harmfulStarvation) }, e)

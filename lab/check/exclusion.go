@@ -192,10 +192,14 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 }
 
 // checkDoubt is given an Err that says that t is in doubt. If its lock has gone to another, the doubt began before
-// that, and no owner can have ended it well. So a lease later it must have ended in an abort.
+// that, and no owner can have ended it well. So it must have ended in an abort within t's patience.
 func (c *Checker) checkDoubt(t *txn, e *history.Event, called clock.Time) {
 	o, lease := t.overtake, c.leaseOf(c.pulses[t.source])
-	if o == nil || t.doubtedTooLong || called.Sub(o.at) <= lease {
+	silence := lease
+	if mayBeVictim := len(t.waits) > 0; mayBeVictim {
+		silence = min(lease, victimGrace)
+	}
+	if o == nil || t.doubtedTooLong || called.Sub(o.at) <= c.patience(t, o.at.Add(-silence)) {
 		return
 	}
 	t.doubtedTooLong = true

@@ -16,12 +16,16 @@ const (
 	mirroredAfter = time.Second
 	// copiedWithin is how long it may then take until all its shards' standbys have it.
 	copiedWithin = onset
+	// longestDoubt is how long a transaction may wait to hear of locks that another node may have (rule 17.8).
+	longestDoubt = 10 * time.Second
+	// victimGrace is the least time from a client's last request until its owner takes a lock away, unless its lease is shorter.
+	victimGrace = 800 * time.Millisecond
 )
 
 // noteMirroring is given each grant.
 func (k *call) noteMirroring() {
 	t, coarsened := k.txn, len(k.answer.Ranges) > 0 && !k.askedRange
-	if k.ask.More().Durable {
+	if t.durable {
 		t.mirrored = min(t.mirrored, k.answer.At.Latest)
 	} else if coarsened {
 		t.mirrored = min(t.mirrored, k.answer.At.Latest.Add(copiedWithin))
@@ -31,6 +35,20 @@ func (k *call) noteMirroring() {
 func (t *txn) isMirroredAt(now clock.Time) bool {
 	rested := len(t.open) == 0 && now.Sub(max(t.active, t.holdsSince)) > mirroredAfter+copiedWithin
 	return t.mirrored < now || rested
+}
+
+// patience returns how long t may stay in doubt, if its owners last heard of it no later than heard.
+func (c *Checker) patience(t *txn, heard clock.Time) time.Duration {
+	mayBeMirrored := t.durable || heard.Sub(t.began) >= mirroredAfter || slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.passedBudget })
+	mayHaveMoved := c.config.Moves
+	for _, o := range c.stalls {
+		mayHaveMoved = mayHaveMoved || o.host == 0 && o.to > heard.Add(-stallLimit)
+	}
+	lease := c.leaseOf(c.pulses[t.source])
+	if mayBeMirrored || mayHaveMoved {
+		return max(lease, longestDoubt)
+	}
+	return lease
 }
 
 // shield notes who must outlive a fault that begins now.

@@ -22,6 +22,7 @@ type txn struct {
 	shards         []int      // that it has asked; kept only for a strict history
 	mirrored       clock.Time // from when it certainly is, because it has asked or coarsened; else never
 	outlives       []*fault   // those that took a shard of its when it was mirrored
+	durable        bool
 	victim         bool
 	onCycle        bool // for certain, as its call failed
 	stuck          bool
@@ -187,7 +188,7 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		return // it has been released, or began before the run-up
 	}
 	if first {
-		t = &txn{id: e.Txn, source: e.Source, host: e.Host, via: e.More().Via, gone: never, holdsSince: never, mirrored: never, began: e.At.Earliest}
+		t = &txn{id: e.Txn, source: e.Source, host: e.Host, via: e.More().Via, durable: e.More().Durable, gone: never, holdsSince: never, mirrored: never, began: e.At.Earliest}
 		if e.Terms != nil {
 			t.terms, t.yields, t.obstacle = *e.Terms, e.Terms.Yields, c.gates.visitors[e.Terms.Obstacle]
 		}
