@@ -144,6 +144,7 @@ func (p *Poller) serve(events *events, n int) (open bool) {
 		if err == nil {
 			err = r.handle(message)
 		}
+		r.file.takePeeked()
 		began := now
 		now, n = clock.Now(), 0
 		took := now.Sub(began)
@@ -201,7 +202,7 @@ func (p *Poller) beginTurn() *reader {
 	r := p.callers.next().reader
 	p.waiting--
 	if r.file.drained {
-		r.file.readable, r.file.drained = true, false
+		r.file.readable, r.file.drained, r.file.peeks = true, false, p.waiting >= behind
 		r.conn.arrived, r.arrived = r.arrived, 0
 	}
 	return r
@@ -255,6 +256,10 @@ type file struct {
 	readable bool
 	drained  bool // no whole message is left of what has been read
 	more     bool // the last read may have left something in the socket
+	// Linux sends a bare acknowledgement when a read takes two short packets, as most reads do at a node that is behind.
+	// So that node only peeks, and takes the bytes once its replies have carried the acknowledgement.
+	peeks  bool
+	peeked int
 }
 
 // detach reports whether s is now a file.
@@ -279,8 +284,14 @@ func (f *file) read(b []byte) (int, error) {
 	if f.drained {
 		return 0, errDrained
 	}
-	f.readable = false
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_DONTWAIT, 0, 0)
+	if f.readable = false; f.peeked > 0 {
+		return 0, unix.ECONNRESET
+	}
+	var flags uintptr = unix.MSG_DONTWAIT
+	if f.peeks {
+		flags |= unix.MSG_PEEK
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), flags, 0, 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		f.drained, f.more = true, errno == unix.EINTR
@@ -290,8 +301,19 @@ func (f *file) read(b []byte) (int, error) {
 	case n == 0:
 		return 0, io.EOF
 	}
-	f.more = int(n) == len(b)
+	if f.more = int(n) == len(b); f.peeks {
+		f.peeked = int(n)
+	}
 	return int(n), nil
+}
+
+// takePeeked copies nothing. It falls short only on a connection that has been reset, whose bytes must not be read again.
+func (f *file) takePeeked() {
+	if f.peeked > 0 {
+		if n, _, _ := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(f.fd), 0, uintptr(f.peeked), unix.MSG_DONTWAIT|unix.MSG_TRUNC, 0, 0); int(n) == f.peeked {
+			f.peeked = 0
+		}
+	}
 }
 
 func tryWrite(fd uintptr, b []byte) int {
