@@ -144,7 +144,7 @@ func (d *Driver) tick() {
 				h.Tick(now)
 				d.asleep = h.Idle()
 				if !d.asleep {
-					timer.Reset(holder.TickEvery)
+					timer.Reset(h.NextTick())
 				}
 			})
 		}

@@ -67,7 +67,7 @@ func (d *Driver) takeTurn(mayYield bool) {
 	var fewConns [8]*conn
 	var fewCalls [32]*Call
 	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
-	kick := d.asleep && !d.holder.Idle()
+	kick := d.holder.Roused() || d.asleep && !d.holder.Idle()
 	d.asleep = d.asleep && !kick
 	busy, outOfTime := d.holder.Busy(), d.line.first != nil
 	d.taken.Store(false)

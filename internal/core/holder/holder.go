@@ -41,12 +41,13 @@ type Config struct {
 
 // A Holder is all the state of one client.
 type Holder struct {
-	config Config
-	env    Env
-	id     uint64
-	now    clock.Time // of the event being handled
-	ticked clock.Time
-	closed bool
+	config     Config
+	env        Env
+	id         uint64
+	now        clock.Time // of the event being handled
+	ticked     clock.Time
+	restsUntil clock.Time // see NextTick; 0 unless it rests
+	closed     bool
 
 	cluster string
 	routes  []route  // by shard; empty until a node has answered
@@ -103,6 +104,7 @@ func (h *Holder) Idle() bool { return len(h.routes) > 0 && len(h.wanted) == 0 &&
 // Tick does what time alone has made due.
 func (h *Holder) Tick(now clock.Time) {
 	h.now = now
+	h.endRest(now)
 	if gap := now.Sub(h.ticked); gap > 3*TickEvery {
 		h.excusePause(gap - TickEvery)
 	}

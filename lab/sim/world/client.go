@@ -22,6 +22,7 @@ type Client struct {
 
 	reached         map[*Node]bool
 	mostCredit      int // Config.MostCredit when it started
+	ticks           int
 	asleep, working bool
 	detour          *detour // the latest, if any
 }
@@ -51,13 +52,26 @@ func (c *Client) HangUpUnused() int {
 
 func (c *Client) tick() {
 	c.Holder.Tick(c.Clock())
-	c.asleep = true
+	if c.asleep = c.Holder.Idle(); !c.asleep {
+		c.tickAfter(c.Holder.NextTick())
+	}
+}
+
+// tickAfter replaces the tick that is due.
+func (c *Client) tickAfter(d time.Duration) {
+	c.ticks++
+	tick := c.ticks
+	c.After(c.until(c.Clock().Add(d)), func() {
+		if tick == c.ticks {
+			c.tick()
+		}
+	})
 }
 
 func (c *Client) step() {
-	if c.asleep && !c.Holder.Idle() {
+	if c.Holder.Roused() || c.asleep && !c.Holder.Idle() {
 		c.asleep = false
-		c.After(c.until(c.Clock().Add(holder.TickEvery)), c.tick)
+		c.tickAfter(holder.TickEvery)
 	}
 	if c.Holder.Busy() && !c.working {
 		c.working = true
