@@ -19,6 +19,8 @@ const (
 	// A silent node is dialled when an answer has been due for so long. A connection costs it far more than a call,
 	// so hundreds of clients that took a slow one for silent would keep it too busy ever to answer.
 	dialAfter = 2 * silentAfter
+	// One that has said that it is overloaded is likelier to be slow. By this time the longest break is over, which leaves as much of the lease.
+	dialOverloadedAfter = wire.LongestBreak - wire.LongAfter
 	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
 	lastChance = DefaultLease / 2
 )
@@ -34,7 +36,11 @@ type dialling struct {
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
 // A node that is working through old requests, as after a stall, is left to get on with that.
 func (l *Link) needsDial(now clock.Time) bool {
-	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > dialAfter && !l.catchingUp(now)
+	patience := dialAfter
+	if l.overloaded {
+		patience = dialOverloadedAfter
+	}
+	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > patience && !l.catchingUp(now)
 }
 
 // catchingUp reports whether late replies keep coming. Those to requests from before the silence may be all that a break

@@ -129,6 +129,10 @@ func (h *Holder) lookup(shards []uint32) {
 		return
 	}
 	h.nextLookup = h.now.Add(2 * TickEvery)
+	// An overloaded owner is most likely just slow, and all its clients would pass their load on to the other nodes. Those announce a failover anyway.
+	if len(shards) > 0 && !slices.ContainsFunc(shards, func(shard uint32) bool { return h.routes[shard].state < resuming || !h.routes[shard].link.overloaded }) {
+		h.nextLookup = h.now.Add(silentAfter)
+	}
 	asked := h.nextLink(&h.turn, h.knowsRoutes)
 	if asked != nil {
 		m := h.message(wire.Op_LOOKUP)

@@ -88,6 +88,16 @@ func (c *Conn) Queue(m Message) (first bool) {
 	return first
 }
 
+// Queued returns how many bytes the next Flush would write.
+func (c *Conn) Queued() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.queued == nil {
+		return 0
+	}
+	return len(*c.queued)
+}
+
 // Flush writes what is queued, without blocking. A failure shows as an error from Read.
 func (c *Conn) Flush() {
 	c.mu.Lock()

@@ -83,11 +83,21 @@ func (s *Share) charge(took time.Duration) {
 		case p.oldest == nil:
 			p.owed = 0 // nobody was kept waiting
 		case s.inOrder:
-			p.owed = min(p.owed+took, mostDebt)
+			p.owed = min(p.owed+took/p.orderWeight(), mostDebt)
 		default:
 			p.owed = max(p.owed-took, -mostDebt)
 		}
 	}
+}
+
+// orderWeight is how many times as much goes round in order. In a long line a round takes a good part of a lease, and each turn
+// out of order lengthens it. A caller's own links are not kept from one another at that price, as callers are.
+func (s *Share) orderWeight() time.Duration {
+	const longLine = 64
+	if s.parent != nil && len(s.byTime) >= longLine {
+		return 7
+	}
+	return 1
 }
 
 func (s *Share) append(child *Share) {

@@ -214,7 +214,7 @@ func (l *link) handle(message []byte, began clock.Time) (handled int, _ error) {
 		l.server.owner.Receive(l.session, request, began)
 		// Six bytes can ask for every route, so what is not yet charged for must go out first.
 		handled++
-		if request.Op == wire.Op_LOOKUP || handled%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
+		if request.Op == wire.Op_LOOKUP && l.conn.Queued() > congestedBytes/4 || handled%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
 			break
 		}
 	}
