@@ -15,6 +15,9 @@ import (
 // A read that wakes this many callers marks its connection as busy.
 const busyBatch = 3
 
+// Transactions that were granted together end about together. At a node that is full of packets, their releases wait so long for one another.
+const linger = time.Millisecond
+
 // A conn is a holder.Conn on a real connection.
 type conn struct {
 	driver  *Driver
@@ -22,6 +25,7 @@ type conn struct {
 	link    *holder.Link
 	closing atomic.Bool
 	busy    atomic.Bool // its last read woke several callers
+	paced   atomic.Bool // its node is full of packets
 
 	// These belong to whoever has the holder. See sound.
 	echo      clock.Time    // when the latest request left that the node has heard
@@ -47,9 +51,12 @@ func (c *conn) Close() {
 
 // flush reports whether it has yielded to the scheduler.
 func (c *conn) flush(mayYield bool) (yielded bool) {
-	if c.closing.Load() {
+	switch {
+	case c.closing.Load():
 		c.stream.Close()
-	} else {
+	case c.paced.Load():
+		time.AfterFunc(linger, c.stream.Flush)
+	default:
 		if yielded = mayYield && c.busy.Load(); yielded {
 			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
 			runtime.Gosched()
@@ -87,6 +94,7 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 		d.holder.Receive(c.link, c, reply, now)
 	}
 	c.noteLosses(now)
+	c.paced.Store(reply.PaceNs > 0)
 	c.busy.Store(len(d.finished)-before >= busyBatch)
 	if first {
 		d.answer.Send()

@@ -13,7 +13,8 @@ import (
 // A window is the flow control of a session. Branches with keys to send stand in four lines, which take turns.
 type window struct {
 	credit, spent uint64
-	overloaded    bool // as the node last said
+	overloaded    bool          // as the node last said
+	pace          time.Duration // likewise
 
 	begun     list[*branch] // their transactions may hold what others want, so they have most of the turns
 	newcomers list[*branch]
@@ -34,7 +35,7 @@ const (
 	// A node that is overloaded still serves a burst: a holder may wait so long, and newcomers are refused only if their line then goes on growing.
 	burstLasts = wire.CycleBound / 4
 	// Once calls have been refused, others are refused soon. No owner sees them in line, and a cycle that one closes may yet meet a break.
-	sheddingPatience, shedFor = wire.LongAfter, 2 * wire.LongestBreak
+	sheddingPatience, shedFor = wire.LongAfter / 2, 2 * wire.LongestBreak
 	// At any other node credit is short because the way is long, and after this a holder's call leaves without.
 	creditPatience = wire.CycleBound / 2
 )
@@ -106,7 +107,7 @@ func (h *Holder) hurry(br *branch) {
 }
 
 func (h *Holder) spendCredit(l *Link) {
-	for l.spent < l.credit && l.begun.len+l.newcomers.len+l.repeats.len+l.shadows.len > 0 {
+	for l.spent < l.credit && (l.begun.len+l.repeats.len+l.shadows.len > 0 || l.newcomers.len > 0 && l.isInPace(h.now)) {
 		br := l.begun.oldest()
 		switch l.turn++; l.turn % 8 {
 		case 0:
@@ -125,6 +126,9 @@ func (h *Holder) spendCredit(l *Link) {
 	}
 }
 
+// isInPace reports whether a newcomer would now share a packet, or may have one to itself.
+func (l *Link) isInPace(now clock.Time) bool { return l.sent >= now || now.Sub(l.sent) >= l.pace }
+
 func (h *Holder) takeTurn(br *branch) {
 	l := br.route.link
 	br.inLine.leave()
@@ -139,6 +143,7 @@ func (h *Holder) takeTurn(br *branch) {
 // shed ends the waits for credit that have lasted too long. A node that reads nothing is not overloaded but away,
 // and calls wait for it or for its successor.
 func (h *Holder) shed(l *Link) {
+	h.spendCredit(l) // for those that have waited for the pace
 	grows := l.lineGrows(h.now)
 	switch {
 	case l.silent(h.now):

@@ -144,7 +144,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		}
 	}
 	l.echoed(clock.Time(r.Echo), now)
-	l.credit, l.overloaded = r.Credit, r.Overloaded
+	l.credit, l.overloaded, l.pace = r.Credit, r.Overloaded, time.Duration(r.PaceNs)
 	// What limits trust comes before the trust that this reply gives.
 	switch r.Kind {
 	case wire.Kind_LEFT:

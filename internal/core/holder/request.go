@@ -98,7 +98,9 @@ func (h *Holder) send(q *request) {
 		h.repeat(br)
 	}
 	if br.route.state == open && !q.takesTurn() {
-		h.transmit(q)
+		if h.transmit(q); br.route.link.pace > 0 && q.op == wire.Op_RELEASE {
+			h.spendCredit(br.route.link)
+		}
 		return
 	}
 	br.unsent.push(&q.inBranch, q)

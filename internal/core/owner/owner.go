@@ -63,6 +63,7 @@ type Owner struct {
 	debts           atomic.Int64 // the bytes of those that are not charged (mirror.go)
 
 	agenda  agenda
+	pacer   pacer
 	rations rations
 	history history
 	feeds   feeds

@@ -79,9 +79,12 @@ func (o *Owner) renew(ss *Session, r *wire.Request, now clock.Time) (renewed, ow
 		return false, false
 	}
 	// Trust counts from the least that the client's clock can read now, not from r.Sent. So a queue at this node does not use it up.
-	sent := clock.Time(r.Sent)
+	sent, thin := clock.Time(r.Sent), now.Sub(ss.heard) >= thinAfter
 	ss.heard, ss.distance = max(ss.heard, now), min(max(time.Duration(r.DistanceNs), 0), wire.MaxTrust)
 	ss.echo, ss.theirs = r.Sent, sent.Add(ss.itsClock.Note(sent, ss.heard))
+	if thin {
+		o.pacer.note(ss.theirs.Sub(sent), now)
+	}
 	if overloaded := ss.credit.spend(r.Cost(), ss.waited, now); overloaded {
 		ss.credit.overloadedUntil = now.Add(overloadRemembered)
 		raise(&o.overloadedUntil, now.Add(overloadRemembered))
@@ -105,7 +108,7 @@ func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
 		return
 	}
 	r.Echo, r.Credit, r.Trust = ss.echo, ss.credit.tell(ss.heard), 0
-	r.Overloaded = ss.heard < ss.credit.overloadedUntil
+	r.Overloaded, r.PaceNs = ss.heard < ss.credit.overloadedUntil, o.pacer.pace.Load()
 	if r.LateNs = int64(ss.theirs) - ss.echo; r.LateNs < int64(wire.Tick/4) {
 		r.LateNs = 0
 	}
@@ -174,6 +177,7 @@ func (o *Owner) closeLocked(ss *Session, why string) {
 	if was == unnamed {
 		return
 	}
+	o.pacer.links.Add(-1)
 	last := len(o.sessions) - 1
 	o.sessions[ss.place], o.sessions[last].place = o.sessions[last], ss.place
 	o.sessions[last], o.sessions = nil, o.sessions[:last]

@@ -1111,7 +1111,9 @@ type Reply struct {
 	// The session's requests have kept waiting at the node to be read. That, and not the length of the way, is why credit is short.
 	Overloaded bool `protobuf:"varint,40,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The node read that request at least so long after echo, and the session's lease counts from then. It is left out if short.
-	LateNs int64  `protobuf:"varint,41,opt,name=late_ns,json=lateNs,proto3" json:"late_ns,omitempty"`
+	LateNs int64 `protobuf:"varint,41,opt,name=late_ns,json=lateNs,proto3" json:"late_ns,omitempty"`
+	// The node is full of packets. A newcomer's LOCK is to leave with another request, or this long after the last.
+	PaceNs int64  `protobuf:"varint,80,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`
 	Id     uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	Status Status `protobuf:"varint,6,opt,name=status,proto3,enum=rowlock.wire.Status" json:"status,omitempty"`
 	Fence  int64  `protobuf:"fixed64,7,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -1242,6 +1244,13 @@ func (x *Reply) GetOverloaded() bool {
 func (x *Reply) GetLateNs() int64 {
 	if x != nil {
 		return x.LateNs
+	}
+	return 0
+}
+
+func (x *Reply) GetPaceNs() int64 {
+	if x != nil {
+		return x.PaceNs
 	}
 	return 0
 }
@@ -1884,7 +1893,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"wantRoutes\x12\x1d\n" +
 	"\n" +
 	"pool_token\x18\n" +
-	" \x01(\fR\tpoolToken\"\xb5\t\n" +
+	" \x01(\fR\tpoolToken\"\xce\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1893,7 +1902,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18( \x01(\bR\n" +
 	"overloaded\x12\x17\n" +
-	"\alate_ns\x18) \x01(\x03R\x06lateNs\x12\x0e\n" +
+	"\alate_ns\x18) \x01(\x03R\x06lateNs\x12\x17\n" +
+	"\apace_ns\x18P \x01(\x03R\x06paceNs\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12,\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x14.rowlock.wire.StatusR\x06status\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x10R\x05fence\x12\x18\n" +

@@ -1,0 +1,57 @@
+package owner
+
+import (
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// With hundreds of links hardly any two requests share a packet, and a small machine is full of packets long before its lock table is.
+// They then queue where the node cannot see them, and every lock is held for that much longer, which hot keys cannot bear.
+// So the node asks its clients to let new transactions wait for company. They hold nothing meanwhile.
+//
+// The pace follows how late the packets of thin links are read, by their senders' clocks. journal/one-core-owner.md has the figures.
+const (
+	thinAfter  = time.Millisecond // a request that comes so long after its link's last has a packet to itself
+	pacePeriod = wire.LongAfter
+	manyLinks  = 64 // with fewer, a busy node's requests share packets anyway
+	leastQueue = 8  // late packets under way, on average. Fewer come from a slow route, and not from a full machine.
+
+	usualLateness, mostLateness = wire.Tick / 8, wire.Tick // beyond that it is a stall
+	pacePerLateness             = 10
+	leastPace, mostPace         = wire.Tick / 2, 2 * wire.Tick // clients keep it by their ticks
+)
+
+// A pacer is a node's.
+type pacer struct {
+	links         atomic.Int64 // that are open
+	packets, late atomic.Int64 // in the present period; late is a sum of durations
+	period        atomic.Int64 // the clock.Time when that began
+	lateness      atomic.Int64 // a moving average over the periods
+	pace          atomic.Int64
+}
+
+// note takes in one packet of a thin link.
+func (p *pacer) note(late time.Duration, now clock.Time) {
+	p.packets.Add(1)
+	p.late.Add(int64(min(late, mostLateness)))
+	began := p.period.Load()
+	periods := int64(now.Sub(clock.Time(began)) / pacePeriod)
+	if periods < 1 || !p.period.CompareAndSwap(began, int64(now)) {
+		return
+	}
+	var lateness int64
+	if packets, sum := p.packets.Swap(0), p.late.Swap(0); periods < 10 {
+		if lateness = p.lateness.Load() * 7 / 8; p.links.Load() >= manyLinks && sum >= leastQueue*int64(now.Sub(clock.Time(began))) {
+			lateness += sum / max(packets, 1) / 8
+		}
+	}
+	p.lateness.Store(lateness)
+	pace := min(pacePerLateness*(time.Duration(lateness)-usualLateness), mostPace)
+	if pace < leastPace {
+		pace = 0
+	}
+	p.pace.Store(int64(pace))
+}
