@@ -10,6 +10,23 @@ groups:
         annotations:
           summary: A call on {{ $labels.instance }} has waited {{ $value | humanizeDuration }}. Run "rowlock waits".
 
+      - alert: RowlockOldBlocker
+        # Its waiters may each give up long before the alert above. A settlement that is at work gets longer.
+        expr: max_over_time(rowlock_blocker_idle_seconds[1m]) > 60 or max_over_time(rowlock_blocker_age_seconds[1m]) > 1800
+        labels: {severity: page}
+        annotations:
+          summary: Others wait on {{ $labels.instance }} for a transaction that has been idle or open for {{ $value | humanizeDuration }}. Run "rowlock waits".
+
+      - alert: RowlockManyTimeouts
+        # Of all calls, or of one table's. A stray one on a quiet node pages nobody.
+        expr: >
+          (sum(rate(rowlock_timeouts_total[2m])) > 0.1) / sum(rate(rowlock_calls_total[2m])) > 0.01
+          or (sum by (table) (rate(rowlock_table_timeouts_total[2m])) > 0.1) / sum by (table) (rate(rowlock_table_calls_total[2m])) > 0.05
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of calls{{ with $labels.table }} for table {{ . }}{{ end }} give up waiting. Run "rowlock waits".'
+
       - alert: RowlockTableJammed
         # Not the length of one jam: under overload, now one table is jammed and now another.
         expr: sum(rowlock_jammed_tables) > 0

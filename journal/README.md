@@ -164,6 +164,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins, many runs and starved cores: what two searches found, and what remains |
+| [a-stuck-holder](a-stuck-holder.md) | idle limits of tables, alerts that timeouts cannot hide, and metrics of the busiest tables |
 | [embedding](embedding.md) | a node inside a program or a test, its start in 55 ms, and the ways to install |
 | [ci-in-lanes](ci-in-lanes.md) | groups of packages side by side on cores of their own, and what two cores cannot carry |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |

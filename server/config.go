@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -50,8 +49,6 @@ type Config struct {
 	NoShards bool
 	// LockMemory is the most bytes that it spends on locks. The default is 2 GiB.
 	LockMemory int64
-	// IdleLimit ends a transaction that makes no call for so long while others wait for it here. The default is never.
-	IdleLimit time.Duration
 
 	// Logger gets all that the node logs. The default is slog.Default(). A handler that blocks can cost the node its shards.
 	Logger *slog.Logger
@@ -88,7 +85,7 @@ func (c Config) forNode() (node.Config, error) {
 		Cluster: c.Cluster, Join: c.Join, Etcd: c.Etcd, Single: c.Single, Scratch: c.Scratch,
 		Shards: c.Founding.Shards, Defaults: c.Founding.defaults(),
 		Place:    record.Place{Zone: c.Zone, Machine: c.Machine},
-		Capacity: capacity, LockMemory: c.LockMemory, IdleLimit: c.IdleLimit,
+		Capacity: capacity, LockMemory: c.LockMemory,
 		Version: node.Version(), Log: cmp.Or(c.Logger, slog.Default()),
 	}, nil
 }

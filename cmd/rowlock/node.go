@@ -74,10 +74,8 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`
 	f.StringVar(&cfg.Place.Machine, "machine", "", "the `name` of its machine, whose nodes count as one place (default: the host of its advertised address)")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")
 	f.Var(&memory, "lock-memory", "the most memory that it spends on locks")
-	// --idle-limit ends a forgotten transaction that others wait for, with no operator. It is off because it also aborts one that only
-	// works long between two calls. Turn it on once you know the longest such pause, and set it above that. Its gain was not measured,
-	// and it costs each call one store (journal/looking-at-a-live-node.md).
-	f.DurationVar(&cfg.IdleLimit, "idle-limit", 0, "end a transaction that makes no call for this long while others wait for it here (default: never)")
+	// --idle-limit is off by default: see record.Settings.
+	f.DurationVar(&cfg.IdleLimit, "idle-limit", 0, `the idle limit of tables for which "rowlock table" has set none (default: none)`)
 	// --log-json lets a collector parse the log. It is off because people read key=value more easily, so turn it on where a program
 	// reads the log. Nothing was measured, and it has no journal entry.
 	f.BoolVar(&logJSON, "log-json", false, "log JSON, not key=value")

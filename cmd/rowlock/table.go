@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,11 +32,16 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 	limit := f.Int("exact-limit", 0, "the cap on keys that cannot be coarsened; never below the budget")
 	// keep-gaps is off by default: record.KeepGaps says what it gains and costs, and when to use it (journal/keeping-gaps.md).
 	policy := f.String("policy", "", "how to coarsen: "+record.SingleRange+" or "+record.KeepGaps)
-	// This is off by default too: see record.Settings.
+	// These are off by default too: see record.Settings.
 	maxQueue := f.Int("max-queue", 0, "fail a call with ErrLimit if this many already wait for its key")
+	idleLimit := f.Duration("idle-limit", 0, "end a transaction that makes no call for this long while others wait for it")
 	adminCommand(cmd, 10*time.Second, func(ctx context.Context, t target, args []string) error {
 		change := api.TableChange{Name: given(cmd, "name", name), Budget: given(cmd, "budget", budget),
 			ExactLimit: given(cmd, "exact-limit", limit), Policy: given(cmd, "policy", policy), MaxQueue: given(cmd, "max-queue", maxQueue)}
+		if cmd.Flags().Changed("idle-limit") {
+			// It is rounded away from 0, which would clear the limit.
+			change.IdleLimitMs = new(cmp.Or(idleLimit.Milliseconds(), int64(cmp.Compare(*idleLimit, 0))))
+		}
 		tables, err := readOrChange(ctx, t, args, change)
 		if err != nil {
 			return err
@@ -43,16 +49,16 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 			return printJSON(cmd, tables)
 		}
 		w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY\tMAX QUEUE")
+		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY\tMAX QUEUE\tIDLE LIMIT")
 		for _, table := range slices.SortedFunc(maps.Keys(tables), record.CompareNames) {
 			s := tables[table]
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\n", table, label(s.Name), s.Budget, s.ExactLimit, s.Policy, limitOrNone(s.MaxQueue))
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", table, label(s.Name), s.Budget, s.ExactLimit, s.Policy, limitOrNone(s.MaxQueue), limitOrNone(s.IdleLimit()))
 		}
 		return w.Flush()
 	})
 }
 
-func limitOrNone(n int) string {
+func limitOrNone[T int | time.Duration](n T) string {
 	if n == 0 {
 		return "-"
 	}

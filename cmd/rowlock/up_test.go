@@ -74,8 +74,8 @@ func TestUpServesRestartsAndStops(t *testing.T) {
 	if err := json.Unmarshal([]byte(up.ask("status", "--json")), &s); err != nil || !s.Ready || s.Serving != 8 || s.Defaults.ExactLimit != 50 {
 		t.Errorf("the status is %+v (%v)", s, err)
 	}
-	up.ask("table", "7", "--name", "accounts", "--policy", "keep-gaps", "--max-queue", "9")
-	if got := strings.Join(strings.Fields(up.ask("table")), " "); !strings.Contains(got, "7 accounts 50 50 keep-gaps 9 default - 50 50 single-range -") {
+	up.ask("table", "7", "--name", "accounts", "--policy", "keep-gaps", "--max-queue", "9", "--idle-limit", "90s")
+	if got := strings.Join(strings.Fields(up.ask("table")), " "); !strings.Contains(got, "7 accounts 50 50 keep-gaps 9 1m30s default - 50 50 single-range - -") {
 		t.Errorf("table printed %q", got)
 	}
 	up.ask("drain", "n1")

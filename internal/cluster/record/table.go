@@ -32,8 +32,18 @@ type Settings struct {
 	// MaxQueue fails a call at once if so many wait for its key already. That bounds a hot key's latency and its waiters' memory.
 	// It is off by default because the calls that it fails might have been served. Turn it on for a table whose callers would rather
 	// fail than wait, or may not yield (journal/long-queues.md).
-	MaxQueue int   `json:"max_queue,omitempty"`
-	LeaseMs  int64 `json:"lease_ms,omitempty"` // the cluster's, so only under Default
+	MaxQueue int `json:"max_queue,omitempty"`
+	// IdleLimitMs ends a forgotten transaction that others wait for, with no operator. It is off by default because it also aborts one
+	// that only works long between two calls. Turn it on once you know the longest such pause (journal/a-stuck-holder.md).
+	IdleLimitMs int64 `json:"idle_limit_ms,omitempty"`
+	LeaseMs     int64 `json:"lease_ms,omitempty"` // the cluster's, so only under Default
+}
+
+const longestIdleLimit = 366 * 24 * time.Hour
+
+// IdleLimit returns 0 if there is none.
+func (s Settings) IdleLimit() time.Duration {
+	return time.Duration(min(s.IdleLimitMs, longestIdleLimit.Milliseconds())) * time.Millisecond
 }
 
 // Check says what is wrong with s, if anything.
@@ -41,6 +51,8 @@ func (s Settings) Check() error {
 	switch {
 	case s.Budget < 0 || s.ExactLimit < 0:
 		return errors.New("a budget or an exact limit cannot be negative")
+	case s.IdleLimitMs != 0 && (s.IdleLimitMs < time.Second.Milliseconds() || s.IdleLimitMs > longestIdleLimit.Milliseconds()):
+		return fmt.Errorf("an idle limit is from a second to a year, or 0 for none, not %d ms", s.IdleLimitMs)
 	case s.MaxQueue < 0:
 		return errors.New("the longest queue cannot be negative")
 	case s.ExactLimit != 0 && s.ExactLimit < s.Budget:
@@ -80,6 +92,7 @@ func (ts Tables) Of(table string) Settings {
 	s.Budget = cmp.Or(max(s.Budget, 0), max(d.Budget, 0), keyspace.DefaultBudget)
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
 	s.MaxQueue = cmp.Or(max(s.MaxQueue, 0), max(d.MaxQueue, 0))
+	s.IdleLimitMs = cmp.Or(max(s.IdleLimitMs, 0), max(d.IdleLimitMs, 0))
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)
 	return s
 }

@@ -3,6 +3,7 @@ package held
 import (
 	"cmp"
 	"hash/maphash"
+	"time"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -13,6 +14,8 @@ type Limits struct {
 	ExactLimit int  // entries in all; a value below the budget means the budget
 	KeepGaps   bool // coarsen into several ranges that leave the widest gaps open
 	MaxQueue   int  // calls that may wait for one key, or 0 for any number
+	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it in the table.
+	IdleLimit time.Duration
 }
 
 // Config is what a Store needs from its user.

@@ -129,10 +129,15 @@ func (w *Wait) blockInTail() (b Block, found bool) {
 }
 
 // Blocking returns a call that waits for a lock of b, if it can find one in a short time. It always does for a call that is parked on b.
-func (b *Branch) Blocking() (block Block, found bool) {
+func (b *Branch) Blocking() (block Block, found bool) { return b.BlockingIn(anyTable) }
+
+func anyTable(keyspace.Table) bool { return true }
+
+// BlockingIn is Blocking for only some tables.
+func (b *Branch) BlockingIn(counts func(keyspace.Table) bool) (block Block, found bool) {
 	for _, locks := range b.Held.Holdings() {
 		holdingOf(locks).eachLine(func(q *line[Wait]) {
-			if w := q.first(); w != nil && !found {
+			if w := q.first(); w != nil && !found && counts(locks.Table.ID) {
 				locks.InTheWay(w.Need(), func(in *held.Claim, l held.Lock) bool {
 					block, found = w.blockByLock(in, &l), true
 					return false
@@ -140,7 +145,7 @@ func (b *Branch) Blocking() (block Block, found bool) {
 			}
 		})
 	}
-	b.meetWaiters(func(l *held.Lock, e *entry) step {
+	b.meetWaiters(counts, func(l *held.Lock, e *entry) step {
 		block, found = e.wait.blockByLock(e.claim, l), true
 		return stop
 	}, func() bool { return found })

@@ -62,7 +62,7 @@ func (s *Shard) remindWanted(b *Branch) {
 	if b.said != wire.Progress_YIELDING || b.wantedAt != 0 {
 		return
 	}
-	b.meetWaiters(func(l *held.Lock, e *entry) step {
+	b.meetWaiters(anyTable, func(l *held.Lock, e *entry) step {
 		if b.yields(l) {
 			s.tellWanted(e.wait, e.claim, l)
 		}
@@ -80,7 +80,7 @@ func (s *Shard) noteSlowness(b *Branch) {
 		return
 	}
 	seen := 0
-	b.meetWaiters(func(_ *held.Lock, e *entry) step {
+	b.meetWaiters(anyTable, func(_ *held.Lock, e *entry) step {
 		if w := e.wait; !w.cause.long() && (w.place == onHolder || w.place == leader || w.place == follower && w.Holder()) {
 			s.wake(w)
 		}
@@ -92,11 +92,11 @@ func (s *Shard) noteSlowness(b *Branch) {
 }
 
 // meetWaiters visits what others want of each lock of b, until it has had enough. It sees all that a transaction which may yield can hold.
-func (b *Branch) meetWaiters(visit func(*held.Lock, *entry) step, enough func() bool) {
+func (b *Branch) meetWaiters(counts func(keyspace.Table) bool, visit func(*held.Lock, *entry) step, enough func() bool) {
 	left := 2 * keyspace.ManyKeys
 	var p probe
 	for _, locks := range b.Held.Holdings() {
-		if x := &holdingOf(locks).table.index; x.has(wanted) && left > 0 && !enough() {
+		if x := &holdingOf(locks).table.index; x.has(wanted) && left > 0 && !enough() && counts(locks.Table.ID) {
 			locks.Locks(func(l held.Lock) bool {
 				q := search{roles: wanted, except: b}
 				x.meet(p.lock(&l), &q, func(e *entry, _ keyspace.Range) step { return visit(&l, e) })

@@ -29,6 +29,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	}
 	if r.Frame == 0 && r.Manner != wire.Manner_SHADOW {
 		s.counts.Calls++
+		s.busiest.countCall(keyspace.Table(r.Table))
 	}
 	if s.o.config.Memory.Scarce() {
 		defer s.ration(ss, r.Txn)()
@@ -154,12 +155,15 @@ func (s *shard) beganToWait(b *branch, result *locktable.Result, r *wire.Request
 	w := result.Wait
 	if w.Manner == wire.Manner_WAIT {
 		s.counts.Waits++
+		s.busiest.of(keyspace.Table(r.Table)).Waits++
 		if result.Block.Gap {
 			s.counts.GapWaits++
 		}
 		s.sampleWait(w)
 	}
-	s.watchIdle()
+	if s.idleLimit(w.Holding.Table.ID) > 0 {
+		s.watchIdle()
+	}
 	if r.Holder || r.Traced {
 		// A traced call is told now, and not with its answer: one that times out or loses its owner gets none, and those waits matter most.
 		s.tell(b, s.queued(w, r.Traced))

@@ -21,7 +21,7 @@ type Config struct {
 	Shards  int
 	Memory  *held.Memory
 	Seed    uint64 // for hashing keys
-	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here.
+	// IdleLimit, unless 0, is how long a transaction may make no call while others wait for it here, in tables that have no limit of their own.
 	IdleLimit time.Duration
 	// MaxTxns is how many transactions one client may have at the node, each counted once for each of its shards. 0 is the default.
 	MaxTxns int
@@ -102,8 +102,16 @@ func New(config Config) *Owner {
 	return o
 }
 
-// SetLimits changes the budgets and exact limits of tables. limits is called for every request, and on many threads.
-func (o *Owner) SetLimits(limits func(keyspace.Table) held.Limits) { o.limits.Store(&limits) }
+// SetLimits changes the settings of tables. limits is called for every request, and on many threads.
+func (o *Owner) SetLimits(limits func(keyspace.Table) held.Limits) {
+	o.limits.Store(&limits)
+	for _, s := range o.shards {
+		if s.lock(0); s.state == serving && len(s.list) > 0 {
+			s.watchIdle()
+		}
+		s.unlock()
+	}
+}
 
 // Receive handles one request, which it only borrows. It had arrived by now. Those of one session must come one at a time.
 // While the node is Stalled they should be left unread.

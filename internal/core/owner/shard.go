@@ -57,6 +57,7 @@ type shard struct {
 
 	counts     Counts // since the node started, like the times
 	times      WaitTimes
+	busiest    busiest
 	callsEarly uint64 // of the counted calls, those before the shard last came here
 
 	// Scratch space, so that a common request allocates nothing.

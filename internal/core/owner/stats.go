@@ -17,6 +17,7 @@ type Counts struct {
 	Calls       uint64
 	Waits       uint64 // calls that had to wait
 	GapWaits    uint64 // those that waited only because of a coarsened range
+	GivenUp     uint64 // waits that ended at a timeout or a cancellation
 	Coarsenings uint64
 	Refused     uint64 // calls over a limit, or over the lock memory
 	Probes      uint64 // messages to searchers
@@ -30,6 +31,7 @@ func (c *Counts) add(other *Counts) {
 	c.Calls += other.Calls
 	c.Waits += other.Waits
 	c.GapWaits += other.GapWaits
+	c.GivenUp += other.GivenUp
 	c.Coarsenings += other.Coarsenings
 	c.Refused += other.Refused
 	c.Probes += other.Probes

@@ -65,6 +65,10 @@ func (s *shard) withdraw(b *branch, only *held.Holding, r *wire.Request) withdra
 	var first *withdrawal
 	s.locks.Withdraw(b.locks, only, r.Call, r.LastCall, s.now, func(w *locktable.Wait) {
 		s.noteWaited(w)
+		if r.OnlyWaits && w.Manner == wire.Manner_WAIT || w.Manner == wire.Manner_AWAIT {
+			s.counts.GivenUp++
+			s.busiest.of(w.Holding.Table.ID).GivenUp++
+		}
 		if first == nil && w.Manner != wire.Manner_SHADOW {
 			first = &withdrawal{s.blockerOf(w), uint32(w.Retreats()), w.Passes(), int64(s.now.Sub(w.Since))}
 		}

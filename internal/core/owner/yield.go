@@ -13,9 +13,7 @@ import (
 type wanting struct {
 	stuckCall uint64         // the one that its client has said waits elsewhere
 	heldUp    *deadlock.Wait // what the latest WANTED for that has said
-
-	// For the idle limit: the first and the last of the rounds that have found it in somebody's way, without a break.
-	firstRound, lastRound clock.Time
+	blocking  []blocking     // for the idle limits
 }
 
 func (s *shard) noteProgress(b *branch, r *wire.Request) {

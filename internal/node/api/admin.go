@@ -89,13 +89,14 @@ func (c Client) Tables(ctx context.Context, addr string) (record.Tables, error) 
 
 // A TableChange sets the fields that are not nil. A zero value goes back to the default.
 type TableChange struct {
-	Table      string  `json:"table"` // its String, or record.Default
-	Name       *string `json:"name,omitempty"`
-	Budget     *int    `json:"budget,omitempty"`
-	ExactLimit *int    `json:"exact_limit,omitempty"`
-	Policy     *string `json:"policy,omitempty"`
-	MaxQueue   *int    `json:"max_queue,omitempty"`
-	LeaseMs    *int64  `json:"lease_ms,omitempty"` // only for record.Default
+	Table       string  `json:"table"` // its String, or record.Default
+	Name        *string `json:"name,omitempty"`
+	Budget      *int    `json:"budget,omitempty"`
+	ExactLimit  *int    `json:"exact_limit,omitempty"`
+	Policy      *string `json:"policy,omitempty"`
+	MaxQueue    *int    `json:"max_queue,omitempty"`
+	IdleLimitMs *int64  `json:"idle_limit_ms,omitempty"`
+	LeaseMs     *int64  `json:"lease_ms,omitempty"` // only for record.Default
 }
 
 // Apply returns s as c changes it.
@@ -105,6 +106,7 @@ func (c TableChange) Apply(s record.Settings) record.Settings {
 	set(&s.ExactLimit, c.ExactLimit)
 	set(&s.Policy, c.Policy)
 	set(&s.MaxQueue, c.MaxQueue)
+	set(&s.IdleLimitMs, c.IdleLimitMs)
 	set(&s.LeaseMs, c.LeaseMs)
 	return s
 }

@@ -5,8 +5,8 @@
 // # Rules
 //
 //  1. Everything is read when it is scraped, so a lock pays nothing for it.
-//  2. The only labels with many values are the shard, the owner and the caller. Tables and keys are unbounded, and are for
-//     the rowlock command to show, as are all transactions but the few at the root of a convoy.
+//  2. The only labels with many values are the shard, the owner and the caller. Keys are for the rowlock command to show,
+//     as are all tables but the busiest, and all transactions but the few at the root of a convoy.
 //  3. Any client may read the metrics, so they never have a key or a transaction's label.
 package metrics
 
@@ -126,6 +126,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 		out.unreachable(n.Server)
 		out.jams(n.Server.Jams())
 		out.survey(n.Server)
+		out.tables(n.Server)
 		out.prepared(n.Server)
 	}
 }
@@ -175,6 +176,7 @@ func (out sink) counts(c owner.Counts) {
 	out.counter("calls_total", "Calls for locks.", c.Calls)
 	out.counter("waits_total", "Calls that had to wait.", c.Waits)
 	out.counter("gap_waits_total", "Calls that had to wait only because of a coarsened range.", c.GapWaits)
+	out.counter("timeouts_total", "Waits that their callers gave up, at a timeout or a cancellation.", c.GivenUp)
 	out.counter("coarsenings_total", "Times that a transaction's keys were replaced by a range.", c.Coarsenings)
 	out.counter("refused_calls_total", "Calls refused for a table's exact limit, or for want of lock memory.", c.Refused)
 	out.counter("deadlocks_total", "Deadlocks whose victim was waiting here.", c.Deadlocks)

@@ -28,22 +28,32 @@ type root struct {
 
 // A tally is what one survey of the waiting calls has found.
 type tally struct {
-	longest time.Duration // the histogram cannot show a wait that never ends
-	yielded int
-	roots   map[deadlock.TxnID]root
+	longest        time.Duration // the histogram cannot show a wait that never ends
+	oldest, idlest time.Duration // of the roots. They grow even if every wait ends at a timeout
+	yielded        int
+	roots          map[deadlock.TxnID]root
 }
 
 func (t *tally) add(v *owner.Survey) {
 	for i := range v.Waiting {
 		w := &v.Waiting[i]
 		t.longest = max(t.longest, w.Waited)
-		if !w.Outside && w.Waited >= namedAfter {
+		if w.Outside {
+			continue
+		} else if t.age(w.Blocker); w.Waited >= namedAfter {
 			t.blame(w.Blocker, 1, 0)
 		}
 	}
 	for _, o := range v.Obstacles {
 		t.yielded += o.Yielded
+		t.age(o.Txn)
 		t.blame(o.Txn, 0, o.Yielded)
+	}
+}
+
+func (t *tally) age(blocker owner.Sighting) {
+	if !blocker.Waits {
+		t.oldest, t.idlest = max(t.oldest, blocker.Age), max(t.idlest, blocker.Idle)
 	}
 }
 
@@ -62,6 +72,8 @@ func (out sink) survey(srv *server.Server) {
 		return
 	}
 	out.gauge("longest_wait_seconds", "How long the oldest waiting call has waited.", t.longest.Seconds())
+	out.gauge("blocker_age_seconds", "The age of the oldest transaction that others wait for here, and that waits for nobody; 0 if there is none.", t.oldest.Seconds())
+	out.gauge("blocker_idle_seconds", "The longest that any of those has made no call in the shard where they wait.", t.idlest.Seconds())
 	out.gauge("yielded_transactions", "Transactions that have yielded and wait for a holder here to go, as their clients count them.", float64(t.yielded))
 	roots := slices.SortedFunc(maps.Values(t.roots), func(a, b root) int {
 		return cmp.Or(cmp.Compare(b.blocked, a.blocked), cmp.Compare(b.yielded, a.yielded), a.id.Compare(b.id))

@@ -170,7 +170,7 @@ func (a *Agent) ForgetHeard() {
 func limits(tables record.Tables) func(keyspace.Table) held.Limits {
 	of := func(table string) held.Limits {
 		s := tables.Of(table)
-		return held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps, MaxQueue: s.MaxQueue}
+		return held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps, MaxQueue: s.MaxQueue, IdleLimit: s.IdleLimit()}
 	}
 	fallback, special := of(record.Default), map[keyspace.Table]held.Limits{}
 	for name := range tables {

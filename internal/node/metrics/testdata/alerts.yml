@@ -83,3 +83,21 @@ tests:
       - expr: ALERTS
         eval_time: 8m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockShardWithoutStandby",alertstate="firing",severity="ticket"}', value: 1}]
+
+  - name: a stuck holder pages, though every wait for it ends at a timeout of 5 s, and a settlement at work does not
+    interval: 15s
+    input_series:
+      - {series: 'rowlock_longest_wait_seconds{instance="a"}', values: 5x80}
+      - {series: 'rowlock_blocker_age_seconds{instance="a"}', values: 0+15x80}
+      - {series: 'rowlock_blocker_idle_seconds{instance="a"}', values: 0x40 15+15x40}
+      - {series: 'rowlock_calls_total{instance="a"}', values: 0+600000x80}
+      - {series: 'rowlock_timeouts_total{instance="a"}', values: 0+1x40 100+150x40}
+      - {series: 'rowlock_table_calls_total{instance="a",table="7"}', values: 0+300x80}
+      - {series: 'rowlock_table_timeouts_total{instance="a",table="7"}', values: 0+1x40 100+150x40}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 12m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="RowlockOldBlocker",alertstate="firing",instance="a",severity="page"}', value: 1}
+          - {labels: 'ALERTS{alertname="RowlockManyTimeouts",alertstate="firing",severity="page",table="7"}', value: 1}
