@@ -40,13 +40,18 @@ func (n *node) discover(ctx context.Context) error {
 	}
 	remind := time.Now().Add(coordinator.WarnAfter)
 	// Nodes that start together find their cluster within milliseconds, so the pauses begin short.
-	for pause := 10 * time.Millisecond; n.id() == ""; pause = min(pause*5/4, searchEvery) {
+	for pause := 10 * time.Millisecond; n.id() == ""; pause = min(pause*5/4, coordinator.CallAfter) {
 		if n.cfg.external() {
 			if err := n.lookInEtcd(ctx); err != nil || n.id() != "" {
 				return err
 			}
 		}
+		began := time.Now()
 		hellos, refusal := n.greeter.Greet(ctx, n.greeter.Known())
+		if n.id() != "" {
+			break
+		}
+		pause = max(pause, time.Since(began)) // seeds that are slow have many such callers
 		if refusal != nil && len(hellos) == 0 && !errors.Is(refusal, discovery.ErrOtherCluster) {
 			return refusal // its certificate or its version is wrong, and waiting will not mend that
 		}
@@ -212,12 +217,12 @@ func (n *node) join(ctx context.Context, cluster record.Cluster) (*placement.Inc
 	if n.incarnation() != nil {
 		return placement.Join(ctx, cfg)
 	}
-	var before placement.MemberList
+	var before []record.Member
 	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
-		before, err = placement.ReadMemberList(ctx, n.store.In(cluster.Group))
+		before, err = placement.Rivals(ctx, n.store.In(cluster.Group), n.member())
 		return err
 	})
-	if err = cmp.Or(err, n.checkVersions(ctx, before.Members), n.checkName(ctx, before.Members)); err != nil {
+	if err = cmp.Or(err, n.checkVersions(ctx, before), n.checkName(ctx, before)); err != nil {
 		return nil, err
 	}
 	in, err := placement.Join(ctx, cfg)
@@ -227,7 +232,7 @@ func (n *node) join(ctx context.Context, cluster record.Cluster) (*placement.Inc
 	// Of two that have both looked before either registered, the later gives way. It has asked for no lease, and so holds no locks.
 	var meanwhile []record.Member
 	err = n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
-		meanwhile, err = in.JoinedAhead(ctx, before.Revision)
+		meanwhile, err = in.RivalsAhead(ctx)
 		return err
 	})
 	if err = cmp.Or(err, n.checkName(ctx, meanwhile)); err != nil {

@@ -658,7 +658,7 @@ func TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody(t *testing.T) {
 }
 
 func TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
 	network, started := newProxies(t)
 	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 5, Started: started, Front: func(_ int, p local.Ports) (_ local.Ports, err error) {

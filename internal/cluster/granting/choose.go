@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/lease"
@@ -75,7 +76,7 @@ func (c *chooser) settle(ctx context.Context) {
 	}
 }
 
-// review returns the list as it should be: one node or three, with as many of the present ones as will stay.
+// review returns the list as it should be: one node or three, spread over zones, with as many of the present ones as will stay.
 func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nodes []record.Node, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reviewWithin)
 	defer cancel()
@@ -107,7 +108,7 @@ func (c *chooser) review(ctx context.Context, m *placement.Map, s *Service) (nod
 	if len(nodes) < MostChosen {
 		return nodes[:min(len(nodes), 1)], nil
 	}
-	return nodes[:MostChosen], nil
+	return membership.Spread(nodes, memberList.Members, MostChosen), nil
 }
 
 func (c *chooser) alive(ctx context.Context, list []record.Node) (alive []record.Node, err error) {

@@ -47,6 +47,7 @@ type Service struct {
 	watch      lease.Watch
 	current    *placement.Map // as the grantor has followed it; nil before the first read through a quorum
 	memberList placement.MemberList
+	confirmed  clock.Time         // when the latest read of that began
 	members    map[string]*member // by ID
 }
 
@@ -158,6 +159,7 @@ func (s *Service) Refresh(ctx context.Context) error {
 	defer s.mu.Unlock()
 	s.follow()
 	s.grantor.Confirm(sent)
+	s.confirmed = max(s.confirmed, sent)
 	if old := s.memberList; memberList.Revision > old.Revision && s.ctx.Err() == nil {
 		s.memberList = memberList
 		if memberList.Changed != old.Changed {

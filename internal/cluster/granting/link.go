@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"syscall"
 	"time"
 
@@ -62,16 +63,44 @@ func (s *Service) serve(ctx context.Context, m *member, link *api.LeaseLink) {
 	defer context.AfterFunc(ctx, hangUp)()
 	silent := time.AfterFunc(silentLimit, hangUp)
 	defer silent.Stop()
+	var sending sync.Mutex
+	send := func(reply *wire.LeaseReply) error {
+		sending.Lock()
+		defer sending.Unlock()
+		return link.Send(reply)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.announce(ctx, send)
 	for {
 		var r wire.LeaseRequest
-		if link.Receive(&r) != nil || link.Send(s.answer(m, &r)) != nil {
+		if link.Receive(&r) != nil || send(s.answer(m, &r)) != nil {
 			return
 		}
 		silent.Reset(silentLimit)
 	}
 }
 
+// announce tells a member of each new version of the map. Every grantor does, so the records come only when it asks for them.
+func (s *Service) announce(ctx context.Context, send func(*wire.LeaseReply) error) {
+	for ctx.Err() == nil {
+		m, changed := s.cfg.In.View.Map()
+		if send(&wire.LeaseReply{News: &wire.MapNews{Version: m.Version}}) != nil {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
+	if r.ChangesAfter != 0 {
+		records := s.cfg.In.View.Changes(r.ChangesAfter)
+		latest, _ := s.cfg.In.View.Map()
+		return &wire.LeaseReply{News: &wire.MapNews{Version: latest.Version, After: r.ChangesAfter, Records: records}}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follow()
@@ -80,7 +109,9 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	if !s.stranded(m, r) {
 		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
 	}
-	return s.grantor.Answer(r, now)
+	reply := s.grantor.Answer(r, now)
+	reply.News = &wire.MapNews{Version: s.current.Version, Confirmed: r.Sent - int64(now.Sub(s.confirmed))}
+	return reply
 }
 
 // stranded reports whether a member alone is cut off from etcd, and needs it for a shard that it owns.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"slices"
 
 	"rowlock/internal/cluster/record"
 )
@@ -17,6 +18,21 @@ func byAddr(members []record.Member) memberIndex {
 		}
 	}
 	return index
+}
+
+// Spread returns n of the candidates, over as many zones and then machines as can be, and otherwise the first. They keep their order.
+func Spread(candidates []record.Node, members []record.Member, n int) []record.Node {
+	return without(candidates, without(candidates, byAddr(members).pick(nil, candidates, n)))
+}
+
+// pick returns up to n of the candidates, each the first of those from where the others, and the nodes beside them, are fewest.
+func (index memberIndex) pick(beside, candidates []record.Node, n int) (picked []record.Node) {
+	for sp := index.spread(beside); len(picked) < n && len(candidates) > 0; {
+		next := slices.MinFunc(candidates, func(a, b record.Node) int { return sp.compare(index[a.Addr], index[b.Addr]) })
+		sp.add(index[next.Addr])
+		picked, candidates = append(picked, next), without(candidates, []record.Node{next})
+	}
+	return picked
 }
 
 // A spread says where some nodes are.

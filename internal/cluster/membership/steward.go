@@ -27,24 +27,17 @@ type Steward struct {
 // and enough others to fill the keepers' list, from where there are fewest.
 func Candidates(c record.Checkpoint, members []record.Member) []record.Node {
 	nodes := record.Union(c.Coordinators.Nodes, c.Keepers.All(), c.Coordinators.All())
-	others := slices.DeleteFunc(slices.Clone(members), func(m record.Member) bool { return !mayKeep(m) || record.Among(nodes, m.Addr) })
-	if len(others) == 0 {
-		return nodes
-	}
-	const spare = 2 // to replace some, or in case some cannot write
-	sp := byAddr(members).spread(nodes)
-	slices.SortFunc(others, func(a, b record.Member) int { return record.CompareKeepers(a.Node, b.Node) })
-	for wanted := max(record.MaxKeepers-len(c.Keepers.Nodes), 0) + spare; wanted > 0 && len(others) > 0; wanted-- {
-		next := slices.MinFunc(others, sp.compare)
-		sp.add(next)
-		nodes, others = append(nodes, next.Node), slices.DeleteFunc(others, func(m record.Member) bool { return m.Addr == next.Addr })
-	}
-	for _, m := range others {
-		if c.Seating.Names(m.Addr) {
-			nodes = append(nodes, m.Node)
+	var others, named []record.Node
+	for _, m := range members {
+		if mayKeep(m) && !record.Among(nodes, m.Addr) {
+			if others = append(others, m.Node); c.Seating.Names(m.Addr) {
+				named = append(named, m.Node)
+			}
 		}
 	}
-	return nodes
+	slices.SortFunc(others, record.CompareKeepers)
+	const spare = 2 // to replace some, or in case some cannot write
+	return record.Union(nodes, byAddr(members).pick(nodes, others, max(record.MaxKeepers-len(c.Keepers.Nodes), 0)+spare), named)
 }
 
 // Next returns the keepers as they should be, with c's version if nothing is to change. The states are the answers of the Candidates.

@@ -15,7 +15,8 @@
 //	/rowlock/map/version      written with every change to the map
 //	/rowlock/heartbeats/ADDR  written just before a failover
 //
-// Every node follows the map, which changes rarely, and only the coordinators follow the members.
+// Every node follows the map, which changes rarely, and only the coordinators follow the members. They also watch the map in etcd,
+// and tell every node of each new version on its lease link. The node asks one of them for the records (news.go).
 // While nothing changes, nothing is written. In an external etcd, each grantor renews a lease of etcd's that has no keys.
 //
 // # Rules

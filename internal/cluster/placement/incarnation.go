@@ -21,6 +21,8 @@ const (
 	// checkEvery is how often an incarnation reads its own record. No lease depends on that, so it is only often enough
 	// that a few checks can be lost within QuorumLasts.
 	checkEvery = QuorumLasts / 4
+	// recheckEvery is how often it does while its grantors tell it what they read. That only shows whether it could reach etcd.
+	recheckEvery = 5 * time.Second
 	// QuorumLasts is how long ago a check may have been answered for the node to say that etcd has a quorum. It outlasts an election.
 	QuorumLasts = 2 * time.Second
 )
@@ -52,15 +54,19 @@ type Incarnation struct {
 	end    context.CancelCauseFunc
 	done   sync.WaitGroup
 
-	mu      sync.Mutex
-	last    check
-	checked chan struct{} // closed at the next check
+	mu        sync.Mutex
+	last      check
+	checked   chan struct{} // closed at the next check
+	confirmed clock.Time    // when the latest read began that found it a member: a check, or a grantor's
+	told      clock.Time    // when a grantor last sent news
+	checking  bool          // a check is unanswered, and no grantor's read stands in for that
 }
 
 // A check is a read of the incarnation's record, through a quorum, that found it there and up to date.
 type check struct {
 	sent     clock.Time
 	revision int64
+	self     record.Member
 }
 
 // Join starts an incarnation, which lasts until ctx ends or its record is deleted.
@@ -68,7 +74,7 @@ type check struct {
 func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
 	for ctx.Err() == nil {
 		cfg.Store = cfg.Store.In(cfg.Cluster.Group) // anew for each try, since the last may have found a damaged record
-		in := &Incarnation{ID: rand.Text()[:16], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
+		in := &Incarnation{ID: idPrefix(cfg.Self()) + rand.Text()[:12], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
 			hurry: notify.New(), checked: make(chan struct{})}
 		in.ctx, in.end = context.WithCancelCause(ctx)
 		if err := in.register(); err != nil {
@@ -76,7 +82,7 @@ func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
 			continue
 		}
 		in.done.Go(in.keepChecking)
-		in.done.Go(func() { in.View.follow(in.ctx) })
+		in.done.Go(func() { in.View.follow(in.ctx, cfg.Self().Addr) })
 		return in, nil
 	}
 	return nil, ctx.Err()
@@ -135,6 +141,9 @@ func (in *Incarnation) keepChecking() {
 	for in.ctx.Err() == nil {
 		select {
 		case <-time.After(checkEvery):
+			if in.mayRelyOnGrantors() {
+				continue
+			}
 		case <-in.hurry:
 		case <-in.ctx.Done():
 			return
@@ -148,14 +157,28 @@ func (in *Incarnation) keepChecking() {
 	}
 }
 
+// mayRelyOnGrantors holds even while they have no quorum, since a check by every node would not help them to one.
+func (in *Incarnation) mayRelyOnGrantors() bool {
+	self := in.Self()
+	m, _ := in.View.Map()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now := clock.Now()
+	return self == in.last.self && !m.Coordinators.Has(self.Addr) && now.Sub(in.told) < QuorumLasts/2 && now.Sub(in.last.sent) < recheckEvery
+}
+
 // check learns whether the incarnation still lives and the view is current, and writes the record if the node has changed it.
 func (in *Incarnation) check() error {
 	ctx, cancel := context.WithTimeout(in.ctx, CallLimit)
 	defer cancel()
+	in.mu.Lock()
+	in.checking = true
+	in.mu.Unlock()
 	for {
 		last, _ := in.lastCheck()
 		seen, _ := in.View.Map()
-		sent, want := clock.Now(), in.record()
+		sent, self := clock.Now(), in.Self()
+		want := put(in.key(), self)
 		resp, err := in.cfg.Store.Do(ctx, clientv3.OpGet(in.key()), clientv3.OpGet(versionKey))
 		if err != nil {
 			return err
@@ -167,9 +190,8 @@ func (in *Incarnation) check() error {
 		case len(own) == 0:
 			return ErrEnded
 		case string(own[0].Value) == string(want.ValueBytes()):
-			in.View.expect(version, resp.Header.Revision)
-			in.noteCheck(check{sent, resp.Header.Revision})
-			return nil
+			in.noteCheck(check{sent, resp.Header.Revision, self})
+			return in.View.catchUp(ctx, version, resp.Header.Revision)
 		}
 		if _, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{unchanged(in.key(), own[0].ModRevision)}, []clientv3.Op{want, clientv3.OpPut(memberListKey, "")}); err != nil {
 			return err
@@ -180,7 +202,7 @@ func (in *Incarnation) check() error {
 func (in *Incarnation) noteCheck(c check) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.last = c
+	in.last, in.confirmed, in.checking = c, max(in.confirmed, c.sent), false
 	close(in.checked)
 	in.checked = make(chan struct{})
 }
@@ -212,24 +234,24 @@ func (in *Incarnation) Check(ctx context.Context) error {
 	}
 }
 
-// HasQuorum reports whether a quorum of etcd has lately answered it.
+// HasQuorum reports whether a quorum of etcd has lately answered it, or a grantor on its behalf.
 func (in *Incarnation) HasQuorum() bool { return in.AnsweredWithin(QuorumLasts) }
 
 // AnsweredWithin is HasQuorum with another limit.
 func (in *Incarnation) AnsweredWithin(limit time.Duration) bool {
-	last, _ := in.lastCheck()
-	return in.ctx.Err() == nil && clock.Now().Sub(last.sent) < limit
+	return in.ctx.Err() == nil && in.silence() < limit
+}
+
+func (in *Incarnation) silence() time.Duration {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return clock.Now().Sub(in.confirmed)
 }
 
 // AwaitSilence returns once AnsweredWithin is false, and reports whether that had to be waited for.
 func (in *Incarnation) AwaitSilence(limit time.Duration) (waited bool) {
 	for ; in.AnsweredWithin(limit); waited = true {
-		last, checked := in.lastCheck()
-		select {
-		case <-checked:
-		case <-time.After(last.sent.Add(limit).Sub(clock.Now())):
-		case <-in.ctx.Done():
-		}
+		clock.Sleep(in.ctx, limit-in.silence())
 	}
 	return waited
 }

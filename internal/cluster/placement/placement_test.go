@@ -244,7 +244,7 @@ func TestAViewCatchesUpWithChangesThatEtcdNoLongerKeeps(t *testing.T) {
 	})
 	must(t, err)
 
-	go view.follow(t.Context())
+	go view.follow(t.Context(), "")
 	for m, changed := view.Map(); m.Shards[0] != s; m, changed = view.Map() {
 		select {
 		case <-changed:

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 )
@@ -93,6 +94,7 @@ type View struct {
 	mu      sync.Mutex
 	current *Map
 	through int64 // a revision up to which current misses nothing
+	steps   steps
 	changed chan struct{}
 	rewatch context.CancelFunc
 }
@@ -135,10 +137,22 @@ func (v *View) Refresh(ctx context.Context) (*Map, error) {
 	return v.current, nil
 }
 
-// follow keeps a view that has been refreshed current, until ctx ends. A new watch takes up where the last
-// left off: to refresh, etcd reads every shard, and all nodes would ask for that just when it is slow.
-func (v *View) follow(ctx context.Context) {
-	for ctx.Err() == nil {
+// follow watches etcd for a view that has been refreshed, whenever the node at addr does not get the map from its grantors, until ctx ends.
+// A new watch takes up where the last left off: to refresh, etcd reads every shard, and all would ask for that just when it is slow.
+func (v *View) follow(ctx context.Context, addr string) {
+	watches := func() (bool, <-chan struct{}) {
+		m, changed := v.Map()
+		return m.External() || m.Coordinators.Has(addr), changed
+	}
+	for pause := firstPause; ctx.Err() == nil; {
+		if does, changed := watches(); !does {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		began := clock.Now()
 		watch, cancel := context.WithCancel(ctx)
 		v.mu.Lock()
 		v.rewatch = cancel
@@ -151,6 +165,8 @@ func (v *View) follow(ctx context.Context) {
 			if err := v.applyEvents(events); err != nil {
 				v.store.Distrust(err)
 				cancel()
+			} else if does, _ := watches(); !does {
+				cancel()
 			}
 		})
 		cancel()
@@ -161,29 +177,30 @@ func (v *View) follow(ctx context.Context) {
 			v.store.Do(try, clientv3.OpGet(versionKey)) // finds a member that answers
 		}
 		done()
-		time.Sleep(10 * time.Millisecond) // a watch that fails at once must not spin
+		if pause = min(2*pause, longestPause); clock.Now().Sub(began) > longestPause {
+			pause = firstPause
+		}
+		clock.Sleep(ctx, pause)
 	}
 }
 
-// watchLag is how much later than a read a watch may bring the same change, when etcd is well.
-const watchLag = 50 * time.Millisecond
+// The pause between watches grows while they fail at once. Checks find the changes meanwhile.
+const firstPause, longestPause = 10 * time.Millisecond, time.Second
 
-// expect says which version the map had at a revision. A watch that brings nothing of it soon is stuck.
-func (v *View) expect(version, revision int64) {
+// catchUp is told which version the map had at a revision, and reads what the view lacks of that. The watch may be stuck, and begins again.
+func (v *View) catchUp(ctx context.Context, version, revision int64) (err error) {
+	m, _ := v.Map()
+	if m.Version < version {
+		if _, err = v.Refresh(ctx); err != nil {
+			return err
+		}
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	had := v.current.Version
-	if had >= version {
-		v.through = max(v.through, revision)
-		return
+	if v.through = max(v.through, revision); m.Version < version {
+		v.rewatch()
 	}
-	time.AfterFunc(v.store.HedgeDelay()+watchLag, func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		if v.current.Version == had {
-			v.rewatch()
-		}
-	})
+	return nil
 }
 
 func (v *View) applyEvents(events []*clientv3.Event) error {
@@ -255,6 +272,9 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 			}
 		}
 		maps.DeleteFunc(m.Tables, func(_ string, s record.Settings) bool { return s == record.Settings{} })
+	}
+	if old.Version > 0 {
+		v.steps.add(old.Version, m.Version, kvs)
 	}
 	v.current = &m
 	close(v.changed)

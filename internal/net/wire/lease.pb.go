@@ -97,7 +97,9 @@ type LeaseRequest struct {
 	// The rest is for placement. The node has lately heard from a quorum of etcd.
 	Quorum bool `protobuf:"varint,6,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	// Calls a second, by shard.
-	Loads         map[uint32]float64 `protobuf:"bytes,7,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Loads map[uint32]float64 `protobuf:"bytes,7,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Unless 0, this is no request for a lease, but for the records of the map that have changed after that version.
+	ChangesAfter  int64 `protobuf:"varint,8,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *LeaseRequest) GetLoads() map[uint32]float64 {
 	return nil
 }
 
+func (x *LeaseRequest) GetChangesAfter() int64 {
+	if x != nil {
+		return x.ChangesAfter
+	}
+	return 0
+}
+
 type LeaseReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These four repeat the request's.
@@ -192,7 +201,9 @@ type LeaseReply struct {
 	Refused  bool     `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
 	Promised []*Claim `protobuf:"bytes,6,rep,name=promised,proto3" json:"promised,omitempty"`
 	// Unless 0, some first lease must wait for older promises, which last this much longer.
-	RetryNs       int64 `protobuf:"varint,7,opt,name=retry_ns,json=retryNs,proto3" json:"retry_ns,omitempty"`
+	RetryNs int64 `protobuf:"varint,7,opt,name=retry_ns,json=retryNs,proto3" json:"retry_ns,omitempty"`
+	// Every reply has this. One whose "sent" is 0 has nothing else: it tells of a change, or answers "changes_after".
+	News          *MapNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +287,155 @@ func (x *LeaseReply) GetRetryNs() int64 {
 	return 0
 }
 
+func (x *LeaseReply) GetNews() *MapNews {
+	if x != nil {
+		return x.News
+	}
+	return nil
+}
+
+// What a grantor knows from etcd.
+type MapNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of its map.
+	Version int64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Unless 0, a quorum has listed the node's incarnation in a read that began no earlier than this, by the node's clock.
+	Confirmed int64 `protobuf:"fixed64,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// These answer "changes_after". They lead to some later version. There are none if the node must read them from etcd.
+	After         int64        `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Records       []*MapRecord `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapNews) Reset() {
+	*x = MapNews{}
+	mi := &file_rowlock_wire_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapNews) ProtoMessage() {}
+
+func (x *MapNews) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapNews.ProtoReflect.Descriptor instead.
+func (*MapNews) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MapNews) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MapNews) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *MapNews) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *MapNews) GetRecords() []*MapRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// One key of etcd's.
+type MapRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Revisions.
+	Created       int64 `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
+	Modified      int64 `protobuf:"varint,4,opt,name=modified,proto3" json:"modified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapRecord) Reset() {
+	*x = MapRecord{}
+	mi := &file_rowlock_wire_lease_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapRecord) ProtoMessage() {}
+
+func (x *MapRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_lease_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapRecord.ProtoReflect.Descriptor instead.
+func (*MapRecord) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_lease_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MapRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *MapRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *MapRecord) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *MapRecord) GetModified() int64 {
+	if x != nil {
+		return x.Modified
+	}
+	return 0
+}
+
 var File_rowlock_wire_lease_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_lease_proto_rawDesc = "" +
@@ -284,7 +444,7 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\xab\x02\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xd0\x02\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x12\n" +
@@ -292,11 +452,12 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\tlength_ns\x18\x04 \x01(\x03R\blengthNs\x12+\n" +
 	"\x06claims\x18\x05 \x03(\v2\x13.rowlock.wire.ClaimR\x06claims\x12\x16\n" +
 	"\x06quorum\x18\x06 \x01(\bR\x06quorum\x12;\n" +
-	"\x05loads\x18\a \x03(\v2%.rowlock.wire.LeaseRequest.LoadsEntryR\x05loads\x1a8\n" +
+	"\x05loads\x18\a \x03(\v2%.rowlock.wire.LeaseRequest.LoadsEntryR\x05loads\x12#\n" +
+	"\rchanges_after\x18\b \x01(\x03R\fchangesAfter\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd3\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xfe\x01\n" +
 	"\n" +
 	"LeaseReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -305,7 +466,18 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\tlength_ns\x18\x04 \x01(\x03R\blengthNs\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\bR\arefused\x12/\n" +
 	"\bpromised\x18\x06 \x03(\v2\x13.rowlock.wire.ClaimR\bpromised\x12\x19\n" +
-	"\bretry_ns\x18\a \x01(\x03R\aretryNsB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\bretry_ns\x18\a \x01(\x03R\aretryNs\x12)\n" +
+	"\x04news\x18\b \x01(\v2\x15.rowlock.wire.MapNewsR\x04news\"\x8a\x01\n" +
+	"\aMapNews\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\x10R\tconfirmed\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x03R\x05after\x121\n" +
+	"\arecords\x18\x04 \x03(\v2\x17.rowlock.wire.MapRecordR\arecords\"i\n" +
+	"\tMapRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\acreated\x18\x03 \x01(\x03R\acreated\x12\x1a\n" +
+	"\bmodified\x18\x04 \x01(\x03R\bmodifiedB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_lease_proto_rawDescOnce sync.Once
@@ -319,22 +491,26 @@ func file_rowlock_wire_lease_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_lease_proto_rawDescData
 }
 
-var file_rowlock_wire_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_rowlock_wire_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rowlock_wire_lease_proto_goTypes = []any{
 	(*Claim)(nil),        // 0: rowlock.wire.Claim
 	(*LeaseRequest)(nil), // 1: rowlock.wire.LeaseRequest
 	(*LeaseReply)(nil),   // 2: rowlock.wire.LeaseReply
-	nil,                  // 3: rowlock.wire.LeaseRequest.LoadsEntry
+	(*MapNews)(nil),      // 3: rowlock.wire.MapNews
+	(*MapRecord)(nil),    // 4: rowlock.wire.MapRecord
+	nil,                  // 5: rowlock.wire.LeaseRequest.LoadsEntry
 }
 var file_rowlock_wire_lease_proto_depIdxs = []int32{
 	0, // 0: rowlock.wire.LeaseRequest.claims:type_name -> rowlock.wire.Claim
-	3, // 1: rowlock.wire.LeaseRequest.loads:type_name -> rowlock.wire.LeaseRequest.LoadsEntry
+	5, // 1: rowlock.wire.LeaseRequest.loads:type_name -> rowlock.wire.LeaseRequest.LoadsEntry
 	0, // 2: rowlock.wire.LeaseReply.promised:type_name -> rowlock.wire.Claim
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: rowlock.wire.LeaseReply.news:type_name -> rowlock.wire.MapNews
+	4, // 4: rowlock.wire.MapNews.records:type_name -> rowlock.wire.MapRecord
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_lease_proto_init() }
@@ -348,7 +524,7 @@ func file_rowlock_wire_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_lease_proto_rawDesc), len(file_rowlock_wire_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,10 +60,10 @@ func (g *Greeter) noteCaller(from api.Greeting) {
 
 // compare tells the nodes at addrs how far this one has got, and notes those that are further. It returns what each has said,
 // and whether nothing listens at one of the others.
-func (g *Greeter) compare(ctx context.Context, addrs []string) (said map[string]api.Hello, stopped bool) {
+func (g *Greeter) compare(ctx context.Context, within time.Duration, addrs []string) (said map[string]api.Hello, stopped bool) {
 	said = map[string]api.Hello{}
 	own, _ := g.Hello(ctx, api.Greeting{})
-	for a := range g.ask(ctx, addrs, api.Greeting{Has: new(own.Latest().Brief())}) {
+	for a := range g.askWithin(ctx, within, addrs, api.Greeting{Has: new(own.Latest().Brief())}) {
 		if a.Err == nil {
 			said[a.Addr] = brief(a.Hello)
 			g.noteCaller(api.Greeting{Name: a.Name, Addr: a.Addr, Has: new(said[a.Addr].Latest())})
@@ -75,7 +75,7 @@ func (g *Greeter) compare(ctx context.Context, addrs []string) (said map[string]
 
 // Canvass learns from the seeds that know better, and from the nodes that have called to say that they do.
 func (g *Greeter) Canvass(ctx context.Context) {
-	g.compare(ctx, g.Seeds)
+	g.compare(ctx, greetWithin, g.Seeds)
 	g.askInformants(ctx, membership.Disk.Lacks)
 }
 
@@ -106,6 +106,7 @@ func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var called sync.Map // the addresses that are being called, or have just answered
+	var spared sync.Map // by address: until when, since it has answered late
 	rests := rests{etcd: g.Etcd}
 	for rests.putOff(); clock.Sleep(ctx, coordinator.CallEvery) == nil; {
 		if hasQuorum() {
@@ -119,17 +120,33 @@ func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 		}
 		rests.takeIfDue()
 		for _, addr := range addrs {
-			if _, already := called.LoadOrStore(addr, nil); already {
+			if g.Linked != nil && g.Linked(addr) {
+				g.noNews.Store(int64(clock.Now()))
+				continue
+			} else if until, ok := spared.Load(addr); ok && clock.Now() < until.(clock.Time) {
+				continue
+			} else if _, already := called.LoadOrStore(addr, nil); already {
 				continue
 			}
 			calls.Go(func() {
 				defer called.Delete(addr)
-				said, stopped := g.compare(ctx, []string{addr})
-				if h, answered := said[addr]; answered && !isCoordinator {
-					g.noteCoordinator(h, &rests)
-				}
-				if len(said) > 0 || stopped {
-					clock.Sleep(ctx, answerLasts)
+				began, prompt := clock.Now(), make(chan bool, 1)
+				calls.Go(func() {
+					said, stopped := g.compare(ctx, abandonAfter, []string{addr})
+					if h, answered := said[addr]; answered && !isCoordinator {
+						g.noteCoordinator(h, &rests)
+					}
+					if now := clock.Now(); len(said) > 0 && now.Sub(began) > greetWithin {
+						spared.Store(addr, now.Add(answerLasts))
+					}
+					prompt <- len(said) > 0 || stopped
+				})
+				select {
+				case answered := <-prompt:
+					if answered {
+						clock.Sleep(ctx, answerLasts)
+					}
+				case <-time.After(greetWithin): // it may have been lost
 				}
 			})
 		}
@@ -142,7 +159,7 @@ func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
 	}
 	disk := g.Supervisor.Disk()
 	theirs := h.Latest()
-	goesOnWithoutIt := h.Serves() && theirs.Cluster.Group == disk.Cluster.Group && theirs.After(g.Supervisor.Known().Checkpoint)
+	goesOnWithoutIt := h.Serves() && theirs.Cluster.Group == disk.Cluster.Group && g.hasNotSeen(theirs)
 	if theirs.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(theirs) && !goesOnWithoutIt {
 		g.noNews.Store(int64(clock.Now()))
 	} else {
@@ -150,11 +167,17 @@ func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
 	}
 }
 
+// hasNotSeen goes by the map too, since most nodes save few of its changes.
+func (g *Greeter) hasNotSeen(c record.Checkpoint) bool {
+	cluster, m := g.Map()
+	return c.After(g.Supervisor.Known().Checkpoint) && (m == nil || cluster.Group != c.Cluster.Group || m.Version < c.Revision)
+}
+
 // HearsCoordinator reports whether a coordinator has just answered a call, and knew of no move, no recovery
 // and no change in a live raft group that this node does not.
 func (g *Greeter) HearsCoordinator() bool {
 	last := clock.Time(g.noNews.Load())
-	return last != 0 && clock.Now().Sub(last) < 2*coordinator.CallAfter
+	return last != 0 && clock.Now().Sub(last) < 3*coordinator.CallAfter
 }
 
 const (
@@ -198,7 +221,7 @@ const compareEvery = time.Second
 func (g *Greeter) WatchForSecondCluster(ctx context.Context) {
 	for clock.Sleep(ctx, compareEvery) == nil {
 		if self := g.Supervisor.Report(); self.Serves() {
-			g.compare(ctx, slices.Concat(g.Seeds, g.coordinators(), self.Disk.Moved.From))
+			g.compare(ctx, greetWithin, slices.Concat(g.Seeds, g.coordinators(), self.Disk.Moved.From))
 			g.askInformants(ctx, membership.Disk.GivesWayTo)
 		}
 	}

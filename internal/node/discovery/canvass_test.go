@@ -21,7 +21,6 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
-	"rowlock/lab/suite"
 )
 
 func TestACoordinatorThatAnswersIsCalledOnceASecond(t *testing.T) {
@@ -116,9 +115,8 @@ func besideACoordinator() (*Greeter, *slowCoordinator) {
 
 func noQuorum() bool { return false }
 
-// Hundreds of nodes that each gave it more work for being slow would keep it so.
+// Hundreds of nodes that each gave it more work for being slow would keep it so. A seed is called once a second in any case.
 func TestACoordinatorThatIsSlowIsGivenNoMoreWork(t *testing.T) {
-	suite.KnownIssue(t)
 	for _, takes := range []time.Duration{600 * time.Millisecond, 1100 * time.Millisecond, 1600 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			g, c := besideACoordinator()
@@ -127,7 +125,7 @@ func TestACoordinatorThatIsSlowIsGivenNoMoreWork(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			go g.CallSeeds(t.Context(), noQuorum, func() map[string]uint64 { return nil })
 			time.Sleep(18 * time.Second)
-			if calls, abandoned, elsewhere := c.counts(); calls > 21 || abandoned > 0 || elsewhere > 0 || !g.HearsCoordinator() {
+			if calls, abandoned, elsewhere := c.counts(); calls > 21 || abandoned > 0 || elsewhere > 19 || !g.HearsCoordinator() {
 				t.Errorf("with answers after %v, 20 s saw %d calls, %d given up, and %d to its seed; it is heard: %v",
 					takes, calls, abandoned, elsewhere, g.HearsCoordinator())
 			}

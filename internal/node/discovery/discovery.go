@@ -10,6 +10,7 @@
 //  2. A node with an empty folder takes the first cluster that it meets with the name, or the whole ID, that it was started for.
 //     From then on it believes only nodes of that ID, or of one that a forced recovery has put in its place.
 //  3. A node without a quorum calls every coordinator, and says how far it has got. One that is behind asks it for the rest (canvass.go).
+//     It spares one that still speaks on its lease link, and so has not started from an old folder.
 //     If that lasts, a node that is no coordinator leaves etcd alone, most of the time, until one of them says that it serves.
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
@@ -22,12 +23,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
@@ -38,9 +37,6 @@ import (
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/api"
 )
-
-// greetWithin is how long a silent node holds up a round of greetings. It allows a TLS handshake across a continent.
-const greetWithin = 500 * time.Millisecond
 
 // ErrOtherCluster is the error of a node, or an etcd, that rule 2 does not believe.
 var ErrOtherCluster = errors.New("belongs to another cluster")
@@ -57,11 +53,14 @@ type Greeter struct {
 	Peers        api.Client
 	Etcd         *store.Store // which is left alone while no coordinator serves; it may be nil
 	Draining     func() bool
+	HasQuorum    func() bool                             // it may be nil
+	Linked       func(addr string) bool                  // that coordinator has just spoken on its lease link; it may be nil
 	Backup       *record.Backup                          // what "rowlock restore" has left, or nil
 	Map          func() (record.Cluster, *placement.Map) // the node's last view of etcd; the map is nil if it has had none
 
 	lastCaller atomic.Pointer[string]
 	noNews     atomic.Int64 // a clock.Time: see HearsCoordinator
+	silent     silent
 	informants informants
 	callers    callers
 }
@@ -111,44 +110,6 @@ func (g *Greeter) Known() []string {
 
 func (g *Greeter) coordinators() []string {
 	return record.Addrs(g.Supervisor.Known().Coordinators.All())
-}
-
-// An Answer is what came of greeting one address.
-type Answer struct {
-	api.Hello
-	Addr string
-	Err  error
-}
-
-// Ask greets several nodes at once. It yields the answers as they come, and believes none of them.
-func (g *Greeter) Ask(ctx context.Context, addrs []string) iter.Seq[Answer] {
-	return g.ask(ctx, addrs, api.Greeting{})
-}
-
-func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting) iter.Seq[Answer] {
-	greeting.Name, greeting.Addr = g.Cluster, g.Self.Addr
-	return func(yield func(Answer) bool) {
-		ctx, cancel := context.WithTimeout(ctx, greetWithin)
-		defer cancel()
-		addrs := slices.Compact(slices.Sorted(slices.Values(addrs)))
-		answers := make(chan Answer, len(addrs))
-		for _, addr := range addrs {
-			go func() {
-				a := Answer{Addr: addr}
-				if addr == g.Self.Addr {
-					a.Hello, a.Err = g.Hello(ctx, api.Greeting{Founding: greeting.Founding})
-				} else {
-					a.Hello, a.Err = g.Peers.Hello(ctx, addr, greeting)
-				}
-				answers <- a
-			}()
-		}
-		for range addrs {
-			if !yield(<-answers) {
-				return
-			}
-		}
-	}
 }
 
 // Greet learns from the nodes at addrs, and returns the reports of the others that are of its own cluster.

@@ -51,7 +51,7 @@ func (g *Greeter) Consult(ctx context.Context, hellos []api.Hello, asked []strin
 			return hellos
 		}
 		asked = append(slices.Clip(asked), next...)
-		said, _ := g.compare(ctx, next)
+		said, _ := g.compare(ctx, greetWithin, next)
 		g.askInformants(ctx, membership.Disk.Lacks)
 		for _, h := range said {
 			if h.Name == g.Cluster {

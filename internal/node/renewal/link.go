@@ -2,10 +2,13 @@ package renewal
 
 import (
 	"context"
+	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
+	"rowlock/internal/notify"
 )
 
 // maxUnanswered is how many requests a coordinator is sent before it answers one (rule 2). That rides out a stall of a few renewals.
@@ -15,27 +18,60 @@ const maxUnanswered = 4
 type link struct {
 	*api.LeaseLink
 	number     uint64
+	heard      clock.Time              // when it last brought news; under the Renewer's mutex
 	next       chan *wire.LeaseRequest // the latest, until it is sent
+	pull       notify.Signal           // the changes of the map are to be asked for
 	unanswered chan struct{}           // a token for each request that has been sent
 }
 
 // Serve uses the connection that the coordinator at from has made, until that fails or the incarnation ends.
 func (r *Renewer) Serve(in *placement.Incarnation, from string, conn *api.LeaseLink) {
-	defer in.Hurry() // as in sendAll
+	defer in.Hurry() // the incarnation may have been ended
 	ctx, hangUp := context.WithCancel(in.Context())
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	l := &link{conn, r.connections.Add(1), make(chan *wire.LeaseRequest, 1), make(chan struct{}, maxUnanswered)}
+	l := &link{conn, r.connections.Add(1), 0, make(chan *wire.LeaseRequest, 1), notify.New(), make(chan struct{}, maxUnanswered)}
 	r.add(from, l)
 	defer r.remove(from, l)
-	go func() { l.write(ctx); hangUp() }()
+	go func() { l.write(ctx, in.View); hangUp() }()
 
 	for reply := new(wire.LeaseReply); l.Receive(reply) == nil; reply = new(wire.LeaseReply) {
+		if reply.News != nil {
+			r.hear(in, l, reply.News)
+		}
+		if reply.Sent == 0 {
+			continue
+		}
 		select {
 		case <-l.unanswered:
 		default:
 		}
 		r.receive(in, from, reply)
+	}
+}
+
+// pullWithin is how long a grantor has to send the changes, before the next one that tells of them is asked too.
+const pullWithin = 100 * time.Millisecond
+
+// A pull is the latest request for changes of the map, while it is unanswered.
+type pull struct {
+	link *link
+	sent clock.Time
+}
+
+// hear asks for the changes that a grantor has and the node lacks, unless another is about to send them.
+func (r *Renewer) hear(in *placement.Incarnation, l *link, news *wire.MapNews) {
+	has := in.Hear(news)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l.heard = clock.Now()
+	answered := news.After != 0 && has > news.After
+	if answered && r.pull.link == l {
+		r.pull = pull{}
+	}
+	if has < news.Version && (r.pull.link == nil || l.heard.Sub(r.pull.sent) > pullWithin) {
+		r.pull = pull{l, l.heard}
+		l.pull.Send()
 	}
 }
 
@@ -68,24 +104,35 @@ func (r *Renewer) Links() map[string]uint64 {
 	return numbers
 }
 
+// heardWithin is three of the rarest renewals, and still leaves a coordinator that has restarted the time to be called.
+const heardWithin = time.Second
+
+// Hears reports whether the coordinator at addr has just spoken on its link.
+func (r *Renewer) Hears(addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l := r.links[addr]
+	return l != nil && clock.Now().Sub(l.heard) < heardWithin
+}
+
 // sendAll is called under the mutex, and never waits.
-func (r *Renewer) sendAll(request *wire.LeaseRequest, in *placement.Incarnation) {
+func (r *Renewer) sendAll(request *wire.LeaseRequest) {
 	for _, l := range r.links {
 		select {
 		case <-l.next: // rule 3
 		default:
 		}
-		// A coordinator that falls silent may be the member of etcd from which this node would hear of the failover.
-		if len(l.unanswered) == maxUnanswered/2 {
-			in.Hurry()
-		}
 		l.next <- request
 	}
 }
 
-func (l *link) write(ctx context.Context) {
+func (l *link) write(ctx context.Context, view *placement.View) {
 	for {
 		select {
+		case <-l.pull:
+			if m, _ := view.Map(); l.Send(&wire.LeaseRequest{ChangesAfter: m.Version}) != nil {
+				return
+			}
 		case request := <-l.next:
 			select {
 			case l.unanswered <- struct{}{}:

@@ -46,7 +46,8 @@ type Renewer struct {
 	grantee   lease.Grantee
 	loads     map[uint32]float64
 	links     map[string]*link // by the coordinator's address
-	nextReply chan struct{}    // closed at the next reply; nil unless somebody waits for that
+	pull      pull
+	nextReply chan struct{} // closed at the next reply; nil unless somebody waits for that
 }
 
 // New returns a Renewer that has no lease, and asks for none until it is run.
@@ -136,7 +137,7 @@ func (r *Renewer) Run(in *placement.Incarnation) {
 			request.Quorum, request.Loads = in.HasQuorum(), r.loads
 			timer.Reset(g.Due().Sub(now))
 			if !r.serverIsStuck(now) {
-				r.sendAll(request, in)
+				r.sendAll(request)
 			}
 		})
 		r.extended.Send() // even if it was not: that is how a lock server shows that it is not stuck
