@@ -88,20 +88,11 @@ const seldom = 5
 
 // rediscover asks around while etcd does not answer, in case the coordinators have been moved, or the cluster recovered.
 // With an external etcd that has been emptied, it is how a new node hears that the cluster lives, and must not be founded again.
-// It is also how settings reach an owner that is alone in not reaching etcd.
 // Every node does so at once, so each asks only two others, and seldom.
 func (n *node) rediscover(ctx context.Context) {
 	for clock.Sleep(ctx, 3*searchEvery) == nil {
-		agent := n.agent.Load()
-		if agent != nil && agent.In.HasQuorum() {
-			agent.ForgetHeard()
-			continue
-		}
-		if !n.greeter.HearsCoordinator() || rand.N(seldom) == 0 {
+		if !n.hasQuorum() && (!n.greeter.HearsCoordinator() || rand.N(seldom) == 0) {
 			n.greetTwo(ctx)
-		}
-		if agent != nil {
-			agent.Hear(n.supervisor.Known().Checkpoint)
 		}
 	}
 }

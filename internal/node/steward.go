@@ -26,7 +26,7 @@ func (n *node) steward(in *placement.Incarnation, service *granting.Service) {
 		members int64
 		lists   int // the sum of their versions
 	}
-	for ctx := service.Context(); clock.Sleep(ctx, stewardEvery) == nil; {
+	for ctx := service.Context(); clock.Sleep(ctx, clock.ToBeat(stewardEvery)) == nil; {
 		if !service.Controls() {
 			steward = membership.Steward{}
 			continue

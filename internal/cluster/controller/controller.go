@@ -71,7 +71,7 @@ func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger)
 		}
 		select {
 		case <-service.Suspicion():
-		case <-time.After(min(roundEvery, time.Millisecond+clock.Now().Sub(now)/2)): // a new cluster waits for the first rounds
+		case <-time.After(min(clock.ToBeat(roundEvery), time.Millisecond+clock.Now().Sub(now)/2)): // a new cluster waits for the first rounds
 		case <-ctx.Done():
 		}
 	}

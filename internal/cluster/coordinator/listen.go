@@ -21,7 +21,7 @@ const (
 
 // listen canvasses for as long as this node is a coordinator that does not serve.
 func (sv *Supervisor) listen(ctx context.Context) {
-	for served := clock.Now(); clock.Sleep(ctx, pollEvery) == nil; {
+	for served := clock.Now(); clock.Sleep(ctx, clock.ToBeat(pollEvery)) == nil; {
 		self, began := sv.Report(), clock.Now()
 		if !record.Among(self.Disk.Coordinators.All(), self.Node.Addr) {
 			select { // most nodes never become one, and must not be woken to look

@@ -22,8 +22,12 @@ import (
 	"rowlock/internal/notify"
 )
 
-// memberListEvery is how often a coordinator asks etcd whether the members have changed. A node that joins waits that long for its first lease.
-const memberListEvery = 100 * time.Millisecond
+const (
+	// memberListGap is the least time between two reads of the members. A node that joins among many waits that long for its first lease.
+	memberListGap = 100 * time.Millisecond
+	// memberListEvery is the most. Every node's word that etcd has a quorum rests on these reads, and must be under a second old.
+	memberListEvery = 300 * time.Millisecond
+)
 
 // Config describes the node that grants.
 type Config struct {
@@ -93,12 +97,8 @@ func (s *Service) Run() {
 			return
 		}
 	}
-	s.links.Go(func() {
-		for clock.Sleep(s.ctx, memberListEvery) == nil {
-			_ = s.Refresh(s.ctx) // while etcd is away, the members are taken to be as they were
-		}
-	})
-	ticker := time.NewTicker(lease.TickEvery)
+	s.links.Go(s.keepRefreshing)
+	ticker := time.NewTimer(0)
 	defer ticker.Stop()
 	for {
 		m, changed := s.cfg.In.View.Map()
@@ -106,11 +106,34 @@ func (s *Service) Run() {
 			return
 		}
 		s.tick()
+		ticker.Reset(clock.ToBeat(lease.TickEvery))
 		select {
 		case <-ticker.C:
 		case <-changed:
 		case <-s.ctx.Done():
 			return
+		}
+	}
+}
+
+// keepRefreshing reads again when the members or the map have changed. While etcd is away, the members are taken to be as they were.
+func (s *Service) keepRefreshing() {
+	membersChanged := notify.New()
+	s.links.Go(func() {
+		for ; s.ctx.Err() == nil; clock.Sleep(s.ctx, memberListEvery) {
+			s.MemberList().Watch(s.ctx, s.cfg.In.Store(), membersChanged.Send)
+		}
+	})
+	for {
+		_, mapChanged := s.cfg.In.View.Map()
+		if _ = s.Refresh(s.ctx); clock.Sleep(s.ctx, clock.ToBeat(memberListGap)) != nil {
+			return
+		}
+		select {
+		case <-membersChanged:
+		case <-mapChanged:
+		case <-time.After(clock.ToBeat(memberListEvery - memberListGap)):
+		case <-s.ctx.Done():
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (w *seatWatch) observe(c record.Checkpoint, members []record.Member, states
 		}
 	}
 	ch.idle = except(ch.list.Nodes, states, func(s State) bool { return s.Serves() && s.Group == c.Cluster.Group })
-	pressed := slices.ContainsFunc(ch.list.Nodes, func(n record.Node) bool { return ch.members[n.Addr].Leaving && seatIsNeeded(c, members, n.Addr) })
+	pressed := slices.ContainsFunc(members, func(m record.Member) bool { return m.Leaving }) && seatsMustChange(c, members, "")
 	for _, n := range ch.list.Nodes {
 		next.served[n.Addr] = now
 		if at, known := w.served[n.Addr]; known && record.Among(ch.idle, n.Addr) {
@@ -85,11 +85,11 @@ func (w *seatWatch) observe(c record.Checkpoint, members []record.Member, states
 	return ch
 }
 
-// seatIsNeeded reports whether the coordinator at addr, if it is to stop, must first give up its seat: the rest are too few for a full start,
-// and enough nodes stay for three seats. Otherwise it is expected back, so a rolling restart changes nothing.
-func seatIsNeeded(c record.Checkpoint, members []record.Member, addr string) bool {
+// seatsMustChange reports whether they must before the node at addr stops: the coordinators that stay are too few for a full start,
+// and enough nodes stay for three seats. Otherwise a coordinator is expected back, so a rolling restart changes nothing.
+func seatsMustChange(c record.Checkpoint, members []record.Member, addr string) bool {
 	seats := c.Coordinators.All()
-	if !c.Seating.Auto || len(seats) <= record.FewSeats || !record.Among(seats, addr) {
+	if !c.Seating.Auto || len(seats) <= record.FewSeats {
 		return false
 	}
 	var staying []record.Node
@@ -98,7 +98,7 @@ func seatIsNeeded(c record.Checkpoint, members []record.Member, addr string) boo
 			staying = append(staying, m.Node)
 		}
 	}
-	return len(staying) >= record.FewSeats && len(seats)-len(without(seats, staying)) < record.MostSeats-1
+	return len(staying) >= record.FewSeats && !hasEnded(c.Coordinators, without(seats, staying))
 }
 
 // SettledSeats returns the coordinators that the stewards will arrive at, if these members stay and all are fit.

@@ -59,6 +59,7 @@ func TestWhichMoveAStewardBegins(t *testing.T) {
 		{"vvv--/", "", "d>", goneAfter},
 		{"vvvvl/n", "", "", 0}, // it is expected back
 		{"vvvl-/", "", "e>", 0},
+		{"vvv-/l", "", "d>", 0},
 		{"VVVVv/N", "", "e>f", steadyAfter - 1},
 		{"VVVVV/n", "xxyyx/z", "a>f", steadyAfter - 1},
 		{"VVVVV/n", "xxxxx/y", "", 0},

@@ -149,7 +149,7 @@ func mayKeep(m record.Member) bool { return !m.Scratch && !m.Leaving }
 // Needed reports whether the node at addr, if it is to stop, must first be replaced as a coordinator or a keeper:
 // the rest are too few for a full start. That is how a cluster shrinks.
 func Needed(c record.Checkpoint, members []record.Member, addr string) bool {
-	return seatIsNeeded(c, members, addr) || folderIsNeeded(c, members, addr)
+	return seatsMustChange(c, members, addr) || folderIsNeeded(c, members, addr)
 }
 
 // folderIsNeeded expects a node back that keeps its seat.

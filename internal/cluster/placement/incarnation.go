@@ -140,7 +140,7 @@ func (in *Incarnation) record() clientv3.Op { return put(in.key(), in.Self()) }
 func (in *Incarnation) keepChecking() {
 	for in.ctx.Err() == nil {
 		select {
-		case <-time.After(checkEvery):
+		case <-time.After(clock.ToBeat(checkEvery)):
 			if in.mayRelyOnGrantors() {
 				continue
 			}

@@ -61,6 +61,11 @@ func (c MemberList) Refresh(ctx context.Context, s *store.Store) (MemberList, er
 	return c, nil
 }
 
+// Watch calls changed after each change to the members since c, until that fails or ctx ends.
+func (c MemberList) Watch(ctx context.Context, s *store.Store, changed func()) {
+	_ = s.Watch(ctx, memberListKey, c.Revision, func([]*clientv3.Event) { changed() }) // Refresh tells what is wrong
+}
+
 // An incarnation's ID begins with the versions that it speaks and a digest of its name, so that Rivals need not read every member.
 func versionPrefix(m record.Member) string { return m.Versions.String() + "." }
 

@@ -76,7 +76,7 @@ func (r *Reporter) change(change func()) {
 // watch pings the searcher. It does not write itself, since a write to one that is paused can block.
 // The pings go on without pongs, so that a searcher that was paused finds the owner alive.
 func (r *Reporter) watch(ctx context.Context, f *outgoing) {
-	tick, late := time.NewTicker(pingEvery), time.NewTimer(time.Hour)
+	tick, late := time.NewTimer(pingEvery), time.NewTimer(time.Hour)
 	defer tick.Stop()
 	defer late.Stop()
 	for {
@@ -85,6 +85,7 @@ func (r *Reporter) watch(ctx context.Context, f *outgoing) {
 			f.ping.Store(true)
 			f.wake.Send()
 			late.Reset(lateAfter)
+			tick.Reset(clock.ToBeat(pingEvery))
 		case <-late.C:
 			r.change(func() { f.late = true })
 		case <-f.pong:

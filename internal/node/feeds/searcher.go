@@ -67,7 +67,7 @@ func (s *Searcher) Run(ctx context.Context) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(lateAfter): // the node may have joined again, with another map
+		case <-time.After(clock.ToBeat(lateAfter)): // the node may have joined again, with another map
 		case <-ctx.Done():
 		}
 	}

@@ -135,7 +135,7 @@ func (r *Renewer) Run(in *placement.Incarnation) {
 			now := clock.Now()
 			request := g.Ask(r.wantsLong.Load(), now)
 			request.Quorum, request.Loads = in.HasQuorum(), r.loads
-			timer.Reset(g.Due().Sub(now))
+			timer.Reset(clock.ToBeat(g.Due().Sub(now)))
 			if !r.serverIsStuck(now) {
 				r.sendAll(request)
 			}

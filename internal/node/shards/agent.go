@@ -51,8 +51,6 @@ type Agent struct {
 
 	publishing sync.Mutex
 	published  *placement.Map
-	heard      record.Checkpoint // see Hear
-	tables     record.Tables     // the settings in force
 }
 
 // New passes the present map's routes and settings on to the lock server, and opens nothing yet.
@@ -105,7 +103,10 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 	if m == old || a.ctx.Err() != nil { // the next incarnation may be of another raft group
 		return m, changed
 	}
-	a.publishSettings(m)
+	a.Lease.Follow(a.In, m)
+	if old.Version == 0 || !maps.Equal(m.Tables, old.Tables) {
+		a.Server.SetLimits(limits(m.Tables))
+	}
 	a.sender.Reach(a.receivers(m))
 	var routes []server.Route
 	for i, s := range m.Shards {
@@ -118,53 +119,6 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 	}
 	a.published = m
 	return m, changed
-}
-
-// publishSettings passes on m's coordinators, and its settings unless later ones have been heard of. The caller holds publishing.
-func (a *Agent) publishSettings(m *placement.Map) {
-	inForce := *m
-	if a.heard.Revision > m.Version {
-		inForce.Tables = a.heard.Tables
-	}
-	a.Lease.Follow(a.In, &inForce)
-	if a.published.Version == 0 || !maps.Equal(inForce.Tables, a.tables) {
-		a.Server.SetLimits(limits(inForce.Tables))
-	}
-	a.tables = inForce.Tables
-}
-
-// Hear puts in force the settings of a checkpoint from another node, if that is later than the map.
-// A lease does not depend on etcd, so an owner that cannot reach etcd may serve for ever.
-func (a *Agent) Hear(c record.Checkpoint) {
-	a.publishing.Lock()
-	defer a.publishing.Unlock()
-	isNews := c.Cluster.Group == a.In.Cluster().Group && c.Revision > max(a.published.Version, a.heard.Revision)
-	if isNews && a.ctx.Err() == nil {
-		a.heard = c
-		a.publishSettings(a.published)
-	}
-}
-
-// ForgetHeard goes by the map alone again, if etcd answers. What was heard may be from a history that an external etcd has lost.
-// It must not run beside Hear.
-func (a *Agent) ForgetHeard() {
-	a.publishing.Lock()
-	heard := a.heard.Revision > 0
-	a.publishing.Unlock()
-	if !heard {
-		return
-	}
-	ctx, cancel := context.WithTimeout(a.ctx, placement.CallLimit)
-	defer cancel()
-	if _, err := a.In.View.Refresh(ctx); err != nil {
-		return
-	}
-	a.latest()
-	a.publishing.Lock()
-	defer a.publishing.Unlock()
-	if a.heard = (record.Checkpoint{}); a.ctx.Err() == nil {
-		a.publishSettings(a.published)
-	}
 }
 
 func limits(tables record.Tables) func(keyspace.Table) held.Limits {
