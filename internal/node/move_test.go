@@ -671,7 +671,7 @@ func TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd(t *testing.
 	time.Sleep(2 * wire.MaxTrust)
 	wantKept()
 	_, err := c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(4)})
-	t.Log("the move, which may be refused, has the error", err)
+	c.must(err)
 	time.Sleep(10 * time.Second)
 	wantKept()
 }

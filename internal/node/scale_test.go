@@ -19,7 +19,6 @@ import (
 	"rowlock/lab/cores"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/suite"
 )
 
 var (
@@ -27,23 +26,28 @@ var (
 	shards = flag.Int("shards", 64, "how many shards they have")
 )
 
+// BenchmarkQuorumBack reports how long 300 nodes on four cores take to serve again, once two of their three coordinators have restarted.
 // The calls of nodes that have no quorum must not take the cores that the coordinators need to agree on a new one.
-func TestHundredsOfNodesOnAFewCoresGetTheirQuorumBack(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	suite.Long(t)
+func BenchmarkQuorumBack(b *testing.B) {
 	if len(cores.Allowed()) < 4 {
-		t.Skip("it needs four cores to pin its nodes to")
+		b.Skip("it needs four cores to pin its nodes to")
 	}
 	few := cores.Allowed()[:4]
-	c := start(t, local.Config{Nodes: 300, Coordinators: 3, Wrap: func(_ int, argv []string) []string {
+	c := start(b, local.Config{Nodes: 300, Coordinators: 3, Wrap: func(_ int, argv []string) []string {
 		return append([]string{"taskset", "-c", few.String()}, argv...)
 	}})
-	c.kill(1, 2)
-	time.Sleep(8 * time.Second)
-	c.start(1, 2)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	c.must(c.WaitReady(ctx))
+	var seconds []float64
+	for b.Loop() {
+		c.kill(1, 2)
+		time.Sleep(8 * time.Second)
+		c.start(1, 2)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(b.Context(), 30*time.Second)
+		c.must(c.WaitReady(ctx))
+		cancel()
+		seconds = append(seconds, time.Since(began).Seconds())
+	}
+	reportTimes(b, seconds)
 }
 
 // BenchmarkIdle reports the time to form a cluster, and what it costs while nobody locks anything.

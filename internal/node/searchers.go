@@ -25,7 +25,7 @@ type detector struct {
 }
 
 func (n *node) newDetector() *detector {
-	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Peers: n.feedPeers, Dial: n.dialFeed}), relayed: make(chan struct{}, maxRelayed)}
+	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Peers: n.feedPeers, Dial: n.dialFeed, Client: n.network.peers}), relayed: make(chan struct{}, maxRelayed)}
 }
 
 // mountCore adds the routes by which the cores of two nodes speak.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -135,6 +137,22 @@ func TestSeatsSpreadOutAgainWhenASilentZoneIsBack(t *testing.T) {
 		c.must(c.Signal(i, syscall.SIGCONT))
 	}
 	c.awaitSeats(other, "they are spread again", spread)
+}
+
+func TestTheGrantorsBesideAnExternalEtcdAreInDifferentZones(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	etcd := etcdtest.Start(t)
+	c := start(t, local.Config{Nodes: 9, Zones: 3, Shards: 3, Etcd: etcd})
+	view := placement.NewView(etcdtest.Store(t, etcd), 3)
+	c.eventually("each zone has one", func() bool {
+		m, _ := view.Refresh(t.Context())
+		zones := map[int]bool{}
+		for _, n := range m.Chosen.Nodes {
+			zones[index(n.Name)%3] = true
+		}
+		return len(zones) == 3
+	})
 }
 
 // BenchmarkReplace reports how long it takes until five vote again, when the first coordinator of nine nodes is lost, or the first two.

@@ -200,7 +200,6 @@ func (s *Service) connectAll() {
 			ctx, hangUp := context.WithCancel(s.ctx)
 			known := &member{Member: m, hangUp: hangUp}
 			s.members[m.ID] = known
-			s.watch.Expect(m.ID, clock.Now())
 			s.links.Go(func() { s.stayConnected(ctx, known) })
 		}
 	}

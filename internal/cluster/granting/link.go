@@ -24,11 +24,13 @@ const (
 // stayConnected answers a member's requests until ctx ends. The coordinator dials, and to the port that clients use,
 // so that an owner whom clients cannot reach gets no lease and is replaced.
 func (s *Service) stayConnected(ctx context.Context, m *member) {
+	expect := sync.OnceFunc(func() { s.expect(m) })
 	for within := dialWithin; ctx.Err() == nil; {
-		dial, cancel := context.WithTimeout(ctx, within)
+		dial, cancel := s.cfg.Peers.DialWithin(ctx, within)
 		link, err := s.cfg.Peers.DialLease(dial, s.cfg.Addr, m.Member)
 		timedOut := dial.Err() != nil
 		cancel()
+		expect()
 		switch {
 		case err == nil:
 			s.serve(ctx, m, link)
@@ -42,6 +44,15 @@ func (s *Service) stayConnected(ctx context.Context, m *member) {
 			}
 			clock.Sleep(ctx, 40*time.Millisecond)
 		}
+	}
+}
+
+// expect comes after the first dial, which may have waited behind a thousand others.
+func (s *Service) expect(m *member) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.members[m.ID] == m {
+		s.watch.Expect(m.ID, clock.Now())
 	}
 }
 

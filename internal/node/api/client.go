@@ -17,10 +17,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/wire"
 )
@@ -39,7 +42,8 @@ const ClusterHeader = "Rowlock-Cluster"
 type Client struct {
 	HTTP    *http.Client
 	Cluster func() string // if set, names the only cluster whose nodes may answer
-	secure  bool
+
+	handshaken *atomic.Int64 // the clock.Time of its latest handshake; nil without TLS
 }
 
 // NewClient returns a Client that presents the certificates in dir, or none if that is empty.
@@ -53,10 +57,18 @@ func NewClient(dir string) (Client, error) {
 
 // Over returns a Client that uses t, with TLS unless folder is nil.
 func Over(t *http.Transport, folder *certs.Folder) Client {
+	c := Client{HTTP: &http.Client{Transport: t}}
 	if folder != nil {
-		t.DialTLSContext = folder.Dial
+		c.handshaken = new(atomic.Int64)
+		t.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := folder.Dial(ctx, network, addr)
+			if err == nil {
+				c.handshaken.Store(int64(clock.Now()))
+			}
+			return conn, err
+		}
 	}
-	return Client{HTTP: &http.Client{Transport: t}, secure: folder != nil}
+	return c
 }
 
 // An Error is a node's refusal, as opposed to its silence.
@@ -113,7 +125,7 @@ func (c Client) do(ctx context.Context, method, addr, path string, body io.Reade
 
 func (c Client) newRequest(ctx context.Context, method, addr, path string, body io.Reader) (*http.Request, error) {
 	scheme := "http://"
-	if c.secure {
+	if c.handshaken != nil {
 		scheme = "https://"
 	}
 	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, body)

@@ -32,13 +32,13 @@ func (s *Searcher) connect(ctx context.Context, owner string) Link {
 
 // race returns the first link that is made by any of the routes, or nil.
 func (s *Searcher) race(ctx context.Context, owner string, routes []string) (won Link) {
-	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	ctx, cancel := s.cfg.Client.DialWithin(ctx, dialLimit)
 	defer cancel()
 	var dials sync.WaitGroup
 	var first sync.Once
 	for i, via := range routes {
 		dials.Go(func() {
-			if clock.Sleep(ctx, time.Duration(i)*redialAfter) != nil {
+			if s.cfg.Client.Await(ctx, time.Duration(i)*redialAfter) != nil {
 				return
 			}
 			link, err := s.cfg.Dial(ctx, owner, via)

@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/deadlock/search"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
 	"rowlock/internal/notify"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Peers func() (owners, searchers []string, changed <-chan struct{})
 	// Dial connects to an owner, through a searcher unless via is empty. The link outlives ctx.
 	Dial func(ctx context.Context, owner, via string) (Link, error)
+	// Client is the one that Dial uses. Nobody is blamed for the time that its handshakes take.
+	Client api.Client
 }
 
 // A Searcher runs a search.Searcher over feeds from all owners.
@@ -117,7 +120,7 @@ func (s *Searcher) follow(ctx context.Context, addr string) {
 		hangUp = f.hangUp
 		feeds.Go(func() { s.read(f) })
 		_ = clock.Sleep(ctx, redialAfter) // however soon it fails
-		f.awaitTrouble()
+		f.awaitTrouble(s.cfg.Client)
 	}
 }
 
@@ -134,13 +137,13 @@ type incoming struct {
 }
 
 // awaitTrouble returns when f has ended or is silent. It looks twice, since it may be this process that was paused.
-func (f *incoming) awaitTrouble() {
+func (f *incoming) awaitTrouble(c api.Client) {
 	for looks := 0; looks < 2 && f.ctx.Err() == nil; {
 		left := clock.Time(f.heard.Load()).Add(silentAfter).Sub(clock.Now())
 		if looks++; left > 0 {
 			looks = 0
 		}
-		_ = clock.Sleep(f.ctx, max(left, wire.Tick))
+		_ = c.Await(f.ctx, max(left, wire.Tick))
 	}
 }
 
