@@ -1,4 +1,5 @@
-# The coordinators record who owns what, and grant the leases. They are the only keepers, since no other pod has a lasting folder.
+# The coordinators record who owns what, and grant the leases. They are the only keepers, and none is ever replaced,
+# since no other pod has a lasting folder.
 # "rowlock init" names them once, so do not scale this set.
 apiVersion: apps/v1
 kind: StatefulSet

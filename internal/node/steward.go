@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// stewardEvery is as often as the members are read.
+	// stewardEvery is as often as the members can be read.
 	stewardEvery = 100 * time.Millisecond
 	// pollKeepersEvery is how often the keepers are asked while nothing changes.
 	pollKeepersEvery = time.Second

@@ -18,7 +18,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
 |  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
 |  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
-|  | [A planned change of the grantors aborts the transactions of an owner that cannot reach etcd](a-change-of-grantors-aborts-an-owner-that-cannot-reach-etcd.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
@@ -34,7 +33,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
-|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
 |  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
@@ -81,10 +79,12 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [`Run` repeated work that a recovery had finished](run-repeated-work-that-a-recovery-had-finished.md) |
 |  | [A wait with no room for its many holders was reported again for ever](a-wait-with-many-holders-was-reported-for-ever.md) |
 |  | [An owner that was out of reach reaped mirrored transactions](an-owner-out-of-reach-reaped-mirrored-transactions.md) |
+|  | [A planned change of the grantors aborts the transactions of an owner that cannot reach etcd](a-change-of-grantors-aborts-an-owner-that-cannot-reach-etcd.md) |
 |  | [A cycle through a later part of a transaction's only call stands until the call gets there](a-cycle-through-a-later-part-waits-for-its-call.md) |
 |  | [A feed that fell 200 ms behind its searcher never caught up](a-slow-feed-never-catches-up.md) |
 |  | [A client asked the way only of a node that had an old map](a-client-asked-only-a-node-with-an-old-map.md) |
 |  | [An idle link whose last replies were late was taken for away](an-idle-link-stayed-under-suspicion.md) |
+|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [Replies from before a break put off the next connection](replies-from-before-a-break-put-off-the-next-dial.md) |
 |  | [A call gave up on its shard at once after its client's pause](a-call-gave-up-at-once-after-its-clients-pause.md) |
 |  | [A survey of a shard that was being dropped made its node panic](a-survey-of-a-dropped-shard-panicked.md) |

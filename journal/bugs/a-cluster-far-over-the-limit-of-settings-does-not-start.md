@@ -12,6 +12,7 @@ Ids: none (found later). State: open.
 The coordinators then agreed on a plan in 4 s. But on four busy cores they took another 33 s to fill etcd, since each of the three writes every setting, and no node had joined 25 s after that.
 The likely reason is that a node reads the whole map in one call, which has 3 s, is repeated at the other members when it is slow, and starts from nothing at each try.
 So a fix also needs one coordinator to fill etcd, a first read in pages that goes on where the last try ended, and later reads that do not make etcd look at every setting.
+The map's changes now come over the lease links, but each node's first read is as it was.
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
 )
 
 const (
@@ -15,11 +16,13 @@ const (
 	// barredFor keeps such a node from being chosen over and over, as one whose ports for etcd are closed would be.
 	barredFor = 5 * time.Minute
 	// steadyAfter is how long a node must have been fit before it takes the seat of one that serves.
-	steadyAfter = 3 * time.Second
+	// It begins again with each move, so that the last newcomer can take part in a failover before the next comes.
+	steadyAfter = lease.Max
 )
 
 // seatWatch is what a Steward remembers in order to change the seats.
 type seatWatch struct {
+	version  int                      // of the list
 	served   map[string]time.Duration // by address, for the coordinators: when each last did, or was first looked at
 	fitSince map[string]time.Duration // by address, for the nodes that could take a seat
 	barred   map[string]time.Duration // by incarnation: until when
@@ -44,7 +47,7 @@ func (st *Steward) NextSeats(c record.Checkpoint, members []record.Member, state
 
 func (w *seatWatch) observe(c record.Checkpoint, members []record.Member, states []State, now time.Duration) choice {
 	ch := choice{list: c.Coordinators, seating: c.Seating, members: byAddr(members)}
-	next := seatWatch{map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}}
+	next := seatWatch{ch.list.Version, map[string]time.Duration{}, map[string]time.Duration{}, map[string]time.Duration{}}
 	for id, until := range w.barred {
 		if now < until {
 			next.barred[id] = until
@@ -74,7 +77,7 @@ func (w *seatWatch) observe(c record.Checkpoint, members []record.Member, states
 			continue
 		}
 		since, known := w.fitSince[m.Addr]
-		if !known {
+		if !known || w.version != next.version {
 			since = now
 		}
 		if next.fitSince[m.Addr], ch.spare = since, append(ch.spare, m.Node); now-since >= steadyAfter {

@@ -11,6 +11,7 @@
 //  2. A node that can do no work stops asking, so that it is replaced. That is one whose lock server has been stuck for
 //     lease.Max, and one that is heard by a coordinator but does not hear it.
 //  3. Only the latest request is worth sending, so a request that is still unsent is replaced by the next.
+//  4. The links also bring the map. Every coordinator tells of a new version, and the first to do so is asked for the changes (link.go).
 package renewal
 
 import (
