@@ -54,7 +54,7 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 		}
 		o.tls = folder.Dialling
 	}
-	drivers, err := driver.Start(ctx, driver.Config{Seeds: seeds, Cluster: o.cluster, Lease: o.lease, TLS: o.tls, Dial: o.dial, Ended: ended})
+	drivers, err := driver.Start(ctx, driver.Config{Seeds: seeds, Cluster: o.cluster, Lease: o.lease, Spin: o.spin, TLS: o.tls, Dial: o.dial, Ended: ended})
 	if err != nil {
 		return nil, err
 	}

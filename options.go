@@ -18,6 +18,7 @@ type Option func(*options)
 type options struct {
 	lease   time.Duration
 	maxOpen int
+	spin    time.Duration
 	tls     func() *tls.Config
 	certs   string
 	cluster string
@@ -38,6 +39,11 @@ func WithLease(lease time.Duration) Option { return func(o *options) { o.lease =
 // The default is not what ends an overload: the client also refuses new transactions when calls pile up that wait for no lock.
 // Set it to bound the memory of callers that do wait for locks (journal/admission.md).
 func WithMaxOpen(n int) Option { return func(o *options) { o.maxOpen = n } }
+
+// WithSpin has a busy client look for replies for up to so long before it sleeps. It works on Linux, and not with WithDialer.
+//
+// It is off by default because it fills a core (journal/spinning.md).
+func WithSpin(most time.Duration) Option { return func(o *options) { o.spin = most } }
 
 // WithCluster makes the client ignore any node that is not of this cluster. Without it, a wrong seed that answers first
 // decides which cluster the client locks in.

@@ -43,10 +43,11 @@ type Config struct {
 	// Advertise is what others are told. By default it is Listen, on the host of its own Addr.
 	Listen, Advertise Ports
 
-	Certs     string   // a certs.Folder: every port then speaks mutual TLS
-	Insecure  bool     // allows addresses beyond loopback without
-	HTTPNames []string // more names by which a browser may reach it
-	MaxTxns   int      // as in owner.Config
+	Certs     string        // a certs.Folder: every port then speaks mutual TLS
+	Insecure  bool          // allows addresses beyond loopback without
+	HTTPNames []string      // more names by which a browser may reach it
+	MaxTxns   int           // as in owner.Config
+	Spin      time.Duration // as in server.Config
 
 	Cluster string   // the name, or the whole ID, of the only cluster that it may belong to; needed unless it has Single or Etcd
 	Join    []string // the Addr of some of that cluster's nodes

@@ -219,7 +219,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	srv := server.New(server.Config{Shards: cluster.Shards, Cluster: cluster.ID, Former: cluster.Former, LockMemory: n.cfg.LockMemory,
-		MaxTxns: n.cfg.MaxTxns, IdleLimit: n.cfg.IdleLimit, EpochFences: n.cfg.EpochFences, Stir: n.stir, Send: n.send, Log: n.log})
+		MaxTxns: n.cfg.MaxTxns, Spin: n.cfg.Spin, IdleLimit: n.cfg.IdleLimit, EpochFences: n.cfg.EpochFences, Stir: n.stir, Send: n.send, Log: n.log})
 	defer srv.Close()
 	n.server.Store(srv)
 	n.tasks.Go(func() { n.lease.TellServer(ctx, srv, n.log) })

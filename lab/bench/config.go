@@ -29,6 +29,9 @@ type Config struct {
 	Consoles       int      `json:"consoles,omitempty"`
 	KeepAwake      bool     `json:"keep_awake"`
 
+	Spin       time.Duration `json:"spin_ns,omitempty"`
+	ClientSpin time.Duration `json:"client_spin_ns,omitempty"`
+
 	Seed      uint64        `json:"seed"`
 	Duration  time.Duration `json:"duration_ns"`
 	Warmup    time.Duration `json:"warmup_ns"`

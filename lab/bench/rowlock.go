@@ -22,7 +22,7 @@ func Rowlock(binary string) Starter {
 		sys, seeds := &System{Name: "rowlock", Stop: func() {}, Cluster: &Cluster{}}, c.Addr
 		if len(seeds) == 0 {
 			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
-				LockMemory: c.LockMemory, TLS: c.TLS})
+				LockMemory: c.LockMemory, TLS: c.TLS, Env: []string{"ROWLOCK_SPIN=" + c.Spin.String()}})
 			if err != nil {
 				return nil, err
 			}
@@ -40,7 +40,7 @@ func Rowlock(binary string) Starter {
 				stop()
 			}
 		}
-		sys.Connect = sys.Cluster.dial(sys.Cluster.network)
+		sys.Connect = sys.Cluster.dial(sys.Cluster.network, rowlock.WithSpin(c.ClientSpin))
 		if c.PublicAPI {
 			sys.Connect = dialPublic(seeds, c.Certs)
 		}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ type Group struct {
 	epoll   int
 	file    *os.File // the same, in the runtime's hands; nil if the system could not provide one
 	running sync.WaitGroup
+	spinner spinner
 
 	mu      sync.Mutex
 	members map[int32]*member // by file descriptor
@@ -99,7 +101,7 @@ func (g *Group) run() {
 	}
 	raw, _ := g.file.SyscallConn() // it fails only for a nil file
 	_ = raw.Read(func(uintptr) (done bool) {
-		for g.findReady(); len(g.ready) > 0; g.findReady() {
+		for g.spinner.woke(); g.findReady() || g.spinner.spin(g.yieldAndFindReady); {
 			began := clock.Now()
 			for _, m := range g.ready {
 				m.read()
@@ -112,7 +114,7 @@ func (g *Group) run() {
 }
 
 // findReady never blocks. The kernel lets the connections that stay ready take turns.
-func (g *Group) findReady() {
+func (g *Group) findReady() (some bool) {
 	var events [perStep]unix.EpollEvent
 	n := pollNow(g.epoll, events[:])
 	clear(g.ready)
@@ -122,7 +124,17 @@ func (g *Group) findReady() {
 	for _, e := range events[:n] {
 		g.ready = append(g.ready, g.members[e.Fd])
 	}
+	return n > 0
 }
+
+// yieldAndFindReady first lets the callers that have been woken run, on this thread, which is awake.
+func (g *Group) yieldAndFindReady() (some bool) {
+	runtime.Gosched()
+	return g.findReady()
+}
+
+// Spin has g look for more for up to so long before it sleeps.
+func (g *Group) Spin(most time.Duration) { g.spinner.most.Store(int64(most)) }
 
 // read makes the one system call for this step, and makes it before the step, which others may be waiting for.
 func (m *member) read() {

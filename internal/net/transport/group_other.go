@@ -2,6 +2,8 @@
 
 package transport
 
+import "time"
+
 // A Group has each connection read by its own goroutine on this system.
 type Group struct{ step Step }
 
@@ -13,3 +15,6 @@ func (*Group) Close() {}
 
 // Join is Conn.InSteps.
 func (g *Group) Join(c *Conn, handle Handler) error { return c.InSteps(g.step, handle) }
+
+// Spin does nothing here.
+func (g *Group) Spin(time.Duration) {}

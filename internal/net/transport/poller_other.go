@@ -2,6 +2,8 @@
 
 package transport
 
+import "time"
+
 // A Poller does nothing on this system: each connection is read by its own goroutine, and written by another.
 type Poller struct{}
 
@@ -29,3 +31,6 @@ func (*file) close()                   {}
 type acks struct{}
 
 func (acks) keepDelayed(uintptr) {}
+
+// Spin does nothing here.
+func (p *Poller) Spin(time.Duration) {}

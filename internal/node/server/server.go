@@ -36,6 +36,7 @@ type Config struct {
 	LockMemory int64
 	IdleLimit  time.Duration // as in owner.Config
 	MaxTxns    int           // likewise
+	Spin       time.Duration // see transport.Poller.Spin
 	Log        *slog.Logger
 
 	// These are as in owner.Config.
@@ -97,6 +98,7 @@ func New(config Config) *Server {
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns, EpochFences: config.EpochFences, Wake: s.kick.Send, Between: s.between,
 		Stir: config.Stir, Send: s.send,
 	})
+	s.poller.Spin(config.Spin)
 	s.running.Go(s.work)
 	return s
 }
