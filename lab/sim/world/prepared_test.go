@@ -184,3 +184,21 @@ func TestAPreparedTransactionIsNoVictim(t *testing.T) {
 		})
 	}
 }
+
+func TestAKillDuringAnAttachFreesNothingBeforeTheEarlierClientsHeldUntil(t *testing.T) {
+	d := newBedWithStandbys()
+	tables, c := d.apart(1), d.Clients[0]
+	earlier, later := d.prepared(c, "night", tables...), d.begin(d.Clients[1])
+	until := must(c.Holder.HeldUntil(&earlier.Txn, c.Clock()))
+	later.attach("night", func(error) { later.release() })
+	d.run(20 * time.Millisecond)
+	for _, n := range d.Nodes {
+		n.After(0, func() { n.Owner.Kill(earlier.PreparedID(), "killed", n.Clock()) })
+	}
+	if d.run(20 * time.Millisecond); c.Clock() >= until || d.freeOf(tables) > 0 {
+		t.Error("its lock has gone too soon")
+	}
+	if d.run(time.Second); d.freeOf(tables) == 0 {
+		t.Error("its lock has outlasted the kill")
+	}
+}
