@@ -232,7 +232,7 @@ func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 func (h *Holder) castShadows(c *Call) {
 	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
 	alone, after := t.lockCalls == 1 && !c.coarsened, wire.LongAfter
-	if c.count[idle] == 0 || c.op != lockOp || c.uncounted > 0 || alone && !atOnce && c.count[held] == 0 {
+	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 {
 		return
 	}
 	if alone {

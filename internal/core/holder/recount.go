@@ -69,7 +69,9 @@ func (r *recount) asks(yield func(*Call, *ask) bool) {
 func (h *Holder) awaitCount(c *Call) {
 	c.refused = nil
 	for i := range c.parts {
-		h.giveBack(c, &c.parts[i])
+		if p := &c.parts[i]; !p.isIdle() {
+			h.giveBack(c, p)
+		}
 	}
 	switch {
 	case c.busy():
@@ -182,6 +184,12 @@ func (h *Holder) peek(r *recount) {
 	}
 	if all.divide(&ask{table: r.table}, 0); y != nil {
 		r.total, r.beside = y.entries+y.beside(), y.beside()
+	}
+	for i := range r.counter.parts { // a PEEK would end its shadows unseen
+		if p := &r.counter.parts[i]; p.state == shadowed {
+			h.giveBack(r.counter, p)
+			h.watch(r.txn)
+		}
 	}
 	for i := range all.parts {
 		br := h.branch(r.txn, all.parts[i].shard)
