@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"math"
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
@@ -127,14 +129,15 @@ func (r *run) checkStanding(t *txn) {
 		if tb := &r.tables[i]; tb.id.IsSharded() && t.exact[i].len() > tb.limits.ExactLimit {
 			r.fail(Bound, "%s has %v in table %s, under %+v", t, t.exact[i], tb.id, tb.limits)
 		}
-		if t.releasing {
+		if t.releasing && (t.stage != prepared || t.cause == nil || errors.Is(t.cause, holder.ErrInvalid)) { // an aborted one frees nothing that is prepared
 			continue
 		}
 		if missing := t.believed[i].beyond(t.has[i]); missing != 0 && t.lost == nil {
 			t.lost = &loss{i, missing, r.Now}
 			r.checkGrace(t)
+			r.checkKept(t)
 		}
-		if missing := t.certain[i].beyond(t.has[i]); missing != 0 && t.client.Clock() < t.certainUntil && !r.closing[t.client] {
+		if missing := t.certain[i].beyond(t.has[i]); missing != 0 && !t.releasing && t.client.Clock() < t.certainUntil && !r.closing[t.client] {
 			r.fail(ToldFirst, "%s has lost %v in table %d sooner than HeldUntil said", t, missing, i)
 		}
 	}

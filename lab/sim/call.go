@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 type operation string
@@ -24,6 +25,7 @@ const (
 	rollback      operation = "RollbackTo"
 	unlock        operation = "Unlock"
 	validate      operation = "Validate"
+	prepare       operation = "Prepare"
 	release       operation = "Release"
 	idle          operation = "idle"
 )
@@ -141,6 +143,8 @@ func (r *run) prepare(c *call) {
 	case rollback:
 		c.savepoint = oneOf(r.Rand, c.txn.savepoints...)
 		c.SetRollback(c.savepoint)
+	case prepare:
+		must(c.SetPrepare(c.txn.String()))
 	case validate:
 		c.SetValidate()
 	default:
@@ -257,6 +261,9 @@ func (r *run) start(c *call) {
 	case c.op == rollback:
 		t.rollbacks++
 		t.disown(c)
+	case c.op == prepare:
+		t.stage, t.awaits = preparing, nil
+		r.dependOn(t, wire.Home(t.String(), r.Shards))
 	case c.op == release:
 		t.releasing = true
 		if t.cause == nil && !t.trusted() {
@@ -295,7 +302,11 @@ func (r *run) cancel(c *call) {
 
 // Finished is for world.Observer.
 func (r *run) Finished(finished *holder.Call) {
-	c := finished.Data.(*call)
+	c, ours := finished.Data.(*call)
+	if !ours { // an heir's
+		finished.Data.(func())()
+		return
+	}
 	t, was := c.txn, c.state
 	r.Logf("%s returns %v", c, c.Err)
 	if was == returned {

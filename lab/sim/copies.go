@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
@@ -11,6 +12,7 @@ import (
 // A branch is one transaction's in one shard.
 type branch struct {
 	txn    *txn
+	id     deadlock.TxnID
 	digest uint64
 }
 
@@ -31,7 +33,7 @@ func (r *run) checkCopy(shard int) {
 		return
 	}
 	for _, b := range v.branches {
-		if v.node.Owner.Mirrored(shard, b.txn.id()) {
+		if v.node.Owner.Mirrored(shard, b.id) {
 			v.mirrored = append(v.mirrored, b.txn)
 		}
 	}
@@ -43,7 +45,7 @@ func (r *run) checkCopy(shard int) {
 	}
 	var copied sight
 	standby.Owner.Txns(shard, func(b *locktable.Branch) {
-		copied.branches = append(copied.branches, branch{r.txn(b.ID.Seq), digestOf(b)})
+		copied.branches = append(copied.branches, branch{r.txn(b.ID.Seq), b.ID, digestOf(b)})
 	})
 	r.counts.Compared += len(v.mirrored)
 	for _, b := range v.branches {

@@ -61,7 +61,7 @@ func (r *run) auditCycles() {
 		var since time.Duration
 		var shards uint64
 		for _, n := range needs {
-			since, shards = max(since, n.since), shards|r.shardsOf(n.need)
+			since, shards = max(since, n.since), shards|1<<n.shard
 		}
 		_, lost := r.outageSince(since, shards)
 		grown := r.growth(since, lost)
@@ -101,16 +101,6 @@ func (r *run) growth(since, lost time.Duration) time.Duration {
 		return max(0, lost-oneFailover)
 	}
 	return max(0, lost-quickFailover)
-}
-
-// shardsOf returns those without which no owner can know of n. A call that may be over a sharded table's limit
-// waits for nobody until the shards of its transaction have counted its keys.
-func (r *run) shardsOf(n need) uint64 {
-	counted := func(q *request) bool { return r.tables[q.table].id.IsSharded() && r.mayBeOver(q) }
-	if slices.ContainsFunc(n.call.requests, counted) && !r.shown(n) {
-		return n.call.txn.shards
-	}
-	return 1 << n.shard
 }
 
 func (r *run) shown(n need) bool {
@@ -273,7 +263,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
 			continue
 		}
-		if away, _ := r.outageSince(r.audited, r.shardsOf(n)); away == 0 && r.lasts(Visible, n, r.shownWithin()) {
+		if away, _ := r.outageSince(r.audited, 1<<shard); away == 0 && r.lasts(Visible, n, r.shownWithin()) {
 			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
 		}
 	}

@@ -125,7 +125,7 @@ func (r *run) fault(c *world.Client) {
 	n, d := oneOf(r.Rand, r.Nodes...), r.faultLength()
 	some := world.Hosts(r.Rand.Uint64())
 	sides := oneOf(r.Rand, [][2]world.Hosts{
-		{c.Host, n.Host}, {n.Host, c.Host}, {c.Host, ^c.Host}, {^c.Host, c.Host}, {n.Host, ^n.Host}, {n.Host, world.Etcd}, {some, ^some},
+		{c.Host, n.Host}, {n.Host, c.Host}, {c.Host, ^c.Host}, {^c.Host, c.Host}, {n.Host, ^n.Host}, {^n.Host, n.Host}, {n.Host, world.Etcd}, {some, ^some},
 	}...)
 	switch r.Rand.IntN(16) {
 	case 0, 1:

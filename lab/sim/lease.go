@@ -53,7 +53,7 @@ func (r *run) auditDoubt() {
 	const noticed = 3 * holder.TickEvery
 	for _, t := range r.open {
 		c := t.client
-		if t.cause != nil || c.Dead || r.pausedSince(c, r.Now-noticed) {
+		if t.cause != nil || t.stage != unprepared || c.Dead || r.pausedSince(c, r.Now-noticed) {
 			continue
 		}
 		for shard := range r.views {

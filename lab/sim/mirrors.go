@@ -40,8 +40,8 @@ func (r *run) auditMirrors() {
 		}
 		for i := range v.records {
 			t := v.records[i].txn
-			due := t.Durable || v.records[i].form == held.Coarsened || len(t.granted) > 0 && r.isIdle(t, slow(mirrorAfter)+surelyLong) && r.calm(t.client, t.idleSince)
-			if due && t.cause == nil && !t.condemned && t.lost == nil && !slices.Contains(v.mirrored, t) && r.calm(t.client, r.Now) &&
+			due := t.Durable || t.stage == prepared || v.records[i].form == held.Coarsened || len(t.granted) > 0 && r.isIdle(t, slow(mirrorAfter)+surelyLong) && r.calm(t.client, t.idleSince)
+			if due && t.stage != finishing && t.cause == nil && !t.condemned && t.lost == nil && !slices.Contains(v.mirrored, t) && r.calm(t.client, r.Now) &&
 				r.lasts(Survives, need{holder: t, shard: shard}, promptly) {
 				r.fail(Survives, "%s is not mirrored in shard %d", t, shard)
 			}
@@ -55,7 +55,7 @@ func (r *run) auditShortCalls() {
 		return
 	}
 	for _, t := range r.open {
-		if t.Durable || t.coarsened || r.Now-t.began > fast(mirrorAfter) || t.client.Dead {
+		if t.Durable || t.stage != unprepared || t.coarsened || r.Now-t.began > fast(mirrorAfter) || t.client.Dead {
 			continue
 		}
 		for _, c := range t.calls {
@@ -88,8 +88,10 @@ func (r *run) loneLoss(since time.Duration, clients world.Hosts) (loss *world.Fa
 	for _, f := range r.Faults {
 		switch {
 		case !felt(f, since, clients|r.nodeHosts()|world.Etcd), f.Kind == world.LostSeat, f.Kind == world.BadStream, f.Kind == world.Failover && f.A&^lost == 0:
-		case f.A|f.B != world.Everyone || f.Kind != world.Crash && f.Kind != world.Pause && f.Kind != world.Partition, loss != nil && f.From != loss.From:
+		case f.A|f.B != world.Everyone || f.Kind != world.Crash && f.Kind != world.Pause && f.Kind != world.Partition && f.Kind != world.OneWay, loss != nil && f.From != loss.From:
 			return nil
+		case f.Kind == world.OneWay && f.A&world.Etcd != 0: // they are deaf
+			loss, lost = f, lost|f.B
 		default:
 			loss, lost = f, lost|f.A
 		}

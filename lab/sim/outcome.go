@@ -25,6 +25,9 @@ func (r *run) judgeSuccess(c *call) {
 		r.checkErr(t, nil)
 	case c.op == rollback || c.op == unlock:
 		r.judgeUndo(c)
+	case c.op == prepare:
+		t.stage = max(t.stage, prepared)
+		r.checkErr(t, nil)
 	case c.op == validate:
 		r.checkErr(t, nil)
 	case t.lost != nil:
@@ -166,7 +169,7 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if t.cause != nil {
 		return
 	}
-	if !r.mayFail(c, was) {
+	if !r.mayFail(c, was) && !r.mayFailAsPrepared(c) {
 		r.fail(Justified, "%s: %v", c, c.Err)
 	}
 	if !c.locks() || !r.calm(t.client, c.began) {
@@ -267,13 +270,16 @@ func (r *run) auditFailedCalls() {
 
 // Ended is for world.Observer.
 func (r *run) Ended(ended *holder.Txn) {
-	t := ended.Data.(*txn)
+	t, ours := ended.Data.(*txn)
+	if !ours {
+		return
+	}
 	t.cause, t.endedAt = ended.Cause(), r.Now
 	r.Logf("%s ends: %v", t, t.cause)
 	switch {
 	case errors.Is(t.cause, deadlock.Err):
 		r.judgeVictim(t)
-	case t.releasing && errors.Is(t.cause, holder.ErrInvalid), t.killed, errors.Is(t.cause, holder.ErrClosed):
+	case t.releasing && errors.Is(t.cause, holder.ErrInvalid), t.killed, t.taken, errors.Is(t.cause, holder.ErrClosed):
 	case t.client.Reply.IdleLimitNs > 0 && strings.Contains(t.cause.Error(), "idle limit"):
 		r.judgeIdler(t)
 	case !r.mayBeAborted(t):

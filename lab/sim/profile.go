@@ -64,6 +64,9 @@ func newProfile(random *rand.Rand) profile {
 	for i := range 1 + random.IntN(maxTables) {
 		p.tables = append(p.tables, newTable(random, i))
 	}
+	if p.cluster.Standbys && random.IntN(4) == 0 {
+		p.operations = append(p.operations, prepare, prepare)
+	}
 	p.addTrouble(random)
 	if random.IntN(6) == 0 {
 		p.addLasting(random)

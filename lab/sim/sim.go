@@ -7,7 +7,7 @@
 //
 //	what a seed does    profile.go, workload.go, lasting.go, faults.go
 //	what the oracle sees    view.go, graph.go
-//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, mirrors.go, surveys.go
+//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
 //	what a fault may cost    excuses.go
 //
 // A run ends at the first [Promise] that is broken, and its seed repeats it exactly:
@@ -64,6 +64,7 @@ const (
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
 	Copied      Promise = "a copy of a shard has just what its owner has"
 	Survives    Promise = "a mirrored transaction outlives its owner"
+	Kept        Promise = "a prepared transaction keeps its locks for whoever attaches it"
 	NoRevival   Promise = "no transaction that has ended comes back"
 	Unmirrored  Promise = "a short transaction waits for no standby"
 	Surveyed    Promise = "a survey shows only what is there"
@@ -205,6 +206,7 @@ func (r *run) audit() {
 	r.auditIdlers()
 	r.auditDoubt()
 	r.auditMirrors()
+	r.auditPrepared()
 	r.auditShortCalls()
 	r.auditSlowRoute()
 	for what, s := range r.suspected {

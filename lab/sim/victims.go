@@ -61,6 +61,9 @@ func (r *run) judgeVerdict(t *txn, shard int) {
 		return
 	}
 	report := history[last].Error
+	if t.stage >= prepared {
+		r.fail(Kept, "%s is the victim of %v", t, report)
+	}
 	r.checkReport(t, report)
 	var cycles [][]*edge
 	r.findCycles(report.Cycle, nil, 0, stands, func(c []*edge) { cycles = append(cycles, slices.Clone(c)) })
@@ -136,7 +139,7 @@ func (r *run) mayReplan(e *edge) bool {
 func hasWeaker(cycle []*edge) bool {
 	v := cycle[0]
 	return slices.ContainsFunc(cycle, func(e *edge) bool {
-		return cmp.Or(cmp.Compare(e.txn.Priority, v.txn.Priority), cmp.Compare(e.weight, v.weight), cmp.Compare(v.txn.Born, e.txn.Born)) < 0
+		return e.txn.stage == unprepared && cmp.Or(cmp.Compare(e.txn.Priority, v.txn.Priority), cmp.Compare(e.weight, v.weight), cmp.Compare(v.txn.Born, e.txn.Born)) < 0
 	})
 }
 

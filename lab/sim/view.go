@@ -105,7 +105,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
 	}
-	if v := &r.views[m.Shard]; v.open && m.Epoch == v.node.OpenedUnder(int(m.Shard)).Epoch {
+	if v := &r.views[m.Shard]; v.open && m.Epoch == v.node.OpenedUnder(int(m.Shard)).Epoch && !r.disturbed(r.Now-time.Second, c.Host|r.nodeHosts()) { // so no LEFT is under way
 		r.toldLeft[c] &^= 1 << m.Shard
 	}
 	t := r.txn(m.Txn)
@@ -224,7 +224,7 @@ func (r *run) read(b *locktable.Branch) {
 		}
 	}
 	digest := digestOf(b)
-	s.branches = append(s.branches, branch{t, digest})
+	s.branches = append(s.branches, branch{t, b.ID, digest})
 	if s.digest += digest; b.Doomed() {
 		s.doomed = append(s.doomed, t)
 	}

@@ -21,6 +21,7 @@ type txn struct {
 	standing
 	conduct
 	mirroring
+	preparation
 	client *world.Client
 	began  time.Duration
 	hosts  world.Hosts // those that it depends on: its client, etcd, and the owners of the shards that it has asked
@@ -105,7 +106,7 @@ func (r *run) step(t *txn) {
 		}
 	}
 	t.stepsLeft--
-	if t.stepsLeft < 0 || t.cause != nil {
+	if t.stepsLeft < 0 || t.cause != nil || t.stage == preparing {
 		r.end(t)
 		return
 	}
@@ -117,11 +118,11 @@ func (r *run) step(t *txn) {
 	case c.op == idle && r.OneIn(8):
 		t.client.After(r.Between(0, 3*time.Second), c.then)
 		return
-	case c.op == idle || (c.op == rollback || c.op == unlock) && t.savepoints == nil:
+	case c.op == idle || c.op == prepare && (len(t.calls) > 0 || t.stage != unprepared) || (c.op == rollback || c.op == unlock) && t.savepoints == nil:
 		c.op = lock
 	}
 	r.prepare(c)
-	if r.overlap && r.OneIn(3) || t.hasty {
+	if c.op != prepare && (r.overlap && r.OneIn(3) || t.hasty) {
 		c.then = nil
 		r.next(t)
 	}

@@ -64,7 +64,7 @@ func (r *run) judgeYield(c *call) {
 	t := c.txn
 	r.counts.Yields++
 	y, told := errors.AsType[*holder.YieldError](c.Err)
-	if !told || !t.MayYield || t.Priority > 0 || !c.locks() {
+	if !told || t.stage != unprepared || !t.MayYield || t.Priority > 0 || !c.locks() {
 		r.fail(RightYield, "%s, with priority %d, may not yield: %v", c, t.Priority, c.Err)
 	}
 	t.yieldedTo, t.yielded, t.mayHaveYielded = append(t.yieldedTo, &yield{y, r.Now}), max(t.yielded, c.yielded+1), t.mayHaveYielded+1
@@ -195,7 +195,7 @@ func (r *run) isThere(y *yield) bool {
 	}
 	wanted := slices.ContainsFunc(v.waits, func(w wait) bool { return w.table == table && w.need.conflicts(keys) })
 	return slices.ContainsFunc(v.holds, func(h hold) bool {
-		return h.txn.Seq == y.Stuck.Holder.Seq && h.table == table && (wanted || h.conflicts(keys))
+		return h.txn == r.txn(y.Stuck.Holder.Seq) && h.table == table && (wanted || h.conflicts(keys))
 	})
 }
 
@@ -204,7 +204,7 @@ func (r *run) dueYield(t *txn) *call {
 	holdsUp := func(e *edge) bool {
 		return e.end == stands && (e.part == nil || e.part.succeeded()) && r.aloneStops(e)
 	}
-	if t.Priority > 0 || t.mayHaveYielded >= mostYields || t.condemned || !slices.ContainsFunc(t.blocked, holdsUp) {
+	if t.stage != unprepared || t.Priority > 0 || t.mayHaveYielded >= mostYields || t.condemned || !slices.ContainsFunc(t.blocked, holdsUp) {
 		return nil
 	}
 	for _, e := range t.waited {
@@ -235,7 +235,7 @@ func (r *run) judgeIdler(t *txn) {
 func (r *run) auditIdlers() {
 	for e := range r.edges {
 		t := e.holder
-		if r.IdleLimit == 0 || !r.isIdle(t, auditEvery) || t.cause != nil || !r.aloneStops(e) {
+		if r.IdleLimit == 0 || t.stage != unprepared || !r.isIdle(t, auditEvery) || t.cause != nil || !r.aloneStops(e) {
 			continue
 		}
 		if r.calm(t.client, r.Now) && r.lasts(IdleLimit, [2]any{e, t.idleSince}, r.IdleLimit+time.Second) {

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/lab/sim/world"
+)
+
+// A preparation is what the oracle knows of a transaction's part in rule 27.
+type preparation struct {
+	stage stage
+	taken bool          // some client has tried to attach it
+	heir  *world.Client // that is finishing it, or nil
+}
+
+type stage uint8
+
+const (
+	unprepared stage = iota
+	preparing        // some of its owners may have its name
+	prepared
+	finishing // an heir may have begun to free its locks
+)
+
+// auditPrepared finds an heir for each transaction that its client has left with a name, and now and then for one that it has not.
+func (r *run) auditPrepared() {
+	for shard := range r.views {
+		for _, b := range r.views[shard].branches {
+			t := b.txn
+			if t.stage == unprepared || t.heir != nil && !t.heir.Dead {
+				continue
+			}
+			heir, left := oneOf(r.Rand, r.Clients...), t.cause != nil || t.client.Dead
+			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && !r.closing[heir] && heir.Holder.Shards() > 0 {
+				t.heir = heir
+				heir.After(0, func() { r.finish(t, heir) })
+			}
+		}
+	}
+}
+
+// finish attaches t and releases it. The owners then know it by another number.
+func (r *run) finish(t *txn, heir *world.Client) {
+	r.txns = append(r.txns, t)
+	attached, began := &holder.Txn{Seq: uint64(len(r.txns))}, r.Now
+	r.Logf("%s.%d attaches %s", heir.Name, attached.Seq, t)
+	attach, release := new(holder.Call), new(holder.Call)
+	must(attach.SetAttach(t.String()))
+	release.SetRelease()
+	whole := t.stage == prepared
+	t.taken = true
+	attach.Data = func() {
+		r.Logf("the Attach of %s returns %v", t, attach.Err)
+		if attach.Err == nil && t.lost != nil && t.stage != finishing {
+			r.fail(LossTold, "%s attaches %s, which has lost %+v", heir.Name, t, *t.lost)
+		}
+		if attach.Err == nil {
+			t.stage = finishing
+			r.counts.Attached++
+			r.checkErr(t, holder.ErrAborted)
+		} else if whole && t.mustKeepItsLocks() && !t.releasing && r.calm(heir, began) && !r.closing[heir] {
+			r.fail(Kept, "%s cannot attach %s: %v", heir.Name, t, attach.Err)
+		}
+		heir.After(0, func() { heir.Holder.Start(attached, release, heir.Clock()) })
+	}
+	release.Data = func() { t.heir = nil }
+	heir.Holder.Start(attached, attach, heir.Clock())
+}
+
+// checkKept follows the loss of a lock. If a shard is being opened, that has yet to be judged.
+func (r *run) checkKept(t *txn) {
+	r.After(0, func() {
+		if t.mustKeepItsLocks() {
+			r.fail(Kept, "%s has lost %+v", t, *t.lost)
+		}
+	})
+}
+
+// mustKeepItsLocks is rules 27.1 to 27.3. What a promotion may drop is judged as the shard opens.
+func (t *txn) mustKeepItsLocks() bool { return t.stage == prepared && !t.killed && !t.dropped }
+
+// mayFailAsPrepared is for the errors that only rule 27 allows.
+func (r *run) mayFailAsPrepared(c *call) bool {
+	t := c.txn
+	if cycle, is := errors.AsType[*deadlock.Error](c.Err); is {
+		return !slices.ContainsFunc(cycle.Cycle, func(w deadlock.Wait) bool { return r.txn(w.Waiter.Seq).stage == unprepared })
+	}
+	return c.op == prepare && errors.Is(c.Err, holder.ErrUnavailable) && r.Now-c.began > fast(longestDoubt) ||
+		t.stage != unprepared && errors.Is(c.Err, holder.ErrLimit) && r.Memory < ampleMemory
+}
