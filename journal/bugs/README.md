@@ -76,6 +76,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A carried wait that found no room made the next call a grant of nothing](a-shadow-with-no-room-emptied-the-next-call.md) |
 |  | [A kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-kill-during-an-attach-freed-locks-too-soon.md) |
 |  | [A call that was being counted hid its cycle while any of its shards was away](a-call-that-was-being-counted-hid-its-cycle.md) |
 |  | [`Run` repeated work that a recovery had finished](run-repeated-work-that-a-recovery-had-finished.md) |

@@ -248,8 +248,7 @@ func (w *Wait) delist() {
 
 // recycle ends a wait that is in no list. Whatever has kept a copy of its ask has been charged.
 func (s *Shard) recycle(w *Wait) {
-	if w.charged > 0 {
-		s.store.Discard(&w.ask)
+	if s.store.Discard(&w.ask); w.charged > 0 {
 		s.store.Refund(w.charged)
 		clear(w.need)
 		clear(w.clipped)

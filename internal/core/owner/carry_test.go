@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -83,4 +84,26 @@ func TestAWaitWhoseKeysHaveBeenFoldedIsCarried(t *testing.T) {
 	r.open(0, true)
 	r.wantShadows(2)
 	r.wantNothingLeft(holder, waiter)
+}
+
+// Its Wait is used again, and the next call must not find it half filled.
+func TestAShadowThatFindsNoRoomLeavesNothingBehind(t *testing.T) {
+	for room := int64(0); room < 4000; room += 50 {
+		memory := held.NewMemory(1 << 20)
+		r := newRig(t, Config{Memory: memory})
+		holder, waiter := r.connect(1), r.connect(2)
+		holder.ok(lockOf(1, 1, 1))
+		waiter.waits(lockOf(1, 2, 1))
+		r.must(r.Freeze(0, r.now))
+		others := memory.Left() - room
+		memory.Reserve(others)
+		r.open(0, true)
+		memory.Free(others)
+
+		holder.ok(resumeOf(1))
+		call := waiter.waits(lockOf(2, 1, 1))
+		holder.ok(releaseOf(1))
+		waiter.wantGranted(call, true)
+		holder.gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(2, 1, 1)))
+	}
 }
