@@ -181,7 +181,7 @@ func (r *run) auditVictims() {
 		}
 	}
 	for _, t := range r.open {
-		if t.present && t.condemned && t.cause != nil && r.Now-t.endedAt > time.Second && r.calm(t.client, t.began) {
+		if t.present && t.condemned && !t.taken && t.cause != nil && r.Now-t.endedAt > time.Second && r.calm(t.client, t.began) {
 			r.fail(Undo, "%s still has its locks after %v", t, r.Now-t.endedAt)
 		}
 	}
