@@ -1,12 +1,12 @@
 # A one-core owner with 200 clients
 
 - **Problem.** The ledger's busiest table gets 10,000 transactions a second, and a one-core owner refused 5 to 30% of those. A bare prototype carried twice as many.
-- **Options.** To be tried.
-- **Choice.** None yet.
-- **Deciding number.** None yet.
-- **Status.** Open.
+- **Options.** More credit; fewer acknowledgements; or letting new transactions wait in their clients until they can share a packet.
+- **Choice.** The last two. The node sets a pace for newcomers from how late its thin links are read.
+- **Deciding number.** Of 10,000 a second with up to 15 keys, none is refused, where ae9974d2 refused 23%.
+- **Status.** It stands. **With up to 30 keys, 22% of 10,000 a second are still refused,** and none of 7,000.
 
-*The code of what lost.* None.
+*The code of what lost.* A second target for thin links' credit is [a patch](figures/credit-of-thin-links.patch) of `owner/credit.go`.
 
 ## The question for separate machines
 
@@ -31,4 +31,42 @@ These are single runs of 7 s of `bench day --tables 1 --inside 0` at 09b83139. T
 | | 10,000 | 0 | none | 34, 180 to 300 | 20% | 35,000, 32,000 |
 | | 20,000 | 0 | 62% | | 42% | 15,000, 15,000 |
 
-So more credit makes it worse, and hot keys matter more than credit does. The echo gets 3.8 segments for a transaction of two requests, so nearly half of them carry no call and no release.
+So more credit makes it worse, and hot keys matter more than credit does.
+
+**A wrong guess:** that half of those segments were needless. The counters include the tunnel's own connections. On its port the echo gets 2.1 for a transaction and sends 1.7, of which 0.6 are bare acknowledgements.
+
+## What was tried
+
+A lock is held for a round trip, and that is long because packets queue for the machine's core. So the queue belongs in the clients, where a new transaction holds nothing, and there it can wait for company.
+
+- **The pace.** A newcomer leaves with its link's next request, or so long after the last. The node cannot see the tunnel's queue, but it sees by the senders' clocks how late packets are: 13 ms on average, and 5 to 7 with the pace.
+- **Lingering.** Under a pace a client's writes wait 1 ms, since those that were granted together release almost together.
+- **Peeking.** Linux acknowledges at once when a read takes two short packets. A node that is behind peeks, answers, and only then takes the bytes.
+- **Thin credit.** A window of under 32 calls is narrowed only at a wait of 48 ms.
+
+Each figure is one run of 7 s. Each group had machines of its own, which differ by more than most steps do.
+
+| machines | server | offered a second, and keys | refused | p50, p99 in ms |
+| --- | --- | --- | --- | --- |
+| A | no pace; paces of 20, 40 and 80 ms | 10,000 | 69%; 52%, 54%, 46% | |
+| B | peeking | 7,000 | 31% | 650 |
+| | and a pace of 40 ms | 7,000 | 0.07% | 55, 910 |
+| | peeking; and that pace | 10,000, no skew | 5.4%; 8.3% | 70; 80 |
+| C | peeking, that pace, thin credit | 7,000 | none | 38, 220 |
+| | and lingering, with the pace set by the node | 7,000 | none | 36, 150 |
+| | | 10,000, no skew | none | 39, 140 |
+| | | 20,000, no skew | 9% | 92 |
+| | | 10,000 | 59% | |
+| D | **as it stands:** the same without thin credit | 7,000 | none | 54, 620 |
+| | as it stands; with thin credit | 10,000, no skew | 0.08%; none | 39, 260; 51, 230 |
+| | as it stands; with thin credit; ae9974d2 | 10,000, up to 15 keys | **none**; 0.25%; 23% | 43, 220; 56, 440; 72 |
+| | as it stands | 10,000 | 22% | 270 |
+
+Peeking was not run by itself against its absence. With a pace, a tenth of the packets sent are bare acknowledgements, where two fifths were. It cannot save those for over 536 bytes.
+
+Thin credit gained nothing clear, and lengthens the queue that a deadlock's last call must pass. So it was left out.
+
+## What is left
+
+With up to 30 keys, the hottest key is wanted about 100 times a second at that rate. It would have to change hands every 10 ms, on a machine whose host takes a quarter of its core in stalls.
+Its waiters hold or reserve other hot keys, the node's user time doubles, and then it is truly overloaded. A profile showed no single cost: a third of the machine went on requests, most of it on waits, and two fifths on the tunnel.

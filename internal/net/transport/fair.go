@@ -11,6 +11,7 @@ import (
 // At both levels, half of the time goes to whoever has had the least of it. So one that asks for little is served almost at once,
 // however many others flood. The other half goes round in order of arrival. Without that, a connection with a burst of releases,
 // or one that was charged for a pause of the whole process, would wait until hundreds of others had each used as much.
+// Among very many connections of one caller, more goes round in order: see orderWeight.
 type Share struct {
 	reader *reader // only in a connection's
 	parent *Share

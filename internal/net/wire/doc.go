@@ -36,4 +36,5 @@
 //     with keys leave in order. Any other request leaves at once, and those that it makes void never do.
 //     So a renewal or a release waits behind no more than one window.
 //  10. A client refuses a call that waits for credit only while the node says that it is overloaded.
+//  11. A node that is full of packets sets a pace. A newcomer then leaves with another request, or that long after the last.
 package wire

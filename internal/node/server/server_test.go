@@ -263,3 +263,22 @@ func TestRepliesAreWrittenThoughNoLinkHasATurn(t *testing.T) {
 	r.server.Drop(1)
 	waiter.await(wire.Kind_LEFT)
 }
+
+// Clients ask every 40 ms while another owner is silent. At one for each turn, a busy node's links never drained.
+func TestLookupsShareATurn(t *testing.T) {
+	const lookups = 100
+	l := newRig(t).hello(1)
+	for i := range int64(lookups) {
+		l.conn.Queue(&wire.Request{Op: wire.Op_LOOKUP, Shards: []uint32{0}, Id: uint64(i)})
+	}
+	l.conn.Flush()
+	turns, trust := 0, int64(0)
+	for range lookups {
+		if next := l.await(wire.Kind_ROUTES).Trust; next > trust { // which counts from when the turn began
+			turns, trust = turns+1, next
+		}
+	}
+	if turns == lookups {
+		t.Errorf("%d lookups took %d turns", lookups, turns)
+	}
+}

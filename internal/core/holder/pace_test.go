@@ -1,0 +1,72 @@
+package holder
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/net/wire"
+)
+
+func TestAPacedNewcomerWaitsForCompanyOrForThePace(t *testing.T) {
+	r := newRig(t)
+	a, b := r.holding(0), r.holding(0)
+	newcomer := func() {
+		r.clock = r.clock.Add(time.Millisecond)
+		r.reply(&wire.Reply{Kind: wire.Kind_PONG, PaceNs: int64(2 * TickEvery)})
+		r.lock(r.begin(), 3)
+		r.want()
+	}
+	newcomer()
+	r.start(a, (*Call).SetRelease)
+	r.want("release 0", "wait 3")
+
+	newcomer()
+	r.lock(b, 1)
+	r.want("wait 1", "wait 3")
+
+	newcomer()
+	r.pass(TickEvery, false)
+	r.want()
+	r.pass(TickEvery, false)
+	r.want("wait 3")
+}
+
+func TestASilentOwnerThatWasOverloadedIsSoughtAndDialledLater(t *testing.T) {
+	for overloaded, wantDial := range map[bool]bool{false: true, true: false} {
+		r := newRig(t)
+		r.overloaded = overloaded
+		r.lock(r.holding(0), 0)
+		r.pass(dialAfter+wire.LongAfter, false)
+		if soon := r.nextLookup.Sub(r.clock) <= 2*TickEvery; r.link.needsDial(r.clock) != wantDial || soon != wantDial {
+			t.Errorf("overloaded: %t; the next lookup is in %v", overloaded, r.nextLookup.Sub(r.clock))
+		}
+	}
+}
+
+func TestAClientThatOnlyHoldsLocksTicksOnlyToRenew(t *testing.T) {
+	r := newRig(t)
+	txn := r.holding(0)
+	r.pass(2*mirrorAfter, true)
+	for r.young.len > 0 {
+		r.Work(r.clock)
+		r.pass(TickEvery, true)
+	}
+	r.conn.unread, r.clock = nil, r.clock.Add(wire.RenewEvery)
+	for range 20 {
+		r.Tick(r.clock)
+		rest := r.NextTick()
+		if !slices.ContainsFunc(r.conn.unread, func(q *wire.Request) bool { return q.Op == wire.Op_PING }) || rest > wire.RenewEvery {
+			t.Fatalf("a tick sent %v, and the next is in %v", r.conn.unread, rest)
+		}
+		r.want()
+		if r.reply(&wire.Reply{Kind: wire.Kind_PONG}); r.Roused() {
+			t.Fatal("the answer to a renewal has ended the rest")
+		}
+		r.clock = r.clock.Add(rest)
+		r.wantErr(txn, nil)
+	}
+	if r.lock(r.begin(), 1); !r.Roused() {
+		t.Error("a call has not ended the rest")
+	}
+}
