@@ -60,13 +60,14 @@ func (t *Txn) dropIfRefused() bool {
 	return t.standing.CompareAndSwap(refused, over) && !t.observed.Load()
 }
 
-// settle follows each call that was admitted.
-func settle(call *driver.Call) {
-	if call.Err == holder.ErrWithdrawn {
-		call.Ticket.Wasted()
-	} else {
-		call.Ticket.Served()
+// admitCall is admit for a call that has been filled in. Unless it fails, call.Settle must follow.
+func (t *Txn) admitCall(call *driver.Call) error {
+	shard := call.FirstShard(t.driver.Shards())
+	err := t.admit(shard)
+	if err == nil {
+		call.Ticket = t.client.admission.Pend(shard)
 	}
+	return err
 }
 
 // leave follows the end of t, or under Run that of its last attempt.

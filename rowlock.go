@@ -42,10 +42,9 @@ package rowlock
 //go:generate go tool -modfile=tools/go.mod buf generate
 
 import (
-	"context"
-	"fmt"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
@@ -158,7 +157,7 @@ var (
 	// ErrNotFound means that Attach has found no transaction of that name: it was never prepared, has ended, or has lost all its locks.
 	ErrNotFound = holder.ErrNotFound
 	// ErrTimeout means that a call outlasted WithLockTimeout. It is also context.DeadlineExceeded.
-	ErrTimeout = fmt.Errorf("rowlock: lock timeout: %w", context.DeadlineExceeded)
+	ErrTimeout = driver.ErrTimeout
 )
 
 // A BlockedError says who was in the way of a call that would not wait, or whose lock timeout or deadline has passed.

@@ -38,6 +38,7 @@ type Txn struct {
 
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
+	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(call) }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
 }
@@ -153,12 +154,10 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 	if invalid != nil {
 		return invalid
 	}
-	shard := call.FirstShard(t.driver.Shards())
-	if err := t.admit(shard); err != nil {
+	if err := t.admitCall(call); err != nil {
 		return err
 	}
-	call.Ticket = t.client.admission.Pend(shard)
-	defer settle(call)
+	defer call.Settle()
 	if tracer := t.client.tracer; tracer != nil && tracer.Traces(ctx) {
 		return t.traced(ctx, call)
 	}
@@ -170,9 +169,7 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 	if err := ctx.Err(); err != nil {
 		return err // nothing is sent for a caller that has already given up
 	}
-	if deadline, has := ctx.Deadline(); has {
-		call.Deadline = clock.Now().Add(min(time.Until(deadline), 24*time.Hour)) // so that it cannot overflow
-	}
+	call.SetDeadline(ctx)
 	err := t.driver.DoWithin(ctx, &t.state, call, t.lockTimeout)
 	if err != context.DeadlineExceeded {
 		return err

@@ -19,6 +19,7 @@ type Call struct {
 	step    func(*holder.Holder, clock.Time) // to run instead
 	receive func(clock.Time)                 // or this, which needs no closure for each step
 	urgent  bool                             // see withUrgency
+	flight  *Flight                          // to land, instead of waking a caller
 	next    *Call                            // in Driver.inbox or Driver.line
 }
 
@@ -34,7 +35,24 @@ func NewCall() *Call { return calls.Get().(*Call) }
 // Free gives c back for reuse. The slices in its outcome stay the caller's.
 func (c *Call) Free() {
 	c.Trim()
+	c.flight = nil
 	calls.Put(c)
+}
+
+// SetDeadline tells the owners of a call for locks when ctx ends.
+func (c *Call) SetDeadline(ctx context.Context) {
+	if deadline, has := ctx.Deadline(); has {
+		c.Deadline = clock.Now().Add(min(time.Until(deadline), 24*time.Hour)) // so that it cannot overflow
+	}
+}
+
+// Settle follows each call for locks that was admitted.
+func (c *Call) Settle() {
+	if c.Err == holder.ErrWithdrawn {
+		c.Ticket.Wasted()
+	} else {
+		c.Ticket.Served()
+	}
 }
 
 // Do runs c for t, and withdraws it if ctx ends first.

@@ -183,7 +183,12 @@ func (d *Driver) close() {
 // env is the Driver as the holder sees it, during a step.
 type env Driver
 
-func (e *env) Finished(c *holder.Call) { e.finished = append(e.finished, c.Data.(*Call)) }
+func (e *env) Finished(finished *holder.Call) {
+	c := finished.Data.(*Call)
+	if e.finished = append(e.finished, c); c.flight != nil {
+		c.flight.end()
+	}
+}
 
 func (e *env) Ended(t *holder.Txn) {
 	delete(e.observed, t)

@@ -45,10 +45,14 @@ func (d *Driver) receive(handleAll func(clock.Time), reading time.Duration) {
 
 // submit has c started. mayYield says that this goroutine has nothing to do until it is answered.
 func (d *Driver) submit(c *Call, mayYield bool) {
+	d.enqueue(c)
+	d.takeTurn(mayYield)
+}
+
+func (d *Driver) enqueue(c *Call) {
 	for c.next = d.inbox.Load(); !d.inbox.CompareAndSwap(c.next, c); {
 		c.next = d.inbox.Load()
 	}
-	d.takeTurn(mayYield)
 }
 
 func (d *Driver) takeTurn(mayYield bool) {
@@ -77,7 +81,11 @@ func (d *Driver) takeTurn(mayYield bool) {
 
 	// Wake-ups and system calls were put off until now.
 	for _, c := range finished {
-		c.done <- struct{}{}
+		if c.flight != nil {
+			c.flight.Landed()
+		} else {
+			c.done <- struct{}{}
+		}
 	}
 	if kick {
 		d.kick.Send()
@@ -127,6 +135,9 @@ func (d *Driver) run(c *Call, now clock.Time) {
 		step(d.holder, now)
 		d.finished = append(d.finished, c)
 	default:
+		if c.flight != nil {
+			c.flight.begin()
+		}
 		d.holder.Start(t, &c.Call, now)
 	}
 }

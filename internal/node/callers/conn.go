@@ -37,6 +37,7 @@ type webConn struct {
 	seen        chan struct{} // one of them has
 	proven      atomic.Int64  // essential requests that were seen through to the end
 	dropped     atomic.Int64  // those that the caller gave up
+	messages    atomic.Int64  // of streams, since the reader last looked. Each explains as many small frames as a request.
 	bodyRead    atomic.Int64  // bytes that handlers have read, since the reader last looked
 	deadlineSet atomic.Int64  // the clock.Time
 
@@ -177,6 +178,7 @@ func (c *webConn) beginFrame() error {
 		c.bodiesSent.Add(int64(length))
 		c.overtaking.noteBody(stream, length)
 	}
+	c.smallFrames = min(c.smallFrames+int(c.messages.Swap(0))*smallFramesPerRequest, mostSmallFrames)
 	switch {
 	case head[3] == headersFrame && stream <= c.overtaking.latest.Load():
 		// These are trailers, which no caller needs, or a request: net/http forgets the number of a stream that was malformed.

@@ -325,17 +325,22 @@ func (c *Charge) excuseLateness() {
 }
 
 // Transaction reserves memory that outlives the request and its connection, until it is freed. It fails with ErrFull.
+// c is a request's, or itself the result of Transaction.
 func (c *Charge) Transaction(bytes int64) (*Charge, error) {
+	return c.lasting(bytes, transactions, newLeaves)
+}
+
+func (c *Charge) lasting(bytes int64, k kind, leaves int64) (*Charge, error) {
 	a := c.account
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
-	if a.hangUp == nil {
+	if a.hangUp == nil && c.kind != transactions {
 		return nil, net.ErrClosed
-	} else if err := a.mayReserve(bytes, transactions, newLeaves); err != nil {
+	} else if err := a.mayReserve(bytes, k, leaves); err != nil {
 		return nil, err
 	}
 	lasting := &Charge{account: a}
-	lasting.set(bytes, transactions)
+	lasting.set(bytes, k)
 	a.pool.makeRoom(nil)
 	return lasting, nil
 }

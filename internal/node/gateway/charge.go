@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"rowlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -27,22 +28,45 @@ const (
 	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
 	keepAliveByteCost = 16
 	undecodedByteCost = 6 // an Unlock is kept as it came, and copied twice, in buffers that grow
+
+	goroutineCost = 16 << 10
+	streamCost    = goroutineCost + 16<<10
+	carrierCost   = goroutineCost // beside what its request costs
+	relayCost     = 256 << 10     // a connection with TLS, its goroutines and its window
+	batchByteCost = 24            // until its commands have been taken: two bytes can become a slice, in a list that grows
+	commandCost   = 3 << 10       // one that waits, beside its bytes
 )
+
+// answerCost is for one that a stream keeps.
+func answerCost(encoded []byte) int64 { return 64 + int64(cap(encoded)) }
 
 // Serves reports whether a request is for the API itself, and not for its reflection or its health checks.
 func Serves(r *http.Request) bool {
 	return r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/"+pb.LocksName+"/")
 }
 
-// An arrival says when a request came, and with which certificate.
+// An arrival says when a request or a batch of commands came, with which certificate, and who pays for what it begins.
 type arrival struct {
-	at  time.Time
-	who certs.Identity
+	at    time.Time
+	who   certs.Identity
+	payer *callers.Charge
+	turn  *callers.Charge // the one that has a turn while it is handled, or nil
+}
+
+func arrive(ctx context.Context, who certs.Identity, payer, turn *callers.Charge) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, &arrival{time.Now(), who, payer, turn})
+}
+
+// mayWait comes before anything that may take long, and needs no CPU.
+func (a *arrival) mayWait() {
+	if a.turn != nil {
+		a.turn.EndTurn()
+	}
 }
 
 type arrivalKey struct{}
 
-func arrivalOf(ctx context.Context) arrival { return ctx.Value(arrivalKey{}).(arrival) }
+func arrivalOf(ctx context.Context) *arrival { return ctx.Value(arrivalKey{}).(*arrival) }
 
 // chargeBody notes a request's arrival, and charges for its body as that is read.
 func chargeBody(next http.Handler) http.Handler {
@@ -54,7 +78,7 @@ func chargeBody(next http.Handler) http.Handler {
 			body.byteCost = undecodedByteCost // and the rest later: see ifRoomToDecode
 		}
 		body.frees = r.URL.Path == pb.LocksUnlockProcedure || r.URL.Path == pb.LocksRollbackToProcedure
-		r = r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival{time.Now(), certs.Peer(r.TLS)}))
+		r = r.WithContext(arrive(r.Context(), certs.Peer(r.TLS), body.charge, nil))
 		r.Body = body
 		next.ServeHTTP(w, r)
 	})
@@ -148,10 +172,10 @@ func reserveWhileWaiting(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // mostParts bounds the parts of a call, which has one for each request and shard. A request with no keys is for a whole table.
-func mostParts(asked []*pb.TableKeys, shards int) (parts int) {
+func mostParts(asked []rowlock.Request, shards int) (parts int) {
 	for _, r := range asked {
-		switch keys := len(r.GetKeys()); {
-		case !r.GetSharded():
+		switch keys := len(r.Keys); {
+		case !r.Table.IsSharded():
 			parts++
 		case keys == 0:
 			parts += shards
@@ -162,13 +186,12 @@ func mostParts(asked []*pb.TableKeys, shards int) (parts int) {
 	return parts
 }
 
-// chargeCall is needed because twenty bytes can ask for a part in every shard, or for a grant with long ranges.
-// The first part is included in what a request costs anyway.
-func chargeCall(ctx context.Context, parts int, rangeBytes int64) error {
-	if parts <= 1 && rangeBytes <= freeRanges {
+// chargeCall has a request pay what lockCall.admit has returned. One part and a few ranges are included in what it costs anyway.
+func chargeCall(ctx context.Context, cost int64) error {
+	if cost <= partCost+freeRanges {
 		return nil
 	}
-	return exhausted(callers.ChargeOf(ctx).Grow(int64(parts)*partCost + rangeBytes))
+	return exhausted(callers.ChargeOf(ctx).Grow(cost))
 }
 
 // exhausted is the status of a charge that was refused, or nil if it was not.

@@ -60,6 +60,7 @@ type client struct {
 	idleSince time.Time
 	closer    *time.Timer // nil unless it is running
 
+	connected     atomic.Bool
 	mayHaveUnused atomic.Bool // a call or a transaction has ended since its links were last looked at
 
 	preparing sync.Mutex
@@ -74,7 +75,7 @@ type client struct {
 
 // take returns the client for a new transaction of a request's caller. It must be given back.
 func (cs *clients) take(ctx context.Context) (*client, error) {
-	caller := callers.ChargeOf(ctx).Caller()
+	caller := arrivalOf(ctx).payer.Caller()
 	cs.mu.Lock()
 	c := cs.choose(caller)
 	if c == nil {
@@ -83,6 +84,9 @@ func (cs *clients) take(ctx context.Context) (*client, error) {
 	}
 	c.caller, c.txns = caller, c.txns+1
 	cs.mu.Unlock()
+	if !c.connected.Load() {
+		arrivalOf(ctx).mayWait()
+	}
 	if err := cs.withRoom(ctx, func() error { return cs.prepare(ctx, c) }); err != nil {
 		cs.giveBack(c)
 		return nil, err
@@ -159,14 +163,14 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 			return err
 		}
 		// Owners ration scarce memory by driver, and take all of the gateway's for one caller's. Three could spend its whole ration.
-		// One is enough: a request takes the node some forty times as long as it does the driver.
 		driver.UnwrapClient(c.Client).KeepOneDriver()
 		c.reached, c.asking = make([]bool, c.Shards()), make([]int, c.Shards())
+		c.connected.Store(true)
 	}
 	if time.Since(c.measured) > measureEvery {
 		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(c.reached), time.Now()
 	}
-	request := callers.ChargeOf(ctx)
+	request := arrivalOf(ctx).payer
 	if c.charge != nil && c.charge.Caller() != request.Caller() {
 		cs.refund(c)
 	}
@@ -216,7 +220,7 @@ func (cs *clients) payToReach(ctx context.Context, c *client, requests []rowlock
 		reached[r.Table.Shard(len(reached))] = true
 	}
 	footprint := driver.UnwrapClient(c.Client).Footprint(reached)
-	if err := cs.pay(c, footprint, callers.ChargeOf(ctx), overdraw); err != nil {
+	if err := cs.pay(c, footprint, arrivalOf(ctx).payer, overdraw); err != nil {
 		return exhausted(err)
 	}
 	c.reached, c.footprint = reached, footprint

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -30,8 +32,8 @@ var modes = map[rowlock.Mode]pb.Mode{
 }
 
 func modeFrom(asked pb.Mode) (rowlock.Mode, error) {
-	for mode, named := range modes {
-		if named == asked {
+	for _, mode := range keyspace.Modes {
+		if modes[mode] == asked {
 			return mode, nil
 		}
 	}
@@ -55,18 +57,17 @@ func keysFrom(asked []*pb.Key) ([]rowlock.Key, error) {
 	return keys, nil
 }
 
-func requestsFrom(asked []*pb.TableKeys) ([]rowlock.Request, error) {
-	requests := make([]rowlock.Request, len(asked))
-	for i, r := range asked {
-		table, badTable := tableFrom(r.GetTable(), r.GetSharded())
-		mode, badMode := modeFrom(r.GetMode())
-		keys, badKey := keysFrom(r.GetKeys())
-		if err := cmp.Or(badTable, badMode, badKey); err != nil {
-			return nil, err
-		}
-		requests[i] = rowlock.Request{Table: table, Mode: mode, Keys: keys}
-	}
-	return requests, nil
+func requestFrom(number uint64, sharded bool, named pb.Mode, asked ...*pb.Key) (rowlock.Request, error) {
+	table, badTable := tableFrom(number, sharded)
+	mode, badMode := modeFrom(named)
+	keys, badKey := keysFrom(asked)
+	return rowlock.Request{Table: table, Mode: mode, Keys: keys}, cmp.Or(badTable, badMode, badKey)
+}
+
+func unlockFrom(r *pb.UnlockRequest) (rollback, error) {
+	table, badTable := tableFrom(r.Table, r.Sharded)
+	keys, badKey := keysFrom(r.Keys)
+	return rollback{number: r.Rollbacks, attempt: r.Attempt, savepoint: r.Savepoint, unlocks: true, table: table, keys: keys}, cmp.Or(badTable, badKey)
 }
 
 func keyTo(k rowlock.Key) *pb.Key {
@@ -79,17 +80,17 @@ func keyTo(k rowlock.Key) *pb.Key {
 
 func rangeTo(r rowlock.Range) *pb.Range { return &pb.Range{Lo: keyTo(r.Lo), Hi: keyTo(r.Hi)} }
 
-func grantTo(g rowlock.Grant, table rowlock.Table, keys []rowlock.Key) *pb.Grant {
+func grantTo(g *holder.Grant, granted rowlock.Request, shards int) *pb.Grant {
 	grant := &pb.Grant{Cluster: g.Cluster, Entries: uint32(g.Entries), WaitedMs: uint32(g.Waited.Milliseconds())}
 	for i, r := range g.Ranges {
 		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeTo(r)), append(grant.RangeModes, modes[g.RangeModes[i]])
 	}
-	if !table.IsSharded() {
+	if !granted.Table.IsSharded() {
 		grant.Fence = g.Fence
 		return grant
 	}
-	for _, k := range keys {
-		grant.Fences = append(grant.Fences, g.FenceOf(k))
+	for _, k := range granted.Keys {
+		grant.Fences = append(grant.Fences, cmp.Or(g.Fences[granted.Table.ShardOf(k, shards)], g.Fence))
 	}
 	return grant
 }
@@ -126,6 +127,23 @@ func status(err error) error {
 		return failure
 	}
 	return err
+}
+
+// failureTo is status for an answer in a stream.
+func failureTo(err error) *pb.Failure {
+	failure := &pb.Failure{Code: uint32(connect.CodeUnknown), Message: brief(err)}
+	if coded, ok := errors.AsType[*connect.Error](status(err)); ok {
+		failure.Code, failure.Message = uint32(coded.Code()), brief(coded.Unwrap())
+	}
+	switch detail := detailOf(err).(type) {
+	case *pb.Deadlock:
+		failure.Deadlock = detail
+	case *pb.Yield:
+		failure.Yield = detail
+	case *pb.Blocked:
+		failure.Blocked = detail
+	}
+	return failure
 }
 
 func detailOf(err error) proto.Message {

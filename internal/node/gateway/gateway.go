@@ -13,11 +13,15 @@
 //
 // The instant travels as a time since the request arrived. The caller counts it from when it sent the request,
 // which can only be earlier.
+//
+// A [session] is one transaction. Calls reach it in a [stream], or as single requests ([service]), which may come late or twice.
 package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -40,6 +44,10 @@ type Config struct {
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
 	CutOff  func() bool      // whether the node is without a lease; nil if it never is
+
+	// These are for passing a stream on to the node that has it.
+	Locate func(node string) (addr string, _ error) // nil if there are no others
+	TLS    func() *tls.Config                       // nil for none
 }
 
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
@@ -47,6 +55,8 @@ type Gateway struct {
 	node     string
 	ready    func() error
 	cutOff   func() bool
+	locate   func(string) (string, error)
+	tls      func() *tls.Config
 	sessions *registry
 	clients  clients
 }
@@ -57,7 +67,13 @@ func New(config Config) *Gateway {
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }
 	}
-	return &Gateway{node: config.Node, ready: config.Ready, cutOff: config.CutOff, sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf}}
+	if config.Locate == nil {
+		config.Locate = func(string) (string, error) { return "", errors.New("this node knows no others") }
+	}
+	return &Gateway{
+		node: config.Node, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
+		sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf},
+	}
 }
 
 // Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.
@@ -66,9 +82,10 @@ func (g *Gateway) Mount(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
 	mount := func(path string, h http.Handler) { mux.Handle(path, g.named(chargeBody(h))) }
-	path, locks := pb.NewLocksHandler(service{g}, options)
+	path, locks := pb.NewLocksHandler(service{Gateway: g}, options)
 	mount(path, locks)
-	mount(pb.LocksUnlockProcedure, ifRoomToDecode(locks, connect.NewUnaryHandlerSimple(pb.LocksUnlockProcedure, service{g}.refuseUnlock, options)))
+	mount(pb.LocksUnlockProcedure, ifRoomToDecode(locks, connect.NewUnaryHandlerSimple(pb.LocksUnlockProcedure, service{Gateway: g}.refuseUnlock, options)))
+	mux.Handle(pb.LocksStreamProcedure, g.named(carried(connect.NewBidiStreamHandler(pb.LocksStreamProcedure, g.carry, options, connect.WithReadMaxBytes(maxBatchBytes)))))
 	mount(grpchealth.NewHandler(health(g.ready), options))
 	reflector := grpcreflect.NewStaticReflector(pb.LocksName, grpchealth.HealthV1ServiceName)
 	mount(grpcreflect.NewHandlerV1(reflector, options))
@@ -89,7 +106,12 @@ func (g *Gateway) named(next http.Handler) http.Handler {
 // Close aborts the open transactions, and releases them once their callers no longer trust them: within a second.
 func (g *Gateway) Close() {
 	g.clients.closed.Store(true)
-	for _, s := range g.sessions.open() {
+	sessions, streams := g.sessions.open()
+	for _, st := range streams {
+		st.close(fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing))
+		sessions = append(sessions, st.open()...)
+	}
+	for _, s := range sessions {
 		time.Sleep(time.Until(s.lastPromise()))
 	}
 	g.clients.close()

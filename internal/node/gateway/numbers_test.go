@@ -4,13 +4,13 @@ import (
 	"math"
 	"testing"
 
-	"rowlock"
+	"rowlock/internal/core/holder"
 )
 
 // A refusal would tell the caller that nothing has been freed.
 func TestACopyOfTheLastPossibleRollbackIsNotRefused(t *testing.T) {
 	const last = math.MaxUint32
-	s := &session{savepoints: make([]rowlock.Savepoint, 1), rollbacks: rollbacks{done: last, begun: last}}
+	s := &session{savepoints: make([]holder.Savepoint, 1), rollbacks: rollbacks{done: last, begun: last}}
 	if err := s.rollBack(t.Context(), rollback{number: last, savepoint: 1}); err != nil {
 		t.Error(err)
 	}

@@ -39,6 +39,7 @@ func (cs *clients) withRoom(ctx context.Context, pay func() error) error {
 		if !errors.Is(err, callers.ErrFull) || tries == maxClients || ctx.Err() != nil {
 			return err
 		}
+		arrivalOf(ctx).mayWait()
 		if found := cs.reclaim(reclaimed); !found {
 			return err
 		}

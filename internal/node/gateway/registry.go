@@ -30,7 +30,8 @@ var (
 // A registry finds sessions by their handles.
 type registry struct {
 	mu               sync.Mutex
-	live             map[string]*session
+	streams          map[string]*stream
+	live             map[string]*session // but for those of streams
 	finished         map[string]*session // nil for one that was released in good order
 	attempts         map[string]*attempt // in place of finished sessions whose client has been closed
 	released, failed []string            // the handles in those two, oldest first
@@ -49,7 +50,7 @@ func (a *attempt) retry(txn *rowlock.Txn) {
 }
 
 func newRegistry() *registry {
-	return &registry{live: map[string]*session{}, finished: map[string]*session{}, attempts: map[string]*attempt{}}
+	return &registry{streams: map[string]*stream{}, live: map[string]*session{}, finished: map[string]*session{}, attempts: map[string]*attempt{}}
 }
 
 func (r *registry) add(s *session) {
@@ -85,10 +86,31 @@ func (r *registry) findAttempt(ctx context.Context, handle string) *attempt {
 	return nil
 }
 
-func (r *registry) open() []*session {
+func (r *registry) open() ([]*session, []*stream) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Collect(maps.Values(r.live))
+	return slices.Collect(maps.Values(r.live)), slices.Collect(maps.Values(r.streams))
+}
+
+func (r *registry) addStream(st *stream) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.streams[st.name] = st
+}
+
+func (r *registry) removeStream(st *stream) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.streams, st.name)
+}
+
+func (r *registry) findStream(name, caller string) (*stream, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if st := r.streams[name]; st != nil && headerOf(st.who) == caller {
+		return st, nil
+	}
+	return nil, errUnknownStream
 }
 
 // finish reports whether s was live until now.
@@ -99,18 +121,29 @@ func (r *registry) finish(s *session, failed bool) bool {
 		return false
 	}
 	delete(r.live, s.handle)
-	queue, keep, kept := &r.released, keepReleased, (*session)(nil)
 	if failed {
-		queue, keep, kept = &r.failed, keepFailed, s
+		r.remember(&r.failed, keepFailed, s.handle, s)
+	} else {
+		r.remember(&r.released, keepReleased, s.handle, nil)
 	}
-	r.finished[s.handle] = kept
-	*queue = append(*queue, s.handle)
+	return true
+}
+
+// rememberFailed is finish for a session of a stream. No command comes late there, so the others need not be remembered.
+func (r *registry) rememberFailed(handle string, s *session) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.remember(&r.failed, keepFailed, handle, s)
+}
+
+func (r *registry) remember(queue *[]string, keep int, handle string, s *session) {
+	r.finished[handle] = s
+	*queue = append(*queue, handle)
 	if len(*queue) > keep {
 		delete(r.finished, (*queue)[0])
 		delete(r.attempts, (*queue)[0])
 		*queue = (*queue)[1:]
 	}
-	return true
 }
 
 // forgetThoseOf turns the finished sessions of a client that is closing into attempts.

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/node/callers"
 )
 
-// Any request can arrive late or twice, and a rollback or an unlock frees locks. Three rules make that safe:
+// Outside a stream, any request can arrive late or twice, and a rollback or an unlock frees locks. Three rules make that safe:
 //
 //  1. It is done once, in the order of its number. A call for locks says which number it comes after.
 //  2. Once it has been refused, so is every copy of it. The caller goes on as if nothing had been asked,
@@ -79,7 +81,7 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	s.rolling.Lock()
 	defer s.rolling.Unlock()
 	s.mu.Lock()
-	all, savepoints := s.rollbacks, s.savepoints
+	all := s.rollbacks
 	s.mu.Unlock()
 	if all.refused != nil { // only the holder of s.rolling writes to the map
 		err := all.refused[r.digest()]
@@ -91,24 +93,54 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 		}
 	}
 	var err error
-	switch {
-	case r.savepoint < 1 || int64(r.savepoint) > int64(len(savepoints)):
-		err = fmt.Errorf("%w: the transaction has no savepoint %d", rowlock.ErrInvalid, r.savepoint)
+	switch _, unknown := s.savepointOf(r); {
+	case unknown != nil:
+		err = unknown
 	case r.number < 1 || r.number-1 > all.done:
 		err = all.outOfTurn(r.number)
 	case r.number <= all.done:
 		return nil
 	case r.unlocks:
 		s.awaitCancelled(r.table)
-		err = s.txn.Unlock(ctx, savepoints[r.savepoint-1], r.table, r.keys...)
+		err = s.undo(ctx, r)
 	default:
-		err = s.rollBackPast(ctx, savepoints[r.savepoint-1], s.overtake(r))
+		err = s.rollBackPast(ctx, r, s.overtake(r))
 	}
 	if errors.Is(err, rowlock.ErrInvalid) {
 		return s.refuse(r, r.digest(), err)
 	}
 	s.noteBegun(r, err == nil) // one that has failed goes on in the background
 	return err
+}
+
+func (s *session) savepointOf(r rollback) (holder.Savepoint, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.savepoint < 1 || int64(r.savepoint) > int64(len(s.savepoints)) {
+		return 0, fmt.Errorf("%w: the transaction has no savepoint %d", rowlock.ErrInvalid, r.savepoint)
+	}
+	return s.savepoints[r.savepoint-1], nil
+}
+
+// setRollback makes call do r, whatever its number.
+func (s *session) setRollback(call *driver.Call, r rollback) error {
+	since, err := s.savepointOf(r)
+	if err != nil {
+		return err
+	} else if r.unlocks {
+		return call.SetUnlock(s.client.Shards(), r.table, since, r.keys)
+	}
+	call.SetRollback(since)
+	return nil
+}
+
+func (s *session) undo(ctx context.Context, r rollback) error {
+	f := s.newFlight()
+	defer f.Call.Free()
+	if err := s.setRollback(f.Call, r); err != nil {
+		return err
+	}
+	return f.Driver.Do(ctx, f.Txn, f.Call)
 }
 
 // overtake shuts out the calls that a rollback comes after, and returns those since its savepoint that are in already.
@@ -126,10 +158,10 @@ func (s *session) overtake(r rollback) (overtaken []*openCall) {
 
 // rollBackPast rolls back until the overtaken calls have returned, and once more. A rollback fails only the calls that have
 // begun in the client, and nothing tells whether one that has been admitted is that far.
-func (s *session) rollBackPast(ctx context.Context, to rowlock.Savepoint, overtaken []*openCall) error {
+func (s *session) rollBackPast(ctx context.Context, r rollback, overtaken []*openCall) error {
 	for {
 		overtaken = slices.DeleteFunc(overtaken, (*openCall).hasReturned)
-		if err := s.txn.RollbackTo(ctx, to); err != nil || len(overtaken) == 0 {
+		if err := s.undo(ctx, r); err != nil || len(overtaken) == 0 {
 			return err
 		}
 		select {
@@ -202,7 +234,6 @@ func (s *session) noteBegun(r rollback, complete bool) {
 // An openCall is a call for locks that has arrived and has not returned.
 type openCall struct {
 	cancelled  func() error
-	charge     *callers.Charge
 	tables     []rowlock.Table
 	savepoints int // that came before it
 	returned   chan struct{}
@@ -218,7 +249,7 @@ func (c *openCall) hasReturned() bool {
 }
 
 func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *openCall {
-	c := &openCall{cancelled: ctx.Err, charge: callers.ChargeOf(ctx), returned: make(chan struct{})}
+	c := &openCall{cancelled: ctx.Err, returned: make(chan struct{})}
 	for _, r := range requests {
 		c.tables = append(c.tables, r.Table)
 	}

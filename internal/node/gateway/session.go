@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,18 +13,22 @@ import (
 	"rowlock"
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
+	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
 // A session is a transaction that the gateway holds for a caller.
 type session struct {
 	gateway *Gateway
-	handle  string
-	who     certs.Identity // only that certificate's holder can use the handle
-	client  *client
-	txn     *rowlock.Txn
-	lease   time.Duration
+	place
+	handle             string         // empty in a stream
+	who                certs.Identity // only that certificate's holder can use the handle
+	client             *client
+	txn                *rowlock.Txn
+	lease, lockTimeout time.Duration
 	// It or an earlier attempt has yielded. It is then remembered after its release, for a retry needs the obstacle and the count.
 	yielded atomic.Bool
 
@@ -43,38 +48,99 @@ type session struct {
 	promised   time.Time // the caller may trust its locks until then
 	ended      error
 	reaped     bool // its locks were released before its caller asked
+	interest   interest
 	charge     *callers.Charge
 	shards     int // how many the charge has paid for
 	named      map[rowlock.Table]namedKeys
-	savepoints []rowlock.Savepoint
+	savepoints []holder.Savepoint
 	rollbacks  rollbacks
 	calls      map[*openCall]struct{}
 }
 
-func (g *Gateway) begin(ctx context.Context, lease time.Duration, opts []rowlock.TxnOption, open opener) (*session, error) {
-	callers.ChargeOf(ctx).Heard() // it renews nothing, and may wait for a connection
-	charge, err := callers.ChargeOf(ctx).Transaction(txnCost)
-	if err != nil {
+// A place is where a session is in a stream. It is zero for one that has a handle instead.
+type place struct {
+	stream *stream
+	number uint64
+}
+
+// interest is how far a session's caller is from being done with it.
+type interest uint8
+
+const (
+	wanted    interest = iota
+	told               // that it has ended: see tellVerdict
+	releasing          // it has asked for the release
+)
+
+// An opener returns the transaction of a new session.
+type opener func(*session, []rowlock.TxnOption) (*rowlock.Txn, error)
+
+func beginAnew(s *session, opts []rowlock.TxnOption) (*rowlock.Txn, error) {
+	return s.client.Begin(opts...), nil
+}
+
+func millis(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// begin takes a nil request for an empty one.
+func (g *Gateway) begin(ctx context.Context, r *pb.BeginRequest, at place, open opener) (_ *session, err error) {
+	arrived := arrivalOf(ctx)
+	s := &session{
+		gateway: g, place: at, who: arrived.who, named: map[rowlock.Table]namedKeys{},
+		lease: cmp.Or(millis(r.GetLeaseMs()), holder.DefaultLease), lockTimeout: millis(r.GetLockTimeoutMs()),
+	}
+	if err := wire.CheckLease(s.lease); err != nil {
+		return nil, fmt.Errorf("%w: %w", rowlock.ErrInvalid, err)
+	}
+	opts := s.options(ctx, r)
+	arrived.payer.Heard() // it renews nothing, and may wait for a connection
+	if s.charge, err = arrived.payer.Transaction(txnCost); err != nil {
 		return nil, exhausted(err)
 	}
-	who := arrivalOf(ctx).who
-	client, err := g.clients.take(ctx)
-	if err != nil {
-		charge.Free()
+	if s.client, err = g.clients.take(ctx); err != nil {
+		s.charge.Free()
 		return nil, err
 	}
-	s := &session{gateway: g, handle: rand.Text(), who: who, client: client, lease: lease, charge: charge, named: map[rowlock.Table]namedKeys{}}
-	if s.txn, err = open(s, append(opts, s.relay)); err != nil {
-		g.clients.giveBack(client)
-		charge.Free()
+	if s.txn, err = open(s, opts); err != nil {
+		g.clients.giveBack(s.client)
+		s.charge.Free()
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.expires, s.reaper = arrived.at.Add(s.lease), time.AfterFunc(s.lease, s.reap)
+	if s.stream != nil {
+		s.stream.add(s)
+		return s, nil
+	}
+	s.handle = rand.Text()
 	s.renew(ctx)
-	s.reaper = time.AfterFunc(lease, s.reap)
 	g.sessions.add(s)
 	return s, nil
+}
+
+func (s *session) options(ctx context.Context, r *pb.BeginRequest) []rowlock.TxnOption {
+	label := r.GetLabel()
+	label = string([]byte(label[:min(len(label), wire.MaxLabel)])) // a copy, which lets go of a long one
+	opts := []rowlock.TxnOption{rowlock.WithPriority(int(r.GetPriority())), rowlock.WithLabel(label), rowlock.WithYield(r.GetMayYield()), s.relay}
+	if r.GetDurable() {
+		opts = append(opts, rowlock.WithDurable())
+	}
+	if r.GetRetryOf() == "" {
+		return opts
+	} else if earlier, _ := s.gateway.sessions.find(ctx, r.RetryOf); earlier != nil {
+		s.yielded.Store(earlier.yielded.Load())
+		return append(opts, rowlock.WithRetryOf(earlier.txn))
+	} else if earlier := s.gateway.sessions.findAttempt(ctx, r.RetryOf); earlier != nil {
+		s.yielded.Store(earlier.yielded)
+		return append(opts, earlier.retry)
+	}
+	return opts
+}
+
+// newFlight returns one whose Call must be freed.
+func (s *session) newFlight() driver.Flight {
+	d, state := driver.Unwrap(s.txn)
+	return driver.Flight{Driver: d, Txn: state, Call: driver.NewCall()}
 }
 
 // relay tells the gateway's client what it cannot see of the caller.
@@ -107,11 +173,25 @@ func (s *session) renew(ctx context.Context) {
 	s.expires = time.Now().Add(s.lease)
 }
 
+// expiry returns when the lease ends. Whatever a stream's caller sends renews all that it wants. s.mu is held.
+func (s *session) expiry(now time.Time) time.Time {
+	if s.stream != nil && s.interest == wanted {
+		if renewed := now.Add(s.lease - s.stream.silence()); renewed.After(s.expires) {
+			s.expires = renewed
+		}
+	}
+	return s.expires
+}
+
 // reprieve returns for how long the reaper has nothing to do. A renewal that was sent in time counts, however long it lies
 // behind others on any of its connections. That brings no trust, which still ends with s.expires. s.mu is held.
 func (s *session) reprieve() time.Duration {
-	left := time.Until(s.expires)
-	if left > 0 || s.routes.HeardThrough(clock.Now().Add(left)) {
+	now, heardThrough := time.Now(), s.routes.HeardThrough
+	if s.stream != nil {
+		heardThrough = s.stream.heardThrough
+	}
+	left := s.expiry(now).Sub(now)
+	if left > 0 || heardThrough(clock.Now().Add(left)) {
 		return left
 	}
 	return 5*time.Millisecond - left/4 // ever less often: a burst can leave thousands of reapers waiting
@@ -125,13 +205,40 @@ func (s *session) reap() {
 		s.mu.Unlock()
 		return
 	}
-	s.reaped = s.ended == nil
-	s.end(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
-	cause := s.ended
+	cause := s.forfeit(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
 	s.mu.Unlock()
 	s.leave(cause)
+	s.tellVerdict(cause)
 	_ = s.txn.Release(context.Background()) // if a shard is away, the client carries on
 	s.forget(true)
+}
+
+// forfeit is end before a release that the caller has not asked for. It returns the cause that stays. s.mu is held.
+func (s *session) forfeit(cause error) error {
+	s.reaped = s.reaped || s.ended == nil
+	s.end(cause)
+	return s.ended
+}
+
+// leave follows forfeit, since such a release must not free a prepared transaction's locks.
+func (s *session) leave(cause error) {
+	d, state := driver.Unwrap(s.txn)
+	d.With(func(h *holder.Holder, now clock.Time) { h.Leave(state, cause, now) })
+}
+
+// takeAway does at once what the end of the lease would, but for the release.
+func (s *session) takeAway(cause error) {
+	s.mu.Lock()
+	cause = s.forfeit(cause)
+	s.mu.Unlock()
+	s.leave(cause)
+}
+
+// why returns the cause of the session's end, or nil.
+func (s *session) why() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ended
 }
 
 // end stops all further promises. The first cause stays. s.mu is held.
@@ -145,7 +252,11 @@ func (s *session) end(cause error) {
 }
 
 func (s *session) forget(failed bool) {
-	if s.gateway.sessions.finish(s, failed) {
+	remove := s.gateway.sessions.finish
+	if s.stream != nil {
+		remove = s.stream.remove
+	}
+	if remove(s, failed) {
 		s.gateway.clients.giveBack(s.client)
 	}
 	s.mu.Lock()
@@ -157,12 +268,25 @@ func (s *session) forget(failed bool) {
 }
 
 func (s *session) release(ctx context.Context) error {
+	s.beginRelease()
+	callers.ChargeOf(ctx).Heard()
+	return s.released(s.txn.Release(ctx))
+}
+
+// beginRelease reports whether the caller asks for the first time.
+func (s *session) beginRelease() (first bool) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.end(errReleased)
+	first, s.interest = s.interest != releasing, releasing
+	return first
+}
+
+// released is given the client's outcome, and returns the caller's.
+func (s *session) released(err error) error {
+	s.mu.Lock()
 	cause, reaped := s.ended, s.reaped
 	s.mu.Unlock()
-	callers.ChargeOf(ctx).Heard()
-	err := s.txn.Release(ctx)
 	if err != nil && !errors.Is(err, rowlock.ErrAborted) {
 		return err // not confirmed: the caller may ask again, and otherwise the reaper tidies up
 	}
@@ -204,11 +328,13 @@ func (s *session) promise(arrived time.Time, most time.Duration) (ms uint32, cov
 	}
 	if !s.holds.Load() {
 		return 0, true, nil
-	} else if s.expires.Before(until) {
-		until = s.expires
+	}
+	now := time.Now()
+	if expires := s.expiry(now); expires.Before(until) {
+		until = expires
 	}
 	covered = !until.Before(s.promised)
-	if limit := time.Now().Add(most); limit.Before(until) {
+	if limit := now.Add(most); limit.Before(until) {
 		until = limit
 	}
 	if until.After(s.promised) {
@@ -237,13 +363,22 @@ func (s *session) vouch(ctx context.Context) error {
 // an instant already promised. That lease is then renewed or runs out, in under a second.
 func (s *session) promiseAll(arrived time.Time, most time.Duration) (uint32, error) {
 	for {
-		if ms, covered, err := s.promise(arrived, most); covered || err != nil && !inDoubt(err) {
+		if ms, settled, err := s.tryPromiseAll(arrived, most); settled {
 			return ms, err
 		}
-		const pause = 5 * time.Millisecond
-		s.heldBack.Store(int64(clock.Now().Add(pause))) // its caller is not idle
-		time.Sleep(pause)
+		time.Sleep(holdBackFor)
 	}
+}
+
+const holdBackFor = 5 * time.Millisecond
+
+// tryPromiseAll is to be repeated after holdBackFor until it has settled.
+func (s *session) tryPromiseAll(arrived time.Time, most time.Duration) (ms uint32, settled bool, _ error) {
+	if ms, covered, err := s.promise(arrived, most); covered || err != nil && !inDoubt(err) {
+		return ms, true, err
+	}
+	s.heldBack.Store(int64(clock.Now().Add(holdBackFor))) // its caller is not idle
+	return 0, false, nil
 }
 
 func (s *session) lastPromise() time.Time {
@@ -285,6 +420,7 @@ func (s *session) savepoint() (uint32, error) {
 	} else if err := s.grow(savepointCost); err != nil {
 		return 0, err
 	}
-	s.savepoints = append(s.savepoints, s.txn.Savepoint())
+	d, state := driver.Unwrap(s.txn)
+	d.With(func(*holder.Holder, clock.Time) { s.savepoints = append(s.savepoints, state.Savepoint()) })
 	return uint32(len(s.savepoints)), nil
 }

@@ -35,6 +35,8 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// LocksStreamProcedure is the fully-qualified name of the Locks's Stream RPC.
+	LocksStreamProcedure = "/rowlock.v1.Locks/Stream"
 	// LocksBeginProcedure is the fully-qualified name of the Locks's Begin RPC.
 	LocksBeginProcedure = "/rowlock.v1.Locks/Begin"
 	// LocksLockProcedure is the fully-qualified name of the Locks's Lock RPC.
@@ -69,6 +71,13 @@ const (
 
 // LocksClient is a client for the rowlock.v1.Locks service.
 type LocksClient interface {
+	// Stream carries all the transactions of a program. The node starts its commands in order, and answers each once, when it is done.
+	// Any message renews the leases of them all, so send one every 100 ms while a transaction is open. It takes protobuf only.
+	//
+	// The node speaks first, with the stream's name. If the RPC fails or falls silent, start another, at any node, with that name in
+	// the header Rowlock-Stream. Send there, in order, all the commands that have no answer yet, and read the old RPC no more.
+	// Nothing is then lost or done twice. Only the status ABORTED says that the stream and its transactions are gone.
+	Stream(context.Context) (*connect.BidiStreamForClientSimple[Commands, Answers], error)
 	// Begin starts a transaction.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Lock waits until it can have all the keys. Several calls of one transaction may wait at once.
@@ -119,6 +128,12 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 	baseURL = strings.TrimRight(baseURL, "/")
 	locksMethods := File_rowlock_v1_locks_proto.Services().ByName("Locks").Methods()
 	return &locksClient{
+		stream: connect.NewClient[Commands, Answers](
+			httpClient,
+			baseURL+LocksStreamProcedure,
+			connect.WithSchema(locksMethods.ByName("Stream")),
+			connect.WithClientOptions(opts...),
+		),
 		begin: connect.NewClient[BeginRequest, BeginResponse](
 			httpClient,
 			baseURL+LocksBeginProcedure,
@@ -214,6 +229,7 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // locksClient implements LocksClient.
 type locksClient struct {
+	stream        *connect.Client[Commands, Answers]
 	begin         *connect.Client[BeginRequest, BeginResponse]
 	lock          *connect.Client[LockRequest, LockResponse]
 	lockAll       *connect.Client[LockAllRequest, LockAllResponse]
@@ -229,6 +245,11 @@ type locksClient struct {
 	release       *connect.Client[ReleaseRequest, ReleaseResponse]
 	prepare       *connect.Client[PrepareRequest, PrepareResponse]
 	attach        *connect.Client[AttachRequest, AttachResponse]
+}
+
+// Stream calls rowlock.v1.Locks.Stream.
+func (c *locksClient) Stream(ctx context.Context) (*connect.BidiStreamForClientSimple[Commands, Answers], error) {
+	return c.stream.CallBidiStreamSimple(ctx)
 }
 
 // Begin calls rowlock.v1.Locks.Begin.
@@ -368,6 +389,13 @@ func (c *locksClient) Attach(ctx context.Context, req *AttachRequest) (*AttachRe
 
 // LocksHandler is an implementation of the rowlock.v1.Locks service.
 type LocksHandler interface {
+	// Stream carries all the transactions of a program. The node starts its commands in order, and answers each once, when it is done.
+	// Any message renews the leases of them all, so send one every 100 ms while a transaction is open. It takes protobuf only.
+	//
+	// The node speaks first, with the stream's name. If the RPC fails or falls silent, start another, at any node, with that name in
+	// the header Rowlock-Stream. Send there, in order, all the commands that have no answer yet, and read the old RPC no more.
+	// Nothing is then lost or done twice. Only the status ABORTED says that the stream and its transactions are gone.
+	Stream(context.Context, *connect.BidiStream[Commands, Answers]) error
 	// Begin starts a transaction.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// Lock waits until it can have all the keys. Several calls of one transaction may wait at once.
@@ -414,6 +442,12 @@ type LocksHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	locksMethods := File_rowlock_v1_locks_proto.Services().ByName("Locks").Methods()
+	locksStreamHandler := connect.NewBidiStreamHandler(
+		LocksStreamProcedure,
+		svc.Stream,
+		connect.WithSchema(locksMethods.ByName("Stream")),
+		connect.WithHandlerOptions(opts...),
+	)
 	locksBeginHandler := connect.NewUnaryHandlerSimple(
 		LocksBeginProcedure,
 		svc.Begin,
@@ -506,6 +540,8 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 	)
 	return "/rowlock.v1.Locks/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case LocksStreamProcedure:
+			locksStreamHandler.ServeHTTP(w, r)
 		case LocksBeginProcedure:
 			locksBeginHandler.ServeHTTP(w, r)
 		case LocksLockProcedure:
@@ -544,6 +580,10 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 
 // UnimplementedLocksHandler returns CodeUnimplemented from all methods.
 type UnimplementedLocksHandler struct{}
+
+func (UnimplementedLocksHandler) Stream(context.Context, *connect.BidiStream[Commands, Answers]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Stream is not implemented"))
+}
 
 func (UnimplementedLocksHandler) Begin(context.Context, *BeginRequest) (*BeginResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Begin is not implemented"))

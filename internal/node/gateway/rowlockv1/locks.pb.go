@@ -89,6 +89,747 @@ func (Mode) EnumDescriptor() ([]byte, []int) {
 	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{0}
 }
 
+// Commands is a batch of at most 1 MiB. The node answers one that is empty too, with a message that may be empty.
+type Commands struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// How many of the stream's answers the caller has read, on this RPC and earlier ones. The node keeps the rest.
+	Received      uint64 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commands) Reset() {
+	*x = Commands{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commands) ProtoMessage() {}
+
+func (x *Commands) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commands.ProtoReflect.Descriptor instead.
+func (*Commands) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Commands) GetCommands() []*Command {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+func (x *Commands) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+type Command struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1, and higher than the last. A command whose id is not is taken for a repeat, and skipped.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The caller's number for the transaction, from 1. One that is higher than all before it begins a transaction.
+	// If that fails, as for want of room, later commands with its number are ABORTED.
+	Txn uint64 `protobuf:"varint,2,opt,name=txn,proto3" json:"txn,omitempty"`
+	// The options of the transaction that this command begins, if any.
+	Begin *BeginRequest `protobuf:"bytes,3,opt,name=begin,proto3" json:"begin,omitempty"`
+	// BeginRequest.retry_of, for an earlier transaction of this stream.
+	RetryOf uint64 `protobuf:"varint,4,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// Their fields txn, rollbacks and attempt are ignored. A command with no request asks for Answer.txn_id, and says nothing of locks.
+	//
+	// Types that are valid to be assigned to Request:
+	//
+	//	*Command_Lock
+	//	*Command_LockAll
+	//	*Command_LockTable
+	//	*Command_LockRange
+	//	*Command_LockPrefix
+	//	*Command_LockAvailable
+	//	*Command_Validate
+	//	*Command_Release
+	//	*Command_Renew
+	//	*Command_Cancel
+	//	*Command_Savepoint
+	//	*Command_RollbackTo
+	//	*Command_Unlock
+	//	*Command_Prepare
+	//	*Command_Attach
+	//	*Command_Abandon
+	Request       isCommand_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command) Reset() {
+	*x = Command{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command) ProtoMessage() {}
+
+func (x *Command) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command.ProtoReflect.Descriptor instead.
+func (*Command) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Command) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Command) GetTxn() uint64 {
+	if x != nil {
+		return x.Txn
+	}
+	return 0
+}
+
+func (x *Command) GetBegin() *BeginRequest {
+	if x != nil {
+		return x.Begin
+	}
+	return nil
+}
+
+func (x *Command) GetRetryOf() uint64 {
+	if x != nil {
+		return x.RetryOf
+	}
+	return 0
+}
+
+func (x *Command) GetRequest() isCommand_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Command) GetLock() *LockRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Lock); ok {
+			return x.Lock
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLockAll() *LockAllRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_LockAll); ok {
+			return x.LockAll
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLockTable() *LockTableRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_LockTable); ok {
+			return x.LockTable
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLockRange() *LockRangeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_LockRange); ok {
+			return x.LockRange
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLockPrefix() *LockPrefixRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_LockPrefix); ok {
+			return x.LockPrefix
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLockAvailable() *LockAvailableRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_LockAvailable); ok {
+			return x.LockAvailable
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetValidate() *ValidateRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Validate); ok {
+			return x.Validate
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRelease() *ReleaseRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRenew() *Renew {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancel() uint64 {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetSavepoint() *SavepointRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Savepoint); ok {
+			return x.Savepoint
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRollbackTo() *RollbackToRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_RollbackTo); ok {
+			return x.RollbackTo
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUnlock() *UnlockRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Unlock); ok {
+			return x.Unlock
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPrepare() *PrepareRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Prepare); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAttach() *AttachRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Attach); ok {
+			return x.Attach
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAbandon() *Abandon {
+	if x != nil {
+		if x, ok := x.Request.(*Command_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return nil
+}
+
+type isCommand_Request interface {
+	isCommand_Request()
+}
+
+type Command_Lock struct {
+	Lock *LockRequest `protobuf:"bytes,5,opt,name=lock,proto3,oneof"`
+}
+
+type Command_LockAll struct {
+	LockAll *LockAllRequest `protobuf:"bytes,6,opt,name=lock_all,json=lockAll,proto3,oneof"`
+}
+
+type Command_LockTable struct {
+	LockTable *LockTableRequest `protobuf:"bytes,7,opt,name=lock_table,json=lockTable,proto3,oneof"`
+}
+
+type Command_LockRange struct {
+	LockRange *LockRangeRequest `protobuf:"bytes,8,opt,name=lock_range,json=lockRange,proto3,oneof"`
+}
+
+type Command_LockPrefix struct {
+	LockPrefix *LockPrefixRequest `protobuf:"bytes,9,opt,name=lock_prefix,json=lockPrefix,proto3,oneof"`
+}
+
+type Command_LockAvailable struct {
+	LockAvailable *LockAvailableRequest `protobuf:"bytes,10,opt,name=lock_available,json=lockAvailable,proto3,oneof"`
+}
+
+type Command_Validate struct {
+	Validate *ValidateRequest `protobuf:"bytes,11,opt,name=validate,proto3,oneof"`
+}
+
+type Command_Release struct {
+	Release *ReleaseRequest `protobuf:"bytes,12,opt,name=release,proto3,oneof"`
+}
+
+type Command_Renew struct {
+	// Asks for more trust, and for verdicts, for all the stream's transactions. It needs no txn.
+	Renew *Renew `protobuf:"bytes,13,opt,name=renew,proto3,oneof"`
+}
+
+type Command_Cancel struct {
+	// Withdraws the command with this id, which then fails with CANCELLED unless it was quicker. It needs no txn.
+	// A rollback, an unlock or a release goes on in the background.
+	Cancel uint64 `protobuf:"varint,14,opt,name=cancel,proto3,oneof"`
+}
+
+type Command_Savepoint struct {
+	Savepoint *SavepointRequest `protobuf:"bytes,15,opt,name=savepoint,proto3,oneof"`
+}
+
+type Command_RollbackTo struct {
+	RollbackTo *RollbackToRequest `protobuf:"bytes,16,opt,name=rollback_to,json=rollbackTo,proto3,oneof"`
+}
+
+type Command_Unlock struct {
+	Unlock *UnlockRequest `protobuf:"bytes,17,opt,name=unlock,proto3,oneof"`
+}
+
+type Command_Prepare struct {
+	// Wait for the answers to these two before the transaction's next command. An attach must be its first.
+	Prepare *PrepareRequest `protobuf:"bytes,18,opt,name=prepare,proto3,oneof"`
+}
+
+type Command_Attach struct {
+	Attach *AttachRequest `protobuf:"bytes,19,opt,name=attach,proto3,oneof"`
+}
+
+type Command_Abandon struct {
+	// Ends the transaction as the end of its lease would, so a prepared one keeps its locks. It is answered with ABORTED.
+	Abandon *Abandon `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"`
+}
+
+func (*Command_Lock) isCommand_Request() {}
+
+func (*Command_LockAll) isCommand_Request() {}
+
+func (*Command_LockTable) isCommand_Request() {}
+
+func (*Command_LockRange) isCommand_Request() {}
+
+func (*Command_LockPrefix) isCommand_Request() {}
+
+func (*Command_LockAvailable) isCommand_Request() {}
+
+func (*Command_Validate) isCommand_Request() {}
+
+func (*Command_Release) isCommand_Request() {}
+
+func (*Command_Renew) isCommand_Request() {}
+
+func (*Command_Cancel) isCommand_Request() {}
+
+func (*Command_Savepoint) isCommand_Request() {}
+
+func (*Command_RollbackTo) isCommand_Request() {}
+
+func (*Command_Unlock) isCommand_Request() {}
+
+func (*Command_Prepare) isCommand_Request() {}
+
+func (*Command_Attach) isCommand_Request() {}
+
+func (*Command_Abandon) isCommand_Request() {}
+
+type Renew struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renew) Reset() {
+	*x = Renew{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renew) ProtoMessage() {}
+
+func (x *Renew) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renew.ProtoReflect.Descriptor instead.
+func (*Renew) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{2}
+}
+
+type Abandon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abandon) Reset() {
+	*x = Abandon{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandon) ProtoMessage() {}
+
+func (x *Abandon) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandon.ProtoReflect.Descriptor instead.
+func (*Abandon) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{3}
+}
+
+type Answers struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	// The stream's name, in the first message of each RPC. It is a secret, like a handle.
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// See BeginResponse.cut_off.
+	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Answers) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *Answers) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Answers) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+// An Answer has the fields that the response to its request has, or else a failure.
+type Answer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its command, or 0 for a verdict.
+	Id      uint64   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Failure *Failure `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Count it from when the command was first sent.
+	TrustMs uint32 `protobuf:"varint,3,opt,name=trust_ms,json=trustMs,proto3" json:"trust_ms,omitempty"`
+	// One, or for lock_all one for each request.
+	Grants []*Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Of lock_available: the keys taken.
+	Keys      []*Key `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Savepoint uint32 `protobuf:"varint,6,opt,name=savepoint,proto3" json:"savepoint,omitempty"`
+	// BeginResponse.id, for an attach and for a command with no request.
+	TxnId string `protobuf:"bytes,7,opt,name=txn_id,json=txnId,proto3" json:"txn_id,omitempty"`
+	// Of renew: the transactions that get more trust, and the trust_ms of each. The others have no locks yet, or are in doubt.
+	Renewed   []uint64 `protobuf:"varint,8,rep,packed,name=renewed,proto3" json:"renewed,omitempty"`
+	RenewedMs []uint32 `protobuf:"varint,9,rep,packed,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
+	// Of a verdict: the transaction that is over, for the reason in failure. It must not commit. Release it.
+	Ended         uint64 `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Answer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Answer) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *Answer) GetTrustMs() uint32 {
+	if x != nil {
+		return x.TrustMs
+	}
+	return 0
+}
+
+func (x *Answer) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Answer) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Answer) GetSavepoint() uint32 {
+	if x != nil {
+		return x.Savepoint
+	}
+	return 0
+}
+
+func (x *Answer) GetTxnId() string {
+	if x != nil {
+		return x.TxnId
+	}
+	return ""
+}
+
+func (x *Answer) GetRenewed() []uint64 {
+	if x != nil {
+		return x.Renewed
+	}
+	return nil
+}
+
+func (x *Answer) GetRenewedMs() []uint32 {
+	if x != nil {
+		return x.RenewedMs
+	}
+	return nil
+}
+
+func (x *Answer) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+// A Failure is what a single request's status would be.
+type Failure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of gRPC's status code, such as 10 for ABORTED.
+	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// At most one of these is set.
+	Deadlock      *Deadlock `protobuf:"bytes,3,opt,name=deadlock,proto3" json:"deadlock,omitempty"`
+	Yield         *Yield    `protobuf:"bytes,4,opt,name=yield,proto3" json:"yield,omitempty"`
+	Blocked       *Blocked  `protobuf:"bytes,5,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failure) Reset() {
+	*x = Failure{}
+	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failure) ProtoMessage() {}
+
+func (x *Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failure.ProtoReflect.Descriptor instead.
+func (*Failure) Descriptor() ([]byte, []int) {
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Failure) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Failure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Failure) GetDeadlock() *Deadlock {
+	if x != nil {
+		return x.Deadlock
+	}
+	return nil
+}
+
+func (x *Failure) GetYield() *Yield {
+	if x != nil {
+		return x.Yield
+	}
+	return nil
+}
+
+func (x *Failure) GetBlocked() *Blocked {
+	if x != nil {
+		return x.Blocked
+	}
+	return nil
+}
+
 // A Key is an ordered byte string of at most 1 KiB. A request sets either field.
 // A reply always sets bytes, and int too if the key has 8 bytes.
 type Key struct {
@@ -102,7 +843,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[0]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -114,7 +855,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[0]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -127,7 +868,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{0}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Key) GetInt() int64 {
@@ -155,7 +896,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[1]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +908,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[1]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +921,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Range) GetLo() *Key {
@@ -230,7 +971,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[2]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +983,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[2]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +996,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginRequest) GetLeaseMs() uint32 {
@@ -329,7 +1070,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[3]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +1082,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[3]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +1095,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BeginResponse) GetTxn() string {
@@ -401,7 +1142,7 @@ type LockRequest struct {
 
 func (x *LockRequest) Reset() {
 	*x = LockRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[4]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +1154,7 @@ func (x *LockRequest) String() string {
 func (*LockRequest) ProtoMessage() {}
 
 func (x *LockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[4]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +1167,7 @@ func (x *LockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
 func (*LockRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockRequest) GetTxn() string {
@@ -488,7 +1229,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[5]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +1241,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[5]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +1254,7 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockResponse) GetGrant() *Grant {
@@ -542,7 +1283,7 @@ type LockAllRequest struct {
 
 func (x *LockAllRequest) Reset() {
 	*x = LockAllRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +1295,7 @@ func (x *LockAllRequest) String() string {
 func (*LockAllRequest) ProtoMessage() {}
 
 func (x *LockAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[6]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +1308,7 @@ func (x *LockAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAllRequest.ProtoReflect.Descriptor instead.
 func (*LockAllRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockAllRequest) GetTxn() string {
@@ -604,7 +1345,7 @@ type TableKeys struct {
 
 func (x *TableKeys) Reset() {
 	*x = TableKeys{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +1357,7 @@ func (x *TableKeys) String() string {
 func (*TableKeys) ProtoMessage() {}
 
 func (x *TableKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[7]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +1370,7 @@ func (x *TableKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableKeys.ProtoReflect.Descriptor instead.
 func (*TableKeys) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{7}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableKeys) GetTable() uint64 {
@@ -671,7 +1412,7 @@ type LockAllResponse struct {
 
 func (x *LockAllResponse) Reset() {
 	*x = LockAllResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +1424,7 @@ func (x *LockAllResponse) String() string {
 func (*LockAllResponse) ProtoMessage() {}
 
 func (x *LockAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[8]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +1437,7 @@ func (x *LockAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAllResponse.ProtoReflect.Descriptor instead.
 func (*LockAllResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{8}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockAllResponse) GetGrants() []*Grant {
@@ -727,7 +1468,7 @@ type LockTableRequest struct {
 
 func (x *LockTableRequest) Reset() {
 	*x = LockTableRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +1480,7 @@ func (x *LockTableRequest) String() string {
 func (*LockTableRequest) ProtoMessage() {}
 
 func (x *LockTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[9]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +1493,7 @@ func (x *LockTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockTableRequest.ProtoReflect.Descriptor instead.
 func (*LockTableRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{9}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockTableRequest) GetTxn() string {
@@ -801,7 +1542,7 @@ type LockTableResponse struct {
 
 func (x *LockTableResponse) Reset() {
 	*x = LockTableResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1554,7 @@ func (x *LockTableResponse) String() string {
 func (*LockTableResponse) ProtoMessage() {}
 
 func (x *LockTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[10]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1567,7 @@ func (x *LockTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockTableResponse.ProtoReflect.Descriptor instead.
 func (*LockTableResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{10}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockTableResponse) GetGrant() *Grant {
@@ -860,7 +1601,7 @@ type LockRangeRequest struct {
 
 func (x *LockRangeRequest) Reset() {
 	*x = LockRangeRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1613,7 @@ func (x *LockRangeRequest) String() string {
 func (*LockRangeRequest) ProtoMessage() {}
 
 func (x *LockRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[11]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1626,7 @@ func (x *LockRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRangeRequest.ProtoReflect.Descriptor instead.
 func (*LockRangeRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{11}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockRangeRequest) GetTxn() string {
@@ -947,7 +1688,7 @@ type LockRangeResponse struct {
 
 func (x *LockRangeResponse) Reset() {
 	*x = LockRangeResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1700,7 @@ func (x *LockRangeResponse) String() string {
 func (*LockRangeResponse) ProtoMessage() {}
 
 func (x *LockRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[12]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1713,7 @@ func (x *LockRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRangeResponse.ProtoReflect.Descriptor instead.
 func (*LockRangeResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{12}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockRangeResponse) GetGrant() *Grant {
@@ -1004,7 +1745,7 @@ type LockPrefixRequest struct {
 
 func (x *LockPrefixRequest) Reset() {
 	*x = LockPrefixRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1757,7 @@ func (x *LockPrefixRequest) String() string {
 func (*LockPrefixRequest) ProtoMessage() {}
 
 func (x *LockPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[13]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1770,7 @@ func (x *LockPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockPrefixRequest.ProtoReflect.Descriptor instead.
 func (*LockPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{13}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LockPrefixRequest) GetTxn() string {
@@ -1077,7 +1818,7 @@ type LockPrefixResponse struct {
 
 func (x *LockPrefixResponse) Reset() {
 	*x = LockPrefixResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1830,7 @@ func (x *LockPrefixResponse) String() string {
 func (*LockPrefixResponse) ProtoMessage() {}
 
 func (x *LockPrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[14]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1843,7 @@ func (x *LockPrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockPrefixResponse.ProtoReflect.Descriptor instead.
 func (*LockPrefixResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{14}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockPrefixResponse) GetGrant() *Grant {
@@ -1137,7 +1878,7 @@ type LockAvailableRequest struct {
 
 func (x *LockAvailableRequest) Reset() {
 	*x = LockAvailableRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1890,7 @@ func (x *LockAvailableRequest) String() string {
 func (*LockAvailableRequest) ProtoMessage() {}
 
 func (x *LockAvailableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[15]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1903,7 @@ func (x *LockAvailableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAvailableRequest.ProtoReflect.Descriptor instead.
 func (*LockAvailableRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{15}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockAvailableRequest) GetTxn() string {
@@ -1226,7 +1967,7 @@ type LockAvailableResponse struct {
 
 func (x *LockAvailableResponse) Reset() {
 	*x = LockAvailableResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1979,7 @@ func (x *LockAvailableResponse) String() string {
 func (*LockAvailableResponse) ProtoMessage() {}
 
 func (x *LockAvailableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[16]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1992,7 @@ func (x *LockAvailableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockAvailableResponse.ProtoReflect.Descriptor instead.
 func (*LockAvailableResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{16}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockAvailableResponse) GetGrant() *Grant {
@@ -1303,7 +2044,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +2056,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[17]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +2069,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{17}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Grant) GetFence() int64 {
@@ -1389,7 +2130,7 @@ type SavepointRequest struct {
 
 func (x *SavepointRequest) Reset() {
 	*x = SavepointRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +2142,7 @@ func (x *SavepointRequest) String() string {
 func (*SavepointRequest) ProtoMessage() {}
 
 func (x *SavepointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[18]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +2155,7 @@ func (x *SavepointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavepointRequest.ProtoReflect.Descriptor instead.
 func (*SavepointRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{18}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SavepointRequest) GetTxn() string {
@@ -1433,7 +2174,7 @@ type SavepointResponse struct {
 
 func (x *SavepointResponse) Reset() {
 	*x = SavepointResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +2186,7 @@ func (x *SavepointResponse) String() string {
 func (*SavepointResponse) ProtoMessage() {}
 
 func (x *SavepointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[19]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +2199,7 @@ func (x *SavepointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavepointResponse.ProtoReflect.Descriptor instead.
 func (*SavepointResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{19}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SavepointResponse) GetSavepoint() uint32 {
@@ -1486,7 +2227,7 @@ type RollbackToRequest struct {
 
 func (x *RollbackToRequest) Reset() {
 	*x = RollbackToRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +2239,7 @@ func (x *RollbackToRequest) String() string {
 func (*RollbackToRequest) ProtoMessage() {}
 
 func (x *RollbackToRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[20]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +2252,7 @@ func (x *RollbackToRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackToRequest.ProtoReflect.Descriptor instead.
 func (*RollbackToRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{20}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RollbackToRequest) GetTxn() string {
@@ -1550,7 +2291,7 @@ type RollbackToResponse struct {
 
 func (x *RollbackToResponse) Reset() {
 	*x = RollbackToResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +2303,7 @@ func (x *RollbackToResponse) String() string {
 func (*RollbackToResponse) ProtoMessage() {}
 
 func (x *RollbackToResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[21]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +2316,7 @@ func (x *RollbackToResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackToResponse.ProtoReflect.Descriptor instead.
 func (*RollbackToResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{21}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{28}
 }
 
 type UnlockRequest struct {
@@ -1596,7 +2337,7 @@ type UnlockRequest struct {
 
 func (x *UnlockRequest) Reset() {
 	*x = UnlockRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +2349,7 @@ func (x *UnlockRequest) String() string {
 func (*UnlockRequest) ProtoMessage() {}
 
 func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[22]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +2362,7 @@ func (x *UnlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockRequest.ProtoReflect.Descriptor instead.
 func (*UnlockRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{22}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UnlockRequest) GetTxn() string {
@@ -1681,7 +2422,7 @@ type UnlockResponse struct {
 
 func (x *UnlockResponse) Reset() {
 	*x = UnlockResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +2434,7 @@ func (x *UnlockResponse) String() string {
 func (*UnlockResponse) ProtoMessage() {}
 
 func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[23]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +2447,7 @@ func (x *UnlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockResponse.ProtoReflect.Descriptor instead.
 func (*UnlockResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{23}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{30}
 }
 
 type KeepAliveRequest struct {
@@ -1721,7 +2462,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +2474,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[24]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +2487,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{24}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeepAliveRequest) GetTxns() []string {
@@ -1775,7 +2516,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +2528,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[25]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +2541,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{25}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeepAliveResponse) GetRenewals() []*Renewal {
@@ -1835,7 +2576,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2588,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[26]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2601,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{26}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Renewal) GetTrustMs() uint32 {
@@ -1900,7 +2641,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2653,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[27]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2666,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{27}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ValidateRequest) GetTxn() string {
@@ -1944,7 +2685,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2697,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[28]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2710,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{28}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ValidateResponse) GetTrustMs() uint32 {
@@ -1988,7 +2729,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2741,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[29]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2754,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{29}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReleaseRequest) GetTxn() string {
@@ -2031,7 +2772,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2784,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[30]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2797,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{30}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{37}
 }
 
 // Deadlock is in the details of a victim's ABORTED status. The victim keeps its locks to undo its work:
@@ -2073,7 +2814,7 @@ type Deadlock struct {
 
 func (x *Deadlock) Reset() {
 	*x = Deadlock{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2826,7 @@ func (x *Deadlock) String() string {
 func (*Deadlock) ProtoMessage() {}
 
 func (x *Deadlock) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[31]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2839,7 @@ func (x *Deadlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadlock.ProtoReflect.Descriptor instead.
 func (*Deadlock) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{31}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Deadlock) GetCycle() []*Wait {
@@ -2131,7 +2872,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[32]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2884,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[32]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2897,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{32}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Yield) GetStuck() *Wait {
@@ -2203,7 +2944,7 @@ type Blocked struct {
 
 func (x *Blocked) Reset() {
 	*x = Blocked{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[33]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2956,7 @@ func (x *Blocked) String() string {
 func (*Blocked) ProtoMessage() {}
 
 func (x *Blocked) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[33]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2969,7 @@ func (x *Blocked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocked.ProtoReflect.Descriptor instead.
 func (*Blocked) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{33}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Blocked) GetTable() uint64 {
@@ -2306,7 +3047,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[34]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +3059,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[34]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +3072,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{34}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Wait) GetWaiter() string {
@@ -2401,7 +3142,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[35]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +3154,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[35]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +3167,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{35}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PrepareRequest) GetTxn() string {
@@ -2451,7 +3192,7 @@ type PrepareResponse struct {
 
 func (x *PrepareResponse) Reset() {
 	*x = PrepareResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[36]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +3204,7 @@ func (x *PrepareResponse) String() string {
 func (*PrepareResponse) ProtoMessage() {}
 
 func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[36]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +3217,7 @@ func (x *PrepareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareResponse.ProtoReflect.Descriptor instead.
 func (*PrepareResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{36}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{43}
 }
 
 type AttachRequest struct {
@@ -2491,7 +3232,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[37]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +3244,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[37]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +3257,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{37}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AttachRequest) GetName() string {
@@ -2551,7 +3292,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_rowlock_v1_locks_proto_msgTypes[38]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +3304,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_v1_locks_proto_msgTypes[38]
+	mi := &file_rowlock_v1_locks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +3317,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{38}
+	return file_rowlock_v1_locks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AttachResponse) GetTxn() string {
@@ -2598,7 +3339,62 @@ var File_rowlock_v1_locks_proto protoreflect.FileDescriptor
 const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\n" +
 	"\x16rowlock/v1/locks.proto\x12\n" +
-	"rowlock.v1\"I\n" +
+	"rowlock.v1\"W\n" +
+	"\bCommands\x12/\n" +
+	"\bcommands\x18\x01 \x03(\v2\x13.rowlock.v1.CommandR\bcommands\x12\x1a\n" +
+	"\breceived\x18\x02 \x01(\x04R\breceived\"\xff\a\n" +
+	"\aCommand\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12.\n" +
+	"\x05begin\x18\x03 \x01(\v2\x18.rowlock.v1.BeginRequestR\x05begin\x12\x19\n" +
+	"\bretry_of\x18\x04 \x01(\x04R\aretryOf\x12-\n" +
+	"\x04lock\x18\x05 \x01(\v2\x17.rowlock.v1.LockRequestH\x00R\x04lock\x127\n" +
+	"\block_all\x18\x06 \x01(\v2\x1a.rowlock.v1.LockAllRequestH\x00R\alockAll\x12=\n" +
+	"\n" +
+	"lock_table\x18\a \x01(\v2\x1c.rowlock.v1.LockTableRequestH\x00R\tlockTable\x12=\n" +
+	"\n" +
+	"lock_range\x18\b \x01(\v2\x1c.rowlock.v1.LockRangeRequestH\x00R\tlockRange\x12@\n" +
+	"\vlock_prefix\x18\t \x01(\v2\x1d.rowlock.v1.LockPrefixRequestH\x00R\n" +
+	"lockPrefix\x12I\n" +
+	"\x0elock_available\x18\n" +
+	" \x01(\v2 .rowlock.v1.LockAvailableRequestH\x00R\rlockAvailable\x129\n" +
+	"\bvalidate\x18\v \x01(\v2\x1b.rowlock.v1.ValidateRequestH\x00R\bvalidate\x126\n" +
+	"\arelease\x18\f \x01(\v2\x1a.rowlock.v1.ReleaseRequestH\x00R\arelease\x12)\n" +
+	"\x05renew\x18\r \x01(\v2\x11.rowlock.v1.RenewH\x00R\x05renew\x12\x18\n" +
+	"\x06cancel\x18\x0e \x01(\x04H\x00R\x06cancel\x12<\n" +
+	"\tsavepoint\x18\x0f \x01(\v2\x1c.rowlock.v1.SavepointRequestH\x00R\tsavepoint\x12@\n" +
+	"\vrollback_to\x18\x10 \x01(\v2\x1d.rowlock.v1.RollbackToRequestH\x00R\n" +
+	"rollbackTo\x123\n" +
+	"\x06unlock\x18\x11 \x01(\v2\x19.rowlock.v1.UnlockRequestH\x00R\x06unlock\x126\n" +
+	"\aprepare\x18\x12 \x01(\v2\x1a.rowlock.v1.PrepareRequestH\x00R\aprepare\x123\n" +
+	"\x06attach\x18\x13 \x01(\v2\x19.rowlock.v1.AttachRequestH\x00R\x06attach\x12/\n" +
+	"\aabandon\x18\x14 \x01(\v2\x13.rowlock.v1.AbandonH\x00R\aabandonB\t\n" +
+	"\arequest\"\a\n" +
+	"\x05Renew\"\t\n" +
+	"\aAbandon\"h\n" +
+	"\aAnswers\x12,\n" +
+	"\aanswers\x18\x01 \x03(\v2\x12.rowlock.v1.AnswerR\aanswers\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xb6\x02\n" +
+	"\x06Answer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
+	"\afailure\x18\x02 \x01(\v2\x13.rowlock.v1.FailureR\afailure\x12\x19\n" +
+	"\btrust_ms\x18\x03 \x01(\rR\atrustMs\x12)\n" +
+	"\x06grants\x18\x04 \x03(\v2\x11.rowlock.v1.GrantR\x06grants\x12#\n" +
+	"\x04keys\x18\x05 \x03(\v2\x0f.rowlock.v1.KeyR\x04keys\x12\x1c\n" +
+	"\tsavepoint\x18\x06 \x01(\rR\tsavepoint\x12\x15\n" +
+	"\x06txn_id\x18\a \x01(\tR\x05txnId\x12\x18\n" +
+	"\arenewed\x18\b \x03(\x04R\arenewed\x12\x1d\n" +
+	"\n" +
+	"renewed_ms\x18\t \x03(\rR\trenewedMs\x12\x14\n" +
+	"\x05ended\x18\n" +
+	" \x01(\x04R\x05ended\"\xc1\x01\n" +
+	"\aFailure\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
+	"\bdeadlock\x18\x03 \x01(\v2\x14.rowlock.v1.DeadlockR\bdeadlock\x12'\n" +
+	"\x05yield\x18\x04 \x01(\v2\x11.rowlock.v1.YieldR\x05yield\x12-\n" +
+	"\ablocked\x18\x05 \x01(\v2\x13.rowlock.v1.BlockedR\ablocked\"I\n" +
 	"\x03Key\x12\x15\n" +
 	"\x03int\x18\x01 \x01(\x03H\x00R\x03int\x88\x01\x01\x12\x19\n" +
 	"\x05bytes\x18\x02 \x01(\fH\x01R\x05bytes\x88\x01\x01B\x06\n" +
@@ -2774,8 +3570,9 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x06SHARED\x10\x01\x12\r\n" +
 	"\tINCREMENT\x10\x05\x12\x11\n" +
 	"\rNO_KEY_UPDATE\x10\x04\x12\r\n" +
-	"\tEXCLUSIVE\x10\x022\xad\b\n" +
-	"\x05Locks\x12<\n" +
+	"\tEXCLUSIVE\x10\x022\xe6\b\n" +
+	"\x05Locks\x127\n" +
+	"\x06Stream\x12\x14.rowlock.v1.Commands\x1a\x13.rowlock.v1.Answers(\x010\x01\x12<\n" +
 	"\x05Begin\x12\x18.rowlock.v1.BeginRequest\x1a\x19.rowlock.v1.BeginResponse\x129\n" +
 	"\x04Lock\x12\x17.rowlock.v1.LockRequest\x1a\x18.rowlock.v1.LockResponse\x12B\n" +
 	"\aLockAll\x12\x1a.rowlock.v1.LockAllRequest\x1a\x1b.rowlock.v1.LockAllResponse\x12H\n" +
@@ -2807,117 +3604,150 @@ func file_rowlock_v1_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_v1_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_rowlock_v1_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_rowlock_v1_locks_proto_goTypes = []any{
 	(Mode)(0),                     // 0: rowlock.v1.Mode
-	(*Key)(nil),                   // 1: rowlock.v1.Key
-	(*Range)(nil),                 // 2: rowlock.v1.Range
-	(*BeginRequest)(nil),          // 3: rowlock.v1.BeginRequest
-	(*BeginResponse)(nil),         // 4: rowlock.v1.BeginResponse
-	(*LockRequest)(nil),           // 5: rowlock.v1.LockRequest
-	(*LockResponse)(nil),          // 6: rowlock.v1.LockResponse
-	(*LockAllRequest)(nil),        // 7: rowlock.v1.LockAllRequest
-	(*TableKeys)(nil),             // 8: rowlock.v1.TableKeys
-	(*LockAllResponse)(nil),       // 9: rowlock.v1.LockAllResponse
-	(*LockTableRequest)(nil),      // 10: rowlock.v1.LockTableRequest
-	(*LockTableResponse)(nil),     // 11: rowlock.v1.LockTableResponse
-	(*LockRangeRequest)(nil),      // 12: rowlock.v1.LockRangeRequest
-	(*LockRangeResponse)(nil),     // 13: rowlock.v1.LockRangeResponse
-	(*LockPrefixRequest)(nil),     // 14: rowlock.v1.LockPrefixRequest
-	(*LockPrefixResponse)(nil),    // 15: rowlock.v1.LockPrefixResponse
-	(*LockAvailableRequest)(nil),  // 16: rowlock.v1.LockAvailableRequest
-	(*LockAvailableResponse)(nil), // 17: rowlock.v1.LockAvailableResponse
-	(*Grant)(nil),                 // 18: rowlock.v1.Grant
-	(*SavepointRequest)(nil),      // 19: rowlock.v1.SavepointRequest
-	(*SavepointResponse)(nil),     // 20: rowlock.v1.SavepointResponse
-	(*RollbackToRequest)(nil),     // 21: rowlock.v1.RollbackToRequest
-	(*RollbackToResponse)(nil),    // 22: rowlock.v1.RollbackToResponse
-	(*UnlockRequest)(nil),         // 23: rowlock.v1.UnlockRequest
-	(*UnlockResponse)(nil),        // 24: rowlock.v1.UnlockResponse
-	(*KeepAliveRequest)(nil),      // 25: rowlock.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),     // 26: rowlock.v1.KeepAliveResponse
-	(*Renewal)(nil),               // 27: rowlock.v1.Renewal
-	(*ValidateRequest)(nil),       // 28: rowlock.v1.ValidateRequest
-	(*ValidateResponse)(nil),      // 29: rowlock.v1.ValidateResponse
-	(*ReleaseRequest)(nil),        // 30: rowlock.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 31: rowlock.v1.ReleaseResponse
-	(*Deadlock)(nil),              // 32: rowlock.v1.Deadlock
-	(*Yield)(nil),                 // 33: rowlock.v1.Yield
-	(*Blocked)(nil),               // 34: rowlock.v1.Blocked
-	(*Wait)(nil),                  // 35: rowlock.v1.Wait
-	(*PrepareRequest)(nil),        // 36: rowlock.v1.PrepareRequest
-	(*PrepareResponse)(nil),       // 37: rowlock.v1.PrepareResponse
-	(*AttachRequest)(nil),         // 38: rowlock.v1.AttachRequest
-	(*AttachResponse)(nil),        // 39: rowlock.v1.AttachResponse
+	(*Commands)(nil),              // 1: rowlock.v1.Commands
+	(*Command)(nil),               // 2: rowlock.v1.Command
+	(*Renew)(nil),                 // 3: rowlock.v1.Renew
+	(*Abandon)(nil),               // 4: rowlock.v1.Abandon
+	(*Answers)(nil),               // 5: rowlock.v1.Answers
+	(*Answer)(nil),                // 6: rowlock.v1.Answer
+	(*Failure)(nil),               // 7: rowlock.v1.Failure
+	(*Key)(nil),                   // 8: rowlock.v1.Key
+	(*Range)(nil),                 // 9: rowlock.v1.Range
+	(*BeginRequest)(nil),          // 10: rowlock.v1.BeginRequest
+	(*BeginResponse)(nil),         // 11: rowlock.v1.BeginResponse
+	(*LockRequest)(nil),           // 12: rowlock.v1.LockRequest
+	(*LockResponse)(nil),          // 13: rowlock.v1.LockResponse
+	(*LockAllRequest)(nil),        // 14: rowlock.v1.LockAllRequest
+	(*TableKeys)(nil),             // 15: rowlock.v1.TableKeys
+	(*LockAllResponse)(nil),       // 16: rowlock.v1.LockAllResponse
+	(*LockTableRequest)(nil),      // 17: rowlock.v1.LockTableRequest
+	(*LockTableResponse)(nil),     // 18: rowlock.v1.LockTableResponse
+	(*LockRangeRequest)(nil),      // 19: rowlock.v1.LockRangeRequest
+	(*LockRangeResponse)(nil),     // 20: rowlock.v1.LockRangeResponse
+	(*LockPrefixRequest)(nil),     // 21: rowlock.v1.LockPrefixRequest
+	(*LockPrefixResponse)(nil),    // 22: rowlock.v1.LockPrefixResponse
+	(*LockAvailableRequest)(nil),  // 23: rowlock.v1.LockAvailableRequest
+	(*LockAvailableResponse)(nil), // 24: rowlock.v1.LockAvailableResponse
+	(*Grant)(nil),                 // 25: rowlock.v1.Grant
+	(*SavepointRequest)(nil),      // 26: rowlock.v1.SavepointRequest
+	(*SavepointResponse)(nil),     // 27: rowlock.v1.SavepointResponse
+	(*RollbackToRequest)(nil),     // 28: rowlock.v1.RollbackToRequest
+	(*RollbackToResponse)(nil),    // 29: rowlock.v1.RollbackToResponse
+	(*UnlockRequest)(nil),         // 30: rowlock.v1.UnlockRequest
+	(*UnlockResponse)(nil),        // 31: rowlock.v1.UnlockResponse
+	(*KeepAliveRequest)(nil),      // 32: rowlock.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),     // 33: rowlock.v1.KeepAliveResponse
+	(*Renewal)(nil),               // 34: rowlock.v1.Renewal
+	(*ValidateRequest)(nil),       // 35: rowlock.v1.ValidateRequest
+	(*ValidateResponse)(nil),      // 36: rowlock.v1.ValidateResponse
+	(*ReleaseRequest)(nil),        // 37: rowlock.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 38: rowlock.v1.ReleaseResponse
+	(*Deadlock)(nil),              // 39: rowlock.v1.Deadlock
+	(*Yield)(nil),                 // 40: rowlock.v1.Yield
+	(*Blocked)(nil),               // 41: rowlock.v1.Blocked
+	(*Wait)(nil),                  // 42: rowlock.v1.Wait
+	(*PrepareRequest)(nil),        // 43: rowlock.v1.PrepareRequest
+	(*PrepareResponse)(nil),       // 44: rowlock.v1.PrepareResponse
+	(*AttachRequest)(nil),         // 45: rowlock.v1.AttachRequest
+	(*AttachResponse)(nil),        // 46: rowlock.v1.AttachResponse
 }
 var file_rowlock_v1_locks_proto_depIdxs = []int32{
-	1,  // 0: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
-	1,  // 1: rowlock.v1.Range.hi:type_name -> rowlock.v1.Key
-	0,  // 2: rowlock.v1.LockRequest.mode:type_name -> rowlock.v1.Mode
-	1,  // 3: rowlock.v1.LockRequest.keys:type_name -> rowlock.v1.Key
-	18, // 4: rowlock.v1.LockResponse.grant:type_name -> rowlock.v1.Grant
-	8,  // 5: rowlock.v1.LockAllRequest.requests:type_name -> rowlock.v1.TableKeys
-	0,  // 6: rowlock.v1.TableKeys.mode:type_name -> rowlock.v1.Mode
-	1,  // 7: rowlock.v1.TableKeys.keys:type_name -> rowlock.v1.Key
-	18, // 8: rowlock.v1.LockAllResponse.grants:type_name -> rowlock.v1.Grant
-	0,  // 9: rowlock.v1.LockTableRequest.mode:type_name -> rowlock.v1.Mode
-	18, // 10: rowlock.v1.LockTableResponse.grant:type_name -> rowlock.v1.Grant
-	0,  // 11: rowlock.v1.LockRangeRequest.mode:type_name -> rowlock.v1.Mode
-	1,  // 12: rowlock.v1.LockRangeRequest.lo:type_name -> rowlock.v1.Key
-	1,  // 13: rowlock.v1.LockRangeRequest.hi:type_name -> rowlock.v1.Key
-	18, // 14: rowlock.v1.LockRangeResponse.grant:type_name -> rowlock.v1.Grant
-	0,  // 15: rowlock.v1.LockPrefixRequest.mode:type_name -> rowlock.v1.Mode
-	18, // 16: rowlock.v1.LockPrefixResponse.grant:type_name -> rowlock.v1.Grant
-	0,  // 17: rowlock.v1.LockAvailableRequest.mode:type_name -> rowlock.v1.Mode
-	1,  // 18: rowlock.v1.LockAvailableRequest.keys:type_name -> rowlock.v1.Key
-	18, // 19: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
-	1,  // 20: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
-	2,  // 21: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
-	0,  // 22: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
-	1,  // 23: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
-	27, // 24: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
-	35, // 25: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
-	35, // 26: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
-	35, // 27: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
-	1,  // 28: rowlock.v1.Blocked.key:type_name -> rowlock.v1.Key
-	0,  // 29: rowlock.v1.Blocked.mode:type_name -> rowlock.v1.Mode
-	0,  // 30: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
-	2,  // 31: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
-	3,  // 32: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
-	5,  // 33: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
-	7,  // 34: rowlock.v1.Locks.LockAll:input_type -> rowlock.v1.LockAllRequest
-	10, // 35: rowlock.v1.Locks.LockTable:input_type -> rowlock.v1.LockTableRequest
-	12, // 36: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
-	14, // 37: rowlock.v1.Locks.LockPrefix:input_type -> rowlock.v1.LockPrefixRequest
-	16, // 38: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
-	19, // 39: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
-	21, // 40: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
-	23, // 41: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
-	25, // 42: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
-	28, // 43: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
-	30, // 44: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
-	36, // 45: rowlock.v1.Locks.Prepare:input_type -> rowlock.v1.PrepareRequest
-	38, // 46: rowlock.v1.Locks.Attach:input_type -> rowlock.v1.AttachRequest
-	4,  // 47: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
-	6,  // 48: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
-	9,  // 49: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
-	11, // 50: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
-	13, // 51: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
-	15, // 52: rowlock.v1.Locks.LockPrefix:output_type -> rowlock.v1.LockPrefixResponse
-	17, // 53: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
-	20, // 54: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
-	22, // 55: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
-	24, // 56: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
-	26, // 57: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
-	29, // 58: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
-	31, // 59: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
-	37, // 60: rowlock.v1.Locks.Prepare:output_type -> rowlock.v1.PrepareResponse
-	39, // 61: rowlock.v1.Locks.Attach:output_type -> rowlock.v1.AttachResponse
-	47, // [47:62] is the sub-list for method output_type
-	32, // [32:47] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 0: rowlock.v1.Commands.commands:type_name -> rowlock.v1.Command
+	10, // 1: rowlock.v1.Command.begin:type_name -> rowlock.v1.BeginRequest
+	12, // 2: rowlock.v1.Command.lock:type_name -> rowlock.v1.LockRequest
+	14, // 3: rowlock.v1.Command.lock_all:type_name -> rowlock.v1.LockAllRequest
+	17, // 4: rowlock.v1.Command.lock_table:type_name -> rowlock.v1.LockTableRequest
+	19, // 5: rowlock.v1.Command.lock_range:type_name -> rowlock.v1.LockRangeRequest
+	21, // 6: rowlock.v1.Command.lock_prefix:type_name -> rowlock.v1.LockPrefixRequest
+	23, // 7: rowlock.v1.Command.lock_available:type_name -> rowlock.v1.LockAvailableRequest
+	35, // 8: rowlock.v1.Command.validate:type_name -> rowlock.v1.ValidateRequest
+	37, // 9: rowlock.v1.Command.release:type_name -> rowlock.v1.ReleaseRequest
+	3,  // 10: rowlock.v1.Command.renew:type_name -> rowlock.v1.Renew
+	26, // 11: rowlock.v1.Command.savepoint:type_name -> rowlock.v1.SavepointRequest
+	28, // 12: rowlock.v1.Command.rollback_to:type_name -> rowlock.v1.RollbackToRequest
+	30, // 13: rowlock.v1.Command.unlock:type_name -> rowlock.v1.UnlockRequest
+	43, // 14: rowlock.v1.Command.prepare:type_name -> rowlock.v1.PrepareRequest
+	45, // 15: rowlock.v1.Command.attach:type_name -> rowlock.v1.AttachRequest
+	4,  // 16: rowlock.v1.Command.abandon:type_name -> rowlock.v1.Abandon
+	6,  // 17: rowlock.v1.Answers.answers:type_name -> rowlock.v1.Answer
+	7,  // 18: rowlock.v1.Answer.failure:type_name -> rowlock.v1.Failure
+	25, // 19: rowlock.v1.Answer.grants:type_name -> rowlock.v1.Grant
+	8,  // 20: rowlock.v1.Answer.keys:type_name -> rowlock.v1.Key
+	39, // 21: rowlock.v1.Failure.deadlock:type_name -> rowlock.v1.Deadlock
+	40, // 22: rowlock.v1.Failure.yield:type_name -> rowlock.v1.Yield
+	41, // 23: rowlock.v1.Failure.blocked:type_name -> rowlock.v1.Blocked
+	8,  // 24: rowlock.v1.Range.lo:type_name -> rowlock.v1.Key
+	8,  // 25: rowlock.v1.Range.hi:type_name -> rowlock.v1.Key
+	0,  // 26: rowlock.v1.LockRequest.mode:type_name -> rowlock.v1.Mode
+	8,  // 27: rowlock.v1.LockRequest.keys:type_name -> rowlock.v1.Key
+	25, // 28: rowlock.v1.LockResponse.grant:type_name -> rowlock.v1.Grant
+	15, // 29: rowlock.v1.LockAllRequest.requests:type_name -> rowlock.v1.TableKeys
+	0,  // 30: rowlock.v1.TableKeys.mode:type_name -> rowlock.v1.Mode
+	8,  // 31: rowlock.v1.TableKeys.keys:type_name -> rowlock.v1.Key
+	25, // 32: rowlock.v1.LockAllResponse.grants:type_name -> rowlock.v1.Grant
+	0,  // 33: rowlock.v1.LockTableRequest.mode:type_name -> rowlock.v1.Mode
+	25, // 34: rowlock.v1.LockTableResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 35: rowlock.v1.LockRangeRequest.mode:type_name -> rowlock.v1.Mode
+	8,  // 36: rowlock.v1.LockRangeRequest.lo:type_name -> rowlock.v1.Key
+	8,  // 37: rowlock.v1.LockRangeRequest.hi:type_name -> rowlock.v1.Key
+	25, // 38: rowlock.v1.LockRangeResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 39: rowlock.v1.LockPrefixRequest.mode:type_name -> rowlock.v1.Mode
+	25, // 40: rowlock.v1.LockPrefixResponse.grant:type_name -> rowlock.v1.Grant
+	0,  // 41: rowlock.v1.LockAvailableRequest.mode:type_name -> rowlock.v1.Mode
+	8,  // 42: rowlock.v1.LockAvailableRequest.keys:type_name -> rowlock.v1.Key
+	25, // 43: rowlock.v1.LockAvailableResponse.grant:type_name -> rowlock.v1.Grant
+	8,  // 44: rowlock.v1.LockAvailableResponse.keys:type_name -> rowlock.v1.Key
+	9,  // 45: rowlock.v1.Grant.ranges:type_name -> rowlock.v1.Range
+	0,  // 46: rowlock.v1.Grant.range_modes:type_name -> rowlock.v1.Mode
+	8,  // 47: rowlock.v1.UnlockRequest.keys:type_name -> rowlock.v1.Key
+	34, // 48: rowlock.v1.KeepAliveResponse.renewals:type_name -> rowlock.v1.Renewal
+	42, // 49: rowlock.v1.Deadlock.cycle:type_name -> rowlock.v1.Wait
+	42, // 50: rowlock.v1.Yield.stuck:type_name -> rowlock.v1.Wait
+	42, // 51: rowlock.v1.Yield.held_up:type_name -> rowlock.v1.Wait
+	8,  // 52: rowlock.v1.Blocked.key:type_name -> rowlock.v1.Key
+	0,  // 53: rowlock.v1.Blocked.mode:type_name -> rowlock.v1.Mode
+	0,  // 54: rowlock.v1.Wait.mode:type_name -> rowlock.v1.Mode
+	9,  // 55: rowlock.v1.Wait.keys:type_name -> rowlock.v1.Range
+	1,  // 56: rowlock.v1.Locks.Stream:input_type -> rowlock.v1.Commands
+	10, // 57: rowlock.v1.Locks.Begin:input_type -> rowlock.v1.BeginRequest
+	12, // 58: rowlock.v1.Locks.Lock:input_type -> rowlock.v1.LockRequest
+	14, // 59: rowlock.v1.Locks.LockAll:input_type -> rowlock.v1.LockAllRequest
+	17, // 60: rowlock.v1.Locks.LockTable:input_type -> rowlock.v1.LockTableRequest
+	19, // 61: rowlock.v1.Locks.LockRange:input_type -> rowlock.v1.LockRangeRequest
+	21, // 62: rowlock.v1.Locks.LockPrefix:input_type -> rowlock.v1.LockPrefixRequest
+	23, // 63: rowlock.v1.Locks.LockAvailable:input_type -> rowlock.v1.LockAvailableRequest
+	26, // 64: rowlock.v1.Locks.Savepoint:input_type -> rowlock.v1.SavepointRequest
+	28, // 65: rowlock.v1.Locks.RollbackTo:input_type -> rowlock.v1.RollbackToRequest
+	30, // 66: rowlock.v1.Locks.Unlock:input_type -> rowlock.v1.UnlockRequest
+	32, // 67: rowlock.v1.Locks.KeepAlive:input_type -> rowlock.v1.KeepAliveRequest
+	35, // 68: rowlock.v1.Locks.Validate:input_type -> rowlock.v1.ValidateRequest
+	37, // 69: rowlock.v1.Locks.Release:input_type -> rowlock.v1.ReleaseRequest
+	43, // 70: rowlock.v1.Locks.Prepare:input_type -> rowlock.v1.PrepareRequest
+	45, // 71: rowlock.v1.Locks.Attach:input_type -> rowlock.v1.AttachRequest
+	5,  // 72: rowlock.v1.Locks.Stream:output_type -> rowlock.v1.Answers
+	11, // 73: rowlock.v1.Locks.Begin:output_type -> rowlock.v1.BeginResponse
+	13, // 74: rowlock.v1.Locks.Lock:output_type -> rowlock.v1.LockResponse
+	16, // 75: rowlock.v1.Locks.LockAll:output_type -> rowlock.v1.LockAllResponse
+	18, // 76: rowlock.v1.Locks.LockTable:output_type -> rowlock.v1.LockTableResponse
+	20, // 77: rowlock.v1.Locks.LockRange:output_type -> rowlock.v1.LockRangeResponse
+	22, // 78: rowlock.v1.Locks.LockPrefix:output_type -> rowlock.v1.LockPrefixResponse
+	24, // 79: rowlock.v1.Locks.LockAvailable:output_type -> rowlock.v1.LockAvailableResponse
+	27, // 80: rowlock.v1.Locks.Savepoint:output_type -> rowlock.v1.SavepointResponse
+	29, // 81: rowlock.v1.Locks.RollbackTo:output_type -> rowlock.v1.RollbackToResponse
+	31, // 82: rowlock.v1.Locks.Unlock:output_type -> rowlock.v1.UnlockResponse
+	33, // 83: rowlock.v1.Locks.KeepAlive:output_type -> rowlock.v1.KeepAliveResponse
+	36, // 84: rowlock.v1.Locks.Validate:output_type -> rowlock.v1.ValidateResponse
+	38, // 85: rowlock.v1.Locks.Release:output_type -> rowlock.v1.ReleaseResponse
+	44, // 86: rowlock.v1.Locks.Prepare:output_type -> rowlock.v1.PrepareResponse
+	46, // 87: rowlock.v1.Locks.Attach:output_type -> rowlock.v1.AttachResponse
+	72, // [72:88] is the sub-list for method output_type
+	56, // [56:72] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_v1_locks_proto_init() }
@@ -2925,15 +3755,33 @@ func file_rowlock_v1_locks_proto_init() {
 	if File_rowlock_v1_locks_proto != nil {
 		return
 	}
-	file_rowlock_v1_locks_proto_msgTypes[0].OneofWrappers = []any{}
-	file_rowlock_v1_locks_proto_msgTypes[13].OneofWrappers = []any{}
+	file_rowlock_v1_locks_proto_msgTypes[1].OneofWrappers = []any{
+		(*Command_Lock)(nil),
+		(*Command_LockAll)(nil),
+		(*Command_LockTable)(nil),
+		(*Command_LockRange)(nil),
+		(*Command_LockPrefix)(nil),
+		(*Command_LockAvailable)(nil),
+		(*Command_Validate)(nil),
+		(*Command_Release)(nil),
+		(*Command_Renew)(nil),
+		(*Command_Cancel)(nil),
+		(*Command_Savepoint)(nil),
+		(*Command_RollbackTo)(nil),
+		(*Command_Unlock)(nil),
+		(*Command_Prepare)(nil),
+		(*Command_Attach)(nil),
+		(*Command_Abandon)(nil),
+	}
+	file_rowlock_v1_locks_proto_msgTypes[7].OneofWrappers = []any{}
+	file_rowlock_v1_locks_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_v1_locks_proto_rawDesc), len(file_rowlock_v1_locks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,85 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+)
+
+// A Flight is a Call that no goroutine waits for. It is used once, so it may be withdrawn at any time, even after the Call is freed.
+type Flight struct {
+	Driver *Driver
+	Txn    *holder.Txn
+	Call   *Call
+	// Landed is called once the Call has its outcome, by whoever had the turn. It must not block.
+	Landed func()
+	// Why is what Withdraw or Abandon was given, if the outcome is holder.ErrWithdrawn.
+	Why error
+	// Timeout, unless it is 0, is when it is withdrawn with ErrTimeout.
+	Timeout time.Duration
+
+	// These belong to whoever has the turn.
+	timer *time.Timer
+	over  bool
+}
+
+// ErrTimeout is rowlock.ErrTimeout.
+var ErrTimeout = fmt.Errorf("rowlock: lock timeout: %w", context.DeadlineExceeded)
+
+func (f *Flight) begin() {
+	if f.Timeout > 0 {
+		f.timer = time.AfterFunc(f.Timeout, func() { f.Withdraw(ErrTimeout) })
+	}
+}
+
+func (f *Flight) end() {
+	if f.over = true; f.timer != nil {
+		f.timer.Stop()
+	}
+}
+
+// Launch starts flights in order. Those of one driver share their turns and their writes.
+func Launch(flights ...*Flight) {
+	for i, f := range flights {
+		f.Call.txn, f.Call.flight = f.Txn, f
+		f.Driver.enqueue(f.Call)
+		if i+1 == len(flights) || flights[i+1].Driver != f.Driver {
+			f.Driver.takeTurn(false)
+		}
+	}
+}
+
+// Await launches f alone, and returns once it has landed. It is withdrawn if ctx ends first.
+func (f *Flight) Await(ctx context.Context) {
+	f.Call.SetDeadline(ctx)
+	f.Landed = func() { f.Call.done <- struct{}{} }
+	if Launch(f); !f.Call.await(ctx.Done(), 0) {
+		f.Withdraw(ctx.Err())
+		<-f.Call.done
+	}
+}
+
+// Withdraw is what Driver.Do does when its context ends. It must follow Launch.
+func (f *Flight) Withdraw(why error) {
+	if f.stop(why, (*holder.Holder).Withdraw) {
+		time.AfterFunc(holder.WithdrawPatience, func() { f.Abandon(why) })
+	}
+}
+
+// Abandon is Withdraw that does not wait to see whether the grant has won the race. Later calls find this one gone.
+func (f *Flight) Abandon(why error) { f.stop(why, (*holder.Holder).Abandon) }
+
+func (f *Flight) stop(why error, how func(*holder.Holder, *holder.Call, clock.Time)) (stillOut bool) {
+	f.Driver.With(func(h *holder.Holder, now clock.Time) {
+		if !f.over {
+			f.Why = cmp.Or(f.Why, why)
+			how(h, &f.Call.Call, now)
+		}
+		stillOut = !f.over
+	})
+	return stillOut
+}

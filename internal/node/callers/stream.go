@@ -1,0 +1,55 @@
+package callers
+
+import (
+	"net"
+
+	"rowlock/internal/clock"
+)
+
+// A stream is one request that lasts, and carries any number of calls. What follows lets it pay as that many requests would.
+
+// Another returns a revocable charge on the same connection, for a second goroutine of the request. It must be freed.
+func (c *Charge) Another(bytes int64) (*Charge, error) {
+	if another := c.account.request(bytes); another != nil {
+		return another, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// Progressed notes that a whole message of a stream has come. That counts as a request that was seen through, and so neither
+// the connection nor the given charges of the stream have kept the node waiting until now.
+func (c *Charge) Progressed(others ...*Charge) {
+	a, now := c.account, clock.Now()
+	a.renewals.Add(1)
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	c.since, a.own.since = now, now
+	for _, other := range others {
+		other.since = now
+	}
+	if a.conn != nil {
+		a.conn.proven.Add(1)
+		a.conn.messages.Add(1)
+	}
+}
+
+// Call reserves memory for a call that outlives its connection, until it is freed. c is the result of Transaction, and must last
+// as long. One that helps its transaction to finish may go further than one that asks for more. It fails with ErrFull.
+func (c *Charge) Call(bytes int64, finishes bool) (*Charge, error) {
+	if finishes {
+		return c.lasting(bytes, calls, begunLeaves)
+	}
+	return c.lasting(bytes, calls, newLeaves)
+}
+
+// Dial pays for a connection that the node makes for the request, and for its file. It is a step.
+func (c *Charge) Dial(bytes int64) error {
+	a := c.account
+	a.pool.mu.Lock()
+	conn := a.conn
+	a.pool.mu.Unlock()
+	if conn != nil {
+		conn.step()
+	}
+	return c.Grow(max(bytes, a.pool.fileBytes))
+}

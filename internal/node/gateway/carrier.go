@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers"
+	"rowlock/internal/notify"
+)
+
+// streamHeader names the stream that an RPC is to resume.
+const streamHeader = "Rowlock-Stream"
+
+// A batch may have one command of the greatest length, and its own few fields.
+const maxBatchBytes = maxRequestBytes + 1<<10
+
+// maxAnswersBytes is where a message of answers is cut, far below what gRPC's libraries take by default.
+const maxAnswersBytes = 64 << 10
+
+// A carrier is one RPC of Locks.Stream. It greets its caller at once, but one that resumes a stream carries it only from its first message on.
+// So a caller may try several connections together, and choose the first that answers.
+type carrier struct {
+	rpc     *connect.BidiStream[wire.Commands, wire.Answers]
+	body    io.ReadCloser
+	request *callers.Charge // the writer's
+	reader  *callers.Charge // takes the turns, and pays for the message that is being read
+	unpaid  int64           // what that has cost so far
+	stop    context.CancelCauseFunc
+
+	stream  *stream // nil if it is passed on to another node
+	due     notify.Signal
+	prodded atomic.Bool // a message without commands has come, which is owed a sign of life
+	sent    uint64      // answers of the stream, with those on earlier carriers. The stream's mutex guards it.
+}
+
+type carrierKey struct{}
+
+// carried is what chargeBody is for a request.
+func carried(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request := callers.ChargeOf(r.Context())
+		reader, err := request.Another(carrierCost)
+		if err != nil {
+			return // the connection has been closed
+		}
+		defer reader.Free()
+		defer reader.EndTurn()
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // both versions of HTTP support it
+		ctx, stop := context.WithCancelCause(r.Context())
+		defer stop(nil)
+		c := &carrier{body: r.Body, request: request, reader: reader, stop: stop, due: notify.New()}
+		r = r.WithContext(context.WithValue(arrive(ctx, certs.Peer(r.TLS), request, nil), carrierKey{}, c))
+		r.Body = c
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *carrier) Read(p []byte) (int, error) {
+	c.reader.EndTurn()
+	n, err := c.body.Read(p)
+	if n == 0 {
+		return 0, err
+	}
+	if err := c.reader.Grow(int64(n) * batchByteCost); err != nil {
+		return 0, exhausted(err)
+	}
+	if c.unpaid += int64(n) * batchByteCost; c.stream != nil {
+		c.stream.handling.Add(1)
+		defer c.stream.handling.Add(-1)
+		defer c.stream.hear()
+	}
+	if c.unpaid > shortBody*batchByteCost {
+		c.reader.TakeTurn() // in which to split the message, if it is whole
+	}
+	return n, err
+}
+
+func (c *carrier) Close() error { return c.body.Close() }
+
+func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[wire.Commands, wire.Answers]) (err error) {
+	c, name := ctx.Value(carrierKey{}).(*carrier), rpc.RequestHeader().Get(streamHeader)
+	c.rpc = rpc
+	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // which ends a read
+	caller, relayed := callerOf(ctx, rpc.RequestHeader())
+	switch node, _, _ := strings.Cut(name, "/"); {
+	case !relayed && name == "":
+		if c.stream, err = g.openStream(ctx); err == nil {
+			err = c.acknowledge(0, true)
+		}
+	case !relayed && node != url.QueryEscape(g.node):
+		return status(g.relay(ctx, c, node, name))
+	default:
+		if c.stream, err = g.sessions.findStream(name, caller); err == nil {
+			err = c.stream.why()
+		}
+	}
+	if err != nil {
+		return status(err)
+	}
+	c.stream.hear()
+	var writing sync.WaitGroup
+	writing.Go(func() { c.stop(c.write(ctx)) })
+	takesOver := name != ""
+	c.stop(c.read(func(batch *wire.Commands) error {
+		defer func() { takesOver = false }()
+		return c.handle(batch, takesOver)
+	}))
+	c.leave()
+	writing.Wait()
+	return endOf(ctx)
+}
+
+// endOf is the status of a carrier that has been stopped. A caller that has only closed its side gets none.
+func endOf(ctx context.Context) error {
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return status(err)
+	}
+	return nil
+}
+
+// read passes each message to handle, which is to take a turn.
+func (c *carrier) read(handle func(*wire.Commands) error) error {
+	defer c.reader.EndTurn()
+	for {
+		batch, err := c.rpc.Receive()
+		if err != nil {
+			return err
+		}
+		c.request.Progressed(c.reader)
+		if err := handle(batch); err != nil {
+			return err
+		}
+		c.reader.Shrink(c.unpaid)
+		c.unpaid = 0
+	}
+}
+
+func (c *carrier) handle(batch *wire.Commands, takesOver bool) error {
+	st := c.stream
+	st.handling.Add(1)
+	defer st.handling.Add(-1)
+	defer st.hear()
+	if err := c.acknowledge(batch.Received, takesOver); err != nil {
+		return err
+	}
+	if len(batch.Commands) == 0 {
+		c.prodded.Store(true)
+	}
+	st.intake.take(batch.Commands, c.reader)
+	return nil
+}
+
+// acknowledge drops the answers that the caller has. If c takes the stream over, it sends all the others.
+func (c *carrier) acknowledge(received uint64, takesOver bool) error {
+	st := c.stream
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.ended != nil {
+		return st.ended
+	} else if made := st.received + uint64(len(st.answers)); received > made {
+		return fmt.Errorf("%w: the caller says that it has received %d answers, and there have been %d", rowlock.ErrInvalid, received, made)
+	}
+	for ; st.received < received; st.received++ {
+		st.bytes -= answerCost(st.answers[0])
+		st.answers[0], st.answers = nil, st.answers[1:]
+	}
+	if takesOver {
+		st.routes.Add(c.request)
+		st.moveTo(c, errSuperseded)
+	}
+	if st.carrier != c {
+		return errSuperseded
+	}
+	return nil
+}
+
+func (c *carrier) leave() {
+	st := c.stream
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.carrier == c {
+		st.moveTo(nil, nil)
+	}
+}
+
+func (c *carrier) write(ctx context.Context) error {
+	cutOff := c.stream.gateway.cutOff
+	err := c.rpc.Send(&wire.Answers{Stream: c.stream.name, CutOff: cutOff()})
+	for err == nil {
+		if answers := c.unsent(); c.prodded.Swap(false) || len(answers) > 0 {
+			err = c.rpc.Send(&wire.Answers{Answers: answers, CutOff: cutOff()})
+			continue
+		}
+		select {
+		case <-c.due:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return err
+}
+
+func (c *carrier) unsent() (answers [][]byte) {
+	st := c.stream
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.carrier != c {
+		return nil
+	}
+	c.sent = max(c.sent, st.received)
+	unsent, count := st.answers[c.sent-st.received:], 0
+	for bytes := 0; count < len(unsent) && bytes < maxAnswersBytes; count++ {
+		bytes += len(unsent[count])
+	}
+	c.sent += uint64(count)
+	return append(answers, unsent[:count]...)
+}

@@ -1,0 +1,325 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// An intake starts a stream's commands, in order and once each.
+type intake struct {
+	stream *stream
+
+	mu              sync.Mutex // a carrier that has been replaced may still be at work
+	lastID, lastTxn uint64
+	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
+	flights         []*driver.Flight
+}
+
+// A command is one that has yet to be answered.
+type command struct {
+	id      uint64
+	session *session
+	arrived time.Time
+	charge  *callers.Charge // nil if its transaction's covers it
+	flight  *driver.Flight
+	lock    *lockCall             // nil unless it is for locks
+	then    func(*command, error) // otherwise, what follows its landing
+	cancel  context.CancelFunc    // for one that has a goroutine instead of a flight
+}
+
+// longestTurn is when a batch lets other callers' go first.
+const longestTurn = time.Millisecond
+
+var (
+	errMalformed = fmt.Errorf("%w: the command is malformed", rowlock.ErrInvalid)
+	errAbandoned = fmt.Errorf("%w: its caller has abandoned it", rowlock.ErrAborted)
+	errNotFirst  = fmt.Errorf("%w: attach must be the first command of its transaction", rowlock.ErrInvalid)
+)
+
+func (in *intake) take(commands [][]byte, turn *callers.Charge) {
+	st := in.stream
+	ctx := arrive(context.Background(), st.who, st.payer, turn)
+	turn.EndTurn()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for more := true; more; more = len(commands) > 0 {
+		turn.TakeTurn()
+		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; commands = commands[1:] {
+			in.takeOne(ctx, commands[0])
+			turn.TakeTurn() // in case the command has had to wait
+		}
+		in.launch()
+		st.deliver()
+		turn.EndTurn()
+	}
+}
+
+func (in *intake) takeOne(ctx context.Context, encoded []byte) {
+	st, asked, c := in.stream, new(pb.Command), &command{arrived: arrivalOf(ctx).at}
+	cost := commandCost + int64(len(encoded))*bodyByteCost
+	var err error
+	if len(encoded) > shortBody {
+		c.charge, err = st.payer.Call(cost, false)
+	}
+	if err = exhausted(err); err == nil && proto.Unmarshal(encoded, asked) != nil {
+		err = errMalformed
+	}
+	if err != nil {
+		var head wire.CommandHead
+		_ = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, &head) // without an id it is skipped
+		asked = &pb.Command{Id: head.Id, Txn: head.Txn}
+	}
+	if asked.Id <= in.lastID {
+		c.free()
+		return
+	}
+	begins := asked.Txn > in.lastTxn
+	c.id, in.lastID, in.lastTxn = asked.Id, asked.Id, max(in.lastTxn, asked.Txn)
+	if err == nil {
+		err = in.start(ctx, c, asked, begins, cost)
+	}
+	if err != nil {
+		st.reply(c, &pb.Answer{}, err)
+	}
+}
+
+// start sees to it that c is answered, unless it fails.
+func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begins bool, cost int64) (err error) {
+	st := in.stream
+	switch r := asked.Request.(type) {
+	case *pb.Command_Renew:
+		st.renew(c)
+		return nil
+	case *pb.Command_Cancel:
+		in.cancel(r.Cancel)
+		st.reply(c, &pb.Answer{}, nil)
+		return nil
+	case *pb.Command_Attach:
+		if !begins {
+			return errNotFirst
+		}
+		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
+			s, err := st.gateway.attach(ctx, r.Attach, place{st, asked.Txn})
+			if err != nil {
+				return &pb.Answer{}, err
+			}
+			return &pb.Answer{TxnId: s.txn.ID().String()}, nil
+		})
+	}
+	if begins {
+		c.session, err = in.begin(ctx, asked)
+	} else {
+		c.session, err = st.find(ctx, asked.Txn)
+	}
+	if err != nil {
+		return err
+	} else if r := lockRequestOf(asked); r != nil {
+		return in.lock(ctx, c, r, cost)
+	}
+	return in.startOther(c, asked, cost)
+}
+
+func (in *intake) begin(ctx context.Context, asked *pb.Command) (*session, error) {
+	r := asked.Begin
+	if asked.RetryOf != 0 {
+		r = cmp.Or(r, new(pb.BeginRequest))
+		r.RetryOf = in.stream.handleOf(asked.RetryOf)
+	}
+	return in.stream.gateway.begin(ctx, r, place{in.stream, asked.Txn}, beginAnew)
+}
+
+// lockRequestOf returns nil unless the command is a call for locks.
+func lockRequestOf(asked *pb.Command) lockRequest {
+	switch r := asked.Request.(type) {
+	case *pb.Command_Lock:
+		return r.Lock
+	case *pb.Command_LockAll:
+		return r.LockAll
+	case *pb.Command_LockTable:
+		return r.LockTable
+	case *pb.Command_LockRange:
+		return r.LockRange
+	case *pb.Command_LockPrefix:
+		return r.LockPrefix
+	case *pb.Command_LockAvailable:
+		return r.LockAvailable
+	}
+	return nil
+}
+
+func (in *intake) lock(ctx context.Context, c *command, r lockRequest, cost int64) error {
+	call, err := newLockCall(c.session, r)
+	if err != nil {
+		return err
+	}
+	more, err := call.admit(ctx, 0) // rollbacks need no numbers here
+	if err == nil && c.charge != nil {
+		err = exhausted(c.charge.Grow(more))
+	} else if err == nil {
+		err = in.pay(c, cost+more, false)
+	}
+	if err == nil {
+		err = call.pack()
+	}
+	if err != nil {
+		call.close()
+		return err
+	}
+	c.lock = call
+	in.queue(c, &call.Flight)
+	return nil
+}
+
+// pay reserves room for a command that has to wait, unless it has done so for its length.
+func (in *intake) pay(c *command, cost int64, finishes bool) (err error) {
+	if c.charge == nil {
+		c.charge, err = in.stream.payer.Call(cost, finishes)
+	}
+	return exhausted(err)
+}
+
+// startOther is for the commands of a transaction that ask for no lock.
+func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
+	st, s := in.stream, c.session
+	switch asked.Request.(type) {
+	case *pb.Command_Release:
+		return in.release(c, cost)
+	case *pb.Command_Abandon:
+		in.launch()
+		s.takeAway(errAbandoned)
+		return in.release(c, cost)
+	}
+	if err := s.why(); err != nil {
+		return err
+	}
+	switch r := asked.Request.(type) {
+	case *pb.Command_Prepare:
+		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) { return &pb.Answer{}, s.prepare(ctx, r.Prepare.Name) })
+	case *pb.Command_Validate:
+		return in.fly(c, cost, st.validated, func(call *driver.Call) error { call.SetValidate(); return nil })
+	case *pb.Command_RollbackTo:
+		return in.fly(c, cost, st.succeeded, func(call *driver.Call) error { return s.setRollback(call, rollback{savepoint: r.RollbackTo.Savepoint}) })
+	case *pb.Command_Unlock:
+		unlock, err := unlockFrom(r.Unlock)
+		if err != nil {
+			return err
+		}
+		return in.fly(c, cost, st.succeeded, func(call *driver.Call) error { return s.setRollback(call, unlock) })
+	case *pb.Command_Savepoint:
+		return in.savepoint(c, cost)
+	}
+	if len(asked.ProtoReflect().GetUnknown()) > 0 { // or a later version's request would seem to have succeeded
+		return errMalformed
+	}
+	st.reply(c, &pb.Answer{TxnId: s.txn.ID().String()}, nil)
+	return nil
+}
+
+// release is never refused for want of room, unless it is a repeat.
+func (in *intake) release(c *command, cost int64) error {
+	s := c.session
+	if first := s.beginRelease(); first {
+		cost = 0
+	}
+	released := func(c *command, err error) { in.stream.reply(c, &pb.Answer{}, s.released(err)) }
+	return in.fly(c, cost, released, func(call *driver.Call) error { call.SetRelease(); return nil })
+}
+
+// savepoint answers at once, unless the locks are in doubt: see session.vouch.
+func (in *intake) savepoint(c *command, cost int64) error {
+	in.launch()
+	number, err := c.session.savepoint()
+	if err != nil {
+		return err
+	}
+	marked := func(c *command, err error) { in.stream.reply(c, &pb.Answer{Savepoint: number}, c.session.explain(err)) }
+	if err := c.session.txn.Err(); !inDoubt(err) {
+		marked(c, err)
+		return nil
+	}
+	return in.fly(c, cost, marked, func(call *driver.Call) error { call.SetValidate(); return nil })
+}
+
+// fly has the driver make a call that is not for locks.
+func (in *intake) fly(c *command, cost int64, then func(*command, error), set func(*driver.Call) error) error {
+	flight := c.session.newFlight()
+	err := set(flight.Call)
+	if err == nil && cost > 0 {
+		err = in.pay(c, cost, true)
+	}
+	if err != nil {
+		flight.Call.Free()
+		return err
+	}
+	c.then = then
+	in.queue(c, &flight)
+	return nil
+}
+
+func (in *intake) queue(c *command, flight *driver.Flight) {
+	st := in.stream
+	c.flight, flight.Landed = flight, func() { st.land(c) }
+	in.ready, in.flights = append(in.ready, c), append(in.flights, flight)
+}
+
+// launch comes before anything that must find the earlier commands started.
+func (in *intake) launch() {
+	st := in.stream
+	st.mu.Lock()
+	for _, c := range in.ready {
+		st.out[c.id] = c
+	}
+	st.mu.Unlock()
+	driver.Launch(in.flights...)
+	clear(in.ready)
+	clear(in.flights)
+	in.ready, in.flights = in.ready[:0], in.flights[:0]
+}
+
+// inBackground gives a command that is rare, and has several steps, a goroutine.
+func (in *intake) inBackground(c *command, do func(context.Context) (*pb.Answer, error)) error {
+	st := in.stream
+	if err := in.pay(c, goroutineCost, true); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(arrive(context.Background(), st.who, st.payer, nil))
+	c.cancel, in.ready = cancel, append(in.ready, c)
+	in.launch()
+	go func() {
+		defer cancel()
+		answer, err := do(ctx)
+		st.reply(c, answer, err)
+		st.deliver()
+	}()
+	return nil
+}
+
+func (in *intake) cancel(id uint64) {
+	in.launch()
+	in.stream.mu.Lock()
+	c := in.stream.out[id]
+	in.stream.mu.Unlock()
+	if c != nil && c.flight != nil {
+		c.flight.Abandon(context.Canceled)
+	} else if c != nil {
+		c.cancel()
+	}
+}
+
+func (c *command) free() {
+	if c.charge != nil {
+		c.charge.Free()
+	}
+}

@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// A lockRequest is any of the calls for locks.
+type lockRequest interface {
+	GetTxn() string
+	GetRollbacks() uint32
+}
+
+// A lockCall is one of those on its way, whether it came as a request or in a stream:
+//
+//	newLockCall, admit, pack and driver.Launch; then, once it has landed, outcome. In any case, close.
+type lockCall struct {
+	driver.Flight
+	session  *session
+	asked    lockRequest
+	requests []rowlock.Request
+	admitted bool
+}
+
+func newLockCall(s *session, asked lockRequest) (*lockCall, error) {
+	requests, err := requestsFrom(asked)
+	if err != nil {
+		return nil, err
+	}
+	return &lockCall{Flight: s.newFlight(), session: s, asked: asked, requests: requests}, nil
+}
+
+func requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
+	one := func(r rowlock.Request, err error) ([]rowlock.Request, error) { return []rowlock.Request{r}, err }
+	switch r := asked.(type) {
+	case *pb.LockRequest:
+		return one(requestFrom(r.Table, r.Sharded, r.Mode, r.Keys...))
+	case *pb.LockAvailableRequest:
+		return one(requestFrom(r.Table, r.Sharded, r.Mode, r.Keys...))
+	case *pb.LockTableRequest:
+		return one(requestFrom(r.Table, r.Sharded, r.Mode))
+	case *pb.LockRangeRequest:
+		return one(requestFrom(r.Table, false, r.Mode, r.Lo, r.Hi))
+	case *pb.LockPrefixRequest:
+		if r.Prefix == nil { // or a misspelt field would lock the whole table
+			return nil, fmt.Errorf("%w: the prefix is missing", rowlock.ErrInvalid)
+		}
+		keys := rangeTo(keyspace.Prefix(r.Prefix))
+		return one(requestFrom(r.Table, false, r.Mode, keys.Lo, keys.Hi))
+	}
+	var requests []rowlock.Request
+	for _, r := range asked.(*pb.LockAllRequest).Requests {
+		request, err := requestFrom(r.GetTable(), r.GetSharded(), r.GetMode(), r.GetKeys()...)
+		if err != nil {
+			return nil, err
+		}
+		requests = append(requests, request)
+	}
+	return requests, nil
+}
+
+// admit has the transaction pay for what the call may add to it. It returns what the call itself costs beyond its request:
+// twenty bytes can ask for a part in every shard, or for a grant with long ranges.
+func (c *lockCall) admit(ctx context.Context, rollbacks uint32) (cost int64, _ error) {
+	s := c.session
+	parts := mostParts(c.requests, s.client.Shards())
+	if err := s.admitCall(rollbacks, c.requests, parts); err != nil {
+		return 0, err
+	}
+	s.client.countAsking(c.requests, 1)
+	err := s.gateway.clients.reach(ctx, s.client, c.requests)
+	if err == nil {
+		cost, err = s.ask(c.requests)
+	}
+	if c.admitted = err == nil; !c.admitted {
+		s.client.countAsking(c.requests, -1)
+	}
+	return cost + int64(parts)*partCost, err
+}
+
+// pack makes the call ready for its launch, which must follow unless this fails.
+func (c *lockCall) pack() error {
+	if err := c.fill(c.Driver.Shards()); err != nil {
+		return err
+	}
+	c.Timeout = c.session.lockTimeout
+	return driver.Admit(c.session.txn, c.Call)
+}
+
+func (c *lockCall) fill(shards int) error {
+	if _, all := c.asked.(*pb.LockAllRequest); all {
+		return c.Call.SetLockAll(shards, c.requests)
+	}
+	q := c.requests[0]
+	switch r := c.asked.(type) {
+	case *pb.LockRequest:
+		return c.Call.SetLock(shards, q.Table, q.Mode, r.NoWait, q.Keys)
+	case *pb.LockAvailableRequest:
+		return c.Call.SetAvailable(shards, q.Table, q.Mode, int(r.Limit), q.Keys)
+	case *pb.LockTableRequest:
+		return c.Call.SetTable(shards, q.Table, q.Mode)
+	}
+	if c.noWait() {
+		return c.Call.SetTryRange(shards, q.Table, q.Mode, q.Keys[0], q.Keys[1])
+	}
+	return c.Call.SetRange(shards, q.Table, q.Mode, q.Keys[0], q.Keys[1])
+}
+
+func (c *lockCall) noWait() bool {
+	r, has := c.asked.(interface{ GetNoWait() bool })
+	return has && r.GetNoWait()
+}
+
+// outcome returns a grant for each request, and the keys that LockAvailable has picked. They must not be told before session.promiseAll.
+func (c *lockCall) outcome() (grants []*pb.Grant, picked []*pb.Key, _ error) {
+	if c.Call.Settle(); c.Call.Err != nil {
+		return nil, nil, c.failure()
+	}
+	_, took := c.asked.(*pb.LockTableRequest) // on a sharded table it counts as no entries
+	_, picks := c.asked.(*pb.LockAvailableRequest)
+	grants = make([]*pb.Grant, len(c.requests))
+	for i, r := range c.requests {
+		if picks {
+			r.Keys = c.Call.Picked
+		}
+		grants[i] = grantTo(c.Call.Grant(i), r, c.Driver.Shards())
+		took = took || grants[i].Entries > 0
+	}
+	for _, k := range c.Call.Picked {
+		picked = append(picked, keyTo(k))
+	}
+	c.session.holds.CompareAndSwap(false, took)
+	return grants, picked, nil
+}
+
+func (c *lockCall) failure() error {
+	err := c.Call.Err
+	if err == holder.ErrWithdrawn {
+		if err = c.Why; errors.Is(err, context.DeadlineExceeded) {
+			err = c.Call.StoppedBy.Explain(err)
+		}
+	} else if y, yields := errors.AsType[*rowlock.YieldError](err); yields && c.noWait() {
+		// It yields only to a shard that is away. The code of a yield would say that another has the key.
+		err = fmt.Errorf("%w: shard %d does not answer, and others wait for this transaction", rowlock.ErrUnavailable, y.Shard)
+	} else if yields {
+		c.session.yielded.Store(true)
+	}
+	return c.session.explain(err)
+}
+
+func (c *lockCall) close() {
+	if c.admitted {
+		c.session.answered(c.requests)
+		c.session.client.countAsking(c.requests, -1)
+	}
+	c.Call.Free()
+}

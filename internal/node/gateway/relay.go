@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"rowlock"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/wire"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+)
+
+// callerHeader is how a node says whose stream it passes on. Nobody else is believed.
+const callerHeader = "Rowlock-Caller"
+
+// relayWindow is how much of a stream's answers the node in between takes in ahead of the caller.
+const relayWindow = 64 << 10
+
+// callerOf names the certificate that a stream must have been opened with.
+func callerOf(ctx context.Context, header http.Header) (caller string, relayed bool) {
+	who := arrivalOf(ctx).who
+	mayBeNode := who.Role == certs.Node || who == certs.Identity{}
+	if said := header.Get(callerHeader); said != "" && mayBeNode {
+		return said, true
+	}
+	return headerOf(who), false
+}
+
+func headerOf(who certs.Identity) string { return url.QueryEscape(who.String()) }
+
+// relay passes a stream on to the node that has it. Behind a balancer, a caller whose connection breaks cannot choose where the next leads.
+// Each has a connection of its own, so that no caller can use up another's window.
+func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) error {
+	if err := c.request.Dial(relayCost); err != nil {
+		return exhausted(err)
+	}
+	c.request.Heard()
+	silent := time.AfterFunc(dialWithin, func() { c.stop(fmt.Errorf("%w: the stream's node does not answer", rowlock.ErrUnavailable)) })
+	defer silent.Stop()
+	node, _ = url.QueryUnescape(node) // one that is malformed becomes empty, and is not found
+	addr, err := g.locate(node)
+	if err != nil {
+		return fmt.Errorf("%w: the stream's node cannot be found: %v", rowlock.ErrUnavailable, err)
+	}
+	transport, scheme := g.relayTransport()
+	defer transport.CloseIdleConnections()
+	onward := connect.NewClient[wire.Commands, wire.Answers](&http.Client{Transport: transport}, scheme+addr+pb.LocksStreamProcedure, connect.WithGRPC()).CallBidiStream(ctx)
+	onward.RequestHeader().Set(streamHeader, name)
+	onward.RequestHeader().Set(callerHeader, headerOf(arrivalOf(ctx).who))
+	_ = onward.Send(nil) // only the headers. Receive tells why a Send has failed.
+	context.AfterFunc(ctx, func() { _ = onward.CloseRequest() })
+
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		defer onward.CloseResponse()
+		answers, err := onward.Receive()
+		for silent.Stop(); err == nil; {
+			if err = c.rpc.Send(answers); err == nil {
+				answers, err = onward.Receive()
+			}
+		}
+		c.stop(err)
+	})
+	c.stop(c.read(func(batch *wire.Commands) error {
+		c.reader.TakeTurn()
+		c.reader.EndTurn()
+		_ = onward.Send(batch)
+		return nil
+	}))
+	writing.Wait()
+	return endOf(ctx)
+}
+
+func (g *Gateway) relayTransport() (_ *http.Transport, scheme string) {
+	transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: relayWindow}}
+	if g.tls == nil {
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		return transport, "http://"
+	}
+	transport.Protocols.SetHTTP2(true)
+	transport.TLSClientConfig = g.tls()
+	return transport, "https://"
+}

@@ -1,0 +1,225 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/node/callers"
+	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/internal/notify"
+)
+
+// A stream is all the transactions of one program, with its commands and their answers. It outlives the RPC that carries it, so a broken
+// connection loses nothing and repeats nothing: a command is skipped if its id has been seen, and an answer is kept until the caller has it.
+//
+//	carrier.read --> intake (commands.go) --> the driver --> stream.finish (landing.go) --> answers --> carrier.write
+//
+// Those are three goroutines, however many calls are out.
+type stream struct {
+	gateway *Gateway
+	name    string // the node's, a slash and a secret
+	who     certs.Identity
+	payer   *callers.Charge // its own memory. Its transactions and calls are charged to the same caller, whoever carries it.
+
+	heard    atomic.Int64 // the clock.Time of the latest sign of its caller
+	handling atomic.Int32 // messages that have been read, and keep their caller waiting
+	landings notify.Signal
+
+	intake intake
+
+	// These belong to finish.
+	heldBack   []success
+	triedAgain time.Time
+
+	mu       sync.Mutex // a session's may be held when this is taken
+	sessions map[uint64]*session
+	out      map[uint64]*command // those that have yet to be answered, by id
+	landed   []*command
+	routes   callers.Routes
+	carrier  *carrier // nil between two
+	ended    error
+
+	answers     [][]byte
+	received    uint64          // how many came before those
+	bytes, paid int64           // for those
+	keeper      *callers.Charge // who has paid: the carrier's connection, or without one a reservation
+}
+
+// lingerFor is how long a stream without transactions waits for its caller to come back for the last answers.
+const lingerFor = 10 * time.Second
+
+var (
+	errUnknownStream = fmt.Errorf("%w: this node does not know the stream: it has ended, the node has restarted, or another caller opened it", rowlock.ErrAborted)
+	errUnreceived    = fmt.Errorf("%w: the node had no room to keep the answers that the caller has not received", rowlock.ErrAborted)
+	errSuperseded    = fmt.Errorf("%w: the stream has moved to another connection", rowlock.ErrUnavailable)
+)
+
+func (g *Gateway) openStream(ctx context.Context) (*stream, error) {
+	payer, err := callers.ChargeOf(ctx).Transaction(streamCost)
+	if err != nil {
+		return nil, exhausted(err)
+	}
+	st := &stream{
+		gateway: g, name: url.QueryEscape(g.node) + "/" + rand.Text(), who: arrivalOf(ctx).who, payer: payer, keeper: payer,
+		landings: notify.New(), sessions: map[uint64]*session{}, out: map[uint64]*command{},
+	}
+	st.intake.stream = st
+	st.hear()
+	g.sessions.addStream(st)
+	go st.finish()
+	return st, nil
+}
+
+// handleOf is what the registry remembers a transaction by, if it has failed.
+func (st *stream) handleOf(txn uint64) string { return st.name + "/" + strconv.FormatUint(txn, 10) }
+
+func (st *stream) hear() { st.heard.Store(int64(clock.Now())) }
+
+// silence is for how long the node has listened for the caller in vain. The time that it takes over what it has been sent does not count.
+func (st *stream) silence() time.Duration {
+	if st.handling.Load() > 0 {
+		return 0
+	}
+	return clock.Now().Sub(clock.Time(st.heard.Load()))
+}
+
+func (st *stream) heardThrough(t clock.Time) bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.routes.HeardThrough(t)
+}
+
+func (st *stream) add(s *session) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.sessions[s.number] = s
+}
+
+// remove reports whether s was open until now.
+func (st *stream) remove(s *session, failed bool) bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.sessions[s.number] == nil {
+		return false
+	}
+	if delete(st.sessions, s.number); failed {
+		st.gateway.sessions.rememberFailed(st.handleOf(s.number), s)
+	}
+	return true
+}
+
+func (st *stream) find(ctx context.Context, txn uint64) (*session, error) {
+	st.mu.Lock()
+	s := st.sessions[txn]
+	st.mu.Unlock()
+	if s != nil {
+		return s, nil
+	}
+	return st.gateway.sessions.find(ctx, st.handleOf(txn))
+}
+
+func (st *stream) open() []*session {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return slices.Collect(maps.Values(st.sessions))
+}
+
+// answer queues one for the caller. deliver must follow.
+func (st *stream) answer(a *pb.Answer, err error) {
+	if err != nil {
+		a = &pb.Answer{Id: a.Id, Ended: a.Ended, Failure: failureTo(err)}
+	}
+	encoded, err := proto.Marshal(a)
+	if err != nil {
+		st.answer(a, err) // which leaves out whatever could not be encoded
+		return
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if delete(st.out, a.Id); st.ended == nil {
+		st.answers, st.bytes = append(st.answers, encoded), st.bytes+answerCost(encoded)
+	}
+}
+
+// deliver pays for the answers that are kept, and has the new ones written.
+func (st *stream) deliver() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.pay(); st.carrier != nil {
+		st.carrier.due.Send()
+	}
+}
+
+// pay brings the keeper's charge up to date. If there is no room, the stream loses its carrier, and if there is still none, it ends.
+// st.mu is held, as for the next two.
+func (st *stream) pay() {
+	if more := st.bytes - st.paid; more < 0 {
+		st.keeper.Shrink(-more)
+	} else if more > 0 {
+		if err := st.keeper.Grow(more); err != nil && st.carrier != nil {
+			st.moveTo(nil, exhausted(err))
+		} else if err != nil {
+			st.end(errUnreceived)
+		}
+	}
+	st.paid = st.bytes
+}
+
+// moveTo replaces the carrier, perhaps with none.
+func (st *stream) moveTo(next *carrier, why error) {
+	if st.carrier != nil {
+		st.carrier.stop(why)
+	}
+	st.keeper.Shrink(st.paid)
+	if st.carrier, st.keeper, st.paid = next, st.payer, 0; next != nil {
+		st.keeper = next.reader
+	}
+	st.pay()
+}
+
+// end leaves the transactions to their leases, since the caller may still trust them.
+func (st *stream) end(why error) {
+	if st.ended == nil {
+		st.ended, st.answers, st.bytes = why, nil, 0
+		st.moveTo(nil, why)
+		st.landings.Send()
+	}
+}
+
+// why returns the cause of the stream's end, or nil.
+func (st *stream) why() error {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.ended
+}
+
+func (st *stream) close(why error) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.end(why)
+}
+
+// isOver reports whether nothing is left of the stream, and if so sees to it that nothing more comes.
+func (st *stream) isOver() bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if len(st.sessions)+len(st.out) > 0 || st.carrier != nil || st.handling.Load() > 0 {
+		return false
+	} else if st.silence() >= lingerFor {
+		st.end(errUnknownStream)
+	}
+	return st.ended != nil
+}
