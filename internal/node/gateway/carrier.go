@@ -37,7 +37,8 @@ type carrier struct {
 	body    io.ReadCloser
 	request *callers.Charge // the writer's
 	reader  *callers.Charge // takes the turns, and pays for the message that is being read
-	unpaid  int64           // what that has cost so far
+	keeper *callers.Charge // pays for the answers that the caller has yet to receive
+	reading  int64           // what the message has cost so far
 	stop    context.CancelCauseFunc
 
 	stream  *stream // nil if it is passed on to another node
@@ -57,11 +58,15 @@ func carried(next http.Handler) http.Handler {
 			return // the connection has been closed
 		}
 		defer reader.Free()
-		defer reader.EndTurn()
+		keeper, err := request.Another(0)
+		if err != nil {
+			return
+		}
+		defer keeper.Free()
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // both versions of HTTP support it
 		ctx, stop := context.WithCancelCause(r.Context())
 		defer stop(nil)
-		c := &carrier{body: r.Body, request: request, reader: reader, stop: stop, due: notify.New()}
+		c := &carrier{body: r.Body, request: request, reader: reader, keeper: keeper, stop: stop, due: notify.New()}
 		r = r.WithContext(context.WithValue(arrive(ctx, certs.Peer(r.TLS), request, nil), carrierKey{}, c))
 		r.Body = c
 		next.ServeHTTP(w, r)
@@ -77,12 +82,12 @@ func (c *carrier) Read(p []byte) (int, error) {
 	if err := c.reader.Grow(int64(n) * batchByteCost); err != nil {
 		return 0, exhausted(err)
 	}
-	if c.unpaid += int64(n) * batchByteCost; c.stream != nil {
+	if c.reading += int64(n) * batchByteCost; c.stream != nil {
 		c.stream.handling.Add(1)
 		defer c.stream.handling.Add(-1)
 		defer c.stream.hear()
 	}
-	if c.unpaid > shortBody*batchByteCost {
+	if c.reading > shortBody*batchByteCost {
 		c.reader.TakeTurn() // in which to split the message, if it is whole
 	}
 	return n, err
@@ -139,12 +144,12 @@ func (c *carrier) read(handle func(*wire.Commands) error) error {
 		if err != nil {
 			return err
 		}
-		c.request.Progressed(c.reader)
+		c.request.Progressed(c.reader, c.keeper)
 		if err := handle(batch); err != nil {
 			return err
 		}
-		c.reader.Shrink(c.unpaid)
-		c.unpaid = 0
+		c.reader.Shrink(c.reading)
+		c.reading = 0
 	}
 }
 

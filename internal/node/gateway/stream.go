@@ -185,7 +185,7 @@ func (st *stream) moveTo(next *carrier, why error) {
 	}
 	st.keeper.Shrink(st.paid)
 	if st.carrier, st.keeper, st.paid = next, st.payer, 0; next != nil {
-		st.keeper = next.reader
+		st.keeper = next.keeper
 	}
 	st.pay()
 }
