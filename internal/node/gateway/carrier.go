@@ -33,17 +33,18 @@ const maxAnswersBytes = 64 << 10
 // A carrier is one RPC of Locks.Stream. It greets its caller at once, but one that resumes a stream carries it only from its first message on.
 // So a caller may try several connections together, and choose the first that answers.
 type carrier struct {
-	rpc     *connect.BidiStream[wire.Commands, wire.Answers]
-	body    io.ReadCloser
-	request *callers.Charge // the writer's
-	reader  *callers.Charge // takes the turns, and pays for the message that is being read
-	keeper *callers.Charge // pays for the answers that the caller has yet to receive
+	rpc      *connect.BidiStream[wire.Commands, wire.Answers]
+	body     io.ReadCloser
+	request  *callers.Charge // the writer's
+	reader   *callers.Charge // takes the turns, and pays for the message that is being read
+	keeper   *callers.Charge // pays for the answers that the caller has yet to receive
 	reading  int64           // what the message has cost so far
-	stop    context.CancelCauseFunc
+	stop     context.CancelCauseFunc
+	showLife func() // has a message sent, which may be empty
 
 	stream  *stream // nil if it is passed on to another node
 	due     notify.Signal
-	prodded atomic.Bool // a message without commands has come, which is owed a sign of life
+	prodded atomic.Bool // by showLife
 	sent    uint64      // answers of the stream, with those on earlier carriers. The stream's mutex guards it.
 }
 
@@ -88,6 +89,7 @@ func (c *carrier) Read(p []byte) (int, error) {
 		defer c.stream.hear()
 	}
 	if c.reading > shortBody*batchByteCost {
+		c.showLife()        // or on a slow route the caller would give the connection up, and start the message again
 		c.reader.TakeTurn() // in which to split the message, if it is whole
 	}
 	return n, err
@@ -116,6 +118,10 @@ func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[wire.Comman
 		return status(err)
 	}
 	c.stream.hear()
+	c.showLife = func() {
+		c.prodded.Store(true)
+		c.due.Send()
+	}
 	var writing sync.WaitGroup
 	writing.Go(func() { c.stop(c.write(ctx)) })
 	takesOver := name != ""
@@ -162,7 +168,7 @@ func (c *carrier) handle(batch *wire.Commands, takesOver bool) error {
 		return err
 	}
 	if len(batch.Commands) == 0 {
-		c.prodded.Store(true)
+		c.showLife()
 	}
 	st.intake.take(batch.Commands, c.reader)
 	return nil

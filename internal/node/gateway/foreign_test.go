@@ -42,21 +42,21 @@ func TestTheGuidesCurlSession(t *testing.T) {
 	}
 }
 
-const nodeExample = "../../../examples/node"
+const typeScript = "../../../clients/typescript"
 
-var buildLibrary = sync.OnceValues(exec.Command("npm", "run", "--prefix", nodeExample, "build").CombinedOutput)
+var buildLibrary = sync.OnceValues(exec.Command("npm", "run", "--prefix", typeScript, "build").CombinedOutput)
 
 // nodeCommand runs one of the TypeScript library's programs.
 func nodeCommand(t *testing.T, args ...string) *exec.Cmd {
 	localtest.Tool(t, "npm", "nodejs npm")
-	if _, err := os.Stat(nodeExample + "/node_modules/typescript"); err != nil {
-		localtest.Missing(t, "Node's libraries are not installed: npm ci --prefix examples/node")
+	if _, err := os.Stat(typeScript + "/node_modules/typescript"); err != nil {
+		localtest.Missing(t, "Node's libraries are not installed: npm ci --prefix clients/typescript")
 	}
 	if out, err := buildLibrary(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	cmd := exec.CommandContext(t.Context(), "node", args...)
-	cmd.Dir, cmd.Stderr = nodeExample+"/dist/programs", t.Output()
+	cmd.Dir, cmd.Stderr = typeScript+"/dist/programs", t.Output()
 	return cmd
 }
 

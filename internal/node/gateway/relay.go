@@ -41,8 +41,6 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 		return exhausted(err)
 	}
 	c.request.Heard()
-	silent := time.AfterFunc(dialWithin, func() { c.stop(fmt.Errorf("%w: the stream's node does not answer", rowlock.ErrUnavailable)) })
-	defer silent.Stop()
 	node, _ = url.QueryUnescape(node) // one that is malformed becomes empty, and is not found
 	addr, err := g.locate(node)
 	if err != nil {
@@ -55,15 +53,35 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 	onward.RequestHeader().Set(callerHeader, headerOf(arrivalOf(ctx).who))
 	_ = onward.Send(nil) // only the headers. Receive tells why a Send has failed.
 	context.AfterFunc(ctx, func() { _ = onward.CloseRequest() })
+	return c.passOn(ctx, onward)
+}
 
+func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClient[wire.Commands, wire.Answers]) error {
+	var sending sync.Mutex
+	send := func(answers *wire.Answers) error {
+		sending.Lock()
+		defer sending.Unlock()
+		return c.rpc.Send(answers)
+	}
+	c.showLife = func() { _ = send(&wire.Answers{}) } // the next read fails too
+	defer onward.CloseResponse()
+	pass := func() error {
+		answers, err := onward.Receive()
+		if err != nil {
+			return err
+		}
+		return send(answers)
+	}
+	silent := time.AfterFunc(dialWithin, func() { c.stop(fmt.Errorf("%w: the stream's node does not answer", rowlock.ErrUnavailable)) })
+	err := pass() // the greeting
+	if silent.Stop(); err != nil {
+		c.stop(err)
+		return endOf(ctx)
+	}
 	var writing sync.WaitGroup
 	writing.Go(func() {
-		defer onward.CloseResponse()
-		answers, err := onward.Receive()
-		for silent.Stop(); err == nil; {
-			if err = c.rpc.Send(answers); err == nil {
-				answers, err = onward.Receive()
-			}
+		for err == nil {
+			err = pass()
 		}
 		c.stop(err)
 	})

@@ -109,9 +109,11 @@ func lockIn(txn, table uint64, ns ...int64) *pb.Command {
 	return &pb.Command{Txn: txn, Begin: &pb.BeginRequest{LeaseMs: minute}, Request: &pb.Command_Lock{Lock: exclusive("", table, ns...)}}
 }
 
-func releaseOf(txn uint64) *pb.Command  { return &pb.Command{Txn: txn, Request: &pb.Command_Release{}} }
-func validateOf(txn uint64) *pb.Command { return &pb.Command{Txn: txn, Request: &pb.Command_Validate{}} }
-func renewal() *pb.Command              { return &pb.Command{Request: &pb.Command_Renew{}} }
+func releaseOf(txn uint64) *pb.Command { return &pb.Command{Txn: txn, Request: &pb.Command_Release{}} }
+func validateOf(txn uint64) *pb.Command {
+	return &pb.Command{Txn: txn, Request: &pb.Command_Validate{}}
+}
+func renewal() *pb.Command { return &pb.Command{Request: &pb.Command_Renew{}} }
 
 func TestAStreamsCommandsTakeEffectInOrder(t *testing.T) {
 	t.Parallel()

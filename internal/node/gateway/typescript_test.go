@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -181,8 +182,7 @@ func balanced(t *testing.T, nodes []int, source string) {
 	}
 }
 
-func TestSoItDoesAmongHundredsOfNodesUnderTheDefaultLease(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+func TestTypeScriptKeepsItsLocksThroughAResetAmongHundredsOfNodes(t *testing.T) {
 	t.Parallel()
 	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 199)...), `
 		const txn = await client.begin();
@@ -222,8 +222,8 @@ func TestTypeScriptForgetsTheOtherNodesThatAnsweredInAnEarlierSilence(t *testing
 		const earlier = await client.begin({ leaseMs });
 		freeze();
 		await sleep(700);
-		earlier.hangUp(new Error('as at the end of its lease'));
-		await sleep(2000); // its KeepAlives have all failed
+		earlier.abandon(new Error('as at the end of its lease'));
+		await sleep(2000);
 		thaw();
 		const txn = await client.begin({ leaseMs });
 		freeze();
@@ -241,98 +241,6 @@ func TestTypeScriptWaitsALongLeaseForItsNodeBehindABalancer(t *testing.T) {
 		await sleep(3000);
 		thaw();
 		console.log(await txn.validate().then(() => 'ok', (err) => err.message));`)
-}
-
-// Behind a backlog, the last request to be answered may have been sent more than a lease ago.
-func TestTypeScriptRepeatsWhatAMoveHasFailedHoweverOldItsLastAnswer(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
-		import { Moved } from '../connection.js';
-		const client = new Client([address]), { connection } = await client.begin(), moved = new Set(['Begin', 'Savepoint']);
-		connection.keepAlive = () => new Promise(() => {});
-		connection.call = async (method) => {
-		  if (moved.has(method)) return {};
-		  moved.add(method);
-		  await sleep(20);
-		  throw new Moved();
-		};
-		const work = async (txn) => {
-		  const since = await txn.savepoint();
-		  await txn.rollbackTo(since);
-		  await txn.unlock(since, table, [1]);
-		};
-		const txn = await client.begin({ leaseMs: 1 });
-		console.log(await work(txn).then(() => txn.release()).then(() => 'ok', (err) => err.message));`)
-	if got := nextLine(); got != "ok" {
-		t.Fatal(got)
-	}
-}
-
-// A busy process makes its connection seem silent. Here the move is forced, while one request is out.
-func TestTypeScriptLeavesItsRequestsOnAConnectionThatAnswersAfterAll(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		const { connection } = await new Client([address]).begin({ leaseMs: 60_000 });
-		let outcome;
-		for (let i = 0; i < 10 && outcome !== 'ok'; i++) { // since on a starved machine the connection may really be silent
-		  await connection.call('KeepAlive', {});
-		  const sent = performance.now() + 1, answer = connection.call('KeepAlive', {}, { movable: true });
-		  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 310);
-		  connection.startAfresh(sent);
-		  outcome = await answer.then(() => 'ok', (err) => err.message);
-		}
-		console.log(outcome);`)
-	if got := nextLine(); got != "ok" {
-		t.Fatal(got)
-	}
-}
-
-func TestTypeScriptGivesUpARollbackThatKeepsFailingAtANodeThatAnswers(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		const txn = await new Client([address]).begin({ leaseMs: 60_000 }), since = await txn.savepoint();
-		txn.connection.call = () => Promise.reject(new RowlockError('unavailable', 'no room'));
-		console.log(await txn.rollbackTo(since).catch((err) => err.kind), txn.signal.reason.kind);`)
-	if got := nextLine(); got != "unavailable aborted" {
-		t.Fatal(got)
-	}
-}
-
-// The refusal may be a proxy's, and the node may have done the first copy.
-func TestTypeScriptAbortsATransactionIfTheRepeatOfItsUnlockIsRefused(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		const client = new Client([address]), outcomes = [];
-		for (const failures of [['invalid'], ['unavailable', 'invalid'], ['limit'], ['unavailable', 'limit']]) {
-		  const txn = await client.begin({ leaseMs: 60_000 }), since = await txn.savepoint();
-		  txn.connection.call = () => Promise.reject(new RowlockError(failures.shift(), 'made up'));
-		  outcomes.push(await txn.unlock(since, 1, [1]).catch((err) => err.kind) + (txn.signal.aborted ? ' and ended' : ''));
-		  delete txn.connection.call;
-		}
-		console.log(outcomes.join());`)
-	if got := nextLine(); got != "invalid,aborted and ended,limit,aborted and ended" {
-		t.Fatal(got)
-	}
-}
-
-func TestTypeScriptDoesNotRunAgainForAnUnlockThatFoundNoRoom(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		let attempts = 0;
-		const outcome = await new Client([address]).run(async (txn) => {
-			if (++attempts > 1) return 'again';
-			const since = await txn.savepoint(), call = txn.connection.call.bind(txn.connection);
-			const full = new RowlockError('unavailable', '`+callers.ErrFull.Error()+`');
-			txn.connection.call = (method, ...rest) => method === 'Unlock' ? Promise.reject(full) : call(method, ...rest);
-			await txn.unlock(since, 1, [1]);
-		}, { leaseMs: 60_000 }).catch((err) => err.kind);
-		console.log(outcome);`)
-	if got := nextLine(); got != "limit" {
-		t.Fatal(got)
-	}
 }
 
 func TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection(t *testing.T) {
@@ -376,35 +284,43 @@ func TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn(t *testing.T) {
 		console.log('ok');`)
 }
 
-// Its node may be dead. The transaction lives on, in case it is not.
-func TestTypeScriptFailsACallSoonIfOnlyOtherNodesAnswerBehindABalancer(t *testing.T) {
+// The node has the name that it had, so there is no other to look for.
+func TestTypeScriptDoesNotWaitALongLeaseForANodeThatHasRestarted(t *testing.T) {
 	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	addr := serveInClear(t, gateway.Config{Node: shared.Nodes()[0].Name})
 	balanced(t, []int{0}, `
-		const [timed, patient] = await Promise.all([200, 0].map((lockTimeoutMs) => client.begin({ leaseMs, lockTimeoutMs }))), own = nodes[0];
+		const txn = await client.begin({ leaseMs });
+		await lock(txn, 1);
+		nodes[0] = '`+addr+`';
+		freeze();
+		console.log(await txn.validate().then(() => 'it is valid', (err) => (err.kind === 'aborted' ? 'ok' : err.message)));`)
+}
+
+// Calls fail long before the lease ends. A transaction with locks lives on, in case its node does, and one without any does not.
+func TestTypeScriptDoesNotWaitALongLeaseForADeadNodeBehindABalancer(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	balanced(t, []int{0}, `
+		nodes[0] = '`+serveInClear(t, gateway.Config{Node: "gone"})+`';
+		const [timed, patient, bare] = await Promise.all([1000, 0, 0].map((lockTimeoutMs) => client.begin({ leaseMs, lockTimeoutMs }))), own = nodes[0];
 		await lock(patient, 1);
 		while (await lock(timed, 2).then(() => false, (err) => err.kind === 'timeout')); // on a busy machine
 		nodes[0] = '`+shared.Nodes()[1].HTTP+`';
 		sockets.forEach((socket) => socket.destroy());
-		const outcomes = [], note = async (name, call) => {
-		  let err; // the first call may meet the break itself
-		  do err = await call().catch((err) => err); while (err.kind === 'unavailable' && !err.message.includes('another node'));
-		  outcomes.push(name + ' ' + err.kind);
-		};
-		await Promise.all([
-		  note('other', () => patient.lock(table, 'EXCLUSIVE', [3], { noWait: true })),
-		  note('other', () => patient.validate()),
-		  note('timed', () => lock(timed, 4)),
-		]);
+		const outcomes = [], note = (name, call) => call.catch((err) => outcomes.push(name + ' ' + err.kind));
+		await Promise.all([note('other', patient.lock(table, 'EXCLUSIVE', [3], { noWait: true })), note('other', patient.validate()), note('timed', lock(timed, 4))]);
+		while (!bare.signal.aborted) await sleep(10);
+		await client.run((txn) => lock(txn, 5), { leaseMs });
 		nodes[0] = own;
 		while (await patient.validate().then(() => false, (err) => err.kind === 'unavailable' || Promise.reject(err))) await sleep(50);
 		console.log(outcomes.join() === 'timed unavailable,other unavailable,other unavailable' ? 'ok' : outcomes.join());`)
 }
 
-// The node has the name that it had, so there is no other to look for.
-func TestTypeScriptDoesNotWaitALongLeaseForANodeThatHasRestarted(t *testing.T) {
-	t.Parallel()
-	nodeCommand(t) // skip before starting a gateway
-	g, mux := gateway.New(gateway.Config{Node: shared.Nodes()[0].Name, Seeds: shared.Seeds()}), http.NewServeMux()
+// serveInClear runs a gateway to the shared cluster that is no member of it.
+func serveInClear(t *testing.T, config gateway.Config) (addr string) {
+	config.Seeds = shared.Seeds()
+	g, mux := gateway.New(config), http.NewServeMux()
 	g.Mount(mux)
 	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
@@ -413,33 +329,16 @@ func TestTypeScriptDoesNotWaitALongLeaseForANodeThatHasRestarted(t *testing.T) {
 		l.Close()
 		front.Close(0)
 	})
-	balanced(t, []int{0}, `
-		const txn = await client.begin({ leaseMs });
-		await lock(txn, 1);
-		nodes[0] = '`+l.Addr().String()+`';
-		freeze();
-		console.log(await txn.validate().then(() => 'it is valid', (err) => (err.kind === 'aborted' ? 'ok' : err.message)));`)
+	return l.Addr().String()
 }
 
-// The balancer never again leads to the right node, and the transaction has no lock that would be worth a wait.
-func TestTypeScriptBelievesInTheEndThatItsNodeHasGone(t *testing.T) {
+func TestATypeScriptCallIsGrantedThoughItsConnectionDiesWithoutAWord(t *testing.T) {
 	t.Parallel()
-	balanced(t, append([]int{0}, slices.Repeat([]int{1}, 1000)...), `
+	balanced(t, []int{0}, `
 		const txn = await client.begin({ leaseMs });
 		freeze();
-		while (!txn.signal.aborted) await sleep(10);
-		await client.run((txn) => lock(txn, 1), { leaseMs });
+		await Promise.all([lock(txn, 1), txn.validate()]);
 		console.log('ok');`)
-}
-
-func TestATypeScriptCallEndsWhenItsConnectionDiesWithoutAWord(t *testing.T) {
-	t.Parallel()
-	balanced(t, []int{0}, `
-		const txn = await client.begin({ leaseMs });
-		freeze();
-		const failure = lock(txn, 1).catch((err) => err.kind);
-		await txn.validate();
-		console.log(await failure === 'unavailable' ? 'ok' : await failure);`)
 }
 
 func TestTypeScriptReplacesASilentConnectionWhateverTheFormOfItsAddress(t *testing.T) {
@@ -496,21 +395,13 @@ func TestTypeScriptLeavesANodeThatIsCutOffFromItsCluster(t *testing.T) {
 	t.Parallel()
 	nodeCommand(t) // skip before starting a gateway
 	var cutOff atomic.Bool
-	g, mux := gateway.New(gateway.Config{Seeds: shared.Seeds(), CutOff: cutOff.Load}), http.NewServeMux()
-	g.Mount(mux)
-	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
-	go front.Serve(l)
-	t.Cleanup(func() {
-		g.Close()
-		l.Close()
-		front.Close(0)
-	})
-	nextLine := script(t, l.Addr().String()+","+shared.Nodes()[0].HTTP, newTable(), `
+	addr := serveInClear(t, gateway.Config{CutOff: cutOff.Load})
+	nextLine := script(t, addr+","+shared.Nodes()[0].HTTP, newTable(), `
 		const [first, second] = address.split(','), client = new Client([first, second]), leaseMs = 60_000;
 		await (await new Client([second]).begin({ leaseMs })).lock(table, 'EXCLUSIVE', [1]);
 		await client.run(async (txn) => {
-		  console.log(txn.connection.address === first ? 'first' : 'second');
-		  if (txn.connection.address === first) await txn.lock(table, 'EXCLUSIVE', [1]); // waits, as if for its shard
+		  console.log(txn.stream.address === first ? 'first' : 'second');
+		  if (txn.stream.address === first) await txn.lock(table, 'EXCLUSIVE', [1]); // waits, as if for its shard
 		}, { leaseMs });
 		const txn = await new Client([first, '127.0.0.1:1']).begin({ leaseMs });
 		console.log('first, for want of another');
@@ -523,18 +414,62 @@ func TestTypeScriptLeavesANodeThatIsCutOffFromItsCluster(t *testing.T) {
 	}
 }
 
-func TestTypeScriptsKeepAlivesForACrowdDoNotPileUp(t *testing.T) {
+// None goes on before all have their locks. The long lease is for a starved machine.
+func TestTypeScriptServesTenThousandRunsAtOnce(t *testing.T) {
+	nodeCommand(t) // skip before starting a cluster
+	nextLine := script(t, localtest.Start(t, local.Config{Nodes: 1}).Nodes()[0].HTTP, 1, `
+		const client = new Client([address]), runs = 10_000, holders = new Set(), { signal } = new AbortController();
+		let open;
+		const allHold = new Promise((resolve) => (open = resolve));
+		const results = await Promise.all(Array.from({ length: runs }, (_, key) => client.run(async (txn) => {
+		  await txn.lock(table, 'EXCLUSIVE', [key]);
+		  if (holders.add(key).size === runs) open();
+		  await allHold;
+		  await txn.validate();
+		  return key;
+		}, { leaseMs: 60_000, signal })));
+		console.log(new Set(results).size);`)
+	if got := nextLine(); got != "10000" {
+		t.Fatal(got)
+	}
+}
+
+// A message that takes longer to send than the library waits for a silent connection must not be begun again and again.
+func TestTypeScriptSendsALongCallOverASlowRoute(t *testing.T) {
 	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		const client = new Client([address]), sent = [];
-		const { connection } = await client.begin({ leaseMs: 60_000 });
-		connection.call = async () => ({ txn: 'made up' });
-		for (let i = 0; i < 2000; i++) await client.begin();
-		connection.keepAlive = () => new Promise(() => sent.push(performance.now())); // and no answer comes
-		while (sent.length < 4) await sleep(10);
-		console.log(sent[3] - sent[0] > 600);`)
-	if nextLine() != "true" {
-		t.Fatal("KeepAlives for thousands of transactions did not wait for those before them")
+	slow := func(opened time.Time) time.Time {
+		time.Sleep(40 * time.Millisecond)
+		return opened
+	}
+	nextLine := script(t, delayed(t, slow), newTable(), `
+		const txn = await new Client([address]).begin({ leaseMs: 60_000 });
+		console.log((await txn.lock(table, 'EXCLUSIVE', Array(800).fill(Buffer.alloc(1000)))).entries);`)
+	if got := nextLine(); got != "1" {
+		t.Fatal(got)
+	}
+}
+
+func TestTypeScriptsPackageWorksInAnotherProject(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // which builds it, so that packing need not while other tests run it
+	project, source := t.TempDir(), must(filepath.Abs(typeScript))(t)
+	// Its dependencies are linked, since a test must not need a registry.
+	sh := exec.CommandContext(t.Context(), "sh", "-ec", `
+		mkdir -p node_modules/rowlock node_modules/@grpc node_modules/@types
+		tar xzf "$(npm pack --silent --ignore-scripts "$1")" --strip-components 1 -C node_modules/rowlock
+		for name in @types/node $(node -p 'Object.keys(require("./node_modules/rowlock/package.json").dependencies).join(" ")'); do
+			ln -s "$1/node_modules/$name" "node_modules/$name"
+		done
+		echo "import { Client, type Grant } from 'rowlock';
+			const client = new Client(['$2']);
+			const grant: Grant = await client.run((txn) => txn.lock($3, 'EXCLUSIVE', [1, 2]), { leaseMs: 60_000 });
+			console.log(grant.entries);
+			await client.close();" >use.mts
+		"$1/node_modules/.bin/tsc" --strict --module nodenext --target es2022 use.mts
+		node use.mjs`, "sh", source, shared.Nodes()[0].HTTP, fmt.Sprint(newTable()))
+	sh.Dir, sh.Stderr = project, t.Output()
+	if got, err := sh.Output(); err != nil || string(got) != "2\n" {
+		t.Fatalf("%v: %s", err, got)
 	}
 }
 
@@ -583,10 +518,9 @@ func TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer(t *testing.T) {
 	t.Parallel()
 	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
 		import { RowlockError } from '../index.js';
-		import { Moved } from '../connection.js';
 		const client = new Client([address]), leaseMs = 60_000, txn = await client.begin({ leaseMs });
 		await (await client.begin({ leaseMs })).lock(table, 'EXCLUSIVE', [1]);
-		for (const reason of [new RowlockError('aborted', 'of another'), new RowlockError('deadlock', 'of another'), new Moved()]) {
+		for (const reason of [new RowlockError('aborted', 'of another'), new RowlockError('deadlock', 'of another')]) {
 		  const other = new AbortController(), { signal } = other, call = txn.lock(table, 'EXCLUSIVE', [1], { signal });
 		  await sleep(10);
 		  other.abort(reason);
@@ -594,37 +528,14 @@ func TestTypeScriptDoesNotTakeASignalsReasonForTheNodesAnswer(t *testing.T) {
 		  await txn.validate();
 		}
 		const whole = new AbortController(), rolling = await client.begin({ leaseMs, signal: whole.signal });
-		const rollback = rolling.rollbackTo(await rolling.savepoint()).catch(() => {});
-		await null; // its request is out, so nobody knows what it holds
+		const since = await rolling.savepoint();
+		await rolling.lock(table, 'EXCLUSIVE', [2]);
+		const rollback = rolling.rollbackTo(since).catch((err) => err);
 		whole.abort(new RowlockError('invalid', 'another has been released'));
-		await rollback;
-		console.log(rolling.signal.reason?.kind);`)
-	if got := nextLine(); got != "aborted" {
-		t.Fatal("a rollback that was withdrawn counted as refused:", got)
-	}
-}
-
-func TestTypeScriptDoesNotRepeatARollbackForItsSignalsReason(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		import { Moved } from '../connection.js';
-		const client = new Client([address]), outcomes = [];
-		for (const reason of [new RowlockError('unavailable', 'of another'), new Moved()]) {
-		  const whole = new AbortController(), txn = await client.begin({ leaseMs: 60_000, signal: whole.signal }), since = await txn.savepoint();
-		  const call = txn.connection.call.bind(txn.connection);
-		  let copies = 0;
-		  txn.connection.call = (method, ...rest) => {
-		    if (method === 'RollbackTo' && ++copies > 1) return Promise.reject(new Error('it was repeated'));
-		    if (method === 'RollbackTo') whole.abort(reason);
-		    return call(method, ...rest);
-		  };
-		  outcomes.push(await txn.rollbackTo(since).catch((err) => err.message) === reason.message && copies === 1);
-		  delete txn.connection.call;
-		}
-		console.log(outcomes.join());`)
-	if got := nextLine(); got != "true,true" {
-		t.Fatal("whether each rollback ended at once with its signal's reason:", got)
+		await txn.lock(table, 'EXCLUSIVE', [2]); // the rollback goes on
+		console.log(await rollback === whole.signal.reason);`)
+	if got := nextLine(); got != "true" {
+		t.Fatal("a rollback that was withdrawn did not end with its signal's reason")
 	}
 }
 
@@ -633,23 +544,16 @@ func TestTypeScriptDoesNotLeaveANodeForTheReasonOfBeginsSignal(t *testing.T) {
 	first := shared.Nodes()[0].HTTP
 	nextLine := script(t, first+","+shared.Nodes()[1].HTTP, 0, `
 		import { RowlockError } from '../index.js';
-		import { Connection } from '../connection.js';
 		const client = new Client(address.split(',')), signal = AbortSignal.abort(new RowlockError('unavailable', 'of another'));
-		const call = Connection.prototype.call, asked = [];
-		Connection.prototype.call = function (...args) {
-		  asked.push(this.address);
-		  return call.apply(this, args);
-		};
-		for (let i = 0; i < 2; i++) await client.begin({ signal }).catch(() => {});
-		console.log(asked.join());`)
-	if got := nextLine(); got != first+","+first {
-		t.Fatalf("two calls that were withdrawn at %s went to %s", first, got)
+		await client.begin({ signal }).catch(() => {});
+		console.log((await client.begin()).stream.address);`)
+	if got := nextLine(); got != first {
+		t.Fatalf("after a call that was withdrawn at %s, the next went to %s", first, got)
 	}
 }
 
 // The proxy delays no handshake of TCP, so a real route is harder.
 func TestTypeScriptBeginsOverTheLongestRouteThatIsServed(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
 		import net from 'node:net';
@@ -716,7 +620,7 @@ func TestSoDoTheyIfTheirNodeTakesNoNewConnection(t *testing.T) {
 		const txn = await client.begin({ leaseMs });
 		freeze();
 		[balancer, ...sockets].forEach((handle) => handle.unref());
-		txn.connection.address = '`+machineThatIsDown(t)+`';
+		txn.stream.address = '`+machineThatIsDown(t)+`';
 		await txn.release().catch(() => {});
 		process.once('beforeExit', () => console.log('ok'));
 		await sleep(20_000, undefined, { ref: false });
@@ -724,7 +628,6 @@ func TestSoDoTheyIfTheirNodeTakesNoNewConnection(t *testing.T) {
 }
 
 func TestATypeScriptProcessExitsAfterCloseThoughAnAddressIsDown(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	nextLine := script(t, machineThatIsDown(t)+","+shared.Nodes()[0].HTTP, 0, `
 		const client = new Client(address.split(','));
@@ -733,34 +636,6 @@ func TestATypeScriptProcessExitsAfterCloseThoughAnAddressIsDown(t *testing.T) {
 		process.once('beforeExit', () => console.log('ok'));
 		await sleep(3000, undefined, { ref: false });
 		console.log('the process still runs');`)
-	if got := nextLine(); got != "ok" {
-		t.Fatal(got)
-	}
-}
-
-// It counts the repeats against the time that they took, so a slow machine only makes it easier.
-func TestTypeScriptRepeatsFewReleasesAtADeadNodeAndAllOnceItAnswers(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		const client = new Client([address]), leaseMs = 60_000, n = 500, { connection } = await client.begin({ leaseMs });
-		const txns = [], released = new Set(), down = new RowlockError('unavailable', 'refused');
-		let dead = true, attempts = 0;
-		connection.keepAlive = () => new Promise(() => {});
-		connection.call = async (method, { txn }) => {
-		  if (method === 'Begin') return { txn: txns.length };
-		  attempts++;
-		  if (dead || txn < 50) throw down; // those that fail for good must not keep the others from their turns
-		  released.add(txn);
-		};
-		while (txns.length < n) txns.push(await client.begin({ leaseMs }));
-		const began = performance.now();
-		txns.forEach((txn) => txn.release().catch(() => {}));
-		await sleep(500);
-		const repeats = attempts - n, pauses = (performance.now() - began) / 50;
-		dead = false;
-		while (released.size < n - 50) await sleep(10);
-		console.log(repeats <= 32 * pauses ? 'ok' : repeats + ' repeats');`)
 	if got := nextLine(); got != "ok" {
 		t.Fatal(got)
 	}
@@ -784,88 +659,7 @@ func TestTypeScriptsLockTimeoutEndsACallAtASilentNode(t *testing.T) {
 		console.log(outcomes === 'unavailable,withdrawn' ? 'ok' : outcomes);`)
 }
 
-// Timers fire in the order in which they are due, so a slow machine does not change the outcomes.
-func TestTypeScriptCountsTheLockTimeoutFromWhenTheRequestLeaves(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		const client = new Client([address]), options = { leaseMs: 60_000, lockTimeoutMs: 1 }, { connection } = await client.begin(options);
-		connection.keepAlive = () => new Promise(() => {});
-		connection.call = async (method, { txn }, { signals = [] } = {}) => {
-		  if (method === 'Begin') return { txn: 1 };
-		  if (method === 'Savepoint') return savepointMs ? sleep(savepointMs, {}) : new Promise(() => {});
-		  await new Promise(setImmediate);
-		  await sleep(1500);
-		  signals.forEach((signal) => signal?.throwIfAborted());
-		  return { grant: { fence: 1, fences: [], ranges: [], waitedMs: 0 } };
-		};
-		let savepointMs;
-		const lock = (txn) => txn.lockTable(1, 'SHARED').then(() => 'granted', (err) => err.kind ?? err);
-		const [behind, stuck, busy] = await Promise.all([1, 2, 3].map(() => client.begin(options))), calls = [];
-		for (const txn of [behind, stuck]) {
-		  savepointMs = txn === behind ? 800 : 0;
-		  txn.savepoint();
-		  calls.push(lock(txn));
-		  await new Promise(setImmediate);
-		}
-		await calls[0];
-		calls.push(lock(busy));
-		for (const end = performance.now() + 1100; performance.now() < end; );
-		console.log(String(await Promise.all(calls)));`)
-	if got := nextLine(); got != "granted,timeout,granted" {
-		t.Fatal(got)
-	}
-}
-
-// No answer but the first comes before all the releases are out, as on a long route.
-func TestOneAnswerLetsTypeScriptsWaitingReleasesGo(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		const client = new Client([address]), leaseMs = 60_000, n = 200, { connection } = await client.begin({ leaseMs });
-		const txns = [], failed = new Set(), out = new Set();
-		connection.keepAlive = () => new Promise(() => {});
-		connection.call = async (method, { txn }) => {
-		  if (method === 'Begin') return { txn: txns.length };
-		  if (!failed.has(txn)) throw (failed.add(txn), new RowlockError('unavailable', 'refused'));
-		  await (out.add(txn).size === 1 ? sleep(200) : new Promise(() => {}));
-		};
-		while (txns.length < n) txns.push(await client.begin({ leaseMs }));
-		txns.forEach((txn) => txn.release().catch(() => {}));
-		for (let i = 0; i < 1000 && out.size < n; i++) await sleep(10);
-		console.log(out.size === n ? 'ok' : out.size + ' releases are out');`)
-	if got := nextLine(); got != "ok" {
-		t.Fatal(got)
-	}
-}
-
-func TestAnAwaitedTypeScriptReleaseDoesNotQueueBehindThoseInTheBackground(t *testing.T) {
-	t.Parallel()
-	nextLine := script(t, shared.Nodes()[0].HTTP, 0, `
-		import { RowlockError } from '../index.js';
-		const client = new Client([address]), leaseMs = 60_000, n = 40, { connection } = await client.begin({ leaseMs });
-		const txns = [];
-		let stuck = false, attempts = 0;
-		connection.keepAlive = () => new Promise(() => {});
-		connection.call = async (method, { txn }) => {
-		  if (method === 'Begin') return { txn: txns.length };
-		  if (txn === n && attempts++ > 0) return;
-		  if (txn < n && stuck) await new Promise(() => {}); // and so is their round
-		  throw new RowlockError('unavailable', 'refused');
-		};
-		while (txns.length <= n) txns.push(await client.begin({ leaseMs }));
-		setInterval(() => {}, 1000);
-		await Promise.allSettled(txns.slice(0, n).map((txn) => txn.release()));
-		await sleep(200);
-		stuck = true;
-		await sleep(300);
-		console.log(await txns[n].release().then(() => 'ok', (err) => err.message));`)
-	if got := nextLine(); got != "ok" {
-		t.Fatal(got)
-	}
-}
-
 func TestTypeScriptsCallsWaitThoughTheyUseUpAProxysStreams(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	nextLine := script(t, shared.Nodes()[0].HTTP, newTable(), `
 		import http2 from 'node:http2';

@@ -1,5 +1,5 @@
 // The values that callers see, and their forms in locks.proto.
-import { RowlockError } from './errors.js';
+import { RowlockError, type Kind } from './errors.js';
 
 /** An integer, or at most 1 KiB of bytes. An integer stands for 8 bytes that sort as it does, so keys of 8 bytes come back as bigints. */
 export type Key = number | bigint | Uint8Array;
@@ -61,7 +61,7 @@ export interface Blocked {
 }
 
 /** A message of locks.proto, which is loaded at run time. Its 64-bit numbers are strings. */
-export type Message = Record<string, any>;
+export type Message = Record<string, any>; // eslint-disable-line @typescript-eslint/no-explicit-any
 
 // The encoder would round or wrap a bad number, and so lock another key than the caller meant.
 function int64(n: number | bigint): string {
@@ -77,8 +77,7 @@ export function int32(name: string, n: number, least = 0): number {
   return n;
 }
 
-// The bytes are copied, since a request is encoded later, and its caller may have reused them by then.
-export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: Buffer.from(key) } : { int: int64(key) });
+export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: key } : { int: int64(key) });
 
 export const tableTo = (table: Table): Message =>
   typeof table === 'object' ? { table: int64(table.sharded), sharded: true } : { table: int64(table) };
@@ -96,10 +95,21 @@ export function grantFrom(grant: Message, keys: number): Grant {
 
 const tableFrom = (table: string, sharded: boolean): Table => (sharded ? { sharded: BigInt(table) } : BigInt(table));
 
-export function waitFrom({ waiter, label, holder, table, sharded, mode, keys, gap }: Message): Wait {
+function waitFrom({ waiter, label, holder, table, sharded, mode, keys, gap }: Message): Wait {
   return { waiter, label, holder, table: tableFrom(table, sharded), mode, keys: keys ? rangeFrom(keys) : undefined, gap };
 }
 
-export function blockedFrom({ table, sharded, key, mode, holder, label, gap, queued }: Message): Blocked {
+function blockedFrom({ table, sharded, key, mode, holder, label, gap, queued }: Message): Blocked {
   return { table: tableFrom(table, sharded), key: keyFrom(key), mode, holder, label, gap, queued };
+}
+
+// By the numbers of gRPC's status codes. Any other may be a proxy's, and says only that the node was not reached.
+const kinds: Record<number, Kind> = { 3: 'invalid', 4: 'timeout', 5: 'notFound', 7: 'invalid', 8: 'limit', 9: 'conflict', 10: 'aborted', 12: 'invalid', 16: 'invalid' };
+
+export function errorFrom({ code, message, deadlock, yield: yielded, blocked }: Message): RowlockError {
+  const err = new RowlockError(deadlock ? 'deadlock' : yielded ? 'yield' : (kinds[code] ?? 'unavailable'), message);
+  if (deadlock) err.cycle = deadlock.cycle.map(waitFrom);
+  if (yielded) [err.stuck, err.heldUp] = [waitFrom(yielded.stuck), waitFrom(yielded.heldUp)];
+  if (blocked) err.blocked = blockedFrom(blocked);
+  return err;
 }

@@ -8,7 +8,7 @@ const client = new Client([process.argv[2]]);
 const settlement = await client.begin({ label: 'settlement' });
 await settlement.lock(entries, 'EXCLUSIVE', [500]);
 
-let refund;
+let refund!: Promise<void>;
 await new Promise<void>((holdsAccount) => {
   refund = client.run(async (txn) => {
     await txn.lock(accounts, 'EXCLUSIVE', [42]);

@@ -6,8 +6,9 @@ import type { Blocked, Wait } from './values.js';
  * - `unavailable`: a shard or the node cannot be reached now.
  * - `yield`: it holds others up while it waits for something long, and should let go.
  * - `conflict`, `timeout`, `limit`, `invalid`: the call changed nothing, and the transaction lives on.
+ * - `notFound`: `attach` knows no such name.
  */
-export type Kind = 'deadlock' | 'aborted' | 'unavailable' | 'yield' | 'conflict' | 'timeout' | 'limit' | 'invalid';
+export type Kind = 'deadlock' | 'aborted' | 'unavailable' | 'yield' | 'conflict' | 'timeout' | 'limit' | 'invalid' | 'notFound';
 
 export class RowlockError extends Error {
   override name = 'RowlockError';

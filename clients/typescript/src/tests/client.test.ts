@@ -42,7 +42,7 @@ test('keys, ranges and fences keep all their bits', async () => {
   assert.deepEqual((await txn.lockRange(newTable(), 'EXCLUSIVE', Buffer.from('a'), Buffer.from('b'))).ranges, [{ lo: Buffer.from('a'), hi: Buffer.from('b'), mode: 'EXCLUSIVE' }]);
   const { fences } = await txn.lock({ sharded: table }, 'EXCLUSIVE', [1, 2, 3]);
   assert.ok(fences.length === 3 && fences.every((fence) => fence > 0n));
-  assert.ok(!inspect(txn).includes(txn.handle), 'a log would show the secret handle');
+  assert.doesNotMatch(inspect([client, txn, txn.stream], { depth: null }), /\/[A-Z2-7]{26}/, "a log would show the stream's secret name");
   await txn.release();
 });
 
@@ -123,7 +123,7 @@ test('a savepoint comes after the calls made before it, and before those made af
   const table = newTable(), holder = await client.begin(), txn = await client.begin();
   await holder.lock(table, 'EXCLUSIVE', [1]);
   const calls = Promise.all([txn.lock(table, 'EXCLUSIVE', [1]), txn.savepoint(), txn.lock(table, 'EXCLUSIVE', [2])]);
-  await assert.rejects(txn.lock(table, 'EXCLUSIVE', [3], { signal: AbortSignal.timeout(20) }), { name: 'TimeoutError' });
+  await txn.validate(); // so the node has all three while the first still waits
   await holder.release();
   await txn.rollbackTo((await calls)[1]);
   assert.deepEqual([await free(table, 1), await free(table, 2)], [false, true]);
@@ -134,8 +134,8 @@ test('a call that may not wait does not wait behind a savepoint either', async (
   const table = newTable(), holder = await client.begin(), txn = await client.begin(), signal = AbortSignal.timeout(10_000);
   await holder.lock(table, 'EXCLUSIVE', [1]);
   const calls = Promise.all([txn.lock(table, 'EXCLUSIVE', [1]), txn.savepoint()]);
-  await assert.rejects(txn.lock(table, 'EXCLUSIVE', [2], { noWait: true, signal }), { kind: 'invalid' });
-  await assert.rejects(txn.lockAvailable(table, 'EXCLUSIVE', 1, [2], { signal }), { kind: 'invalid' });
+  await txn.lock(table, 'EXCLUSIVE', [2], { noWait: true, signal });
+  assert.deepEqual((await txn.lockAvailable(table, 'EXCLUSIVE', 1, [2], { signal })).keys, [2n]);
   await holder.release();
   await calls;
   await Promise.all([txn.lock(table, 'EXCLUSIVE', [2], { noWait: true }), txn.savepoint(), txn.lock(table, 'EXCLUSIVE', [3], { noWait: true })]);
@@ -235,4 +235,26 @@ test('a client passes over a dead address, and its close frees its locks and end
   await other.close();
   await waiting;
   assert.ok(await free(table, 1));
+});
+
+test('increments share a key with each other, and not with a reader', async () => {
+  const table = newTable();
+  await client.run(async (txn) => {
+    await txn.lock(table, 'INCREMENT', [1]);
+    assert.deepEqual([await free(table, 1, 'INCREMENT'), await free(table, 1, 'SHARED')], [true, false]);
+  });
+});
+
+test('a prepared transaction outlives its client, and another attaches it', async () => {
+  const table = newTable(), name = `xid ${table}`, other = new Client([address]), txn = await other.begin({ durable: true, leaseMs: 60_000 });
+  await txn.lock(table, 'EXCLUSIVE', [1]);
+  await txn.prepare(name);
+  await other.close();
+  await assert.rejects(txn.release(), { kind: 'aborted' });
+  const attached = await client.attach(name, { leaseMs: 60_000 });
+  assert.deepEqual([attached.id, await free(table, 1)], [txn.id, false]);
+  await attached.validate();
+  await attached.release();
+  assert.ok(await free(table, 1));
+  await assert.rejects(client.attach(name), { kind: 'notFound' });
 });

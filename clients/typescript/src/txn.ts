@@ -1,0 +1,236 @@
+import { RowlockError } from './errors.js';
+import { patienceMs } from './link.js';
+import { giveUpAfterMs, type Stream } from './stream.js';
+import { grantFrom, int32, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
+
+export interface CallOptions {
+  /** Withdraws the call, and the transaction lives on. If the grant won the race, it goes with `release`. */
+  signal?: AbortSignal;
+}
+
+export interface LockOptions extends CallOptions {
+  /** Fail with `conflict` instead of waiting, as NOWAIT does. */
+  noWait?: boolean;
+}
+
+/** A moment in a transaction that it can roll back to, any number of times. */
+export interface Savepoint {
+  /** @internal */ readonly txn: Txn;
+  /** @internal */ readonly number: number;
+}
+
+/** @internal */
+export interface Terms {
+  leaseMs: number;
+  lockTimeoutMs: number;
+  /** Withdraws all its calls. */
+  signal?: AbortSignal;
+  /** The name or the id that its grants must have. */
+  cluster?: string;
+  /** Whether another node might serve it, should its own be cut off. */
+  hasAlternative: boolean;
+}
+
+// How far a transaction has got. It never goes back.
+enum Stage { begun, asking, holding, prepared }
+
+const timeoutGraceMs = 2000; // beyond the lock timeout, for a silent node. TCP is by then over a cut of a second.
+const releaseWithinMs = 3000; // longer than a failover
+
+/** A transaction. Its calls take effect in the order in which they are made, and several may wait at once. It must be released. */
+export class Txn {
+  /** @internal How long its granted calls stood in queues. */
+  waitedMs = 0;
+  /** @internal */
+  readonly number: number;
+
+  readonly #stream: Stream<Txn>;
+  readonly #terms: Terms;
+  readonly #ended = new AbortController();
+  readonly #abandoned = new AbortController(); // ends its calls, which a node that is silent never would
+  #id = '';
+  #stage = Stage.begun;
+  #trustedUntil = 0;
+  #released?: Promise<void>;
+
+  /** @internal `open` must follow at once. */
+  constructor(stream: Stream<Txn>, terms: Terms) {
+    [this.#stream, this.#terms, this.number] = [stream, terms, stream.join(this, terms.leaseMs)];
+  }
+
+  /** The name that it goes by in deadlocks and operators' tools. */
+  get id(): string {
+    return this.#id;
+  }
+
+  /** Aborts when the transaction is known to have lost its locks, or is released. Pass it to work that should then stop. */
+  get signal(): AbortSignal {
+    return this.#ended.signal;
+  }
+
+  /**
+   * Whether nobody else can have been granted any of its locks at this instant. It reads the clock, so it is right at once
+   * after a pause. If it is false and `signal` has not aborted, the transaction is in doubt: `validate` waits for the answer.
+   */
+  get trusted(): boolean {
+    return !this.signal.aborted && performance.now() < this.#trustedUntil;
+  }
+
+  /** The instant of `performance.now()` before which nobody else can be granted its locks, unless it lets them go itself. */
+  get trustedUntil(): number {
+    return this.#trustedUntil;
+  }
+
+  /** Waits until it can have all the keys. One call takes about 100,000 integer keys at most. */
+  async lock(table: Table, mode: Mode, keys: Key[], { noWait, signal }: LockOptions = {}): Promise<Grant> {
+    const request = { ...tableTo(table), mode, keys: keys.map(keyTo), noWait };
+    return grantFrom((await this.#lock({ lock: request }, signal)).grants[0], request.keys.length);
+  }
+
+  /** Is `lock` for keys of several tables, or in several modes, with a grant for each request. It is granted whole or not at all. */
+  async lockAll(requests: { table: Table; mode: Mode; keys: Key[] }[], { signal }: CallOptions = {}): Promise<Grant[]> {
+    const asked = requests.map(({ table, mode, keys }) => ({ ...tableTo(table), mode, keys: keys.map(keyTo) }));
+    const { grants } = await this.#lock({ lockAll: { requests: asked } }, signal);
+    return asked.map(({ keys }, i) => grantFrom(grants[i], keys.length));
+  }
+
+  /** Locks every key that a table has or could have. On a sharded table it brings no fence: also lock the keys that you write. */
+  async lockTable(table: Table, mode: Mode, { signal }: CallOptions = {}): Promise<Grant> {
+    return grantFrom((await this.#lock({ lockTable: { ...tableTo(table), mode } }, signal)).grants[0], 0);
+  }
+
+  /** Locks every key from lo to hi, both included. Sharded tables take no ranges. */
+  async lockRange(table: number | bigint, mode: Mode, lo: Key, hi: Key, { noWait, signal }: LockOptions = {}): Promise<Grant> {
+    if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
+    return grantFrom((await this.#lock({ lockRange: { ...tableTo(table), mode, lo: keyTo(lo), hi: keyTo(hi), noWait } }, signal)).grants[0], 0);
+  }
+
+  /** Locks the range of all keys that begin with prefix. */
+  async lockPrefix(table: number | bigint, mode: Mode, prefix: Uint8Array, { signal }: CallOptions = {}): Promise<Grant> {
+    if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
+    return grantFrom((await this.#lock({ lockPrefix: { ...tableTo(table), mode, prefix } }, signal)).grants[0], 0);
+  }
+
+  /** Locks the first keys that it can have without waiting, at most limit of them, as SKIP LOCKED does. The limit may be Infinity. */
+  async lockAvailable(table: Table, mode: Mode, limit: number, keys: Key[], { signal }: CallOptions = {}): Promise<Grant & { keys: Key[] }> {
+    limit = int32('the limit', Math.floor(Math.min(limit, 2 ** 31 - 1))); // that is more keys than a request can have
+    const reply = await this.#lock({ lockAvailable: { ...tableTo(table), mode, limit, keys: keys.map(keyTo) } }, signal);
+    return { ...grantFrom(reply.grants[0], reply.keys.length), keys: reply.keys.map(keyFrom) };
+  }
+
+  /** Marks the present: calls that were made before it are never rolled back to it, and later ones are. */
+  async savepoint(): Promise<Savepoint> {
+    return { txn: this, number: (await this.#call({ savepoint: {} })).savepoint };
+  }
+
+  /** Frees the locks and upgrades that came after the savepoint. A coarsened range stays. */
+  async rollbackTo(savepoint: Savepoint): Promise<void> {
+    await this.#call({ rollbackTo: { savepoint: this.#numberOf(savepoint) } });
+  }
+
+  /** Is `rollbackTo` for just these keys, as READ COMMITTED needs for rows that did not match. No call for locks in the table may be out. */
+  async unlock(since: Savepoint, table: Table, keys: Key[]): Promise<void> {
+    await this.#call({ unlock: { ...tableTo(table), keys: keys.map(keyTo), savepoint: this.#numberOf(since) } });
+  }
+
+  /** The gate before a commit: it resolves only if every lock has been held without a break. */
+  async validate({ signal }: CallOptions = {}): Promise<void> {
+    await this.#call({ validate: {} }, signal);
+  }
+
+  /** Gives it a name. Its locks then outlive this process and any one node, until `release` here or after `Client.attach`. No other call may be out. */
+  async prepare(name: string, { signal }: CallOptions = {}): Promise<void> {
+    await this.#call({ prepare: { name } }, signal);
+    this.#stage = Stage.prepared;
+  }
+
+  /**
+   * Ends the transaction. Once it has resolved, nothing of the transaction blocks anyone. It rejects if a lock had been lost,
+   * or if the node has not said within 3 s; releasing then goes on in the background. Calling it again is harmless.
+   */
+  release(): Promise<void> {
+    this.ended(new RowlockError('invalid', 'the transaction has been released'));
+    return (this.#released ??= this.#finish({ release: {} }));
+  }
+
+  /** @internal Ends it unasked, as its lease would. Its caller may still be at work, and must not be told that its locks lasted. */
+  abandon(why: RowlockError): void {
+    this.ended(why);
+    this.#abandoned.abort(why);
+    this.#released ??= this.#finish({ abandon: {} }).catch(() => Promise.reject(new RowlockError('aborted', why.message)));
+    this.#released.catch(() => {});
+  }
+
+  /** @internal Sends its first command. */
+  async open(first: Message): Promise<void> {
+    try {
+      const signals = [this.#terms.signal, this.#abandoned.signal];
+      this.#id = (await this.#stream.call({ ...first, txn: this.number }, { signals, silenceMs: patienceMs })).txnId;
+      if (first.attach) this.#stage = Stage.prepared;
+    } catch (err) {
+      this.ended(new RowlockError('aborted', 'it has not begun')); // if it does after all, the stream abandons it
+      throw err;
+    }
+  }
+
+  /** @internal */
+  get stream(): Stream<Txn> {
+    return this.#stream;
+  }
+
+  /** @internal */
+  trust(until: number): void {
+    this.#trustedUntil = Math.max(this.#trustedUntil, until);
+  }
+
+  /** @internal */
+  ended(why: RowlockError): void {
+    if (why.kind === 'deadlock' && this.#stage === Stage.prepared) return; // that fails only its calls
+    this.#stream.members.delete(this.number);
+    this.#ended.abort(why);
+  }
+
+  /** @internal Locks are worth waiting a lease for. Without any, it is better to begin again at a node that can serve. */
+  troubled(silentMs: number, cutOffMs: number): void {
+    const { leaseMs, hasAlternative } = this.#terms, node = `node ${this.#stream.address}`;
+    if (!this.#id) return;
+    if (silentMs >= (this.#stage >= Stage.holding ? leaseMs : Math.min(leaseMs, giveUpAfterMs))) {
+      this.abandon(new RowlockError('aborted', `${node} was silent for ${Math.round(silentMs)} ms`));
+    } else if (cutOffMs > patienceMs && this.#stage === Stage.asking && hasAlternative) {
+      this.abandon(new RowlockError('unavailable', `${node} is cut off from its cluster`));
+    }
+  }
+
+  async #finish(command: Message): Promise<void> {
+    await this.#stream.call({ ...command, txn: this.number }, { totalMs: releaseWithinMs });
+  }
+
+  #call(command: Message, signal?: AbortSignal, silenceMs?: number): Promise<Message> {
+    this.signal.throwIfAborted();
+    return this.#stream.call({ ...command, txn: this.number }, { signals: [signal, this.#terms.signal, this.#abandoned.signal], silenceMs });
+  }
+
+  // A silent node cannot count the lock timeout. The call may have been granted there, so it fails with `unavailable`, and not with `timeout`.
+  async #lock(command: Message, signal?: AbortSignal): Promise<Message> {
+    this.#stage = Math.max(this.#stage, Stage.asking);
+    const reply = await this.#call(command, signal, Math.min((this.#terms.lockTimeoutMs || Infinity) + timeoutGraceMs, giveUpAfterMs));
+    const grants: Message[] = reply.grants;
+    this.#stage = Math.max(this.#stage, Stage.holding);
+    grants.forEach((grant) => this.#checkCluster(grant.cluster));
+    this.waitedMs += grants.reduce((longest, grant) => Math.max(longest, grant.waitedMs), 0);
+    return reply;
+  }
+
+  #checkCluster(id: string): void {
+    const { cluster } = this.#terms;
+    if (!cluster || !id || `${id}/`.startsWith(`${cluster}/`)) return;
+    const why = new RowlockError('invalid', `node ${this.#stream.address} belongs to the cluster ${id}, and the client is for ${cluster}: correct its addresses, or the option cluster`);
+    this.abandon(why);
+    throw why;
+  }
+
+  #numberOf(savepoint: Savepoint): number {
+    if (savepoint.txn !== this) throw new RowlockError('invalid', 'the savepoint is not of this transaction');
+    return savepoint.number;
+  }
+}
