@@ -1,0 +1,159 @@
+package rowlock;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import rowlock.RowlockException.Kind;
+import rowlock.v1.LocksOuterClass;
+import rowlock.v1.LocksOuterClass.Answer;
+import rowlock.v1.LocksOuterClass.BeginRequest;
+import rowlock.v1.LocksOuterClass.Command;
+import rowlock.v1.LocksOuterClass.Key;
+import rowlock.v1.LocksOuterClass.LockRequest;
+import rowlock.v1.LocksOuterClass.ReleaseRequest;
+import rowlock.v1.LocksOuterClass.ValidateRequest;
+
+/**
+ * A transaction. Several threads may make its calls at once. An interrupt withdraws a call, and the transaction lives on;
+ * if the grant won the race, it goes with {@link #close}.
+ */
+public final class Txn implements AutoCloseable {
+  private static final long RELEASE_AFTER_SUCCESS_MS = 3000; // longer than a failover
+  private static final long RELEASE_AFTER_FAILURE_MS = 250; // longer than a busy owner takes
+
+  private final Stream stream; // its monitor guards all that changes here
+  private final BeginRequest options;
+  private final long retryOf;
+  private long number; // 0 until its first command
+  private long trustedUntil = System.nanoTime();
+  private long waitedMs;
+  private boolean granted;
+  private RowlockException ended;
+  private CompletableFuture<RowlockException> released; // with null for success
+
+  Txn(Stream stream, BeginRequest options, Txn earlier) {
+    this.stream = stream;
+    this.options = options;
+    this.retryOf = earlier != null && earlier.stream == stream ? earlier.number : 0;
+  }
+
+  /** Waits until it can have all the keys. One call takes about 100,000 at most. */
+  public Grant lock(long table, Mode mode, long... keys) throws InterruptedException {
+    return lock(table, mode, integers(keys), false);
+  }
+
+  /** Is lock for keys of up to 1 KiB of bytes each. */
+  public Grant lock(long table, Mode mode, List<byte[]> keys) throws InterruptedException {
+    return lock(table, mode, keys.stream().map(key -> Key.newBuilder().setBytes(ByteString.copyFrom(key)).build()).toList(), false);
+  }
+
+  /** Is lock that fails with CONFLICT instead of waiting, as NOWAIT does. */
+  public Grant tryLock(long table, Mode mode, long... keys) throws InterruptedException {
+    return lock(table, mode, integers(keys), true);
+  }
+
+  /** The gate before a commit: it returns only if every lock has been held without a break. */
+  public void validate() throws InterruptedException {
+    call(Command.newBuilder().setValidate(ValidateRequest.getDefaultInstance()));
+  }
+
+  /**
+   * Whether nobody else can have been granted any of its locks at this instant. It reads the clock, so it is right at once after a pause.
+   * If it is false the transaction may only be in doubt: {@link #validate} waits for the answer.
+   */
+  public boolean trusted() {
+    synchronized (stream) {
+      return ended == null && System.nanoTime() - trustedUntil < 0;
+    }
+  }
+
+  /**
+   * Releases the transaction. Once it has returned, nothing of the transaction blocks anyone. It throws if a lock had been lost,
+   * or if the node has not said within 3 s; releasing then goes on in the background. Calling it again is harmless.
+   */
+  @Override
+  public void close() {
+    RowlockException failure = release(RELEASE_AFTER_SUCCESS_MS).join();
+    if (failure != null) throw failure.here();
+  }
+
+  void releaseAfterFailure() {
+    release(RELEASE_AFTER_FAILURE_MS).join(); // the work's own exception says more
+  }
+
+  /** Releases it unasked. Its caller may still be at work, and must not be told that its locks lasted. */
+  CompletableFuture<RowlockException> abort(String why) {
+    synchronized (stream) {
+      RowlockException aborted = new RowlockException(Kind.ABORTED, why);
+      end(aborted);
+      if (released == null) released = askToRelease().thenApply(outcome -> aborted);
+      return release(RELEASE_AFTER_SUCCESS_MS);
+    }
+  }
+
+  long waitedMs() {
+    synchronized (stream) {
+      return waitedMs;
+    }
+  }
+
+  // The stream calls the next three.
+
+  void trust(long sent, int ms) {
+    long until = sent + TimeUnit.MILLISECONDS.toNanos(ms);
+    if (ms > 0 && until - trustedUntil > 0) trustedUntil = until;
+  }
+
+  void end(RowlockException why) {
+    if (ended == null) ended = why;
+    stream.leave(number);
+  }
+
+  /** Locks are worth waiting a lease for. Without any, it is better to begin again at a node that can serve. */
+  void bear(long silentMs, boolean stranded) {
+    if (silentMs >= options.getLeaseMs() || stranded && !granted) abort("its node is silent, or cut off from the cluster");
+  }
+
+  private static List<Key> integers(long[] keys) {
+    return Arrays.stream(keys).mapToObj(key -> Key.newBuilder().setInt(key).build()).toList();
+  }
+
+  private Grant lock(long table, Mode mode, List<Key> keys, boolean noWait) throws InterruptedException {
+    var request = LockRequest.newBuilder().setTable(table).setMode(LocksOuterClass.Mode.valueOf(mode.name())).addAllKeys(keys).setNoWait(noWait);
+    var grant = call(Command.newBuilder().setLock(request)).getGrants(0);
+    synchronized (stream) {
+      granted = true;
+      waitedMs += grant.getWaitedMs();
+    }
+    return new Grant(grant.getFence(), grant.getCluster());
+  }
+
+  private Answer call(Command.Builder command) throws InterruptedException {
+    Stream.Pending pending;
+    synchronized (stream) {
+      if (ended != null) throw ended.here();
+      if (number == 0) command.setBegin(options).setRetryOf(retryOf);
+      Stream.checkLength(command);
+      if (number == 0) number = stream.join(this, options.getLeaseMs());
+      pending = stream.send(command.setTxn(number));
+    }
+    return stream.await(pending);
+  }
+
+  private CompletableFuture<RowlockException> release(long withinMs) {
+    synchronized (stream) {
+      if (ended == null) end(new RowlockException(Kind.INVALID, "the transaction has been released"));
+      if (released == null) released = askToRelease();
+      return released.copy().orTimeout(withinMs, TimeUnit.MILLISECONDS)
+          .exceptionally(late -> new RowlockException(Kind.UNAVAILABLE, "the node has not confirmed the release"));
+    }
+  }
+
+  private CompletableFuture<RowlockException> askToRelease() {
+    if (number == 0) return CompletableFuture.completedFuture(null);
+    var pending = stream.send(Command.newBuilder().setTxn(number).setRelease(ReleaseRequest.getDefaultInstance()));
+    return pending.answer().handle((answer, failure) -> (RowlockException) failure);
+  }
+}
