@@ -15,13 +15,11 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
-|  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
 |  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
 |  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
-|  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
 |  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -34,8 +32,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
-|  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
-|  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
 |  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
@@ -76,6 +72,10 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
+|  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
+|  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |
+|  | [TypeScript's waiting calls fail if they use up a proxy's streams](waiting-calls-use-up-a-proxys-streams.md) |
 |  | [A carried wait that found no room made the next call a grant of nothing](a-shadow-with-no-room-emptied-the-next-call.md) |
 |  | [A kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-kill-during-an-attach-freed-locks-too-soon.md) |
 |  | [A call that was being counted hid its cycle while any of its shards was away](a-call-that-was-being-counted-hid-its-cycle.md) |

@@ -1,6 +1,6 @@
 # A broken connection to a balancer aborts TypeScript's open transactions
 
-Ids: none (found by reading). State: fixed, but open among dozens of nodes.
+Ids: none (found by reading). State: fixed.
 
 **Found by** a reader of the code.
 
@@ -13,3 +13,5 @@ Ids: none (found by reading). State: fixed, but open among dozens of nodes.
 **Cost.** One added header. The library finds its node only by trying, some thirty times in the default lease, so among dozens of nodes it may not in time. A `Begin` that reaches another node is released and repeated. A node of 0.1.0 gives no name, and with it the bug remains.
 
 **Test.** `TestTypeScriptFindsItsNodeAgainWhenABalancerBreaksItsConnection`, `TestTypeScriptRepeatsTheRequestsThatABalancerLeadsAstray` and `TestTypeScriptBeginsAtAnotherNodeWhileItWaitsForItsOwn` in `internal/node/gateway/typescript_test.go`. `TestSoItDoesAmongHundredsOfNodesUnderTheDefaultLease` shows what is open. A fix for that would have nodes pass such requests on, and has not been tried.
+
+**Now.** Any node passes a [stream](../one-stream-for-a-caller.md) on to the one that has it, so the first new connection will do. That costs one more hop until the stream next moves. The test of what was open is now `TestTypeScriptKeepsItsLocksThroughAResetAmongHundredsOfNodes`.

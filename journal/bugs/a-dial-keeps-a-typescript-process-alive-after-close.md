@@ -1,6 +1,6 @@
 # A dial to a machine that is down keeps a TypeScript process alive after `close`
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -11,3 +11,5 @@ Ids: none (found later). State: open.
 **Tried.** A connection's first `Begin` waited for a probe of the port, which can be given up. The test below passed, but `TestTypeScriptBelievesInTheEndThatItsNodeHasGone` hung: the probe uses up a turn at a balancer. It also does nothing for the dials that gRPC makes by itself after a reset. It was taken out.
 
 **Test.** `TestATypeScriptProcessExitsAfterCloseThoughAnAddressIsDown` in `internal/node/gateway/typescript_test.go`.
+
+**Now.** The library makes its own sockets for its [stream](../one-stream-for-a-caller.md), and destroys those that still dial. The test passes.

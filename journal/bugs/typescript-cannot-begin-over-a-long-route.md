@@ -1,6 +1,6 @@
 # TypeScript cannot begin a transaction over a long route
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -15,3 +15,5 @@ It is left to try to give each step of a handshake its own 1.5 s, or to keep a c
 **Cost.** None.
 
 **Test.** `TestTypeScriptBeginsOverTheLongestRouteThatIsServed` in `internal/node/gateway/typescript_test.go`.
+
+**Now.** The library makes its own connections for its [stream](../one-stream-for-a-caller.md), and gives each step of the handshake 1.5 s. A paused node makes no step, and so is left as soon as before. The test passes.

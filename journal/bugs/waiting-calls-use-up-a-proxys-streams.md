@@ -1,6 +1,6 @@
 # TypeScript's waiting calls fail if they use up a proxy's streams
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -11,3 +11,5 @@ Ids: none (found later). State: open.
 **Tried.** A connection that had as many calls out as the proxy allows was never taken for dead. The test below passed, but nothing would then end those calls on a connection that is really dead, and grpc-js does not tell the proxy's limit. It was taken out. Pings of HTTP/2 need no stream and could tell the two apart. They were not tried.
 
 **Test.** `TestTypeScriptsCallsWaitThoughTheyUseUpAProxysStreams` in `internal/node/gateway/typescript_test.go`.
+
+**Now.** All of a client's calls go in [one stream](../one-stream-for-a-caller.md). The test passes.
