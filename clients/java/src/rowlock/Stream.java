@@ -135,7 +135,11 @@ final class Stream {
   synchronized void failed(Link from, RowlockException why) {
     if (from == link) link = null;
     else if (dials.remove(from) == null) return;
-    if (why.kind() == Kind.ABORTED || name.isEmpty()) end(why);
+    if (why.kind() == Kind.ABORTED || name.isEmpty() || idle()) end(why);
+  }
+
+  private boolean idle() {
+    return members.isEmpty() && pending.isEmpty();
   }
 
   private synchronized void dial() {
@@ -197,7 +201,7 @@ final class Stream {
 
   private synchronized void tick() {
     if (ended != null) return;
-    if (members.isEmpty() && pending.isEmpty()) {
+    if (idle()) {
       longestLeaseMs = 0;
       if (retired) end(new RowlockException(Kind.UNAVAILABLE, "node " + address + " was away"));
       return;

@@ -3,7 +3,9 @@ package rowlock;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import rowlock.RowlockException.Kind;
 import rowlock.v1.LocksOuterClass;
@@ -26,6 +28,7 @@ public final class Txn implements AutoCloseable {
   private final Stream stream; // its monitor guards all that changes here
   private final BeginRequest options;
   private final long retryOf;
+  private final Set<CompletableFuture<Answer>> calls = ConcurrentHashMap.newKeySet();
   private long number; // 0 until its first command
   private long trustedUntil = System.nanoTime();
   private long waitedMs;
@@ -88,6 +91,7 @@ public final class Txn implements AutoCloseable {
     synchronized (stream) {
       RowlockException aborted = new RowlockException(Kind.ABORTED, why);
       end(aborted);
+      calls.forEach(call -> call.completeExceptionally(aborted)); // which a node that is silent never would
       if (released == null) released = askToRelease().thenApply(outcome -> aborted);
       return release(RELEASE_AFTER_SUCCESS_MS);
     }
@@ -138,8 +142,13 @@ public final class Txn implements AutoCloseable {
       Stream.checkLength(command);
       if (number == 0) number = stream.join(this, options.getLeaseMs());
       pending = stream.send(command.setTxn(number));
+      calls.add(pending.answer());
     }
-    return stream.await(pending);
+    try {
+      return stream.await(pending);
+    } finally {
+      calls.remove(pending.answer());
+    }
   }
 
   private CompletableFuture<RowlockException> release(long withinMs) {
