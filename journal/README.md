@@ -159,6 +159,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [what-the-fixes-cost](what-the-fixes-cost.md) | a tenth of the peak rate, a slower start, and a few new limits |
 | [simulator](simulator.md) | *carried over:* an oracle that sees everything |
 | [the-oracle-of-the-third-core](the-oracle-of-the-third-core.md) | judging by calls, with no excuse for a client; what it found |
+| [standbys-in-the-simulator](standbys-in-the-simulator.md) | the oracle's allowances narrowed to the contract; standbys, zones and prepared transactions |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [judging-the-third-design](judging-the-third-design.md) | a check changes only as far as its rule has |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |

@@ -4,7 +4,7 @@
 - **Options.** Adapt that oracle, or write its judging anew on the same workload and faults. Keep one range of seeds for each kind of trouble, or let any seed draw anything.
 - **Choice.** The judging is new, and rests on records that name their call. There is one range of seeds.
 - **Deciding number.** Its first 600 seeds found three bugs of the core. It found 15 in all, and runs about 100 seeds a second on a core.
-- **Status.** It stands. [simulator](simulator.md) has the reasons for an oracle that sees everything.
+- **Status.** It stands, with [narrower allowances](standbys-in-the-simulator.md) than are listed here. [simulator](simulator.md) has the reasons for an oracle that sees everything.
 
 All checks were model-run, on six cores of a busy machine. The commands are `rowlock-lab sim --first N --seeds M` and `go test -tags planted -run Planted ./lab/sim`.
 

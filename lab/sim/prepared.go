@@ -64,7 +64,12 @@ func (r *run) finish(t *txn, heir *world.Client) {
 		} else if whole && t.mustKeepItsLocks() && !t.releasing && r.calm(heir, began) && !r.closing[heir] {
 			r.fail(Kept, "%s cannot attach %s: %v", heir.Name, t, attach.Err)
 		}
-		heir.After(0, func() { heir.Holder.Start(attached, release, heir.Clock()) })
+		heir.After(0, func() {
+			if attach.Err != nil { // as Client.Attach does
+				heir.Holder.Leave(attached, attach.Err, heir.Clock())
+			}
+			heir.Holder.Start(attached, release, heir.Clock())
+		})
 	}
 	release.Data = func() { t.heir = nil }
 	heir.Holder.Start(attached, attach, heir.Clock())
