@@ -98,7 +98,7 @@ func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
 	}
 	for _, name := range []string{"missing-conflict", "needless-conflict"} {
 		sources := planted.Read(t, filepath.Join("testdata/planted", name)).Sources
-		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../..")
+		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../../clustertest")
 		// The flag reaches the build of the nodes too, which must not replace the binary that other tests keep in the user's cache.
 		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+planted.Overlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
 		out, _ := test.CombinedOutput()

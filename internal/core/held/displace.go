@@ -36,7 +36,7 @@ func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) boo
 		return false
 	}
 	r, after := &a.Claims[0], h.tally
-	changes := h.displaceable(absorbingCut(r.Mode, r.Range, a.Savepoint), &after)
+	changes := h.displaceable(absorbingCut(r.Mode, r.Range, a.Savepoint), a.Call, &after)
 	weight := h.tally.weight() - after.weight()
 	if after.addRanges(r.Mode, Explicit, 1); len(changes) == 0 || !after.fits(h.Table.ID, limits) {
 		return false
@@ -52,8 +52,9 @@ func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) boo
 }
 
 // displaceable returns the records of one range or of up to two keys that c takes, and takes those off t.
-func (h *Holding) displaceable(c cut, t *tally) (changes []Change) {
-	losses := c.losses(h)
+// They are all of calls before this one. A later one may yet be undone, so its records could not be put back.
+func (h *Holding) displaceable(c cut, call uint64, t *tally) (changes []Change) {
+	losses := slices.DeleteFunc(c.losses(h), func(l loss) bool { return l.record.call >= call })
 	slices.SortFunc(losses, func(a, b loss) int {
 		x, y := a.record, b.record
 		return cmp.Or(int(y.form)-int(x.form), cmp.Compare(x.call, y.call), int(x.mode)-int(y.mode), byLo(x.span, y.span))
@@ -67,7 +68,7 @@ func (h *Holding) displaceable(c cut, t *tally) (changes []Change) {
 		}
 		for i := 0; i < r.keys.len() && len(keys) < 2; i++ {
 			if k := r.keys.at(i); c.takes(r, only(k)) && !slices.Contains(keys, k) {
-				if of := h.displaceKey(k, &c, t); of != nil {
+				if of := h.displaceKey(k, &c, call, t); of != nil {
 					keys, changes = append(keys, k), append(changes, of...)
 				}
 			}
@@ -77,10 +78,10 @@ func (h *Holding) displaceable(c cut, t *tally) (changes []Change) {
 }
 
 // displaceKey returns nothing unless c takes every record of k.
-func (h *Holding) displaceKey(k keyspace.Key, c *cut, t *tally) (changes []Change) {
+func (h *Holding) displaceKey(k keyspace.Key, c *cut, call uint64, t *tally) (changes []Change) {
 	var strongest keyspace.Mode
 	all := h.meetKeys([]keyspace.Key{k}, allModes, func(r *record, _ int) step {
-		if !c.takes(r, only(k)) || len(changes) == keyspace.NumModes {
+		if r.call >= call || !c.takes(r, only(k)) || len(changes) == keyspace.NumModes {
 			return stop
 		}
 		changes, strongest = append(changes, r.adding(k)), stronger(strongest, r.mode)

@@ -93,6 +93,21 @@ func TestRangeRelievesACoarsenedHoldingAtItsLimitWithinItsBound(t *testing.T) {
 	must(t, h.Entries() == 2, "a rollback has left %+v", h.Summary())
 }
 
+func TestARangeDisplacesNoKeyOfALaterCall(t *testing.T) {
+	r := newRig(plenty, Limits{Budget: 100})
+	b := r.Begin()
+	expect(t, r.lock(b, exclusive, keysFrom(5000, 101, 1)...), Fits)
+	h, ranging := b.Holding(testTable), r.calls+1
+	ask := func(call uint64, c Claim) Status {
+		r.ask = Ask{Call: call, Floor: ranging, Claims: []Claim{c}}
+		r.Prepare(h, &r.ask)
+		return r.finish(h)
+	}
+	expect(t, ask(ranging+1, Claim{Mode: shared, Keys: keysFrom(0, 100, 1)}), Fits)
+	expect(t, ask(ranging, Claim{Form: Explicit, Mode: shared, Range: boundsOf(keysFrom(0, 1000, 1))}), OverLimit)
+	must(t, r.plan.Displaced == nil, "the failure of the range's call would free keys that a later call was granted")
+}
+
 func TestBranchUsesOnlySoManyTables(t *testing.T) {
 	r := newRig(plenty, usualLimits)
 	b := r.Begin()

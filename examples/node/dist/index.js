@@ -1,0 +1,3 @@
+export { Client, ReleaseError } from './client.js';
+export { Txn } from './txn.js';
+export { RowlockError } from './errors.js';
