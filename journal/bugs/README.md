@@ -79,6 +79,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A carried wait that found no room made the next call a grant of nothing](a-shadow-with-no-room-emptied-the-next-call.md) |
 |  | [A kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-kill-during-an-attach-freed-locks-too-soon.md) |
 |  | [A call that was being counted hid its cycle while any of its shards was away](a-call-that-was-being-counted-hid-its-cycle.md) |
+|  | [A call that returned to a queue went behind later ones](a-call-that-returned-to-a-queue-went-behind-later-ones.md) |
 |  | [`Run` repeated work that a recovery had finished](run-repeated-work-that-a-recovery-had-finished.md) |
 |  | [A wait with no room for its many holders was reported again for ever](a-wait-with-many-holders-was-reported-for-ever.md) |
 |  | [An owner that was out of reach reaped mirrored transactions](an-owner-out-of-reach-reaped-mirrored-transactions.md) |

@@ -33,9 +33,9 @@ type queueID struct {
 // A keyQueue is the calls for a few keys that are stopped at one of them.
 type keyQueue struct {
 	id         queueID
-	front      int        // parked, or woken from the tail. There is one at least while there is a tail
-	latest     clock.Time // when the call began that last came to the front
-	tail, away turns      // with WAIT, and with AWAIT
+	front      int   // parked, or woken from the tail. There is one at least while there is a tail
+	latest     *Wait // the last that came to the front, while it is there
+	tail, away turns // with WAIT, and with AWAIT
 	long       bool
 
 	pace         time.Duration // between two grants, on average
@@ -85,14 +85,14 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 		s.turnLong(q)
 	}
 	w.late = q.front >= shortFront && q.comesTooLate(w, s.now)
-	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q) && w.Began >= q.latest) {
+	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q) && q.latest != nil && w.Began >= q.latest.Began) {
 		heap.Push(&q.tail, w)
 		return true
 	}
 	if q.front == 0 {
 		q.served = s.now
 	}
-	q.front, q.latest = q.front+1, w.Began
+	q.front, q.latest = q.front+1, w
 	return false
 }
 
@@ -157,7 +157,9 @@ func (s *Shard) leaveQueue(w *Wait) {
 	case w.turn > 0:
 		heap.Remove(&q.tail, w.turn-1)
 	default:
-		q.front--
+		if q.front--; q.latest == w {
+			q.latest = nil
+		}
 		s.moveUp(q)
 	}
 	q.long = q.long && (q.behind() > 0 || q.front > shortFront)
@@ -178,7 +180,7 @@ func (s *Shard) moveUp(q *keyQueue) {
 			s.wake(away)
 		case next != nil:
 			heap.Pop(&q.tail)
-			q.front, q.latest = q.front+1, next.Began
+			q.front, q.latest = q.front+1, next
 			s.wake(next)
 		default:
 			return

@@ -194,3 +194,22 @@ func TestAnUpgradeDoesNotHideThoseWhoWaitForItsTransaction(t *testing.T) {
 		t.Error("it is not told of anyone who waits for it")
 	}
 }
+
+func TestACallThatReturnsToAQueueStillGoesBeforeLaterOnes(t *testing.T) {
+	r := newRig(t, 100, 1<<30, withoutGates)
+	holder := r.open(Granted, ints(0)...)
+	oldest := r.open(Waiting, ints(0, 1)...)
+	for range shortFront {
+		r.sleep(wire.Tick)
+		r.open(Waiting, ints(0)...)
+	}
+	for turn := 1; turn <= 6; turn++ { // holders pass it at each of its keys in turn
+		r.sleep(wire.Tick)
+		next := r.lockAs(Granted, asHolder(r.request(keyspace.Exclusive, ints(turn%2)...)))
+		r.finish(holder)
+		holder = next
+	}
+	if r.finish(holder); !slices.Equal(r.granted, []*Branch{oldest}) {
+		t.Error("a later first call was granted before it")
+	}
+}
