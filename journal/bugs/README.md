@@ -463,3 +463,5 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |
 |  | [A busy client could draw its caller's whole ration of lock memory](a-busy-client-drew-its-callers-whole-ration.md) |
 |  | [A surge or a stall outlasted its cause, and took all of a client's memory](a-surge-or-a-stall-outlasted-its-cause.md) |
+|  | [A call for hundreds of keys that had waited was refused its grant, when waiters had filled the memory](a-waiting-call-for-hundreds-of-keys-was-refused-its-grant.md) |
+|  | [A shard's timers stopped if its first notice came from a queue that turned long](a-shards-first-notice-stopped-its-timers.md) |

@@ -51,7 +51,7 @@ func (r *rig) fill(mode keyspace.Mode, others int) (waiting int) {
 
 func TestAQueueThatFillsMemoryIsServedWithinIt(t *testing.T) {
 	const limit = 16 << 20
-	for _, others := range []int{0, 29, 500} {
+	for _, others := range []int{0, 29, 300, 400, 500, 600, 700} {
 		for _, mode := range []keyspace.Mode{shared, exclusive} {
 			r := newRig(t, keyspace.DefaultBudget, limit, withoutGates)
 			r.granted = append(r.granted, r.open(Granted, ints(-1)...))
