@@ -35,7 +35,7 @@ These are single runs in simulated time, with a round trip of 0.4 ms and a key t
 
 The time in a transaction's *earlier* queues has to count. With 25 merchants, at most 25 payments ever reach the fee account, which is 60 ms. The overload then piles up at the merchants, behind holders that no rule would call stuck.
 
-At first any slow holder emptied a holders' tail into the ordinary queue, so that each call could hear of it. On starved cores that took a quarter of an owner's time, and one run had a p99 of 1.5 s. Those in a long tail know already, so now they stay.
+At first any slow holder emptied a holders' tail into the ordinary queue, so that each call could hear of it. On starved cores such looks took a quarter of an owner's time. One run at ten times the load had a p99 of 1.5 s, probably for that reason. Those in a long tail know already, so now they stay.
 
 ## On real processes
 
