@@ -108,7 +108,8 @@ A pile that has kept the first gate closed for 100 ms stays there. With two gate
 ## SKIP LOCKED on a sharded table
 
 `LockAvailable` must return the *first* free keys. So workers with the same candidates all race for one key, and one wins in each round trip. Each loser asked all 64 shards again, which came to 745 requests for a job with 32 workers.
-Now a call looks at 16 candidates, and a loser goes on to the next that it saw free.
+Now a loser goes on to the next key that it saw free, and for a second its client looks at only 16 candidates at first.
+The table is of e9719631, where every call did so. That cost two more round trips where a thousand keys were held and nobody raced.
 
 | `rowlock bench jobs`, a second | 4 workers | 16 | 64 | 256 |
 | --- | --- | --- | --- | --- |

@@ -36,7 +36,6 @@ func (d sluggishDatabase) Run(ctx context.Context, o workload.Options, attempt f
 // Long after that the table must serve a fair part of what 200 callers get from it. Not every stall sets off the collapse, so there are four.
 func TestAJamClearsOnceCommitsAreQuickAgain(t *testing.T) {
 	suite.Long(t)
-	suite.KnownIssueByTiming(t)
 	cluster := localtest.Start(t, local.Config{Nodes: 1, Env: []string{"GOMAXPROCS=1"}})
 	var slow atomic.Bool
 	var done atomic.Int64

@@ -20,7 +20,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
-|  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
@@ -440,6 +439,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 |  | [A data folder from before 0.1.0 was refused](a-folder-from-before-0-1-0-was-refused.md) |
+|  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
 |  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
 |  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -22,11 +24,20 @@ type picking struct {
 	round      int            // how many of the first are out
 	seenFree   int            // how many of the first a peek has found free
 	seenHeld   int            // how many the last peek looked at, if none was free
-	lost       int            // rounds that found a key taken
-	taken      []*branch      // where earlier rounds have taken keys; none if those have been given back
+	racing     bool
+	lost       int       // rounds that found a key taken
+	taken      []*branch // where earlier rounds have taken keys; none if those have been given back
 }
 
-// A peek costs a request and a release in each shard that it touches, so it goes further only while it finds nothing free.
+// A race says in which table the calls of this client have lately lost keys that they had seen free.
+type race struct {
+	table keyspace.Table
+	until clock.Time
+}
+
+const raceRemembered = time.Second
+
+// A peek costs a request and a release in each shard that it touches. So in a race it goes further only while it finds nothing free.
 const leastPeek, peekGrowth, lossesPerPeek = 14, 8, 16
 
 // SetAvailable makes c lock the first limit keys that are free.
@@ -78,7 +89,7 @@ func (c *Call) planRound(shards int, peek bool) {
 		}
 		if !peek {
 			keys = keys[:min(len(keys), c.missing())]
-		} else {
+		} else if c.racing {
 			keys = keys[:min(len(keys), max(leastPeek+2*c.missing(), peekGrowth*c.seenHeld))]
 		}
 		c.packByShard(shards, a.table, a.mode, keys)
@@ -128,6 +139,10 @@ func (c *Call) takeAsPeek(p *part, free []uint32) {
 
 func (h *Holder) beginRound(c *Call, peek bool) (peeks bool) {
 	c.unreserve()
+	if c.lost > 1 { // it had not peeked before the first
+		h.race = race{c.asks[0].table, h.now.Add(raceRemembered)}
+	}
+	c.racing = h.race.table == c.asks[0].table && h.now < h.race.until
 	c.planRound(len(h.routes), peek)
 	h.placeParts(c)
 	for i := 0; peek && i < len(c.parts); i++ {

@@ -75,6 +75,8 @@ type Holder struct {
 	branches pool[branch]
 	requests pool[request]
 	scratch  wire.Request
+
+	race race
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.
