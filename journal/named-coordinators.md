@@ -4,7 +4,7 @@
 - **Options.** Add cases to that design; name the coordinators, and restart etcd from the freshest disks; or name them, and start a new raft group from a small checkpoint whenever the quorum is lost for good.
 - **Choice.** The third (3e5ab79). `go doc ./internal/cluster/membership` has the rules and the proof.
 - **Deciding number.** Until a coordinator is moved, exclusion reads no disk at all. 300,000 seeded schedules, with a million raft groups, had no second group, no fence that fell and no setting lost.
-- **Status.** It stands, but [keepers](keepers.md) now hold the checkpoint, and decide when a group may start. It replaces [coordinator-healing](coordinator-healing.md), [heirs](heirs.md) and [short-gaps](short-gaps.md).
+- **Status.** It stands, but [keepers](keepers.md) now hold the checkpoint, and decide when a group may start, and the cluster [changes its coordinators by itself](seats.md). It replaces [coordinator-healing](coordinator-healing.md), [heirs](heirs.md) and [short-gaps](short-gaps.md).
 
 *The code of what lost.* The old design is in 92dde55. The restart from the freshest disks was not built.
 

@@ -75,6 +75,8 @@ func TestOneGroupOutlivesTheLossOfAllButThreeMachines(t *testing.T) {
 			m.Scratch = false
 		}
 		w.found()
+		w.runUntil("it has not started", w.whole)
+		w.groups = w.groups[len(w.groups)-1:] // late messages can spoil a start
 		for left := len(w.machines); w.broken == ""; left-- {
 			w.runUntil("it has not healed", func() bool { return w.hasSettled(left) })
 			if g := w.groups[0]; len(w.groups) > 1 {

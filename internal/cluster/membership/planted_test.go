@@ -25,7 +25,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
 	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912, "half of four seats start": 7466, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
-		"an init that has been superseded takes effect":       976, "empty folders count among more than three": 6589, "a bare majority of the keepers starts": 4755}
+		"an init that has been superseded takes effect":       976, "empty folders count among more than three": 6180, "a bare majority of the keepers starts": 6180}
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups"},
 		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "former: two groups"},

@@ -151,9 +151,9 @@ func (c Coordinators) Change(m Move) (Coordinators, error) {
 		return c, fmt.Errorf("%s is the only coordinator, and cannot be moved, because an old copy of its folder could then start a second cluster: "+
 			"take a backup, and restore it into a new cluster", c.Nodes[0].Name)
 	}
-	nodes := append(slices.Clone(c.Nodes), Node{})
-	nodes[slices.Index(nodes, m.From)] = m.To
-	return Coordinators{Version: c.Version + 1, Nodes: slices.DeleteFunc(nodes, func(n Node) bool { return n == Node{} }), Move: m}, nil
+	// The newcomer comes last, since the first is the controller, and a new one of those must watch the others afresh.
+	nodes := slices.DeleteFunc(append(slices.Clone(c.Nodes), m.To), func(n Node) bool { return n == m.From || n == Node{} })
+	return Coordinators{Version: c.Version + 1, Nodes: nodes, Move: m}, nil
 }
 
 // Finish returns the list as it is once the move is over, or once it is settled.
