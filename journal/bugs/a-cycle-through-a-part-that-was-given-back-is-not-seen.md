@@ -19,3 +19,5 @@ One way was only weighed. To send no part until all its links are open would pas
 **Test.** `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasGivenBack` and `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft` in `lab/sim/world/longlease_test.go`. The second shows what is open.
 
 **In the third core.** It is as it was. Under a longer lease a waiting call leaves a shadow at each other part at once, so only the case of a part that never left is open.
+
+In the marked test both parts had in fact left, and one was refused unheard. Such a `TRY` now leaves a shadow, and that scene passes as `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard`. The marked test now cuts the client off from the other owner.

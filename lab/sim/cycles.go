@@ -65,9 +65,11 @@ func (r *run) auditCycles() {
 		}
 		_, lost := r.outageSince(since, shards)
 		grown := r.growth(since, lost)
-		if age := r.Now - since; age > cycleBound+grown {
+		switch age := r.Now - since; {
+		case r.awaitsPreparedClient(needs, since):
+		case age > cycleBound+grown:
 			r.fail(Broken, "%s, after %v, and %v without an owner or a searcher: %v", r.diagnose(needs), age, lost, needs)
-		} else if grown == 0 {
+		case grown == 0:
 			r.counts.LongestCycle = max(r.counts.LongestCycle, age)
 		}
 		needs = slices.DeleteFunc(needs, func(n timedNeed) bool { return n.since == since })

@@ -242,7 +242,10 @@ func (r *run) kill() {
 	if len(r.open) == 0 {
 		return
 	}
-	t := oneOf(r.Rand, r.open...)
+	r.killOne(oneOf(r.Rand, r.open...))
+}
+
+func (r *run) killOne(t *txn) {
 	r.Logf("an operator kills %s", t)
 	t.killed = true
 	for _, n := range r.Nodes {

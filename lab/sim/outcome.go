@@ -172,7 +172,7 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if !r.mayFail(c, was) && !r.mayFailAsPrepared(c) {
 		r.fail(Justified, "%s: %v", c, c.Err)
 	}
-	if !c.locks() || !r.calm(t.client, c.began) {
+	if !c.locks() || !r.calm(t.client, c.began) || t.client.BacksOff() {
 		return
 	}
 	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && c.op != lockAvailable && r.greeted[t.client] < c.began {

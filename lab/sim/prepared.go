@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
@@ -61,6 +62,8 @@ func (r *run) finish(t *txn, heir *world.Client) {
 			t.stage = finishing
 			r.counts.Attached++
 			r.checkErr(t, holder.ErrAborted)
+		} else if errors.Is(attach.Err, holder.ErrLimit) && r.Memory < ampleMemory {
+			r.killOne(t)
 		} else if whole && t.mustKeepItsLocks() && !t.releasing && r.calm(heir, began) && !r.closing[heir] {
 			r.fail(Kept, "%s cannot attach %s: %v", heir.Name, t, attach.Err)
 		}
@@ -95,4 +98,11 @@ func (r *run) mayFailAsPrepared(c *call) bool {
 	}
 	return c.op == prepare && errors.Is(c.Err, holder.ErrUnavailable) && r.Now-c.began > fast(longestDoubt) ||
 		t.stage != unprepared && errors.Is(c.Err, holder.ErrLimit) && r.Memory < ampleMemory
+}
+
+// awaitsPreparedClient reports whether all on a cycle are prepared, and one's client has been cut off.
+// Rule 27.9 frees nothing, and a call fails only when its client hears.
+func (r *run) awaitsPreparedClient(cycle []timedNeed, since time.Duration) bool {
+	return !slices.ContainsFunc(cycle, func(n timedNeed) bool { return n.holder.stage < prepared }) &&
+		slices.ContainsFunc(cycle, func(n timedNeed) bool { return r.cutOff(n.holder.client, since) })
 }

@@ -196,6 +196,9 @@ func (h *Holder) condemned(reply *wire.Reply) {
 	if t == nil {
 		return
 	}
+	if p := t.prepared; p != nil && t.state == active && (p.stage == naming || p.stage == listing) {
+		p.frees = true // it can never be whole, so there is nothing to leave for another client
+	}
 	var cause error = deadlock.ErrorOf(reply.Cycle)
 	if reply.Text != "" {
 		cause = errors.New(reply.Text)

@@ -148,6 +148,7 @@ func (s *shard) abandon(b *branch) {
 func (s *shard) orphan(b *branch) {
 	s.o.unbind(b)
 	s.o.newHeir(b.handle().Client).inherit(b)
+	b.session.lease = min(b.lease, wire.DefaultLease) // or if it is killed, what is left of it could stay for an hour
 	s.forgetRequests(b)
 }
 

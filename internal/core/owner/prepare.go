@@ -160,7 +160,7 @@ func (s *shard) enlist(ss *Session, b *branch, r *wire.Request) bool {
 	earlier := b.prepared
 	p.handle, p.generation, p.tickets = handle, max(p.generation, asked.Generation), wire.MergeTickets(p.tickets, asked.Tickets, []uint64{p.ticket})
 	if len(p.tickets) > 2*len(s.o.shards) || !s.setPrepared(b, &p) {
-		s.refuseLock(ss, b, r, wire.Status_OVER_MEMORY, "")
+		s.o.send(ss, s.newAnswer(r.Id, wire.Status_OVER_MEMORY)) // b may still be another session's
 		return false
 	}
 	trusted := wire.MaxTrust // if this is a repeat, whoever had it before is no longer known

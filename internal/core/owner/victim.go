@@ -77,7 +77,9 @@ func (s *shard) sentence(b *branch, cycle *wire.Cycle, reason string, deadline c
 		s.lock(now)
 		if s.state == serving && b.verdict == v {
 			s.owe(b, func() (more bool) {
-				s.empty(b)
+				if s.empty(b); b.prepared != nil && !b.session.Open() { // no client is left to release it
+					s.release(b)
+				}
 				return false
 			})
 		}

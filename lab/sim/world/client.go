@@ -3,6 +3,7 @@ package world
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/core/holder"
@@ -97,4 +98,12 @@ func (e *env) Dial(addr string) {
 		e.Sought[n] = w.Now
 	}
 	e.After(0, func() { w.dial((*Client)(e), addr, machine, w.Now) })
+}
+
+// BacksOff reports whether a connection that c still uses is held up, as TCP is for a while after a partition has healed.
+func (c *Client) BacksOff() bool {
+	w := c.world
+	return slices.ContainsFunc(w.conns, func(k *conn) bool {
+		return k.client == c && !k.up.closed && k.death == nil && max(k.up.held, k.down.held) > w.Now
+	})
 }

@@ -585,14 +585,23 @@ func TestACycleThroughAFailedClientsPartEndsInTime(t *testing.T) {
 }
 
 // The client has no link to the second owner yet, so it dies before the part that would wait there has left.
+func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard(t *testing.T) {
+	dieWithOnePart(t, func(*bed, *Client, *Node) {})
+}
+
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t *testing.T) {
 	suite.KnownIssue(t)
+	dieWithOnePart(t, func(d *bed, c *Client, other *Node) { d.Partition(c.Host, other.Host, time.Minute) })
+}
+
+func dieWithOnePart(t *testing.T, before func(d *bed, c *Client, other *Node)) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
 	d.run(time.Second)
 	tables, a, b := d.apart(2), d.begin(patient), d.begin(d.Clients[1])
 	d.take(b, tables[1], 1)
+	before(d, patient, d.etcd.shards[tables[1]].owner.node)
 	lockBoth(a, tables[0], tables[1], 1, ignore)
 	for d.entries(a, tables[0]) == 0 {
 		d.Step()

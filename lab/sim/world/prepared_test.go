@@ -192,13 +192,67 @@ func TestAKillDuringAnAttachFreesNothingBeforeTheEarlierClientsHeldUntil(t *test
 	until := must(c.Holder.HeldUntil(&earlier.Txn, c.Clock()))
 	later.attach("night", func(error) { later.release() })
 	d.run(20 * time.Millisecond)
-	for _, n := range d.Nodes {
-		n.After(0, func() { n.Owner.Kill(earlier.PreparedID(), "killed", n.Clock()) })
-	}
+	killAt(earlier.PreparedID(), d.Nodes...)
 	if d.run(20 * time.Millisecond); c.Clock() >= until || d.freeOf(tables) > 0 {
 		t.Error("its lock has gone too soon")
 	}
 	if d.run(time.Second); d.freeOf(tables) == 0 {
 		t.Error("its lock has outlasted the kill")
+	}
+}
+
+func killAt(id deadlock.TxnID, nodes ...*Node) {
+	for _, n := range nodes {
+		n.After(0, func() { n.Owner.Kill(id, "killed", n.Clock()) })
+	}
+}
+
+func TestNothingStaysOfAKilledTransactionWhoseClientHadALongLease(t *testing.T) {
+	d := newBedWithStandbys()
+	c := d.AddClient(time.Hour)
+	d.run(time.Second)
+	x := d.prepared(c, "night", d.apart(1)...)
+	d.Crash(&c.Process, false)
+	killAt(x.PreparedID(), d.Nodes...)
+	d.run(3 * time.Second)
+	for _, n := range d.Nodes {
+		if left := n.Owner.Stats(n.Clock()).Txns; left > 0 {
+			t.Errorf("%s has %d branches", n.Name, left)
+		}
+	}
+}
+
+// Its call has timed out, and the verdict is on the way as it prepares.
+func TestAVictimOfAPrepareThatIsUnderWayFreesAllItsLocks(t *testing.T) {
+	d := newBedWithStandbys()
+	home := wire.Home("night", 64)
+	other := (home + 1) % 64
+	victim, winner, call := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
+	winner.Priority = 1
+	d.take(victim, home, 1)
+	d.take(victim, other, 1)
+	d.take(winner, home, 2)
+	victim.start(call, call.SetLock(64, keyspace.Table(home), keyspace.Exclusive, false, consecutive(2, 1)), func(error) {
+		victim.prepare("night", func(error) { victim.release() })
+	})
+	victim.timeOut(call, 50*time.Millisecond)
+	d.connection(victim.client, d.etcd.shards[other].owner.node).down.held = d.Now + 90*time.Millisecond
+	winner.lock(other, keyspace.Exclusive, 1, ignore)
+	if d.run(200 * time.Millisecond); !errors.Is(victim.Cause(), deadlock.Err) || !d.canTake(keyspace.Table(home), keyspace.Int(1)) {
+		t.Errorf("it has ended with %v, and keeps its lock at its name's home", victim.Cause())
+	}
+}
+
+func TestAnAttachThatFindsNoLockMemoryIsToldSo(t *testing.T) {
+	d := newBedWithStandbys()
+	home := wire.Home("night", 64)
+	full, added := (home+1)%64, (home+2)%64
+	x, n := d.prepared(d.Clients[0], "night", full), d.etcd.shards[full].owner.node
+	d.Partition(x.client.Host, n.Host, time.Minute) // so that its list there stays short
+	x.lock(added, keyspace.Exclusive, 1, ignore)
+	d.run(50 * time.Millisecond)
+	n.memory.Reserve(n.memory.Left())
+	if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "night"); !errors.Is(err, holder.ErrLimit) {
+		t.Errorf("it returns %v", err)
 	}
 }
