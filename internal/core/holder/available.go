@@ -49,16 +49,21 @@ func (c *Call) SetAvailable(shards int, table keyspace.Table, mode keyspace.Mode
 	if limit < 0 {
 		return fmt.Errorf("%w: the limit is %d", ErrInvalid, limit)
 	}
-	c.limit, c.all = limit, grow(c.all, len(keys))
-	seen := make(map[keyspace.Key]bool, len(keys))
-	for _, k := range keys {
-		if !seen[k] {
-			seen[k], c.all = true, append(c.all, k)
-		}
+	if c.limit, c.all = limit, appendInPieces(nil, keys); c.hasRepeats(keys) {
+		seen := make(map[keyspace.Key]bool, len(keys))
+		c.all = slices.DeleteFunc(c.all, func(k keyspace.Key) (repeat bool) {
+			repeat, seen[k] = seen[k], true
+			return repeat
+		})
 	}
 	c.candidates, c.asks = c.all, append(c.asks, ask{table: table, mode: mode, shape: wire.Shape_PICK})
 	c.planRound(shards, false)
 	return nil
+}
+
+// hasRepeats is several times cheaper than to find them.
+func (c *Call) hasRepeats(keys []keyspace.Key) bool {
+	return !keyspace.Ascending(keys) && !keyspace.Ascending(c.sorted(keys))
 }
 
 func (c *Call) missing() int { return min(c.limit-len(c.Picked), len(c.candidates)) }
@@ -153,7 +158,16 @@ func (h *Holder) beginRound(c *Call, peek bool) (peeks bool) {
 
 // found moves the candidates that the round's answers name to the front, and returns them.
 func (c *Call) found() []keyspace.Key {
-	free := map[keyspace.Key]bool{}
+	if !c.asks[0].table.IsSharded() { // its one frame has the candidates in their order
+		found, next := c.candidates[:0], 0
+		for _, position := range c.parts[0].picked {
+			if at := int(position); next <= at && at < c.round {
+				found, next = append(found, c.candidates[at]), at+1
+			}
+		}
+		return found
+	}
+	free := make(map[keyspace.Key]bool, c.round)
 	for i := range c.parts {
 		p := &c.parts[i]
 		c.keys, _ = keyspace.Unpack(c.keys[:0], p.frames[0].packed) // they were packed here

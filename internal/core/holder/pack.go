@@ -229,33 +229,38 @@ func (c *Call) packKeys(shards int, table keyspace.Table, mode keyspace.Mode, ke
 	case keyspace.Ascending(keys):
 		c.packFor(table.Shard(shards), mode, keys)
 	default:
-		c.keys = appendInPieces(c.keys[:0], keys)
-		keyspace.Sort(c.keys)
-		c.packFor(table.Shard(shards), mode, slices.Compact(c.keys))
+		c.packFor(table.Shard(shards), mode, slices.Compact(c.sorted(keys)))
 	}
+}
+
+// sorted returns a sorted copy of keys, in scratch space.
+func (c *Call) sorted(keys []keyspace.Key) []keyspace.Key {
+	c.keys = appendInPieces(c.keys[:0], keys)
+	keyspace.Sort(c.keys)
+	return c.keys
 }
 
 // packByShard hashes each key just once, which for a long one costs far more than comparing it.
 func (c *Call) packByShard(shards int, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) {
-	type position struct{ shard, index int }
-	var few [32]position
-	positions := grow(few[:0], len(keys))
-	for i, k := range keys {
-		positions = append(positions, position{table.ShardOf(k, shards), i})
-	}
-	slices.SortFunc(positions, func(a, b position) int {
-		if a.shard != b.shard {
-			return a.shard - b.shard
-		}
-		return keys[a.index].Compare(keys[b.index])
-	})
+	const indexBits = 48 // each key's shard and index are sorted as one word, in the place that the key then takes
 	c.keys = grow(c.keys[:0], len(keys))
-	for i, p := range positions {
-		c.keys = append(c.keys, keys[p.index])
-		if i+1 == len(positions) || positions[i+1].shard != p.shard {
-			c.packFor(p.shard, mode, slices.Compact(c.keys))
-			c.keys = c.keys[:0]
+	for i, k := range keys {
+		c.keys = append(c.keys, keyspace.Word(uint64(table.ShardOf(k, shards))<<indexBits|uint64(i)))
+	}
+	keyspace.Sort(c.keys)
+	for rest := c.keys; len(rest) > 0; {
+		first, _ := rest[0].Word()
+		n := 0
+		for ; n < len(rest); n++ {
+			word, _ := rest[n].Word()
+			if word>>indexBits != first>>indexBits {
+				break
+			}
+			rest[n] = keys[word%(1<<indexBits)]
 		}
+		keyspace.Sort(rest[:n])
+		c.packFor(int(first>>indexBits), mode, slices.Compact(rest[:n]))
+		rest = rest[n:]
 	}
 }
 

@@ -8,10 +8,8 @@
 package keyspace
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -37,13 +35,13 @@ func Word(w uint64) Key { return Key{head: w} }
 
 // Bytes returns the key made of a copy of b.
 func Bytes(b []byte) Key {
+	if len(b) > 8 {
+		return Key{binary.BigEndian.Uint64(b), "\x09" + string(b[8:])} // beside a constant, the conversion makes no copy of its own
+	}
 	var head [8]byte
 	n := copy(head[:], b)
-	k := Key{head: binary.BigEndian.Uint64(head[:])}
-	if len(b) != 8 {
-		k.rest = string(rune(min(len(b), 9))) + string(b[n:])
-	}
-	return k
+	const lengths = "\x00\x01\x02\x03\x04\x05\x06\x07"
+	return Key{binary.BigEndian.Uint64(head[:]), lengths[n:min(n+1, 8)]}
 }
 
 // Word returns the first 8 bytes of k, and whether they are the whole key.
@@ -92,8 +90,15 @@ func (k Key) compareRest(o Key) int {
 	if len(k.rest)+len(o.rest) == 0 {
 		return 0
 	}
-	const eightBytes = "\x08"
-	return strings.Compare(cmp.Or(k.rest, eightBytes), cmp.Or(o.rest, eightBytes))
+	return strings.Compare(k.tail(), o.tail())
+}
+
+// tail orders the keys that have the same head.
+func (k Key) tail() string {
+	if k.rest == "" {
+		return "\x08"
+	}
+	return k.rest
 }
 
 // Hash is the same in every process and version: it places the keys of sharded tables.
@@ -130,8 +135,11 @@ type Range struct{ Lo, Hi Key }
 
 // Prefix returns the range of the keys that begin with prefix.
 func Prefix(prefix []byte) Range {
-	return Range{Bytes(prefix), Bytes(slices.Concat(prefix, bytes.Repeat([]byte{0xff}, max(MaxKeyLen-len(prefix), 0))))}
+	last := append(make([]byte, 0, MaxKeyLen), prefix...)
+	return Range{Bytes(prefix), Bytes(append(last, greatestKey[min(len(prefix), MaxKeyLen):]...))}
 }
+
+var greatestKey = strings.Repeat("\xff", MaxKeyLen)
 
 // AllKeys is the range from the least key to the greatest.
 var AllKeys = Prefix(nil)

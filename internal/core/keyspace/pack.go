@@ -42,7 +42,7 @@ func Unpack(keys []Key, b []byte) ([]Key, error) {
 	}
 	form, b := b[0], b[1:]
 	if form == packedWords && len(b)%8 == 0 {
-		for ; len(b) > 0; b = b[8:] {
+		for keys = slices.Grow(keys, len(b)/8); len(b) > 0; b = b[8:] {
 			keys = append(keys, Key{head: binary.BigEndian.Uint64(b)})
 		}
 		return keys, nil
@@ -69,19 +69,4 @@ func Ascending(keys []Key) bool {
 		}
 	}
 	return true
-}
-
-// Sort puts keys in ascending order.
-func Sort(keys []Key) {
-	// A short transaction's few keys sort fastest with the comparison inlined.
-	if len(keys) > 32 {
-		slices.SortFunc(keys, Key.Compare)
-		return
-	}
-	for i, k := range keys {
-		for ; i > 0 && k.Less(keys[i-1]); i-- {
-			keys[i] = keys[i-1]
-		}
-		keys[i] = k
-	}
 }
