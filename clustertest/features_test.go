@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -202,26 +203,59 @@ func (on testbed) reportCPU(b *testing.B) (stop func()) {
 	}
 }
 
-// BenchmarkSettlementOfLongKeys locks keys of 256 bytes while every round trip, the standby's too, takes at least 2.4 ms.
-// An operation is 10,000 rows, so -benchtime 800x locks 8M.
+// BenchmarkSettlementOfLongKeys locks keys of 256 bytes, 1,000 in each operation, from a client that is at least 2.4 ms from the nodes.
+// -benchtime 8000x locks 8M.
 func BenchmarkSettlementOfLongKeys(b *testing.B) {
-	cluster, network, hosts := startBehindProxies(b, 3)
-	c := dial(b, cluster)
-	defer network.Add(proxy.Fault{From: hosts, To: hosts, Delay: 1200 * time.Microsecond})()
-	for _, size := range []int{1000, 10_000} {
-		b.Run(fmt.Sprintf("call=%d", size), func(b *testing.B) {
-			u := use{Txn: c.Begin(), ctx: b.Context(), table: newTable(), keys: make([]rowlock.Key, size)}
-			rows := int64(0)
-			for b.Loop() {
-				for range 10_000 / size {
-					for i := range u.keys {
-						u.keys[i], rows = paddedKey(rows, 256), rows+1
-					}
-					wantErr(b, u.lock(x), nil)
-				}
+	const roundTrip = 2400 * time.Microsecond
+	settle := func(b *testing.B, cluster *local.Cluster) {
+		c := dial(b, cluster, rowlock.WithDialer(dialWithDelay(roundTrip)))
+		u, rows := use{Txn: c.Begin(), ctx: b.Context(), table: newTable(), keys: make([]rowlock.Key, 1000)}, int64(0)
+		for b.Loop() {
+			b.StopTimer()
+			for i := range u.keys {
+				u.keys[i], rows = paddedKey(rows, 256), rows+1
 			}
-			b.ReportMetric(float64(rows)/b.Elapsed().Seconds(), "rows/s")
-			release(b, u.Txn)
-		})
+			b.StartTimer()
+			wantErr(b, u.lock(x), nil)
+		}
+		b.ReportMetric(float64(rows)/b.Elapsed().Seconds(), "rows/s")
+		release(b, u.Txn)
 	}
+	b.Run("standby=near", func(b *testing.B) { settle(b, localtest.Start(b, local.Config{Nodes: 3})) })
+	b.Run("standby=far", func(b *testing.B) {
+		cluster, network, hosts := startBehindProxies(b, 3)
+		nodes := slices.DeleteFunc(hosts, func(host string) bool { return host == "clients" })
+		defer network.Add(proxy.Fault{From: nodes, To: nodes, Delay: roundTrip / 2})()
+		settle(b, cluster)
+	})
+}
+
+// A delayedConn delivers each write late, and unlike package proxy limits no bandwidth.
+type delayedConn struct {
+	net.Conn
+	delay   time.Duration
+	written chan struct{} // closed once the latest write has been made
+}
+
+func dialWithDelay(delay time.Duration) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		return &delayedConn{Conn: conn, delay: delay}, nil
+	}
+}
+
+func (c *delayedConn) Write(b []byte) (int, error) {
+	kept, earlier, written := slices.Clone(b), c.written, make(chan struct{})
+	c.written = written
+	time.AfterFunc(c.delay, func() {
+		defer close(written)
+		if earlier != nil {
+			<-earlier
+		}
+		_, _ = c.Conn.Write(kept) // the reader sees a failure too
+	})
+	return len(b), nil
 }

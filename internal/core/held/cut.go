@@ -94,11 +94,26 @@ func (c *cut) losses(h *Holding) (losses []loss) {
 	c.candidates(h, func(r *record) {
 		if c.takes(r, r.span) {
 			losses = append(losses, loss{record: r})
-		} else if l, any := split(r, func(_ int, k keyspace.Key) bool { return c.takes(r, only(k)) }); any {
+		} else if l, any := c.split(r); any {
 			losses = append(losses, l)
 		}
 	})
 	return losses
+}
+
+// split is for one of the candidates of c.
+func (c *cut) split(r *record) (l loss, any bool) {
+	if len(c.keys) == 0 {
+		return split(r, func(_ int, k keyspace.Key) bool { return c.takes(r, only(k)) })
+	}
+	at := 0 // both lists ascend, so each search begins where the last has ended
+	return split(r, func(i int, k keyspace.Key) bool {
+		if i == 0 {
+			at = 0
+		}
+		at = seek(c.keys, at, k)
+		return at < len(c.keys) && c.keys[at] == k
+	})
 }
 
 // candidates visits, once each, the records that the keys or the cover of c may take something from.

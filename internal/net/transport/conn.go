@@ -27,9 +27,9 @@ import (
 )
 
 const (
-	headerLen  = 4        // the length of a message, most significant byte first
-	readBuffer = 20 << 10 // holds the largest request
-	keptBuffer = 64 << 10 // a write buffer that has grown past this is left to the collector
+	headerLen  = 4         // the length of a message, most significant byte first
+	readBuffer = 20 << 10  // holds the largest request
+	keptBuffer = 512 << 10 // a write buffer that has grown past this is left to the collector; a call of a thousand long keys fits
 )
 
 // A connection has a write buffer only while it has something to write. So an idle one takes less memory, a large
