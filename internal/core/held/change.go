@@ -208,6 +208,7 @@ func (c *Change) Table() keyspace.Table { return c.table }
 
 // Append appends c to b, in the form that Read takes.
 func (c *Change) Append(b []byte) []byte {
+	b = slices.Grow(b, 64+8*len(c.keys)+int(tailBytes(c.keys))) // about enough; append alone would allocate five times as much
 	b = append(b, byte(c.op), byte(c.form), byte(c.mode))
 	for _, n := range [...]uint64{uint64(c.table), c.first, c.last, c.savepoint, uint64(c.weight), uint64(c.age)} {
 		b = binary.AppendUvarint(b, n)
