@@ -86,6 +86,13 @@ func (l *Link) Queue(m interface{ MarshalVT() ([]byte, error) }) error {
 // Flush writes what has been queued.
 func (l *Link) Flush() error { return l.w.Flush() }
 
+// Arrived reports whether Receive would return without waiting.
+func (l *Link) Arrived() bool {
+	buffered, _ := l.r.Peek(l.r.Buffered())
+	size, n := binary.Uvarint(buffered)
+	return n > 0 && size <= uint64(len(buffered)-n)
+}
+
 // Receive reads one message.
 func (l *Link) Receive(m interface{ UnmarshalVT([]byte) error }) error {
 	size, err := binary.ReadUvarint(l.r)

@@ -31,10 +31,12 @@ func (s *Server) TakeBatch(batch *wire.Changes) (ack *wire.Ack) {
 	return ack
 }
 
-// TakeAck is owner.Owner.TakeAck. It writes the answers itself, which spares each mirrored call a thread's wake-up.
-func (s *Server) TakeAck(ack *wire.Ack) {
+// TakeAcks is owner.Owner.TakeAck for each. It writes the answers itself, which spares each mirrored call a thread's wake-up.
+func (s *Server) TakeAcks(acks []*wire.Ack) {
 	defer endOnPanic()
-	s.owner.TakeAck(ack, clock.Now())
+	for _, ack := range acks {
+		s.owner.TakeAck(ack, clock.Now())
+	}
 	s.unwritten.write()
 }
 

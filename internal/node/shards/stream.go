@@ -6,13 +6,12 @@ import (
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/node/feeds"
 	"rowlock/internal/node/streams"
 )
 
 func (a *Agent) newSender() *streams.Sender {
-	dial := func(ctx context.Context, to record.Owner) (feeds.Link, error) { return a.Peers.DialStreams(ctx, to) }
-	return streams.NewSender(a.ctx, streams.Config{Dial: dial, TakeAck: a.Server.TakeAck})
+	dial := func(ctx context.Context, to record.Owner) (streams.Link, error) { return a.Peers.DialStreams(ctx, to) }
+	return streams.NewSender(a.ctx, streams.Config{Dial: dial, TakeAcks: a.Server.TakeAcks})
 }
 
 // receivers returns, by ID, the nodes that have or are to get a copy of one of this node's shards.
@@ -30,7 +29,7 @@ func (a *Agent) receivers(m *placement.Map) map[string]record.Owner {
 func (a *Agent) Send(to string, batch *wire.Changes) { a.sender.Send(to, batch) }
 
 // ServeStreams takes another owner's batches, until the link fails or the incarnation ends.
-func (a *Agent) ServeStreams(link feeds.Link) {
+func (a *Agent) ServeStreams(link streams.Link) {
 	streams.Serve(a.ctx, link, func(batch *wire.Changes) *wire.Ack {
 		a.taking.RLock()
 		defer a.taking.RUnlock()

@@ -32,10 +32,16 @@ const (
 	mostQueued = 1 << 14
 )
 
+// A Link also says whether a whole message is waiting to be received. Those that have come together are answered in one write.
+type Link interface {
+	feeds.Link
+	Arrived() bool
+}
+
 // Config is what a Sender needs from its node.
 type Config struct {
-	Dial    func(context.Context, record.Owner) (feeds.Link, error)
-	TakeAck func(*wire.Ack)
+	Dial     func(context.Context, record.Owner) (Link, error)
+	TakeAcks func([]*wire.Ack)
 }
 
 // A Sender is an incarnation's end of the connections that it has dialled. It is safe for concurrent use.
@@ -90,7 +96,7 @@ func (s *Sender) Send(to string, batch *wire.Changes) {
 	}
 }
 
-// Wait is for after the Sender's context has ended. Once it has returned, TakeAck is called no more.
+// Wait is for after the Sender's context has ended. Once it has returned, TakeAcks is called no more.
 func (s *Sender) Wait() {
 	s.Reach(nil)
 	s.running.Wait()
@@ -118,19 +124,12 @@ func (s *Sender) keepConnected(ctx context.Context, p *peer) {
 }
 
 // use returns once the link has failed, and is closed.
-func (s *Sender) use(ctx context.Context, p *peer, link feeds.Link) {
+func (s *Sender) use(ctx context.Context, p *peer, link Link) {
 	ctx, hangUp := context.WithCancel(ctx)
 	var heard atomic.Bool
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.write(ctx, p, link); hangUp() })
-	tasks.Go(func() {
-		for ack := new(wire.Ack); link.Receive(ack) == nil; ack = new(wire.Ack) {
-			if heard.Store(true); ack.Stream != noStream {
-				s.cfg.TakeAck(ack)
-			}
-		}
-		hangUp()
-	})
+	tasks.Go(func() { s.read(link, &heard); hangUp() })
 	for heard.Store(true); clock.Sleep(ctx, pingEvery) == nil && heard.Swap(false); {
 		s.Send(p.ID, &wire.Changes{Stream: noStream})
 	}
@@ -142,7 +141,20 @@ func (s *Sender) use(ctx context.Context, p *peer, link feeds.Link) {
 // noStream marks a ping, and its answer.
 const noStream = 0
 
-func (s *Sender) write(ctx context.Context, p *peer, link feeds.Link) {
+func (s *Sender) read(link Link, heard *atomic.Bool) {
+	var acks []*wire.Ack
+	for ack := new(wire.Ack); link.Receive(ack) == nil; ack = new(wire.Ack) {
+		if heard.Store(true); ack.Stream != noStream {
+			acks = append(acks, ack)
+		}
+		if len(acks) > 0 && !link.Arrived() {
+			s.cfg.TakeAcks(acks)
+			acks = acks[:0]
+		}
+	}
+}
+
+func (s *Sender) write(ctx context.Context, p *peer, link Link) {
 	for {
 		for _, batch := range s.dequeue(p) {
 			if link.Queue(batch) != nil {
@@ -161,7 +173,7 @@ func (s *Sender) write(ctx context.Context, p *peer, link feeds.Link) {
 }
 
 // Serve answers an owner's batches with what take returns, unless that is nil, until the link fails or ctx ends.
-func Serve(ctx context.Context, link feeds.Link, take func(*wire.Changes) *wire.Ack) {
+func Serve(ctx context.Context, link Link, take func(*wire.Changes) *wire.Ack) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { link.Close() })
@@ -170,7 +182,7 @@ func Serve(ctx context.Context, link feeds.Link, take func(*wire.Changes) *wire.
 		if batch.Stream != noStream {
 			ack = take(batch)
 		}
-		if ack != nil && (link.Queue(ack) != nil || link.Flush() != nil) {
+		if ack != nil && link.Queue(ack) != nil || !link.Arrived() && link.Flush() != nil {
 			return
 		}
 	}

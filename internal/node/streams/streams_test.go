@@ -12,7 +12,6 @@ import (
 
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/node/feeds"
 )
 
 // A rig is a Sender and one other node, which acknowledges every batch, in simulated time.
@@ -34,8 +33,9 @@ type end struct {
 	hangUp  context.CancelFunc
 }
 
-func (e end) Flush() error { return e.ctx.Err() }
-func (e end) Close() error { e.hangUp(); return nil }
+func (e end) Arrived() bool { return len(e.in) > 0 }
+func (e end) Flush() error  { return e.ctx.Err() }
+func (e end) Close() error  { e.hangUp(); return nil }
 
 func (e end) Queue(m interface{ MarshalVT() ([]byte, error) }) error {
 	e.mu.Lock()
@@ -59,8 +59,10 @@ func (e end) Receive(m interface{ UnmarshalVT([]byte) error }) error {
 func play(t *testing.T, scene func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := new(rig)
-		r.Sender = NewSender(t.Context(), Config{Dial: r.dial, TakeAck: func(ack *wire.Ack) {
-			r.with(func() { r.acked = append(r.acked, ack.Position) })
+		r.Sender = NewSender(t.Context(), Config{Dial: r.dial, TakeAcks: func(acks []*wire.Ack) {
+			for _, ack := range acks {
+				r.with(func() { r.acked = append(r.acked, ack.Position) })
+			}
 		}})
 		defer r.Wait()
 		r.Reach(map[string]record.Owner{"b": {ID: "b"}})
@@ -80,7 +82,7 @@ func (r *rig) after(d time.Duration, f func()) {
 	r.with(f)
 }
 
-func (r *rig) dial(context.Context, record.Owner) (feeds.Link, error) {
+func (r *rig) dial(context.Context, record.Owner) (Link, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.dials++; r.down {
