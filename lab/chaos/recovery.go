@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -66,7 +67,7 @@ func (r *run) checkRecovery() {
 		r.problem("after the faults: %v", err)
 		return
 	}
-	if err := lockEverything(ctx, r.cluster.Seeds(), r.cluster.Certs("client")); err != nil {
+	if err := errors.Join(r.finishPrepared(ctx), lockEverything(ctx, r.cluster.Seeds(), r.cluster.Certs("client"))); err != nil {
 		r.problem("after the faults: %v", err)
 		return
 	}
@@ -85,6 +86,30 @@ func (r *run) checkRecovery() {
 			return
 		}
 	}
+}
+
+// finishPrepared does what a transaction manager does after a crash: it attaches what the clients have left prepared, and releases it.
+func (r *run) finishPrepared(ctx context.Context) error {
+	left, err := r.admin.Prepared(ctx, r.cluster.Seeds()[0], api.Query{Limit: api.MaxLimit})
+	if err != nil {
+		return err
+	}
+	client, err := rowlock.Dial(ctx, r.cluster.Seeds(), rowlock.WithCerts(r.cluster.Certs("client")))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for _, prepared := range left.Txns {
+		txn, err := client.Attach(ctx, prepared.Name)
+		if err == nil {
+			err = txn.Release(ctx)
+		}
+		// Those two are for one that was cut short, or has lost a shard with its standby.
+		if err != nil && !errors.Is(err, rowlock.ErrAborted) && !errors.Is(err, rowlock.ErrNotFound) {
+			return fmt.Errorf("finishing %q: %w", prepared.Name, err)
+		}
+	}
+	return nil
 }
 
 // lockEverything takes all the keys of a table in each shard, which waits for any that were leaked there.

@@ -113,6 +113,9 @@ func (c *Checker) Add(e *history.Event) {
 	c.report.count(e)
 	c.gates.note(e)
 	t := c.txns[e.Txn]
+	if t != nil && !c.notePhase(t, e) {
+		return
+	}
 	if c.config.Strict {
 		c.seekCause(t, e)
 	}

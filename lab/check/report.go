@@ -71,6 +71,7 @@ type Report struct {
 	Unjudged                    int           // waits and victims that missing calls could explain
 	KeptOut                     int           // first calls that waited with nothing in their way, at a table that was jammed or in a burst
 	Reaped                      int           // transactions of paused or dead clients whose lock was seen to go to another
+	Attached                    int           // prepared transactions that another client took over
 	Unlocked                    int           // claims on keys that an Unlock or a rollback is known to have freed
 
 	Excused        int // cycles that were seen standing over 2 s, within what faults allowed
@@ -191,6 +192,9 @@ func (r *Report) String() string {
 	}
 	if r.KeptOut > 0 {
 		fmt.Fprintf(&b, "%d first calls waited with their keys free, at a table that was jammed or in a burst\n", r.KeptOut)
+	}
+	if r.Attached > 0 {
+		fmt.Fprintf(&b, "%d prepared transactions were taken over by another client\n", r.Attached)
 	}
 	if r.Unlocked > 0 {
 		fmt.Fprintf(&b, "%d keys were unlocked before their transactions ended\n", r.Unlocked)

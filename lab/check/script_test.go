@@ -167,6 +167,8 @@ func parseDetail(t *testing.T, e *history.Event, word string) bool {
 		d.Harm, harm.Silence = &harm, milliseconds(t, value)
 	case "aborts":
 		d.Harm, harm.Aborts = &harm, true
+	case "phase":
+		d.Phase = history.Phase(value)
 	case "durable":
 		d.Durable = true
 	case "standbys":

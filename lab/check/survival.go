@@ -67,9 +67,9 @@ func (f *fault) takesAnyOf(shards []int) bool {
 }
 
 func (c *Checker) judgeAbort(t *txn, e *history.Event) {
-	life := period{t.began, e.At.Latest}
+	life, needsClient := period{t.began, e.At.Latest}, e.More().Phase != history.Attached
 	cause := func(f *fault) bool {
-		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || f.strikesClient(t.host, t.via)
+		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || needsClient && f.strikesClient(t.host, t.via)
 	}
 	if c.causes.during(life, cause) {
 		return

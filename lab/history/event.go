@@ -134,6 +134,7 @@ type Details struct {
 	Error    string        `json:",omitempty"` // the text of ErrAborted, ErrUnavailable or an unknown error; or what went wrong in a scene
 	Killed   bool          `json:",omitempty"` // with ErrAborted: an operator had been asked to kill the transaction
 	Ahead    time.Duration `json:",omitempty"` // of a Checked: it was HeldUntil, which promised so long from when it was called
+	Phase    Phase         `json:",omitempty"` // of a Verified: it is a step of a prepared transaction
 	Rollback bool          `json:",omitempty"` // of an Unlock and its Unlocked: it is RollbackTo, so it concerns every table and key
 	Harm     *Harm         `json:",omitempty"` // of a Stall
 	Slow     bool          `json:",omitempty"` // of a scene that went wrong: a delay would explain it

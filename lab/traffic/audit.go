@@ -35,7 +35,7 @@ const (
 	// Slow commits and idle callers of the public API each have tables of their own.
 	firstCommitted, firstIdledOn = 3000, 2000
 
-	workers, committers, durableLanes = 12, 8, 2 // of each process
+	workers, committers = 12, 8 // of each process
 )
 
 // Audit makes a Client run the audit in place of the ledger's work: random transactions with every kind of call, commits that are
@@ -100,12 +100,13 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 			}
 		})
 	}
-	for i := range durableLanes {
-		var lane durableLane
-		loop(1<<7+i, func(dice *rand.Rand) {
+	lanes := []func(context.Context, *history.Recorder, *rand.Rand){new(durableLane).play, new(durableLane).play,
+		preparer{t.Seeds, append(t.Options.list(), options...), out}.play}
+	for i, play := range lanes {
+		loop(96+i, func(dice *rand.Rand) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)
 			defer cancel()
-			lane.play(ctx, a.Recorder, dice)
+			play(ctx, a.Recorder, dice)
 		})
 	}
 	for i := range workers {

@@ -28,21 +28,15 @@ func (w durables) Run(ctx context.Context, env *workload.Env) {
 	repeat(ctx, env, w.lanes, func(lane int, r *rand.Rand, first *history.Txn) { lanes[lane].play(ctx, first.Recorder(), r) })
 }
 
-// A durableLane remembers the calls of its latest transactions, each for one key that nobody else wants.
-type durableLane struct{ calls []history.Call }
+// A durableLane remembers the keys of its latest transactions.
+type durableLane struct{ ownKeys }
 
 func (l *durableLane) play(ctx context.Context, recorder *history.Recorder, r *rand.Rand) {
 	txn := recorder.BeginWith(history.Options{Durable: true})
 	defer txn.Release(ctx)
-	l.calls = l.calls[max(0, len(l.calls)-mostRemembered):]
+	l.ownKeys = ownKeys{firstDurable, l.calls[max(0, len(l.calls)-mostRemembered):]}
 	earlier := len(l.calls)
-	lock := func() bool {
-		call := history.Call{Table: firstDurable + keyspace.Table(r.IntN(durableTables)), Mode: keyspace.Exclusive,
-			Keys: []keyspace.Key{keyspace.Int(r.Int64N(math.MaxInt64))}}
-		l.calls = append(l.calls, call)
-		_, err := txn.Do(ctx, call)
-		return err == nil
-	}
+	lock := func() bool { return l.lock(ctx, txn, r, 1) }
 	unlockOne := func() bool {
 		savepoint, granted := txn.Savepoint(), lock()
 		last := l.calls[len(l.calls)-1]
@@ -57,19 +51,43 @@ func (l *durableLane) play(ctx context.Context, recorder *history.Recorder, r *r
 			return
 		}
 	}
-	try := func(call history.Call) {
-		rival := recorder.BeginWith(history.Options{})
-		defer rival.Release(ctx)
-		call.NoWait = true
-		if _, err := rival.Do(ctx, call); err == nil {
-			_ = txn.Err()
+	l.contest(ctx, recorder, r, workload.Between(r, 20*ms, 2*time.Second))
+	try(ctx, recorder, l.calls[earlier:]...)
+	_ = txn.Validate(ctx)
+}
+
+// ownKeys are calls, each for one key that no other lane wants, in durableTables from table on.
+type ownKeys struct {
+	table keyspace.Table
+	calls []history.Call
+}
+
+// lock reports whether txn was granted so many new keys.
+func (k *ownKeys) lock(ctx context.Context, txn *history.Txn, r *rand.Rand, keys int) bool {
+	for range keys {
+		call := history.Call{Table: k.table + keyspace.Table(r.IntN(durableTables)), Mode: keyspace.Exclusive,
+			Keys: []keyspace.Key{keyspace.Int(r.Int64N(math.MaxInt64))}}
+		k.calls = append(k.calls, call)
+		if _, err := txn.Do(ctx, call); err != nil {
+			return false
 		}
 	}
-	for until := clock.Now().Add(workload.Between(r, 20*ms, 2*time.Second)); clock.Now() < until && workload.Sleep(ctx, 20*ms); {
-		try(l.calls[r.IntN(len(l.calls))])
+	return true
+}
+
+// contest has rivals try the keys at random, for so long.
+func (k *ownKeys) contest(ctx context.Context, rivals *history.Recorder, r *rand.Rand, length time.Duration) {
+	for until := clock.Now().Add(length); clock.Now() < until && workload.Sleep(ctx, 20*ms); {
+		try(ctx, rivals, k.calls[r.IntN(len(k.calls))])
 	}
-	for _, own := range l.calls[earlier:] {
-		try(own)
+}
+
+// try makes each call in a transaction of its own, without waiting.
+func try(ctx context.Context, rivals *history.Recorder, calls ...history.Call) {
+	for _, call := range calls {
+		rival := rivals.BeginWith(history.Options{})
+		call.NoWait = true
+		_, _ = rival.Do(ctx, call)
+		_ = rival.Release(ctx)
 	}
-	_ = txn.Validate(ctx)
 }

@@ -131,7 +131,7 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 	if t.Shards != 0 && t.Shards != shards {
 		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
 	}
-	tally.printDuring(func() { t.nights(ctx, env, end, shards) })
+	tally.printDuring(func() { t.nights(ctx, env, end, shards, out) })
 	runtime.GC()
 	runtime.GC() // the first only sets aside what is in the pools
 	tally.print(true)
@@ -152,12 +152,12 @@ func dial(ctx context.Context, seeds []string, until clock.Time, options ...rowl
 }
 
 // nights starts each night on time, while the last transactions of the one before finish.
-func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, shards int) {
+func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, shards int, out *history.Writer) {
 	var all sync.WaitGroup
 	for start := clock.Now(); start < end && ctx.Err() == nil; start = start.Add(nightLength) {
 		env.Start, env.End, env.Seed = start, min(start.Add(nightLength), end), keyspace.Mix(env.Seed)
 		night := env
-		load := t.load(night.End.Sub(start), shards)
+		load := t.load(night.End.Sub(start), shards, out)
 		all.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, night.End.Sub(clock.Now())+Patience)
 			defer cancel()
@@ -168,7 +168,7 @@ func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, sh
 	all.Wait()
 }
 
-func (t Client) load(length time.Duration, shards int) workload.Workload {
+func (t Client) load(length time.Duration, shards int, out *history.Writer) workload.Workload {
 	// At 40,000 a second, a whole night settles 4 and 3 million rows.
 	shorts := t.Rate * length.Seconds()
 	settlements := workload.Settlements(1+int64(shorts/0.3), 1+int64(shorts/0.4))
@@ -187,7 +187,8 @@ func (t Client) load(length time.Duration, shards int) workload.Workload {
 	}
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
-		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{}, durables{lanes: 2})
+		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{},
+			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), out})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)

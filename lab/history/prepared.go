@@ -1,0 +1,66 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"rowlock"
+	"rowlock/internal/clock"
+)
+
+// A Phase marks the Verified events of a prepared transaction. It stays one transaction of one source, whichever client has it.
+type Phase string
+
+// The phases, in their order.
+const (
+	Preparing Phase = "preparing" // Prepare is about to be called. The event says nothing else
+	Prepared  Phase = "prepared"  // it has returned nil
+	Attached  Phase = "attached"  // Attach has returned. ErrNotFound counts as ErrAborted
+	Displaced Phase = "displaced" // what the earlier client's Err, or else its Release, returned after that
+)
+
+func (t *Txn) notePhase(phase Phase, called clock.Time, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	e := t.outcome(Verified, err)
+	details := *e.More()
+	details.Phase, e.Details = phase, &details
+	t.recorder.out.AddSince(&e, called)
+}
+
+// Prepare records no failure, since the Release that must follow one says what became of the locks.
+// After a success, the only call to make is AttachTo, so t's client may be closed.
+func (t *Txn) Prepare(ctx context.Context, name string) error {
+	called := clock.Now()
+	t.notePhase(Preparing, called, nil)
+	if err := t.direct.Prepare(ctx, name); err != nil {
+		return err
+	}
+	t.notePhase(Prepared, called, nil)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.released = true // what this client believes no longer bears on the locks
+	t.setHolding(false)
+	return nil
+}
+
+// AttachTo has another client take t over. That one's Recorder must write to the same file.
+func (t *Txn) AttachTo(ctx context.Context, r *Recorder, name string) (*Txn, error) {
+	called := clock.Now()
+	txn, err := r.client.Attach(ctx, name)
+	if errors.Is(err, rowlock.ErrNotFound) {
+		err = fmt.Errorf("%w: %w", rowlock.ErrAborted, err)
+	}
+	if t.notePhase(Attached, called, err); err != nil {
+		return nil, err
+	}
+	called = clock.Now()
+	if err = t.direct.Err(); err != nil {
+		err = t.direct.Release(ctx)
+	}
+	t.notePhase(Displaced, called, err)
+	heir := r.wrap(txn, Terms{})
+	heir.calls, heir.durable = t.calls, t.durable
+	return heir, nil
+}
