@@ -2,6 +2,7 @@ package granting
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"rowlock/internal/cluster/record"
@@ -26,6 +27,9 @@ func (s *Service) Overdue() []string {
 // A write that a stalled etcd has taken cannot be called back, and would end its node minutes later, however well that is by then.
 // So the vote that counts is taken just after etcd has shown that it takes writes.
 func (s *Service) Verdict(ctx context.Context) map[string]record.Member {
+	if s.mayHaveResigned() {
+		_ = s.Refresh(ctx) // that costs far less than a failover. If it fails, so will the heartbeat
+	}
 	if len(s.poll(ctx)) == 0 || s.cfg.In.Heartbeat(ctx, s.cfg.Addr) != nil {
 		return nil
 	}
@@ -37,6 +41,12 @@ func (s *Service) Verdict(ctx context.Context) map[string]record.Member {
 		}
 	}
 	return lost
+}
+
+// mayHaveResigned reports whether some member is overdue, and each that is had said that it was stopping.
+func (s *Service) mayHaveResigned() bool {
+	overdue := s.Overdue()
+	return len(overdue) > 0 && !slices.ContainsFunc(s.MemberList().Members, func(m record.Member) bool { return !m.Leaving && slices.Contains(overdue, m.ID) })
 }
 
 // poll returns the incarnations that a majority of the coordinators, this one among them, find overdue now.

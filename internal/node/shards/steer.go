@@ -68,6 +68,9 @@ func (a *Agent) step(shard int, s record.Shard) (done bool, _ error) {
 	}
 	if order.Write != nil {
 		next := fromCore(*order.Write, s)
+		if next.Standby.ID == a.In.ID && next.Owner != s.Standby && a.Draining() {
+			next.Candidate = s.Standby // this node is not to stay the standby, and so need not wait for the controller
+		}
 		a.writes.add(shard, s, next)
 		if slot := &a.slots[shard]; order.Why != "" && slot.logged != s.Revision {
 			slot.logged = s.Revision
