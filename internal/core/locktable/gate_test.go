@@ -131,3 +131,17 @@ func TestTheOldestCallIsPassedAtMost64TimesInAJammedTableToo(t *testing.T) {
 		current = next
 	}
 }
+
+func TestOneHolderThatWasStuckMakesNoPileThatKeepsNewcomersOut(t *testing.T) {
+	r := newRig(t, 100, 1<<30, Bounds{})
+	for range 6 {
+		reader := r.lockAs(Granted, r.request(keyspace.Shared, ints(1)...))
+		r.say(reader, wire.Progress_STUCK)
+		r.say(reader, wire.Progress_BLOCKED_DEEP)
+		r.lockAs(Granted, r.request(keyspace.Shared, ints(1)...))
+		r.want(Granted, r.lock(reader, keyspace.Shared, ints(2)...))
+		if holdingOf(reader.Held.Holding(1)).table.hotspot != nil {
+			t.Fatal("the table has a second gate, which begins with the permits of a jam")
+		}
+	}
+}

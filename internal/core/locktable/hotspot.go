@@ -142,9 +142,11 @@ func (s *Shard) openHotspot(h *holding) bool {
 }
 
 // joinPile moves h to the hotspot, unless the pile has long since closed the first gate. Two gates would let in twice as many of it.
+// Fewer transactions than the least burst are no pile: a new hotspot has only a jam's permits, and would keep newcomers out.
 func (s *Shard) joinPile(h *holding) {
 	g, isOutside := h.gate, func(w *Wait) bool { return w.place == outside }
-	if g == &h.table.ownGate && g.closedTicks <= conflictTicks && !slices.ContainsFunc(h.waits, isOutside) && s.openHotspot(h) {
+	isPile := h.table.holdings >= 2*g.few || h.table.hotspot != nil || g.closed()
+	if isPile && g == &h.table.ownGate && g.closedTicks <= conflictTicks && !slices.ContainsFunc(h.waits, isOutside) && s.openHotspot(h) {
 		s.moveToHotspot(h)
 	}
 }
