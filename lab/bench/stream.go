@@ -66,6 +66,9 @@ func (c *publicConn) Close() error {
 
 func (c *publicConn) call(ctx context.Context, t *publicTxn, command *pb.Command) (*pb.Answer, error) {
 	answered := make(chan *pb.Answer, 1)
+	if deadline, has := ctx.Deadline(); has {
+		command.PatienceMs = uint32(max(time.Until(deadline).Milliseconds(), 1))
+	}
 	c.mu.Lock()
 	if t.number == 0 {
 		c.lastTxn++

@@ -37,6 +37,8 @@ type command struct {
 	lock    *lockCall             // nil unless it is for locks
 	then    func(*command, error) // otherwise, what follows its landing
 	cancel  context.CancelFunc    // for one that has a goroutine instead of a flight
+
+	deadline clock.Time // its caller's, or 0
 }
 
 // longestTurn is when a batch lets other callers' go first.
@@ -126,6 +128,9 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 	if err != nil {
 		return err
 	} else if r := lockRequestOf(asked); r != nil {
+		if asked.PatienceMs > 0 {
+			c.deadline = clock.Now().Add(millis(asked.PatienceMs))
+		}
 		return in.lock(ctx, c, r, cost)
 	}
 	return in.startOther(c, asked, cost)
@@ -271,6 +276,7 @@ func (in *intake) fly(c *command, cost int64, then func(*command, error), set fu
 func (in *intake) queue(c *command, flight *driver.Flight) {
 	st := in.stream
 	c.flight, flight.Landed = flight, func() { st.land(c) }
+	flight.Call.Deadline = c.deadline
 	in.ready, in.flights = append(in.ready, c), append(in.flights, flight)
 }
 

@@ -154,6 +154,9 @@ type Command struct {
 	Begin *BeginRequest `protobuf:"bytes,3,opt,name=begin,proto3" json:"begin,omitempty"`
 	// BeginRequest.retry_of, for an earlier transaction of this stream.
 	RetryOf uint64 `protobuf:"varint,4,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// With a call for locks: in how long its caller will give up, if it knows. This ends nothing, but a hot key's queue then serves
+	// those who still have time to commit. A single request's deadline does the same.
+	PatienceMs uint32 `protobuf:"varint,21,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
 	// Their fields txn, rollbacks and attempt are ignored. A command with no request asks for Answer.txn_id, and says nothing of locks.
 	//
 	// Types that are valid to be assigned to Request:
@@ -233,6 +236,13 @@ func (x *Command) GetBegin() *BeginRequest {
 func (x *Command) GetRetryOf() uint64 {
 	if x != nil {
 		return x.RetryOf
+	}
+	return 0
+}
+
+func (x *Command) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
 	}
 	return 0
 }
@@ -3342,12 +3352,14 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"rowlock.v1\"W\n" +
 	"\bCommands\x12/\n" +
 	"\bcommands\x18\x01 \x03(\v2\x13.rowlock.v1.CommandR\bcommands\x12\x1a\n" +
-	"\breceived\x18\x02 \x01(\x04R\breceived\"\xff\a\n" +
+	"\breceived\x18\x02 \x01(\x04R\breceived\"\xa0\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12.\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.rowlock.v1.BeginRequestR\x05begin\x12\x19\n" +
-	"\bretry_of\x18\x04 \x01(\x04R\aretryOf\x12-\n" +
+	"\bretry_of\x18\x04 \x01(\x04R\aretryOf\x12\x1f\n" +
+	"\vpatience_ms\x18\x15 \x01(\rR\n" +
+	"patienceMs\x12-\n" +
 	"\x04lock\x18\x05 \x01(\v2\x17.rowlock.v1.LockRequestH\x00R\x04lock\x127\n" +
 	"\block_all\x18\x06 \x01(\v2\x1a.rowlock.v1.LockAllRequestH\x00R\alockAll\x12=\n" +
 	"\n" +
