@@ -58,6 +58,18 @@ No bystander failed afterwards. With rows of their own, payments stalled the tab
 
 Through the public API a transaction costs about a millisecond of CPU, so those loads saturate four cores: the key carried 4 to 77 a second, before and after. So these runs, of e9719631, have a hold of 10 ms, at which it carries 87.
 At three times that, with merchants, it carried 77, 84 and 86. The bystanders' p99 was 31, 13 and 12 ms, against 7.9, 4.9 and 4.4 when calm, and none failed. With 200 callers and deadlines of 250 ms it committed 74, 82 and 79 a second.
+A stream has no deadline for each call, so its commands got `patience_ms`. That took `deadlines --public-api` from 56 commits a second to 196, 205 and 216, of 300, on three busy cores.
+
+One more load had three tables with a hot key each and a fourth with none, all driven by one process, on eight cores beside other work. It ran once. Its times include the hold of 2 ms.
+
+| times the keys' capacity | bystanders' p99 beside a hot key | in the fourth table | each key, a second |
+| --- | --- | --- | --- |
+| 0.5 | 6.1 to 6.4 ms | 6.2 ms | |
+| 1.2 | 5.3 to 5.4 ms | 5.4 ms | 400 |
+| 3 | 7.5 to 8.0 ms | 7.2 ms | 398 |
+| 10 | 327 to 477 ms | 406 ms | 200 |
+
+In the last row that process has 55,000 callers waiting. Since the fourth table suffers alike, the cause is not in the queues. We did not trace it further.
 
 ## A crowd
 
