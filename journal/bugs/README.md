@@ -469,3 +469,4 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A surge or a stall outlasted its cause, and took all of a client's memory](a-surge-or-a-stall-outlasted-its-cause.md) |
 |  | [A call for hundreds of keys that had waited was refused its grant, when waiters had filled the memory](a-waiting-call-for-hundreds-of-keys-was-refused-its-grant.md) |
 |  | [A shard's timers stopped if its first notice came from a queue that turned long](a-shards-first-notice-stopped-its-timers.md) |
+|  | [A large `LockAll` that became firm while it waited was the victim of a small transaction](a-call-that-became-firm-while-it-waited-weighed-nothing.md) |

@@ -217,10 +217,17 @@ func (c *Call) waitEnded(reply *wire.Reply) {
 		c.retreats++
 	}
 	c.queuing = queuing{}
-	// Its parts now count as held, and so towards its weight, or it would be the victim of each cycle through them.
-	for i := 0; c.isFirm() && !wasFirm && i < len(c.parts); i++ {
-		c.weight += int64(max(c.parts[i].keys, 1))
+	if c.isFirm() && !wasFirm {
+		c.weight += c.partsWeight()
 	}
+}
+
+// partsWeight counts once c is firm. Its parts then count as held, and it would otherwise be the victim of each cycle through them.
+func (c *Call) partsWeight() (weight int64) {
+	for i := range c.parts {
+		weight += int64(max(c.parts[i].keys, 1))
+	}
+	return weight
 }
 
 func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -16,14 +17,15 @@ import (
 type Wait struct {
 	Edges any // the Observer's, and left as it was when the wait is used again
 
-	Branch  *Branch
-	Holding *held.Holding
-	ID      uint64
-	Call    uint64
-	Manner  wire.Manner
-	Weight  int64
-	Began   clock.Time // its call
-	Since   clock.Time // this request
+	Branch      *Branch
+	Holding     *held.Holding
+	ID          uint64
+	Call        uint64
+	Manner      wire.Manner
+	Weight      int64
+	PartsWeight int32      // counts too, once it is firm
+	Began       clock.Time // its call
+	Since       clock.Time // this request
 
 	holding   *holding
 	serial    uint64
@@ -219,6 +221,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 		w = new(Wait)
 	}
 	w.Branch, w.Holding, w.ID, w.Call, w.Manner, w.Weight = h.branch, h.held, r.ID, r.Call, r.Manner, r.Weight
+	w.PartsWeight = int32(min(r.PartsWeight, math.MaxInt32))
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
 	w.deadline, w.queuedBefore, w.forTurn = r.Deadline, r.QueuedBefore, r.AwaitsTurn

@@ -420,8 +420,10 @@ func TestACallThatSpansShardsDoesNotStarveAmongTransactionsOfTwoStatements(t *te
 func TestALargeLockAllOnASlowRouteDoesNotStarveAmongTransactionsOfTwoStatements(t *testing.T) {
 	t.Parallel()
 	w := twoSteps{workers: 32, rows: 40, keys: 1, table: inTwoTables, descending: true, hold: time.Second}
-	if err := w.among(newBed(1, 50*time.Millisecond), lockInTwoTables(9500)); err != nil {
-		t.Error(err)
+	for seed := range uint64(16) {
+		if err := w.among(newBed(1+seed, 50*time.Millisecond), lockInTwoTables(9500)); err != nil {
+			t.Errorf("seed %d: %v", 1+seed, err)
+		}
 	}
 }
 

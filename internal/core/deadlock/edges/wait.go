@@ -38,6 +38,9 @@ func (w *wait) describe(m *wire.Edge) {
 	b := w.Branch
 	m.Kind, m.Wait, m.Client, m.Seq = wire.Edge_WAITS, w.number, b.ID.Client, b.ID.Seq
 	m.Call, m.Priority, m.Weight, m.Born = w.call, b.Priority, w.Weight, b.Born
+	if w.call == 0 {
+		m.Weight += int64(w.PartsWeight)
+	}
 }
 
 // behind is the edge from a wait to the one that it is parked behind.
