@@ -42,7 +42,9 @@ func WithMaxOpen(n int) Option { return func(o *options) { o.maxOpen = n } }
 
 // WithSpin has a busy client look for replies for up to so long before it sleeps. It works on Linux, and not with WithDialer.
 //
-// It is off by default because it fills a core (journal/spinning.md).
+// With 200 µs here and in the nodes' --spin, a night's median fell from 0.89 to 0.45 ms, and its p99 hardly at all. It is off by default
+// because that took a quarter more CPU, and because it once stopped a client whose cores were taken away. Turn it on only for
+// a process that has cores to itself (journal/spinning.md).
 func WithSpin(most time.Duration) Option { return func(o *options) { o.spin = most } }
 
 // WithCluster makes the client ignore any node that is not of this cluster. Without it, a wrong seed that answers first
