@@ -10,6 +10,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |

@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
+	"rowlock/lab/suite"
 )
 
 // The owner's lease outlasts the client's. After 2 s it is back, and after 5 s it has been replaced.
@@ -39,4 +40,19 @@ func TestAnOwnerDoesNotBlameItsOwnAbsenceOnAMirroredTransaction(t *testing.T) {
 			})
 		}
 	}
+}
+
+// As when their zone is lost. The owner has the client's wait, but cannot pass it on to the standby.
+func TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.nameStandbys()
+	lost, live := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	lost.Durable, live.Durable = true, true
+	d.take(lost, 0, 1)
+	d.take(live, 0, 2)
+	zone := lost.client.Host | d.etcd.shards[0].owner.node.Host
+	d.Partition(zone, ^zone, time.Minute)
+	lost.lock(0, keyspace.Exclusive, 2, ignore)
+	d.wantCycleEnded(t, live, 0, 1)
 }
