@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 var modelTables = []keyspace.Table{1, 1, 1, 1, 2, keyspace.Sharded(1)}
@@ -59,7 +60,7 @@ type model struct {
 }
 
 func TestStoreFollowsTheNaiveModelAndReplays(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	suite.Check(t, 1, func(t *rapid.T) {
 		m := newModel(t)
 		for range rapid.IntRange(1, 8).Draw(t, "rounds") {
 			t.Repeat(map[string]func(*rapid.T){
