@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,6 +117,7 @@ func (c *publicConn) write() {
 		case <-renew.C:
 			c.tell(&pb.Command{Request: &pb.Command_Renew{}})
 		case <-c.due:
+			runtime.Gosched() // the callers that were woken together are about to call again
 		}
 		for batch := c.nextBatch(); len(batch.Commands) > 0; batch = c.nextBatch() {
 			if c.rpc.Send(batch) != nil {

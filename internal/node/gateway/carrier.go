@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,15 +33,20 @@ const maxBatchBytes = maxRequestBytes + 1<<10
 // maxAnswersBytes is where a message of answers is cut, far below what gRPC's libraries take by default.
 const maxAnswersBytes = 64 << 10
 
+// mergeBytes is about how much of the messages that have come together is taken as one batch.
+const mergeBytes = 16 << 10
+
 // A carrier is one RPC of Locks.Stream. It greets its caller at once, but one that resumes a stream carries it only from its first message on.
 // So a caller may try several connections together, and choose the first that answers.
 type carrier struct {
 	rpc      *connect.BidiStream[wire.Commands, wire.Answers]
-	body     io.ReadCloser
+	body     io.Closer
+	in       *bufio.Reader   // of that
 	request  *callers.Charge // the writer's
 	reader   *callers.Charge // takes the turns, and pays for the message that is being read
 	keeper   *callers.Charge // pays for the answers that the caller has yet to receive
-	reading  int64           // what the message has cost so far
+	reading  int64           // what the batch has cost so far
+	message  int             // how many bytes of its latest message have been read
 	stop     context.CancelCauseFunc
 	showLife func() // has a message sent, which may be empty
 
@@ -67,7 +75,7 @@ func carried(next http.Handler) http.Handler {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // both versions of HTTP support it
 		ctx, stop := context.WithCancelCause(r.Context())
 		defer stop(nil)
-		c := &carrier{body: r.Body, request: request, reader: reader, keeper: keeper, stop: stop, due: notify.New()}
+		c := &carrier{body: r.Body, in: bufio.NewReaderSize(r.Body, mergeBytes), request: request, reader: reader, keeper: keeper, stop: stop, due: notify.New()}
 		r = r.WithContext(context.WithValue(arrive(ctx, certs.Peer(r.TLS), request, nil), carrierKey{}, c))
 		r.Body = c
 		next.ServeHTTP(w, r)
@@ -76,7 +84,7 @@ func carried(next http.Handler) http.Handler {
 
 func (c *carrier) Read(p []byte) (int, error) {
 	c.reader.EndTurn()
-	n, err := c.body.Read(p)
+	n, err := c.in.Read(p)
 	if n == 0 {
 		return 0, err
 	}
@@ -88,7 +96,7 @@ func (c *carrier) Read(p []byte) (int, error) {
 		defer c.stream.handling.Add(-1)
 		defer c.stream.hear()
 	}
-	if c.reading > shortBody*batchByteCost {
+	if c.message += n; c.message > mergeBytes {
 		c.showLife()        // or on a slow route the caller would give the connection up, and start the message again
 		c.reader.TakeTurn() // in which to split the message, if it is whole
 	}
@@ -146,17 +154,38 @@ func endOf(ctx context.Context) error {
 func (c *carrier) read(handle func(*wire.Commands) error) error {
 	defer c.reader.EndTurn()
 	for {
-		batch, err := c.rpc.Receive()
+		batch, err := c.receive()
 		if err != nil {
 			return err
 		}
-		c.request.Progressed(c.reader, c.keeper)
 		if err := handle(batch); err != nil {
 			return err
 		}
 		c.reader.Shrink(c.reading)
 		c.reading = 0
+		runtime.Gosched() // net/http passes frames on one by one, and would otherwise wake this goroutine for each
 	}
+}
+
+// receive merges the messages that have come together. A batch costs several system calls, however few commands its caller has put in it.
+func (c *carrier) receive() (*wire.Commands, error) {
+	batch := new(wire.Commands)
+	for more := true; more; more = c.reading < mergeBytes*batchByteCost && c.hasMessage() {
+		c.message = 0
+		next, err := c.rpc.Receive()
+		if err != nil {
+			return nil, err
+		}
+		c.request.Progressed(c.reader, c.keeper)
+		batch.Commands, batch.Received = append(batch.Commands, next.Commands...), max(batch.Received, next.Received)
+	}
+	return batch, nil
+}
+
+func (c *carrier) hasMessage() bool {
+	const headLen = 5 // a flag and a length
+	come, _ := c.in.Peek(c.in.Buffered())
+	return len(come) >= headLen && uint32(len(come)-headLen) >= binary.BigEndian.Uint32(come[1:])
 }
 
 func (c *carrier) handle(batch *wire.Commands, takesOver bool) error {

@@ -31,10 +31,10 @@ const (
 
 	goroutineCost = 16 << 10
 	streamCost    = goroutineCost + 16<<10
-	carrierCost   = goroutineCost // beside what its request costs
-	relayCost     = 256 << 10     // a connection with TLS, its goroutines and its window
-	batchByteCost = 24            // until its commands have been taken: two bytes can become a slice, in a list that grows
-	commandCost   = 3 << 10       // one that waits, beside its bytes
+	carrierCost   = goroutineCost + mergeBytes // beside what its request costs
+	relayCost     = 256 << 10                  // a connection with TLS, its goroutines and its window
+	batchByteCost = 24                         // until its commands have been taken: two bytes can become a slice, in a list that grows
+	commandCost   = 3 << 10                    // one that waits, beside its bytes
 )
 
 // answerCost is for one that a stream keeps.
