@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -85,6 +86,7 @@ var offences = []offence{
 	{name: "wide calls of large transactions", connections: 32, commit: offender.lockWidelyWhenLarge, flood: true, alone: true},
 	{name: "wide calls over long ranges", connections: 1, commit: offender.waitOverLongRanges, flood: true, alone: true, lockMemory: 1 << 30},
 	{name: "endless reflection", connections: 200, commit: offender.reflect, flood: true, alone: true},
+	{name: "endless batches of commands", connections: 100, commit: offender.sendBatches, flood: true, alone: true},
 	{name: "links that are not read", connections: 500, commit: offender.leaveLinkUnread},
 	{name: "links that ignore their credit", connections: 300, commit: offender.floodLink, flood: true},
 	{name: "costly requests on one link", connections: 1, commit: forge((*forger).askCostly), flood: true, forged: true},
@@ -288,6 +290,29 @@ func (o offender) reflect(ctx context.Context, _ int) {
 	if response, err := o.web(ctx).Do(r); err == nil {
 		io.Copy(io.Discard, response.Body)
 		response.Body.Close()
+	}
+}
+
+// sendBatches runs whole transactions in a stream, as fast as the node takes them.
+func (o offender) sendBatches(ctx context.Context, i int) {
+	rpc, err := o.publicAPI(ctx).Stream(ctx)
+	if err != nil {
+		return
+	}
+	defer rpc.CloseRequest()
+	var received atomic.Uint64
+	go func() {
+		for batch, err := rpc.Receive(); err == nil; batch, err = rpc.Receive() {
+			received.Add(uint64(len(batch.Answers)))
+		}
+	}()
+	for id := uint64(0); err == nil; {
+		batch := &pb.Commands{Received: received.Load()}
+		for ; len(batch.Commands) < 500; id += 2 {
+			lock := &pb.Command_Lock{Lock: exclusive("", 667, int64(i)<<32+int64(id))}
+			batch.Commands = append(batch.Commands, &pb.Command{Id: id + 1, Txn: id + 1, Request: lock}, &pb.Command{Id: id + 2, Txn: id + 1, Request: &pb.Command_Release{}})
+		}
+		err = rpc.Send(batch)
 	}
 }
 
