@@ -75,7 +75,7 @@ func (in *intake) takeOne(ctx context.Context, encoded []byte) {
 	if len(encoded) > shortBody {
 		c.charge, err = st.payer.Call(cost, false)
 	}
-	if err = exhausted(err); err == nil && proto.Unmarshal(encoded, asked) != nil {
+	if err = exhausted(err); err == nil && asked.UnmarshalVT(encoded) != nil {
 		err = errMalformed
 	}
 	if err != nil {

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
@@ -142,11 +140,7 @@ func (st *stream) answer(a *pb.Answer, err error) {
 	if err != nil {
 		a = &pb.Answer{Id: a.Id, Ended: a.Ended, Failure: failureTo(err)}
 	}
-	encoded, err := proto.Marshal(a)
-	if err != nil {
-		st.answer(a, err) // which leaves out whatever could not be encoded
-		return
-	}
+	encoded, _ := a.MarshalVT() // it never fails
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if delete(st.out, a.Id); st.ended == nil {
