@@ -24,9 +24,9 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The commands stay among the unknown fields. As a list, a million bytes of empty ones would take dozens of times as much.
 type Commands struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commands      [][]byte               `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	Received      uint64                 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -60,13 +60,6 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
 	return file_rowlock_wire_commands_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Commands) GetCommands() [][]byte {
-	if x != nil {
-		return x.Commands
-	}
-	return nil
 }
 
 func (x *Commands) GetReceived() uint64 {
@@ -193,9 +186,8 @@ var File_rowlock_wire_commands_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1browlock/wire/commands.proto\x12\frowlock.wire\"B\n" +
+	"\x1browlock/wire/commands.proto\x12\frowlock.wire\"&\n" +
 	"\bCommands\x12\x1a\n" +
-	"\bcommands\x18\x01 \x03(\fR\bcommands\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\"/\n" +
 	"\vCommandHead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +

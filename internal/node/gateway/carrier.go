@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"rowlock"
 	"rowlock/internal/net/certs"
@@ -88,10 +89,10 @@ func (c *carrier) Read(p []byte) (int, error) {
 	if n == 0 {
 		return 0, err
 	}
-	if err := c.reader.Grow(int64(n) * batchByteCost); err != nil {
+	if err := c.reader.Grow(int64(n) * undecodedByteCost); err != nil {
 		return 0, exhausted(err)
 	}
-	if c.reading += int64(n) * batchByteCost; c.stream != nil {
+	if c.reading += int64(n) * undecodedByteCost; c.stream != nil {
 		c.stream.handling.Add(1)
 		defer c.stream.handling.Add(-1)
 		defer c.stream.hear()
@@ -170,14 +171,14 @@ func (c *carrier) read(handle func(*wire.Commands) error) error {
 // receive merges the messages that have come together. A batch costs several system calls, however few commands its caller has put in it.
 func (c *carrier) receive() (*wire.Commands, error) {
 	batch := new(wire.Commands)
-	for more := true; more; more = c.reading < mergeBytes*batchByteCost && c.hasMessage() {
+	for more := true; more; more = c.reading < mergeBytes*undecodedByteCost && c.hasMessage() {
 		c.message = 0
 		next, err := c.rpc.Receive()
 		if err != nil {
 			return nil, err
 		}
 		c.request.Progressed(c.reader, c.keeper)
-		batch.Commands, batch.Received = append(batch.Commands, next.Commands...), max(batch.Received, next.Received)
+		proto.Merge(batch, next)
 	}
 	return batch, nil
 }
@@ -196,10 +197,11 @@ func (c *carrier) handle(batch *wire.Commands, takesOver bool) error {
 	if err := c.acknowledge(batch.Received, takesOver); err != nil {
 		return err
 	}
-	if len(batch.Commands) == 0 {
+	commands := batch.ProtoReflect().GetUnknown()
+	if len(commands) == 0 {
 		c.showLife()
 	}
-	st.intake.take(batch.Commands, c.reader)
+	st.intake.take(commands, c.reader)
 	return nil
 }
 

@@ -27,13 +27,12 @@ const (
 	refusalCost   = 256 // for a rollback that must stay refused
 	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
 	keepAliveByteCost = 16
-	undecodedByteCost = 6 // an Unlock is kept as it came, and copied twice, in buffers that grow
+	undecodedByteCost = 6 // an Unlock or a batch is kept as it came, and copied twice, in buffers that grow
 
 	goroutineCost = 16 << 10
 	streamCost    = goroutineCost + 16<<10
 	carrierCost   = goroutineCost + mergeBytes // beside what its request costs
 	relayCost     = 256 << 10                  // a connection with TLS, its goroutines and its window
-	batchByteCost = 24                         // until its commands have been taken: two bytes can become a slice, in a list that grows
 	commandCost   = 3 << 10                    // one that waits, beside its bytes
 )
 

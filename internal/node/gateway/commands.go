@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
@@ -50,7 +51,16 @@ var (
 	errNotFirst  = fmt.Errorf("%w: attach must be the first command of its transaction", rowlock.ErrInvalid)
 )
 
-func (in *intake) take(commands [][]byte, turn *callers.Charge) {
+// cutCommand returns the first field of an encoded pb.Commands, or nil if that is no command.
+func cutCommand(fields []byte) (command, rest []byte) {
+	number, kind, tag := protowire.ConsumeTag(fields) // they have been parsed once, so this cannot fail
+	if number == 1 && kind == protowire.BytesType {
+		command, _ = protowire.ConsumeBytes(fields[tag:])
+	}
+	return command, fields[tag+protowire.ConsumeFieldValue(number, kind, fields[tag:]):]
+}
+
+func (in *intake) take(commands []byte, turn *callers.Charge) {
 	st := in.stream
 	ctx := arrive(context.Background(), st.who, st.payer, turn)
 	turn.EndTurn()
@@ -58,8 +68,10 @@ func (in *intake) take(commands [][]byte, turn *callers.Charge) {
 	defer in.mu.Unlock()
 	for more := true; more; more = len(commands) > 0 {
 		turn.TakeTurn()
-		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; commands = commands[1:] {
-			in.takeOne(ctx, commands[0])
+		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; {
+			var next []byte
+			next, commands = cutCommand(commands)
+			in.takeOne(ctx, next)
 			turn.TakeTurn() // in case the command has had to wait
 		}
 		in.launch()

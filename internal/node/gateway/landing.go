@@ -29,6 +29,8 @@ func (st *stream) finish() {
 		case <-st.landings:
 		case <-again:
 		case <-look.C:
+			landed = nil
+			st.compact()
 		}
 		st.mu.Lock()
 		landed, st.landed = st.landed, landed[:0]

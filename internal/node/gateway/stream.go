@@ -206,6 +206,14 @@ func (st *stream) close(why error) {
 	st.end(why)
 }
 
+// compact gives back the memory of a burst, for which nothing pays any more.
+func (st *stream) compact() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.sessions, st.out = maps.Collect(maps.All(st.sessions)), maps.Collect(maps.All(st.out))
+	st.landed, st.answers = slices.Clone(st.landed), slices.Clone(st.answers)
+}
+
 // isOver reports whether nothing is left of the stream, and if so sees to it that nothing more comes.
 func (st *stream) isOver() bool {
 	st.mu.Lock()

@@ -256,6 +256,7 @@ func TestAStreamThatFillsTheRoomForCallsCanStillFinish(t *testing.T) {
 		refused = connect.Code(s.answers[waiting].GetFailure().GetCode()) == connect.CodeResourceExhausted
 	}
 	bystander.do(lockIn(1, newTable(), 1))
+	s.want(s.send(lockIn(2, table, make([]int64, 260_000)...)), connect.CodeResourceExhausted) // the longest message must not block the way
 	s.do(validateOf(1))
 	s.do(releaseOf(2), releaseOf(1))
 	s.do(lockIn(3, table, 0))
