@@ -39,6 +39,7 @@ type Txn struct {
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
 	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(call) }
+	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
 }

@@ -33,7 +33,7 @@ func (c *publicConn) Run(ctx context.Context, o workload.Options, attempt func(w
 type publicTxn struct {
 	conn    *publicConn
 	options workload.Options
-	number  uint64 // 0 until then; the mutex of conn guards it
+	number  uint64 // 0 until then
 
 	mayYield bool
 	retryOf  uint64

@@ -13,6 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/internal/notify"
@@ -25,13 +28,21 @@ type publicConn struct {
 	stop context.CancelCauseFunc
 	due  notify.Signal
 
+	admission *admission.Control // bounds the line for the window, as in the Go client
+	window    chan struct{}      // has one for each transaction whose first command the node has yet to start
+
 	mu                        sync.Mutex
 	unsent                    []*pb.Command
+	beginning                 int            // first commands since the last mark
+	marks                     map[uint64]int // by the id of a command that only marks the place, how many came since the mark before
 	out                       map[uint64]chan *pb.Answer
 	lastID, lastTxn, received uint64
 }
 
-const batchBytes = 32 << 10
+const (
+	batchBytes    = 32 << 10
+	mostBeginning = 128 // as docs/api.md advises
+)
 
 // dialPublic returns System.Connect for callers that take the nodes in turn.
 func dialPublic(addrs []string, certsDir string) func(context.Context) (Conn, error) {
@@ -48,7 +59,10 @@ func dialPublic(addrs []string, certsDir string) func(context.Context) (Conn, er
 			transport.TLSClientConfig, scheme = folder.Dialling(), "https://"
 		}
 		addr := addrs[int(dialled.Add(1))%len(addrs)]
-		c := &publicConn{due: notify.New(), out: map[uint64]chan *pb.Answer{}}
+		c := &publicConn{
+			due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen), window: make(chan struct{}, mostBeginning),
+			marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
+		}
 		c.ctx, c.stop = context.WithCancelCause(context.Background())
 		if c.rpc, err = pb.NewLocksClient(&http.Client{Transport: transport}, scheme+addr, connect.WithGRPC()).Stream(c.ctx); err != nil {
 			c.stop(nil)
@@ -65,7 +79,29 @@ func (c *publicConn) Close() error {
 	return nil
 }
 
+func (c *publicConn) enterWindow(ctx context.Context) error {
+	if c.admission.Admit(0, clock.Now) != admission.Admitted {
+		return holder.ErrFull
+	}
+	defer c.admission.Leave()
+	ticket := c.admission.Pend(0)
+	defer ticket.Served()
+	select {
+	case c.window <- struct{}{}:
+	case <-c.ctx.Done(): // the call then fails
+	case <-ctx.Done():
+		ticket.Wasted()
+		return ctx.Err()
+	}
+	return nil
+}
+
 func (c *publicConn) call(ctx context.Context, t *publicTxn, command *pb.Command) (*pb.Answer, error) {
+	if t.number == 0 {
+		if err := c.enterWindow(ctx); err != nil {
+			return nil, err
+		}
+	}
 	answered := make(chan *pb.Answer, 1)
 	if deadline, has := ctx.Deadline(); has {
 		command.PatienceMs = uint32(max(time.Until(deadline).Milliseconds(), 1))
@@ -73,6 +109,7 @@ func (c *publicConn) call(ctx context.Context, t *publicTxn, command *pb.Command
 	c.mu.Lock()
 	if t.number == 0 {
 		c.lastTxn++
+		c.beginning++
 		t.number, command.RetryOf = c.lastTxn, t.retryOf
 		command.Begin = &pb.BeginRequest{MayYield: t.mayYield, LockTimeoutMs: uint32(t.options.LockTimeout.Milliseconds())}
 	}
@@ -130,6 +167,9 @@ func (c *publicConn) write() {
 func (c *publicConn) nextBatch() *pb.Commands {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.beginning >= mostBeginning/4 {
+		c.marks[c.queue(&pb.Command{Request: &pb.Command_Cancel{}})], c.beginning = c.beginning, 0
+	}
 	count := 0
 	for bytes := 0; count < len(c.unsent); count++ {
 		if bytes += proto.Size(c.unsent[count]); bytes > batchBytes && count > 0 {
@@ -151,6 +191,10 @@ func (c *publicConn) read() error {
 		c.mu.Lock()
 		c.received += uint64(len(batch.Answers))
 		for _, answer := range batch.Answers {
+			for range c.marks[answer.Id] {
+				<-c.window
+			}
+			delete(c.marks, answer.Id)
 			if answered := c.out[answer.Id]; answered != nil {
 				delete(c.out, answer.Id)
 				answered <- answer

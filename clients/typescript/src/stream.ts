@@ -23,7 +23,15 @@ interface Pending {
   bytes: Buffer;
   txn?: number;
   sent: number;
-  waiter?: { resolve(answer: Message): void; reject(why: unknown): void; silenceMs: number; leftMs: number };
+  waiter?: Waiter;
+}
+
+interface Waiter {
+  resolve(answer: Message): void;
+  reject(why: unknown): void;
+  silenceMs: number;
+  leftMs: number;
+  id?: number; // of its command, once that has been sent
 }
 
 // Limits are counted in ticks, of which a blocked event loop gets only one. So its own delays are not held against the node.
@@ -34,6 +42,7 @@ export const giveUpAfterMs = 4000;
 const maxBatchBytes = 2 ** 20;
 const usualBatchBytes = 2 ** 14; // so that the node answers while the rest is on its way
 const maxRenewals = 4; // that are out
+const maxOpenings = 128; // likewise. In a burst the rest wait here, and do not hold up the calls and renewals of those that have locks.
 
 /**
  * All the transactions at one node. After a cut, TCP can take longer than a lease to retransmit, but a new connection gets through at once.
@@ -51,6 +60,9 @@ export class Stream<T extends Member> implements LinkEvents {
 
   readonly #pending = new Map<number, Pending>();
   readonly #renewals = new Set<number>(); // the ids of those among them
+  readonly #openings = new Set<number>(); // and of those that are the first of a transaction
+  readonly #unopened = new Map<Waiter, Message>();
+  readonly #waiters = new Set<Waiter>();
   readonly #dials = new Set<Link>();
   readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
   #link?: Link;
@@ -59,7 +71,6 @@ export class Stream<T extends Member> implements LinkEvents {
   #lastId = 0;
   #lastTxn = 0;
   #received = 0;
-  #waiters = 0;
   #silentMs = 0;
   #cutOffMs = 0;
   #roundTripMs = 0; // at most
@@ -80,20 +91,27 @@ export class Stream<T extends Member> implements LinkEvents {
   async call(command: Message, { signals = [], silenceMs = giveUpAfterMs, totalMs = Infinity }: Limits = {}): Promise<Message> {
     signals.forEach((signal) => signal?.throwIfAborted());
     if (this.ended) throw this.ended;
-    const id = this.#send(command), pending = this.#pending.get(id)!, withdraw = (why: unknown) => this.#withdraw(id, why);
+    let waiter!: Waiter;
+    const answer = new Promise<Message>((resolve, reject) => (waiter = { resolve, reject, silenceMs, leftMs: totalMs }));
+    const withdraw = (why: unknown) => this.#withdraw(waiter, why);
     const listeners = signals.flatMap((signal) => (signal ? [listenersOf(signal).add(withdraw)] : []));
-    if (this.#waiters++ === 0) this.#ticker.ref();
+    this.#waiters.add(waiter);
+    this.#ticker.ref();
     try {
-      return await new Promise<Message>((resolve, reject) => (pending.waiter = { resolve, reject, silenceMs, leftMs: totalMs }));
+      if (command.begin || command.attach) this.#unopened.set(waiter, command);
+      else this.#send(command, waiter);
+      this.#openMore();
+      return await answer;
     } finally {
       listeners.forEach((all) => all.delete(withdraw));
-      if (--this.#waiters === 0) this.#ticker.unref();
+      this.#waiters.delete(waiter);
+      if (!this.awaited) this.#ticker.unref();
     }
   }
 
   /** Whether anyone waits for an answer. */
   get awaited(): boolean {
-    return this.#waiters > 0;
+    return this.#waiters.size > 0;
   }
 
   /** Fails all that is left. The node releases it when its leases end. */
@@ -103,7 +121,7 @@ export class Stream<T extends Member> implements LinkEvents {
     [this.#link, ...this.#dials].forEach((link) => link?.close());
     this.#link = undefined;
     this.members.forEach((member) => member.ended(why));
-    this.#pending.forEach(({ waiter }) => waiter?.reject(why));
+    this.#waiters.forEach((waiter) => waiter.reject(why));
   }
 
   heard(link: Link, { stream, cutOff, answers }: Message): void {
@@ -113,6 +131,7 @@ export class Stream<T extends Member> implements LinkEvents {
     [this.#silentMs, this.away, this.cutOff] = [0, false, cutOff];
     this.#received += answers.length;
     for (const answer of answers) this.#take(answer);
+    this.#openMore();
   }
 
   stirred(): void {
@@ -142,12 +161,21 @@ export class Stream<T extends Member> implements LinkEvents {
     this.#flush();
   }
 
-  #send(command: Message): number {
+  #openMore(): void {
+    for (const [waiter, command] of this.#openings.size < maxOpenings ? this.#unopened : []) {
+      this.#unopened.delete(waiter);
+      this.#send(command, waiter, this.#openings);
+      if (this.#openings.size === maxOpenings) return;
+    }
+  }
+
+  #send(command: Message, waiter?: Waiter, counted?: Set<number>): void {
     const id = ++this.#lastId, bytes = encode({ commands: [{ ...command, id }] });
-    if (bytes.length > maxBatchBytes) throw new RowlockError('limit', `the request has ${bytes.length} bytes, and may have 1 MiB: name fewer keys at once`);
-    this.#pending.set(id, { bytes, txn: command.txn, sent: performance.now() });
+    if (bytes.length > maxBatchBytes) return waiter?.reject(new RowlockError('limit', `the request has ${bytes.length} bytes, and may have 1 MiB: name fewer keys at once`));
+    if (waiter) waiter.id = id;
+    counted?.add(id);
+    this.#pending.set(id, { bytes, txn: command.txn, sent: performance.now(), waiter });
     if (this.#unsent.push(bytes) === 1) setImmediate(() => this.#unsent.length > 0 && this.#flush());
-    return id;
   }
 
   // It sends at least one batch, since even an empty one renews the leases.
@@ -166,6 +194,7 @@ export class Stream<T extends Member> implements LinkEvents {
     const { txn = 0, sent, waiter } = this.#pending.get(id)!, member = this.members.get(txn);
     this.#pending.delete(id);
     this.#renewals.delete(id);
+    this.#openings.delete(id);
     this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - sent);
     answer.renewed.forEach((number: string, i: number) => this.members.get(Number(number))?.trust(sent + answer.renewedMs[i]));
     if (answer.trustMs > 0) member?.trust(sent + answer.trustMs);
@@ -175,12 +204,10 @@ export class Stream<T extends Member> implements LinkEvents {
     else waiter?.resolve(answer);
   }
 
-  #withdraw(id: number, why: unknown): void {
-    const pending = this.#pending.get(id);
-    if (!pending?.waiter) return;
-    pending.waiter.reject(why);
-    pending.waiter = undefined;
-    this.#send({ cancel: id });
+  #withdraw(waiter: Waiter, why: unknown): void {
+    waiter.reject(why);
+    this.#unopened.delete(waiter);
+    if (waiter.id) this.#send({ cancel: waiter.id });
   }
 
   #tick(): void {
@@ -190,7 +217,7 @@ export class Stream<T extends Member> implements LinkEvents {
       return;
     }
     if (!this.#name) return; // its first dial keeps its own time
-    if (this.members.size > 0 && this.#renewals.size < maxRenewals) this.#renewals.add(this.#send({ renew: {} }));
+    if (this.members.size > 0 && this.#renewals.size < maxRenewals) this.#send({ renew: {} }, undefined, this.#renewals);
     this.#flush();
     const silentMs = Math.max(0, this.#silentMs - this.#roundTripMs);
     this.#cutOffMs = this.cutOff ? this.#cutOffMs + tickMs : 0;
@@ -202,8 +229,8 @@ export class Stream<T extends Member> implements LinkEvents {
 
   #giveUp(silentMs: number): void {
     if (silentMs + this.#cutOffMs > tickMs) this.members.forEach((member) => member.troubled(silentMs, this.#cutOffMs));
-    for (const [id, { waiter }] of this.#pending) {
-      if (waiter && (silentMs >= waiter.silenceMs || (waiter.leftMs -= tickMs) < 0)) this.#withdraw(id, new RowlockError('unavailable', `node ${this.address} has not answered`));
+    for (const waiter of this.#waiters) {
+      if (silentMs >= waiter.silenceMs || (waiter.leftMs -= tickMs) < 0) this.#withdraw(waiter, new RowlockError('unavailable', `node ${this.address} has not answered`));
     }
     if (silentMs > Math.max(this.#longestLeaseMs, patienceMs)) this.end(new RowlockError('aborted', `node ${this.address} was silent for the lease`));
   }

@@ -85,6 +85,9 @@ func (c *Control) Admit(shard int, now func() clock.Time) Verdict {
 // Leave ends a transaction that was admitted.
 func (c *Control) Leave() { c.open.Add(-1) }
 
+// Pending returns how many calls are, but for those whose shards are away.
+func (c *Control) Pending() int64 { return c.pending.Load() - c.absent.Load() }
+
 func (c *Control) pendingAsSeenFrom(shard int) (calls int64) {
 	own := c.byShard[shard].Load()
 	for i := range c.byShard {

@@ -65,9 +65,10 @@ type client struct {
 
 	preparing sync.Mutex
 	*rowlock.Client
-	reached         []bool // the shards that it has been asked for, unless their links have been reclaimed
-	asking          []int  // by shard, the requests of the calls that are under way
-	askingAll       int    // and those for sharded tables
+	pending         func() int64 // its calls that wait to be served, and not for a lock
+	reached         []bool       // the shards that it has been asked for, unless their links have been reclaimed
+	asking          []int        // by shard, the requests of the calls that are under way
+	askingAll       int          // and those for sharded tables
 	footprint, paid int64
 	measured        time.Time
 	charge          *callers.Charge // of what has been paid, or nil
@@ -165,6 +166,7 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 		// Owners ration scarce memory by driver, and take all of the gateway's for one caller's. Three could spend its whole ration.
 		driver.UnwrapClient(c.Client).KeepOneDriver()
 		c.reached, c.asking = make([]bool, c.Shards()), make([]int, c.Shards())
+		c.pending = driver.PendingOf(c.Client)
 		c.connected.Store(true)
 	}
 	if time.Since(c.measured) > measureEvery {

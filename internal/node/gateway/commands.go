@@ -26,6 +26,7 @@ type intake struct {
 	lastID, lastTxn uint64
 	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
+	pending         func() int64 // client.pending, as of the latest call for locks
 }
 
 // A command is one that has yet to be answered.
@@ -67,6 +68,7 @@ func (in *intake) take(commands []byte, turn *callers.Charge) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for more := true; more; more = len(commands) > 0 {
+		in.keepPace()
 		turn.TakeTurn()
 		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; {
 			var next []byte
@@ -77,6 +79,20 @@ func (in *intake) take(commands []byte, turn *callers.Charge) {
 		in.launch()
 		st.deliver()
 		turn.EndTurn()
+	}
+}
+
+// keepPace waits while the owners work off a pile of the caller's calls. A call is started several times as fast as it is served,
+// and a pile that went on growing would be refused as overload. One that stands still is not waited for, since other owners may be idle.
+func (in *intake) keepPace() {
+	const pile, pause, mostPauses = 512, 500 * time.Microsecond, 40
+	for i, before := 0, int64(0); in.pending != nil && i < mostPauses; i++ {
+		pending := in.pending()
+		if pending < pile || pending == before {
+			return
+		}
+		before = pending
+		time.Sleep(pause)
 	}
 }
 
@@ -194,7 +210,7 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, cost int6
 		call.close()
 		return err
 	}
-	c.lock = call
+	c.lock, in.pending = call, c.session.client.pending
 	in.queue(c, &call.Flight)
 	return nil
 }
