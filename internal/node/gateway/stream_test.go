@@ -274,7 +274,8 @@ func TestAStreamWhoseCallerNeverAcknowledgesIsEnded(t *testing.T) {
 			t.Fatal("the node keeps more answers than it has memory")
 		}
 	}
-	wantCode(t, s.connect(locks), connect.CodeAborted)
+	// The caller can see its connection close before the node has tried to keep the answers without it.
+	localtest.Eventually(t, "the stream ends", func() bool { return connect.CodeOf(s.connect(locks)) == connect.CodeAborted })
 	openStream(t, locks).do(lockIn(1, newTable(), 1))
 }
 
