@@ -110,6 +110,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [heirs](heirs.md) | replaced: coordinators agree beforehand who may replace them |
 | [many-nodes](many-nodes.md) | nobody rereads the map; replaced: renewals share a transaction |
 | [mirroring](mirroring.md) | only long transactions are mirrored, their answers wait for the standby, and the core makes every decision about it |
+| [placing-standbys](placing-standbys.md) | the controller nominates a standby in another zone, the owner names it; the loss of an owner or a zone, measured |
 | [prepared-transactions](prepared-transactions.md) | a name has a home shard, each branch lists the others, and nodes clear what can no longer be attached |
 | [planned-moves](planned-moves.md) | *carried over:* freeze, stage, swap |
 | [heavy-moves](heavy-moves.md) | *gone:* move a shard outside the mutex, and vouch for a heavy one until it has arrived |

@@ -13,7 +13,8 @@ Ids: none (found later). State: open.
 
 **Cause.** Not traced. The fixes [take a quarter more CPU for a transaction](../what-the-fixes-cost.md), which leaves less room for the backlog of a move. The load is an open loop with no bound on its transactions.
 
-**Fix.** Not tried.
+**Fix.** A shard is now copied while it serves, over a lasting connection. On eight cores of a busy machine, five runs of five passed with `--rate 20000`, which is the same load for each core as the runs on 16 above. The longest pause of a shard was 34 to 76 ms.
+The full rate has not been shown. It used seven of those eight cores, the settlement crawled, and two runs were stopped unfinished, after 18 and 60 s. Sixteen idle cores were not to be had.
 
 **Cost.** None yet.
 
