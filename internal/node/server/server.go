@@ -71,7 +71,8 @@ type Server struct {
 
 	surveying chan struct{} // one at a time
 	unwritten unwritten
-	streamed  atomic.Bool // see send
+	streamed  atomic.Bool  // see send
+	replayed  atomic.Int64 // see TakeBatch
 	timing    timing
 	yielded   atomic.Int64 // a clock.Time: see between
 
