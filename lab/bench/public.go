@@ -63,7 +63,15 @@ func (t *publicTxn) LockAvailable(ctx context.Context, table keyspace.Table, mod
 }
 
 func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (grant workload.Grant, _ error) {
-	reply, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Lock{Lock: publicRequest(table, mode, keys)}})
+	ints, others := make([]int64, 0, len(keys)), []keyspace.Key(nil)
+	for _, k := range keys {
+		if n, isInt := k.Int(); isInt {
+			ints = append(ints, n)
+		} else {
+			others = append(others, k)
+		}
+	}
+	reply, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Lock{Lock: publicRequest(table, mode, others)}, Ints: ints})
 	if err != nil {
 		return grant, err
 	}

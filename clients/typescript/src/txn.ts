@@ -1,7 +1,7 @@
 import { RowlockError } from './errors.js';
 import { patienceMs } from './link.js';
 import { giveUpAfterMs, type Stream } from './stream.js';
-import { grantFrom, int32, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
+import { grantFrom, int32, int64, isInt, keyFrom, keyTo, tableTo, type Grant, type Key, type Message, type Mode, type Table } from './values.js';
 
 export interface CallOptions {
   /** Withdraws the call, and the transaction lives on. If the grant won the race, it goes with `release`. */
@@ -83,8 +83,8 @@ export class Txn {
 
   /** Waits until it can have all the keys. One call takes about 100,000 integer keys at most. */
   async lock(table: Table, mode: Mode, keys: Key[], { noWait, signal }: LockOptions = {}): Promise<Grant> {
-    const request = { ...tableTo(table), mode, keys: keys.map(keyTo), noWait };
-    return grantFrom((await this.#lock({ lock: request }, signal)).grants[0], request.keys.length);
+    const ints = keys.every(isInt) ? keys.map(int64) : undefined, lock = { ...tableTo(table), mode, keys: ints ? [] : keys.map(keyTo), noWait };
+    return grantFrom((await this.#lock({ lock, ints }, signal)).grants[0], (ints ?? lock.keys).length);
   }
 
   /** Is `lock` for keys of several tables, or in several modes, with a grant for each request. It is granted whole or not at all. */

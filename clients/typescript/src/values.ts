@@ -64,7 +64,7 @@ export interface Blocked {
 export type Message = Record<string, any>; // eslint-disable-line @typescript-eslint/no-explicit-any
 
 // The encoder would round or wrap a bad number, and so lock another key than the caller meant.
-function int64(n: number | bigint): string {
+export function int64(n: number | bigint): string {
   if (typeof n === 'bigint' ? BigInt.asIntN(64, n) !== n : !Number.isSafeInteger(n)) {
     throw new RowlockError('invalid', `${n} is neither a safe integer nor a bigint of 64 bits`);
   }
@@ -77,7 +77,9 @@ export function int32(name: string, n: number, least = 0): number {
   return n;
 }
 
-export const keyTo = (key: Key): Message => (key instanceof Uint8Array ? { bytes: key } : { int: int64(key) });
+export const isInt = (key: Key): key is number | bigint => !(key instanceof Uint8Array);
+
+export const keyTo = (key: Key): Message => (isInt(key) ? { int: int64(key) } : { bytes: key });
 
 export const tableTo = (table: Table): Message =>
   typeof table === 'object' ? { table: int64(table.sharded), sharded: true } : { table: int64(table) };

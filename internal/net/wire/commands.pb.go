@@ -24,51 +24,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The commands stay among the unknown fields. As a list, a million bytes of empty ones would take dozens of times as much.
-type Commands struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Received      uint64                 `protobuf:"varint,2,opt,name=received,proto3" json:"received,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Commands) Reset() {
-	*x = Commands{}
-	mi := &file_rowlock_wire_commands_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Commands) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Commands) ProtoMessage() {}
-
-func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_commands_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Commands.ProtoReflect.Descriptor instead.
-func (*Commands) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_commands_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Commands) GetReceived() uint64 {
-	if x != nil {
-		return x.Received
-	}
-	return 0
-}
-
 // What is read of a command that there is no room to decode.
 type CommandHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -80,7 +35,7 @@ type CommandHead struct {
 
 func (x *CommandHead) Reset() {
 	*x = CommandHead{}
-	mi := &file_rowlock_wire_commands_proto_msgTypes[1]
+	mi := &file_rowlock_wire_commands_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +47,7 @@ func (x *CommandHead) String() string {
 func (*CommandHead) ProtoMessage() {}
 
 func (x *CommandHead) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_commands_proto_msgTypes[1]
+	mi := &file_rowlock_wire_commands_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +60,7 @@ func (x *CommandHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandHead.ProtoReflect.Descriptor instead.
 func (*CommandHead) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_commands_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_commands_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *CommandHead) GetId() uint64 {
@@ -133,7 +88,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_rowlock_wire_commands_proto_msgTypes[2]
+	mi := &file_rowlock_wire_commands_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +100,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_commands_proto_msgTypes[2]
+	mi := &file_rowlock_wire_commands_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +113,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_commands_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_commands_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Answers) GetAnswers() [][]byte {
@@ -186,9 +141,7 @@ var File_rowlock_wire_commands_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1browlock/wire/commands.proto\x12\frowlock.wire\"&\n" +
-	"\bCommands\x12\x1a\n" +
-	"\breceived\x18\x02 \x01(\x04R\breceived\"/\n" +
+	"\x1browlock/wire/commands.proto\x12\frowlock.wire\"/\n" +
 	"\vCommandHead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\"T\n" +
@@ -209,11 +162,10 @@ func file_rowlock_wire_commands_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_commands_proto_rawDescData
 }
 
-var file_rowlock_wire_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_rowlock_wire_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_rowlock_wire_commands_proto_goTypes = []any{
-	(*Commands)(nil),    // 0: rowlock.wire.Commands
-	(*CommandHead)(nil), // 1: rowlock.wire.CommandHead
-	(*Answers)(nil),     // 2: rowlock.wire.Answers
+	(*CommandHead)(nil), // 0: rowlock.wire.CommandHead
+	(*Answers)(nil),     // 1: rowlock.wire.Answers
 }
 var file_rowlock_wire_commands_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -234,7 +186,7 @@ func file_rowlock_wire_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_commands_proto_rawDesc), len(file_rowlock_wire_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

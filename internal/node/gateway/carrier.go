@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"rowlock"
 	"rowlock/internal/net/certs"
@@ -40,7 +39,7 @@ const mergeBytes = 16 << 10
 // A carrier is one RPC of Locks.Stream. It greets its caller at once, but one that resumes a stream carries it only from its first message on.
 // So a caller may try several connections together, and choose the first that answers.
 type carrier struct {
-	rpc      *connect.BidiStream[wire.Commands, wire.Answers]
+	rpc      *connect.BidiStream[batch, wire.Answers]
 	body     io.Closer
 	in       *bufio.Reader   // of that
 	request  *callers.Charge // the writer's
@@ -106,7 +105,7 @@ func (c *carrier) Read(p []byte) (int, error) {
 
 func (c *carrier) Close() error { return c.body.Close() }
 
-func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[wire.Commands, wire.Answers]) (err error) {
+func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[batch, wire.Answers]) (err error) {
 	c, name := ctx.Value(carrierKey{}).(*carrier), rpc.RequestHeader().Get(streamHeader)
 	c.rpc = rpc
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // which ends a read
@@ -134,9 +133,9 @@ func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[wire.Comman
 	var writing sync.WaitGroup
 	writing.Go(func() { c.stop(c.write(ctx)) })
 	takesOver := name != ""
-	c.stop(c.read(func(batch *wire.Commands) error {
+	c.stop(c.read(func(b *batch) error {
 		defer func() { takesOver = false }()
-		return c.handle(batch, takesOver)
+		return c.handle(b, takesOver)
 	}))
 	c.leave()
 	writing.Wait()
@@ -152,14 +151,14 @@ func endOf(ctx context.Context) error {
 }
 
 // read passes each message to handle, which is to take a turn.
-func (c *carrier) read(handle func(*wire.Commands) error) error {
+func (c *carrier) read(handle func(*batch) error) error {
 	defer c.reader.EndTurn()
 	for {
-		batch, err := c.receive()
+		b, err := c.receive()
 		if err != nil {
 			return err
 		}
-		if err := handle(batch); err != nil {
+		if err := handle(b); err != nil {
 			return err
 		}
 		c.reader.Shrink(c.reading)
@@ -169,18 +168,17 @@ func (c *carrier) read(handle func(*wire.Commands) error) error {
 }
 
 // receive merges the messages that have come together. A batch costs several system calls, however few commands its caller has put in it.
-func (c *carrier) receive() (*wire.Commands, error) {
-	batch := new(wire.Commands)
-	for more := true; more; more = c.reading < mergeBytes*undecodedByteCost && c.hasMessage() {
+func (c *carrier) receive() (*batch, error) {
+	_, _ = c.in.Peek(1) // Receive meets the error again
+	merged := &batch{fields: make([]byte, 0, c.in.Buffered())}
+	for more := true; more; more = len(merged.fields) < mergeBytes && c.hasMessage() {
 		c.message = 0
-		next, err := c.rpc.Receive()
-		if err != nil {
+		if err := c.rpc.Conn().Receive(merged); err != nil {
 			return nil, err
 		}
 		c.request.Progressed(c.reader, c.keeper)
-		proto.Merge(batch, next)
 	}
-	return batch, nil
+	return merged, nil
 }
 
 func (c *carrier) hasMessage() bool {
@@ -189,19 +187,18 @@ func (c *carrier) hasMessage() bool {
 	return len(come) >= headLen && uint32(len(come)-headLen) >= binary.BigEndian.Uint32(come[1:])
 }
 
-func (c *carrier) handle(batch *wire.Commands, takesOver bool) error {
+func (c *carrier) handle(b *batch, takesOver bool) error {
 	st := c.stream
 	st.handling.Add(1)
 	defer st.handling.Add(-1)
 	defer st.hear()
-	if err := c.acknowledge(batch.Received, takesOver); err != nil {
+	if err := c.acknowledge(b.received, takesOver); err != nil {
 		return err
 	}
-	commands := batch.ProtoReflect().GetUnknown()
-	if len(commands) == 0 {
+	if b.commands == 0 {
 		c.showLife()
 	}
-	st.intake.take(commands, c.reader)
+	st.intake.take(b.fields, c.reader)
 	return nil
 }
 

@@ -31,9 +31,9 @@ const (
 
 	goroutineCost = 16 << 10
 	streamCost    = goroutineCost + 16<<10
-	carrierCost   = goroutineCost + mergeBytes // beside what its request costs
-	relayCost     = 256 << 10                  // a connection with TLS, its goroutines and its window
-	commandCost   = 3 << 10                    // one that waits, beside its bytes
+	carrierCost   = goroutineCost + 2*mergeBytes // beside what its request costs
+	relayCost     = 256 << 10                    // a connection with TLS, its goroutines and its window
+	commandCost   = 3 << 10                      // one that waits, beside its bytes
 )
 
 // answerCost is for one that a stream keeps.

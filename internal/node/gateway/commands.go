@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
@@ -24,6 +23,7 @@ type intake struct {
 
 	mu              sync.Mutex // a carrier that has been replaced may still be at work
 	lastID, lastTxn uint64
+	scratch         pb.Command // nothing may keep it beyond takeOne
 	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
 	pending         func() int64 // client.pending, as of the latest call for locks
@@ -51,15 +51,6 @@ var (
 	errAbandoned = fmt.Errorf("%w: its caller has abandoned it", rowlock.ErrAborted)
 	errNotFirst  = fmt.Errorf("%w: attach must be the first command of its transaction", rowlock.ErrInvalid)
 )
-
-// cutCommand returns the first field of an encoded pb.Commands, or nil if that is no command.
-func cutCommand(fields []byte) (command, rest []byte) {
-	number, kind, tag := protowire.ConsumeTag(fields) // they have been parsed once, so this cannot fail
-	if number == 1 && kind == protowire.BytesType {
-		command, _ = protowire.ConsumeBytes(fields[tag:])
-	}
-	return command, fields[tag+protowire.ConsumeFieldValue(number, kind, fields[tag:]):]
-}
 
 func (in *intake) take(commands []byte, turn *callers.Charge) {
 	st := in.stream
@@ -97,7 +88,8 @@ func (in *intake) keepPace() {
 }
 
 func (in *intake) takeOne(ctx context.Context, encoded []byte) {
-	st, asked, c := in.stream, new(pb.Command), &command{arrived: arrivalOf(ctx).at}
+	st, asked, c := in.stream, &in.scratch, &command{arrived: arrivalOf(ctx).at}
+	defer in.scratch.Reset()
 	cost := commandCost + int64(len(encoded))*bodyByteCost
 	var err error
 	if len(encoded) > shortBody {
@@ -140,13 +132,7 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 		if !begins {
 			return errNotFirst
 		}
-		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
-			s, err := st.gateway.attach(ctx, r.Attach, place{st, asked.Txn})
-			if err != nil {
-				return &pb.Answer{}, err
-			}
-			return &pb.Answer{TxnId: s.txn.ID().String()}, nil
-		})
+		return in.attach(c, r.Attach, asked.Txn)
 	}
 	if begins {
 		c.session, err = in.begin(ctx, asked)
@@ -159,7 +145,7 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 		if asked.PatienceMs > 0 {
 			c.deadline = clock.Now().Add(millis(asked.PatienceMs))
 		}
-		return in.lock(ctx, c, r, cost)
+		return in.lock(ctx, c, r, asked.Ints, cost)
 	}
 	return in.startOther(c, asked, cost)
 }
@@ -171,6 +157,16 @@ func (in *intake) begin(ctx context.Context, asked *pb.Command) (*session, error
 		r.RetryOf = in.stream.handleOf(asked.RetryOf)
 	}
 	return in.stream.gateway.begin(ctx, r, place{in.stream, asked.Txn}, beginAnew)
+}
+
+func (in *intake) attach(c *command, r *pb.AttachRequest, txn uint64) error {
+	return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
+		s, err := in.stream.gateway.attach(ctx, r, place{in.stream, txn})
+		if err != nil {
+			return &pb.Answer{}, err
+		}
+		return &pb.Answer{TxnId: s.txn.ID().String()}, nil
+	})
 }
 
 // lockRequestOf returns nil unless the command is a call for locks.
@@ -192,8 +188,8 @@ func lockRequestOf(asked *pb.Command) lockRequest {
 	return nil
 }
 
-func (in *intake) lock(ctx context.Context, c *command, r lockRequest, cost int64) error {
-	call, err := newLockCall(c.session, r)
+func (in *intake) lock(ctx context.Context, c *command, r lockRequest, ints []int64, cost int64) error {
+	call, err := newLockCall(c.session, r, ints...)
 	if err != nil {
 		return err
 	}
@@ -341,7 +337,9 @@ func (in *intake) inBackground(c *command, do func(context.Context) (*pb.Answer,
 }
 
 func (in *intake) cancel(id uint64) {
-	in.launch()
+	if len(in.ready) > 0 && id >= in.ready[0].id {
+		in.launch()
+	}
 	in.stream.mu.Lock()
 	c := in.stream.out[id]
 	in.stream.mu.Unlock()

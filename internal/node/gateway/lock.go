@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"rowlock"
 	"rowlock/internal/client/driver"
@@ -29,10 +30,19 @@ type lockCall struct {
 	admitted bool
 }
 
-func newLockCall(s *session, asked lockRequest) (*lockCall, error) {
+func newLockCall(s *session, asked lockRequest, ints ...int64) (*lockCall, error) {
 	requests, err := requestsFrom(asked)
 	if err != nil {
 		return nil, err
+	}
+	if _, plain := asked.(*pb.LockRequest); plain {
+		keys := slices.Grow(requests[0].Keys, len(ints))
+		for _, n := range ints {
+			keys = append(keys, rowlock.Int(n))
+		}
+		requests[0].Keys = keys
+	} else if len(ints) > 0 {
+		return nil, fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
 	}
 	return &lockCall{Flight: s.newFlight(), session: s, asked: asked, requests: requests}, nil
 }

@@ -48,7 +48,8 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 	}
 	transport, scheme := g.relayTransport()
 	defer transport.CloseIdleConnections()
-	onward := connect.NewClient[wire.Commands, wire.Answers](&http.Client{Transport: transport}, scheme+addr+pb.LocksStreamProcedure, connect.WithGRPC()).CallBidiStream(ctx)
+	onward := connect.NewClient[batch, wire.Answers](&http.Client{Transport: transport}, scheme+addr+pb.LocksStreamProcedure,
+		connect.WithGRPC(), connect.WithCodec(batchCodec{})).CallBidiStream(ctx)
 	onward.RequestHeader().Set(streamHeader, name)
 	onward.RequestHeader().Set(callerHeader, headerOf(arrivalOf(ctx).who))
 	_ = onward.Send(nil) // only the headers. Receive tells why a Send has failed.
@@ -56,7 +57,7 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 	return c.passOn(ctx, onward)
 }
 
-func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClient[wire.Commands, wire.Answers]) error {
+func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClient[batch, wire.Answers]) error {
 	var sending sync.Mutex
 	send := func(answers *wire.Answers) error {
 		sending.Lock()
@@ -85,10 +86,10 @@ func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClien
 		}
 		c.stop(err)
 	})
-	c.stop(c.read(func(batch *wire.Commands) error {
+	c.stop(c.read(func(b *batch) error {
 		c.reader.TakeTurn()
 		c.reader.EndTurn()
-		_ = onward.Send(batch)
+		_ = onward.Send(b)
 		return nil
 	}))
 	writing.Wait()

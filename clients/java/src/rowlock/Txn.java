@@ -44,17 +44,17 @@ public final class Txn implements AutoCloseable {
 
   /** Waits until it can have all the keys. One call takes about 100,000 at most. */
   public Grant lock(long table, Mode mode, long... keys) throws InterruptedException {
-    return lock(table, mode, integers(keys), false);
+    return lock(request(table, mode), keys);
   }
 
   /** Is lock for keys of up to 1 KiB of bytes each. */
   public Grant lock(long table, Mode mode, List<byte[]> keys) throws InterruptedException {
-    return lock(table, mode, keys.stream().map(key -> Key.newBuilder().setBytes(ByteString.copyFrom(key)).build()).toList(), false);
+    return lock(request(table, mode).addAllKeys(keys.stream().map(key -> Key.newBuilder().setBytes(ByteString.copyFrom(key)).build()).toList()));
   }
 
   /** Is lock that fails with CONFLICT instead of waiting, as NOWAIT does. */
   public Grant tryLock(long table, Mode mode, long... keys) throws InterruptedException {
-    return lock(table, mode, integers(keys), true);
+    return lock(request(table, mode).setNoWait(true), keys);
   }
 
   /** The gate before a commit: it returns only if every lock has been held without a break. */
@@ -120,13 +120,14 @@ public final class Txn implements AutoCloseable {
     if (silentMs >= options.getLeaseMs() || stranded && !granted) abort("its node is silent, or cut off from the cluster");
   }
 
-  private static List<Key> integers(long[] keys) {
-    return Arrays.stream(keys).mapToObj(key -> Key.newBuilder().setInt(key).build()).toList();
+  private static LockRequest.Builder request(long table, Mode mode) {
+    return LockRequest.newBuilder().setTable(table).setMode(LocksOuterClass.Mode.valueOf(mode.name()));
   }
 
-  private Grant lock(long table, Mode mode, List<Key> keys, boolean noWait) throws InterruptedException {
-    var request = LockRequest.newBuilder().setTable(table).setMode(LocksOuterClass.Mode.valueOf(mode.name())).addAllKeys(keys).setNoWait(noWait);
-    var grant = call(Command.newBuilder().setLock(request)).getGrants(0);
+  private Grant lock(LockRequest.Builder request, long... ints) throws InterruptedException {
+    var command = Command.newBuilder().setLock(request);
+    Arrays.stream(ints).forEach(command::addInts);
+    var grant = call(command).getGrants(0);
     synchronized (stream) {
       granted = true;
       waitedMs += grant.getWaitedMs();

@@ -157,6 +157,8 @@ type Command struct {
 	// With a call for locks: in how long its caller will give up, if it knows. This ends nothing, but a hot key's queue then serves
 	// those who still have time to commit. A single request's deadline does the same.
 	PatienceMs uint32 `protobuf:"varint,21,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	// For lock: integer keys that come after its own. They cost both sides far less than a Key each.
+	Ints []int64 `protobuf:"fixed64,30,rep,packed,name=ints,proto3" json:"ints,omitempty"`
 	// Their fields txn, rollbacks and attempt are ignored. A command with no request asks for Answer.txn_id, and says nothing of locks.
 	//
 	// Types that are valid to be assigned to Request:
@@ -245,6 +247,13 @@ func (x *Command) GetPatienceMs() uint32 {
 		return x.PatienceMs
 	}
 	return 0
+}
+
+func (x *Command) GetInts() []int64 {
+	if x != nil {
+		return x.Ints
+	}
+	return nil
 }
 
 func (x *Command) GetRequest() isCommand_Request {
@@ -3352,14 +3361,15 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"rowlock.v1\"W\n" +
 	"\bCommands\x12/\n" +
 	"\bcommands\x18\x01 \x03(\v2\x13.rowlock.v1.CommandR\bcommands\x12\x1a\n" +
-	"\breceived\x18\x02 \x01(\x04R\breceived\"\xa0\b\n" +
+	"\breceived\x18\x02 \x01(\x04R\breceived\"\xb4\b\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12.\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.rowlock.v1.BeginRequestR\x05begin\x12\x19\n" +
 	"\bretry_of\x18\x04 \x01(\x04R\aretryOf\x12\x1f\n" +
 	"\vpatience_ms\x18\x15 \x01(\rR\n" +
-	"patienceMs\x12-\n" +
+	"patienceMs\x12\x12\n" +
+	"\x04ints\x18\x1e \x03(\x10R\x04ints\x12-\n" +
 	"\x04lock\x18\x05 \x01(\v2\x17.rowlock.v1.LockRequestH\x00R\x04lock\x127\n" +
 	"\block_all\x18\x06 \x01(\v2\x1a.rowlock.v1.LockAllRequestH\x00R\alockAll\x12=\n" +
 	"\n" +

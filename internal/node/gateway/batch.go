@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// A batch is one pb.Commands or several, as they came. Each command is decoded by itself, once there is room for it:
+// as a list, a million bytes of empty ones would take dozens of times as much.
+type batch struct {
+	fields   []byte
+	received uint64
+	commands int
+}
+
+// The numbers of the fields of pb.Commands.
+const commandsField, receivedField = 1, 2
+
+func (b *batch) add(message []byte) error {
+	for rest := message; len(rest) > 0; {
+		number, kind, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		if _, _, tag := protowire.ConsumeTag(rest); number == receivedField && kind == protowire.VarintType {
+			b.received, _ = protowire.ConsumeVarint(rest[tag:])
+		} else if number == commandsField {
+			b.commands++
+		}
+		rest = rest[length:]
+	}
+	b.fields = append(b.fields, message...)
+	return nil
+}
+
+// cutCommand returns the first of a batch's fields, or nil if that is no command.
+func cutCommand(fields []byte) (command, rest []byte) {
+	number, kind, tag := protowire.ConsumeTag(fields)
+	if number == commandsField && kind == protowire.BytesType {
+		command, _ = protowire.ConsumeBytes(fields[tag:])
+	}
+	return command, fields[tag+protowire.ConsumeFieldValue(number, kind, fields[tag:]):]
+}
+
+// batchCodec is protobuf, in which a batch stands for a pb.Commands.
+type batchCodec struct{}
+
+func (batchCodec) Name() string { return "proto" }
+
+func (batchCodec) Marshal(message any) ([]byte, error) {
+	if b, ok := message.(*batch); ok {
+		return slices.Clone(b.fields), nil // connect keeps the result for a buffer
+	}
+	return proto.Marshal(message.(proto.Message))
+}
+
+func (batchCodec) Unmarshal(encoded []byte, message any) error {
+	if b, ok := message.(*batch); ok {
+		return b.add(encoded)
+	}
+	return proto.Unmarshal(encoded, message.(proto.Message))
+}
