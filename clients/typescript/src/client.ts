@@ -91,6 +91,7 @@ export class Client {
    * and calls it again, until options.signal aborts. After a yield it first waits, holding nothing, until the obstacle has gone.
    *
    * Once work has returned it may have committed, so it is never called again, and the signal no longer counts: see ReleaseError.
+   * Nor is it called again once it has prepared the transaction, since another client may then have attached that and finished the work.
    */
   async run<T>(work: (txn: Txn) => Promise<T>, options: TxnOptions = {}): Promise<T> {
     let { retryOf } = options;
@@ -104,7 +105,7 @@ export class Client {
       } catch (thrown) {
         const err = lossBehind(thrown, txn);
         await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
-        if (!(err instanceof RowlockError && err.retryable)) throw err;
+        if (!(err instanceof RowlockError && err.retryable) || txn?.prepared) throw err;
         options.signal?.throwIfAborted(); // its reason may be retryable itself, and then no attempt would wait for anything
         retryOf = txn ?? retryOf;
         if (!(yielded = err.kind === 'yield')) {

@@ -179,6 +179,11 @@ export class Txn {
   }
 
   /** @internal */
+  get prepared(): boolean {
+    return this.#stage === Stage.prepared;
+  }
+
+  /** @internal */
   trust(until: number): void {
     this.#trustedUntil = Math.max(this.#trustedUntil, until);
   }

@@ -258,3 +258,15 @@ test('a prepared transaction outlives its client, and another attaches it', asyn
   assert.ok(await free(table, 1));
   await assert.rejects(client.attach(name), { kind: 'notFound' });
 });
+
+test('work that has prepared is not repeated after another has finished it', async () => {
+  const table = newTable(), name = `xid ${table}`;
+  let attempts = 0;
+  await assert.rejects(client.run(async (txn) => {
+    assert.equal(++attempts, 1);
+    await txn.lock(table, 'EXCLUSIVE', [1]);
+    await txn.prepare(name);
+    await (await client.attach(name, { leaseMs: 60_000 })).release();
+    await txn.validate();
+  }, { leaseMs: 60_000 }), { kind: 'aborted' });
+});
