@@ -105,8 +105,8 @@ Two simulated runs of each. Half of 4,000 transfers a second begin with a key of
 
 ## A pile behind a settlement
 
-A settlement that keeps every tenth key exact, among skewed transactions that may not yield, leaves a pile. We expected that to drain too slowly, but it already went at the pace of its hottest key:
-about 1,000 a second in one simulated table, and 100 callers get no more than a sixth more there. What others noticed was the gate, which the pile's knot closed in the first second.
+A settlement that keeps every tenth key exact, among skewed transactions that may not yield, leaves a pile. We expected that to drain too slowly, but it already went at nearly the pace of its hottest key:
+about 1,000 a second in one simulated table, where 100 callers get 1,200. What others noticed was the gate, which the pile's knot closed in the first second.
 So a pile now goes to the hotspot's gate. In `rowlock bench pile` it is gone after 2.5 to 2.8 s, and was after 2.4 to 2.9 s.
 
 | the others' p99 in the worst second, simulated | before | after |

@@ -471,3 +471,4 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A call for hundreds of keys that had waited was refused its grant, when waiters had filled the memory](a-waiting-call-for-hundreds-of-keys-was-refused-its-grant.md) |
 |  | [A shard's timers stopped if its first notice came from a queue that turned long](a-shards-first-notice-stopped-its-timers.md) |
 |  | [A large `LockAll` that became firm while it waited was the victim of a small transaction](a-call-that-became-firm-while-it-waited-weighed-nothing.md) |
+|  | [A reader yielded to a queue that had only other readers in it](readers-yielded-to-their-own-queue.md) |

@@ -15,5 +15,7 @@ Without it, in nine runs each, ae9974d2 served 37,000 to 55,000 a second and the
 So the index grew with the backlog, and each entry that came or went walked a deeper tree.
 
 **Fix.** Keys that are not reserved go into [hash sets](../long-queues.md#a-crowd), where holders still find them.
+In three runs on eight cores of a busy machine the table then served 23,000 to 64,000 a second, and at worst 0.32 of what 200 callers got. So its worst is still below ae9974d2's, which was measured on a quiet one.
+With the race detector it served 7,000 to 13,200 in three runs, and at worst 0.27. There 70% of the clients' time is the detector's.
 
 **Test.** `TestAJamClearsOnceCommitsAreQuickAgain` in `internal/node/jam_test.go`.

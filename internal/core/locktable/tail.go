@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -81,8 +82,8 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 	if w.queue = q; q == nil {
 		return false
 	}
-	if q.isLongFor(w, s.now) {
-		s.turnLong(q)
+	if long := q.isLongFor(w, s.now); long || q.followsWriters() && len(q.away) == 0 {
+		s.setLong(q, long)
 	}
 	w.late = q.front >= shortFront && q.comesTooLate(w, s.now)
 	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q) && q.latest != nil && w.Began >= q.latest.Began) {
@@ -96,6 +97,12 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 	return false
 }
 
+// followsWriters reports whether q is long only while a queue of writers is. Its calls are granted together, and must not yield
+// to one another. Newcomers cannot yield, and gain from leaving their other keys free.
+func (q *keyQueue) followsWriters() bool {
+	return q.id.standing != newcomer && !q.id.mode.Conflicts(q.id.mode)
+}
+
 func (q *keyQueue) behind() int { return len(q.tail) + len(q.away) }
 
 func (q *keyQueue) hasOlder(w *Wait) bool { return q.tail.hasOlder(w) || q.away.hasOlder(w) }
@@ -103,6 +110,12 @@ func (q *keyQueue) hasOlder(w *Wait) bool { return q.tail.hasOlder(w) || q.away.
 // isLongFor counts the time that the transaction has spent in other queues. Those may be for keys that the members of this one hold.
 func (q *keyQueue) isLongFor(w *Wait, now clock.Time) bool {
 	ahead := q.front + q.behind()
+	if q.followsWriters() {
+		return ahead >= shortFront && slices.ContainsFunc(keyspace.Modes[:], func(other keyspace.Mode) bool {
+			writers := w.holding.table.queues.of[queueID{q.id.key, other, q.id.standing}]
+			return other.Conflicts(q.id.mode) && writers != nil && writers.long
+		})
+	}
 	wait := time.Duration(ahead) * q.pace
 	if w.holding.gate.keptOut == 0 { // or that time may have been spent outside, which says nothing of this key
 		wait += w.queuedBefore + now.Sub(w.Since)
@@ -127,9 +140,9 @@ func (s *Shard) standInTail(w *Wait, o *obstacle) {
 	s.show(w, w.activity())
 }
 
-func (s *Shard) turnLong(q *keyQueue) {
+func (s *Shard) setLong(q *keyQueue, long bool) {
 	was := q.long
-	if q.long = true; was || q.id.standing == newcomer {
+	if q.long = long; was == long || q.id.standing == newcomer {
 		return
 	}
 	for _, w := range q.tail {
@@ -210,7 +223,7 @@ func (s *Shard) awaitTurn(w *Wait, res *Result) {
 	} else if s.keep(w, res) {
 		w.place, w.queue, w.key, w.mode = inTail, q, q.id.key, q.id.mode
 		heap.Push(&q.away, w)
-		s.turnLong(q)
+		s.setLong(q, true)
 		s.watchAway(q)
 		s.begin(w, res)
 	}

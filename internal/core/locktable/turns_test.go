@@ -57,6 +57,26 @@ func TestTimeInEarlierQueuesCountsTowardsALongQueue(t *testing.T) {
 	}
 }
 
+func TestAQueueOfReadersIsLongOnlyBehindALongQueueOfWriters(t *testing.T) {
+	r := newPacedQueue(t)
+	read := func() bool {
+		req := asHolder(r.request(shared, ints(0)...))
+		req.QueuedBefore = time.Second
+		return waitOf(r.lockAs(Waiting, req)).Queuing().LongQueue
+	}
+	for range 5 {
+		if read() {
+			t.Fatal("it is long behind three writers")
+		}
+	}
+	for range 10 {
+		r.queueAsHolder()
+	}
+	if !read() {
+		t.Error("it is not long behind 13 writers")
+	}
+}
+
 func TestAQueueIsLongUntilItsTailHasGone(t *testing.T) {
 	r := newPacedQueue(t)
 	for range 7 {
