@@ -1,1 +1,69 @@
 # One stream for a caller
+
+- **Problem.** With a request for each call, one core served 1,800 transactions a second, where it served the Go client 79,000 or more. Requests could come late, twice or to another node, so a caller had six long rules to follow, and the TypeScript library four open bugs.
+- **Options.** A stream that ends with its connection, or one that can be resumed. A goroutine for each call, or none. Callers that search for their node behind a balancer, or nodes that pass streams on.
+- **Choice.** A stream that is resumed at any node, with three goroutines however many calls are out.
+- **Deciding number.** One core serves 24,000 to 31,000 a second through four streams.
+- **Status.** It stands. The aim of a fifth of the Go client's rate is only just met with four streams, where one run in three fell short. It is **missed** with 200, which get an eighth.
+
+*The code of what lost.* The TypeScript library and the benchmark's caller on single requests are in 91d448e9. The other options were judged on paper.
+
+## Decisions
+
+**The stream outlives its connection.** A break of under a second must cost no lock. If only the transactions outlived it, every command that was out would have an unknown outcome,
+and rollbacks would need their numbers again. So the node skips the ids that it has seen, and keeps answers until they are acknowledged. Those are charged to the connection, like any unread answer.
+Between two connections they need a reservation, and the stream ends if that does not fit.
+
+**A new RPC takes over with its first message, and not when it opens.** A caller in a cut has several dials under way. It picks the first that greets it, and the node would have picked the last.
+
+**Any node passes a stream on.** The caller names only a node, whose address comes from etcd. The node in between vouches for the caller's certificate, and can only resume a stream, so nobody borrows its role.
+
+**Calls are started in order by one goroutine.** With a goroutine each, a savepoint could overtake the call before it. The driver has *flights* for this, which nobody waits for. Single requests for locks use them too.
+
+**A renewal promises no more than a grant does,** which is 0.3 s. A grant is held back until earlier promises cover it, and a `KeepAlive` promises all that the first owner has. The price is that trust lapses between renewals once a round trip takes over 0.2 s.
+
+**TypeScript speaks gRPC over `node:http2`.** grpc-js hides a dial, so it can be neither given up nor timed by its steps, and those were two of the bugs. The library still takes that package's credentials, and calls their
+`_createSecureConnector`, which is in its types but is not promised to stay. `begin` still takes a round trip, because `txn.id` is part of the interface. Java's does not.
+
+## Figures
+
+`rowlock bench uniform --nodes 1 --server-cores 24 --generator-cores 26-31 [--public-api]`, for 2 or 3 s, on a machine whose other cores were overloaded. The Go client alone varied by a half between runs. All checks were model-run.
+
+The two took turns, three times.
+
+| on one core, thousands a second | Go client | stream | the stream's share |
+| --- | --- | --- | --- |
+| 4 clients, 512 callers | 145, 107, 137 | 30.5, 23.7, 25.5 | 0.21, 0.22, 0.19 |
+| 4 clients, 10,000 callers | 59, 76, 79 | 14.8, 17.4, 19.1 | 0.25, 0.23, 0.24 |
+| 200 clients, 3,200 callers | 70, 61, 78 | 7.8, 8.2, 9.0 | 0.11, 0.14, 0.12 |
+
+In single runs with 4, 64 and 30,000 callers the share was 0.35, 0.28 and 0.32. Nothing failed in any of these runs. With 200 streams the batches are small, and HTTP/2 with its system calls takes over a quarter of the time.
+With four, the owner has under a third of the profile, and the rest is spread thinly. The node is its callers' client too, which by itself halves the rate.
+
+What each change gained, in single runs with 512 callers. The two columns of a row are from the same minutes, and different rows are not. All but the first and the last had the generator on one core.
+
+| change | server CPU for a transaction before, µs | after |
+| --- | --- | --- |
+| the stream, as first written | 527 | 101 |
+| the node merges messages that have come together | 109 | 79 |
+| the benchmark's caller yields before it writes, and so fills its batches | 79 | 60 |
+| a generated codec | 60 | 50 |
+| `ints` in place of a message for each key, and one copy of a batch | 61 | 37 |
+| the same, three times in turn, with six cores for the generator | 38, 50, 57 | 33, 42, 39 |
+
+**Beside an idle settlement** of 300,000 rows, on three nodes, a TypeScript transaction locked at the settlement's owner, waited for a renewal, and locked in another table. The second call took 1.1 ms in the median in three runs of 300, and at worst 9, 23 and 8 ms. Without the settlement it was 1.6 and 0.9 ms, and at worst 13 and 9 ms.
+
+**10,000 TypeScript `run`s at once,** under the default lease, finished in 1.2, 1.7 and 1.8 s with no retry. Those three nodes shared one core. On 100 keys it was 2.5 s, and on one key 10.5 s.
+
+## What failed
+
+- **The node started calls faster than owners served them.** With 10,000 callers, 8,600 were refused as overload in 3 s. It now waits while a pile of the caller's calls shrinks, and refuses none.
+- **A surge of twice the peak completed next to nothing, and did not recover.** One queue in order puts each release behind all the beginnings that came before it. The node cannot mend that, since the queue is in the caller.
+  With at most 128 beginnings on their way, 74% of the peak completed, and all was well a second after the surge. With 10,000 callers the node's memory fell from 382 to 79 MiB. The TypeScript library and the benchmark do so. Java has a thread for each call, and does not.
+- **A batch was first decoded into a list,** which had to be charged at 24 times its length. On a small node whose room for calls was full, the longest message could then never be read, nor the release behind it. This was found by reading.
+- **TLS from Java** fails on Debian 12. Its Netty has no ALPN through the JDK, and does not load Debian's `tcnative`.
+
+## What it cost
+
+The gateway grew from 2,000 lines to 3,500, and `callers` lost none: single requests still need their numbered rollbacks, and the search for a `KeepAlive` behind a burst. Their two bugs of that kind stay open, as does the one of links.
+The TypeScript library went from 1,274 lines to about 960, where far fewer were hoped for. About 370 of them keep the stream connected.
