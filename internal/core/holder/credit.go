@@ -24,6 +24,7 @@ type window struct {
 	turn    int
 
 	excused clock.Time // when the client stood still or a shard was away: no wait before that is put down to overload
+	parked  int        // see noteParked
 	crowded clock.Time // since when there have been newcomers in line, or 0
 	burst   int        // the most that there were in the first burstLasts of that, or 0 once they have outgrown it
 }
@@ -172,6 +173,15 @@ func (l *Link) lineGrows(now clock.Time) bool {
 		return true
 	}
 	return false
+}
+
+// noteParked follows a call that has joined a queue. While those outnumber the answers, the line is a herd that has come to wait for a lock.
+// However slowly that gathers, it is still a burst.
+func (l *Link) noteParked(now clock.Time) {
+	const herd = 128
+	if l.parked++; l.parked >= herd {
+		l.parked, l.excused = herd, now
+	}
 }
 
 // overdue returns at most a slice of those at the front of a line that have waited so long.

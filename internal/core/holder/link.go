@@ -177,6 +177,6 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	if l.silent(now) && l.echo >= l.sent {
 		h.write(l, h.message(wire.Op_PING)) // only a prompt reply ends the suspicion, and an idle link would get none
 	}
-	l.noteRead()
+	l.noteRead(now)
 	h.spendCredit(l)
 }

@@ -145,10 +145,12 @@ func (h *Holder) transmit(q *request) {
 }
 
 // noteRead follows a reply. A LOCK that the node has read and not answered waits for a lock, which is no sign of overload.
-func (l *Link) noteRead() {
+func (l *Link) noteRead(now clock.Time) {
 	for q := l.unread.oldest(); q != nil && q.left <= l.echo; q = l.unread.oldest() {
 		q.unread.leave()
-		q.call.Ticket.Served()
+		if q.call.Ticket.Served(); !q.repeated {
+			l.noteParked(now)
+		}
 	}
 }
 
@@ -210,17 +212,22 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 	return calls
 }
 
-// repeat follows when the route of br has opened. What has no keys goes first, so every UNDO is ahead of the floors that rely on it.
-func (h *Holder) repeat(br *branch) {
-	br.inLine.leave()
-	h.sendMirror(br)
-	for q := range br.unsent.all {
-		if !q.takesTurn() {
-			h.transmit(q)
+// repeat follows when the route of some branches has opened. What has no keys goes first, so every UNDO is ahead of the floors that
+// rely on it. What is merely said again goes last: a slow owner must first hear the waits of a cycle that has outlasted the break.
+func (h *Holder) repeat(branches ...*branch) {
+	for _, br := range branches {
+		br.inLine.leave()
+		for q := range br.unsent.all {
+			if !q.takesTurn() {
+				h.transmit(q)
+			}
 		}
+		h.offerAgain(br)
 	}
-	h.offerAgain(br)
-	h.tell(br)
+	for _, br := range branches {
+		h.sendMirror(br)
+		h.tell(br)
+	}
 }
 
 func (h *Holder) answered(l *Link, reply *wire.Reply) {
@@ -232,6 +239,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	br, c, t := q.branch, q.call, q.branch.txn
 	op, p, report, recount, floor, u := q.op, q.part, q.report, q.recount, q.floor, q.undo
 	wasNewcomer := br.isNewcomer()
+	l.parked = max(l.parked-1, 0)
 	h.forget(q)
 	if br.route.backlogs.len() > 0 {
 		defer h.replayBacklogs(br.route)

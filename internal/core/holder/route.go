@@ -222,9 +222,13 @@ func (h *Holder) repeatSome(r *route) (more bool) {
 	if r.state != open {
 		return false
 	}
-	for n := 0; r.stalled.len > 0 && (n < h.slice() || r.away); n++ {
-		h.repeat(r.stalled.oldest())
+	var some []*branch
+	for br := range r.stalled.all {
+		if some = append(some, br); len(some) == h.slice() && !r.away {
+			break
+		}
 	}
+	h.repeat(some...)
 	h.replayBacklogs(r)
 	h.spendCredit(r.link)
 	return r.stalled.len > 0
