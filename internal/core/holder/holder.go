@@ -63,7 +63,7 @@ type Holder struct {
 
 	txns    map[uint64]*Txn     // those with branches
 	watched list[*Txn]          // those that Tick must look at
-	young   list[*Txn]          // those that hold locks and are not mirrored, by when they are to be looked at
+	young   list[*Txn]          // holders that are not mirrored or have owners to remind, by when they are to be looked at
 	out     map[uint64]*request // those that have left on a present session, by id
 	lastID  uint64
 	failed  list[*Call] // those that Work has yet to hand back

@@ -42,6 +42,10 @@ func (h *Holder) ageSome() {
 		if t.young.leave(); t.holds == 0 {
 			continue
 		}
+		if t.Mirrored() {
+			h.remindWhenDue(t)
+			continue
+		}
 		if !h.waits(t) {
 			t.worked += ageEvery + min(h.now.Sub(t.lookAt), TickEvery) // any more may have been the client's own pause
 		}
@@ -70,6 +74,28 @@ func (h *Holder) mirror(t *Txn) {
 	}
 	t.mirrored = true
 	t.young.leave()
+	for _, br := range t.branches {
+		h.sendMirror(br)
+	}
+}
+
+// remind is sendMirror in a new session. After a break the owner has most likely heard it already, and one that is overloaded
+// must first hear the waits of cycles. So it is reminded a second later.
+func (h *Holder) remind(br *branch) {
+	if t, l := br.txn, br.route.link; t.Mirrored() && t.holds > 0 && l.overloaded && h.now.Sub(l.broke) < DefaultLease {
+		t.worked = 0
+		h.remindWhenDue(t)
+	} else {
+		h.sendMirror(br)
+	}
+}
+
+func (h *Holder) remindWhenDue(t *Txn) {
+	if t.worked < mirrorAfter {
+		t.worked, t.lookAt = t.worked+ageEvery, h.now.Add(ageEvery)
+		h.young.push(&t.young, t)
+		return
+	}
 	for _, br := range t.branches {
 		h.sendMirror(br)
 	}

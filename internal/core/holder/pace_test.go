@@ -70,3 +70,21 @@ func TestAClientThatOnlyHoldsLocksTicksOnlyToRenew(t *testing.T) {
 		t.Error("a call has not ended the rest")
 	}
 }
+
+func TestAHerdThatGathersSlowlyIsNotRefused(t *testing.T) {
+	r := newRig(t)
+	r.overloaded, r.credit = true, 0
+	var calls []*Call
+	for range 2 * time.Second / TickEvery {
+		for range 100 {
+			calls = append(calls, r.lock(r.begin(), 0))
+		}
+		r.credit += 20 * wire.CallCost
+		r.pass(TickEvery, true)
+	}
+	for _, c := range calls {
+		if c.Err != nil {
+			t.Fatal(c.Err)
+		}
+	}
+}

@@ -225,7 +225,7 @@ func (h *Holder) repeat(branches ...*branch) {
 		h.offerAgain(br)
 	}
 	for _, br := range branches {
-		h.sendMirror(br)
+		h.remind(br)
 		h.tell(br)
 	}
 }
