@@ -138,6 +138,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [spinning](spinning.md) | nodes and clients can spin, which halves the median and leaves the p99 |
+| [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |

@@ -34,3 +34,19 @@ One process offers twice the peak of a one-core owner, with six cores and deadli
 - *That any refusal may prolong the small room.* 50,000 callers in a closed loop began again whenever they were refused. They were refused for ever, and their spinning starved the drivers: 28 transactions a second.
   Now only an overflow of the large room is prolonged, which shows that there are over 110,000 callers. A refusal also yields the core now and then.
 - *That an owner's refusals show a surge.* A jam causes them too. Only callers who give up count.
+
+## As it stands
+
+Three rounds at 929642cb, three runs at once on a 32-core virtual machine whose host took 2 to 8 of its cores. A surge lasts 20 s, and its first pile counts.
+
+| | completed, of the peak | the client's memory, GiB | locks lost |
+| --- | --- | --- | --- |
+| twice the peak, from six cores | 0.70, 0.63, 0.56 | 1.3 to 1.6 | none |
+| five times | 0.55, 0.32, 0.40 | 1.5 to 2.1 | none |
+| `rowlock bench surge`, from eleven cores | 1.00, 0.42, 0.70 | 2.3 to 2.6 | none |
+| with `--surge 5` | 0.88, 0.41, 0.84 | 2.5 to 2.6 | none |
+
+**The goal of 0.9 is missed.** The first pile costs two to six seconds. After it the callers' own process is short of CPU, and at five times it cannot even begin them on time. With three busy cores, the first pile has cost leases.
+
+After 5 s without a quorum at 0.7 of the peak (`rowlock bench stall --load 0.7`), the pile was gone in 1.8, 1.3 and 1.5 s. That machine was too unsteady for the p99 to stay within twice its earlier value.
+With skewed keys at 40,000 a second, about all that eight cores carried, the p99 was back 3 to 4 s after the stall in one run on another machine. In the three rounds it was back after 7 s; after 2 s, only to jam 3 s later; and not at all.

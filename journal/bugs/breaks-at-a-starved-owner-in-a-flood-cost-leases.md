@@ -16,11 +16,12 @@ Ids: none (found later). State: open.
 | | two runs at once, 16 cores each | 4 of 6 | One had 11 cycles of up to 2.11 s, and 2 refusals. One had 157 aborts, and 2 cycles of up to 2.12 s. |
 | | 6 cores of a busy machine | 0 of 1 | 138 aborts, 45 refusals, and 11 cycles of up to 2.09 s |
 | with standbys | 8 cores of a busy machine | 0 of 3 | One had only 39 refusals. The others had 30 and 258 aborts, and cycles of up to 2.5 and 3.9 s. |
-| with fixes 5 to 8 too | the same | 0 of 1 | 7 aborts, 126 refusals, and 22 cycles of up to 2.37 s |
+| with fixes 5 to 7 too | the same | 0 of 1 | 7 aborts, 126 refusals, and 22 cycles of up to 2.37 s |
+| later code | the same | 2 of 3 | In those no cycle stood for over 1.54 s. The other had 458 aborts, 2,510 refusals and 292 late cycles. |
 
 The runs after fix 1 had a few lines of tracing. The two cores were not run on the same machine, and six runs cannot rank them.
 
-**Fix.** Eight causes were traced and mended. The first four were in code that was never released.
+**Fix.** Nine causes were traced and mended. The first four were in code that was never released.
 
 1. An overloaded owner's clients refused calls in shards where their transactions held locks. Those now leave without credit when they are overdue. With that alone, a run had 1 refusal in place of 1,800.
 2. A call gave up 1.25 s after its owner first owed an answer, so a slow answer came out of the break that followed. A break now has its whole time, up to 1.75 s in all.
@@ -31,6 +32,7 @@ The runs after fix 1 had a few lines of tracing. The two cores were not run on t
 7. Half of the time went to links out of order, so a round of 55 ms meant waits of 170. Among 64 or more links of one caller, that is now an eighth.
 8. A holder's call waited 100 ms for credit before it was refused, unseen by any searcher. It now waits 50 ms. The simulated flood's slowest cycle fell from 2.14 s to 2.03 s with [the pace](../one-core-owner.md), and to 1.96 s with this.
    Sending old holders' waits without credit made that 2.68 s.
+9. After a break a `MIRROR` for each branch stood ahead of the waits of cycles. Waits now go first, and an overloaded owner is reminded a second later. The slowest of 4,800 simulated cycles fell from 2.10 s to 1.81 s.
 
 **Cause** of what is left. A lease of 1.5 s leaves 0.6 s beside the break. In a good run the worst client is last read 0.3 s before its break, and is back 0.1 to 0.2 s after it, with 0.13 to 0.2 s to spare. In the bad runs on 16 cores and most of the others, it was back as quickly, but had not been read for 0.6 to 0.8 s *before* the break.
 
