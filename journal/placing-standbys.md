@@ -53,6 +53,7 @@ Two million exact keys outlived two kills. The shard served after 0.46 and 0.41 
 
 | rate, cores | the zone | shards away, s | spread out after its return, s |
 | --- | --- | --- | --- |
+| 20,000, 8 | | 0.89 | 1.4 |
 | 10,000, 8 | | 0.82 | 1.3 |
 | 4,000, 4 | stays away for 20 s | 0.88 | 1.4 |
 | 3,000, 4 | has etcd's leader | 0.86, 0.77, 0.86 | 1.4 to 1.7 |
@@ -70,7 +71,7 @@ Every node hears of every write to the map, so the cost of naming standbys is th
 | and the controller writes its nominations in the order of their owners | 170 | 6.7 to 7.6 |
 
 The wait alone gained next to nothing, and a longer one no more. The guess had been that candidates caught up at different times. In fact each owner got its candidates in five different writes of the controller.
-A candidate now also comes in the write that places its shard.
+A candidate now also comes in the write that places its shard. With that, and with the map sent over lease links, the 200 nodes form in 7.2 s again.
 
 ## What went wrong
 
@@ -85,3 +86,4 @@ A prepared transaction stays one transaction across `Attach`, so the old checks 
 
 Ordinary traffic would never ask for a key that a copy has wrong. So each client also runs durable and prepared transactions on keys of their own, which a rival keeps trying.
 The audit finds a planted standby that opens empty, one that misses grants, and one that misses undos. It missed the last until the rival tried every key before each release.
+It also missed a prepared branch that is reaped, while clients were only ever closed. Some now die without a word.

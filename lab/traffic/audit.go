@@ -101,7 +101,7 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 		})
 	}
 	lanes := []func(context.Context, *history.Recorder, *rand.Rand){new(durableLane).play, new(durableLane).play,
-		preparer{t.Seeds, append(t.Options.list(), options...), out}.play}
+		preparer{t.Seeds, append(t.Options.list(), options...), a.network, out}.play}
 	for i, play := range lanes {
 		loop(96+i, func(dice *rand.Rand) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"time"
 
 	"rowlock"
@@ -12,11 +14,12 @@ import (
 	"rowlock/lab/workload"
 )
 
-// A preparer prepares each transaction on a new client, and finishes it on another. Half of the time the first is closed by then,
-// perhaps for longer than its lease. A rival tries the keys throughout. What a failure leaves prepared is for the run's driver to attach.
+// A preparer prepares each transaction on a new client, and finishes it on another. By then the first may have been closed, or
+// have died without a word. A rival tries the keys throughout. What a failure leaves prepared is for the run's driver to attach.
 type preparer struct {
 	seeds   []string
 	options []rowlock.Option
+	network *network
 	out     *history.Writer
 }
 
@@ -25,7 +28,9 @@ func (w preparer) Run(ctx context.Context, env *workload.Env) {
 }
 
 func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand) {
-	client, err := dial(ctx, w.seeds, clock.Now().Add(Patience), w.options...)
+	life, die := context.WithCancel(context.WithoutCancel(ctx))
+	defer die()
+	client, err := dial(ctx, w.seeds, clock.Now().Add(Patience), append(slices.Clip(w.options), w.dialDuring(life))...)
 	if err != nil {
 		return
 	}
@@ -37,10 +42,13 @@ func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand
 		_ = txn.Release(ctx)
 		return
 	}
-	if r.IntN(2) == 0 {
+	switch r.IntN(3) {
+	case 0:
 		first.Close()
+	case 1:
+		die()
 	}
-	keys.contest(ctx, heir, r, workload.Between(r, 20*ms, 4*time.Second))
+	keys.contest(ctx, heir, r, workload.Evenly(r, 0, 4*time.Second))
 	if txn, err = txn.AttachTo(ctx, heir, name); err != nil {
 		return
 	}
@@ -50,4 +58,18 @@ func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand
 	if txn.Release(ctx) == nil {
 		try(ctx, heir, keys.calls...)
 	}
+}
+
+// dialDuring gives a client connections only for as long as life lasts.
+func (w preparer) dialDuring(life context.Context) rowlock.Option {
+	return rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if life.Err() != nil {
+			return nil, life.Err()
+		}
+		conn, err := w.network.dial(ctx, addr)
+		if err == nil {
+			context.AfterFunc(life, func() { conn.Close() })
+		}
+		return conn, err
+	})
 }

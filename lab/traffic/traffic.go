@@ -188,7 +188,7 @@ func (t Client) load(length time.Duration, shards int, out *history.Writer) work
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
 		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{},
-			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), out})
+			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)
