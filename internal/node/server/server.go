@@ -71,8 +71,7 @@ type Server struct {
 
 	surveying chan struct{} // one at a time
 	unwritten unwritten
-	streamed  atomic.Bool  // see send
-	replayed  atomic.Int64 // see TakeBatch
+	streamed  atomic.Bool // see send
 	timing    timing
 	yielded   atomic.Int64 // a clock.Time: see between
 

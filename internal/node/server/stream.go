@@ -19,15 +19,13 @@ func (s *Server) BeginMove(shard int) {
 	s.Each(func(o *owner.Owner, now clock.Time) { o.BeginMove(shard, now) })
 }
 
-// bytesBetweenYields are replayed in about a millisecond. To yield by the clock would delay every third acknowledgement to a settlement,
-// between whose calls the core is free anyway.
-const bytesBetweenYields, entryCost = 256 << 10, 160
+// smallBatch is the bytes of a few changes, whose call waits for the acknowledgement.
+const smallBatch = 1 << 10
 
 // TakeBatch is owner.Owner.TakeBatch. A large copy comes without a break, so the node's own clients get a turn now and then.
 func (s *Server) TakeBatch(batch *wire.Changes) (ack *wire.Ack) {
 	s.Each(func(o *owner.Owner, now clock.Time) { ack = o.TakeBatch(batch, now) })
-	if s.replayed.Add(int64(batch.SizeVT()+entryCost*len(batch.Entries))) >= bytesBetweenYields {
-		s.replayed.Store(0)
+	if batch.SizeVT() > smallBatch {
 		s.between()
 	}
 	return ack
