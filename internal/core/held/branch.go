@@ -2,7 +2,6 @@ package held
 
 import (
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/prefetch"
 	"rowlock/internal/net/wire"
 )
 
@@ -14,7 +13,6 @@ type Branch struct {
 	Mirrored bool // see Config.Changed
 
 	holdings []*Holding
-	first    [1]*Holding                 // the room for one, which spares a cache miss
 	byTable  map[keyspace.Table]*Holding // only if there are more than fewHoldings
 	entries  int
 	weight   int64
@@ -32,7 +30,6 @@ type Holding struct {
 	place   int                       // in Table.holdings
 	eras    [keyspace.NumModes]uint64 // it holds only records of these, so one assignment ends all in a mode
 	records []*record                 // by call, without the coarsened ranges
-	first   [1]*record                // the room for one
 	coarse  []*record
 	trees   [places]trees
 	dead    [keyspace.NumModes]int32 // the records in trees that it no longer holds
@@ -55,22 +52,6 @@ type Table struct {
 	hashed   [keyspace.NumModes]int // records
 }
 
-// ExpectBegin says that a branch is about to begin. It only saves time.
-func (s *Store) ExpectBegin() {
-	prefetch.All(s.spareBranches.next())
-	prefetch.All(s.spareHoldings.next())
-	prefetch.All(s.spareRecords.next())
-}
-
-// Expect says that h is about to be used. It only saves time.
-func (h *Holding) Expect() {
-	if len(h.records) > 0 {
-		r := h.records[len(h.records)-1]
-		prefetch.All(r)
-		prefetch.Slice(r.keys.words)
-	}
-}
-
 // Begin returns a new branch, or nil if memory is exhausted.
 func (s *Store) Begin() *Branch {
 	if !s.admit(branchBytes+s.config.Extra.Branch, 0) {
@@ -79,9 +60,7 @@ func (s *Store) Begin() *Branch {
 	if b := s.spareBranches.get(); b != nil {
 		return b
 	}
-	b := new(Branch)
-	b.holdings = b.first[:0]
-	return b
+	return new(Branch)
 }
 
 // Open returns the holding of b in a table, and whether it and its Table are new.
@@ -104,7 +83,6 @@ func (s *Store) Open(b *Branch, table keyspace.Table) (h *Holding, newHolding, n
 	}
 	if h = s.spareHoldings.get(); h == nil {
 		h = &Holding{store: s}
-		h.records = h.first[:0]
 		s.endEras(h, allModes)
 	}
 	h.Branch, h.Table, h.floor = b, t, 0

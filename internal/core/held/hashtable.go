@@ -3,8 +3,6 @@ package held
 import (
 	"math/bits"
 	"sync"
-
-	"rowlock/internal/core/prefetch"
 )
 
 // A hashTable maps hashes to numbers, and has no pointers but to its segments. It is an extendible hash table:
@@ -60,11 +58,6 @@ func (g *segment) probe(hash uint64) int {
 		i = (i + 1) & mask
 	}
 	return i
-}
-
-func (t *hashTable) expect(hash uint64) {
-	cells := t.segments[t.position(hash)].cells
-	prefetch.All(&cells[int(hash)&(len(cells)-1)])
 }
 
 // find returns the number under hash, or 0.

@@ -76,17 +76,6 @@ func (p *points) hash(t *Table, k keyspace.Key) uint64 {
 	return keyspace.Mix(w ^ t.salt)
 }
 
-// expect comes before keys are looked up, so that their cells are missed together.
-func (p *points) expect(t *Table, keys []keyspace.Key) {
-	for _, k := range keys[:min(len(keys), mostExpected)] {
-		if w, whole := k.Word(); whole {
-			p.cells.expect(keyspace.Mix(w ^ t.salt))
-		}
-	}
-}
-
-const mostExpected = 64
-
 // find returns the record or the crowd that may have k.
 func (p *points) find(t *Table, k keyspace.Key) (*record, *crowd) {
 	switch who := p.cells.find(p.hash(t, k)); {
@@ -139,9 +128,6 @@ func (p *points) addHash(r *record, hash uint64) {
 }
 
 func (p *points) remove(r *record) {
-	for _, w := range r.keys.words[:min(len(r.keys.words), mostExpected)] {
-		p.cells.expect(keyspace.Mix(w ^ r.table.salt))
-	}
 	for _, w := range r.keys.words {
 		p.removeHash(r, keyspace.Mix(w^r.table.salt))
 	}

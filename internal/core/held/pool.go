@@ -13,14 +13,6 @@ func (p *pool[T]) get() *T {
 	return pop((*[]*T)(p))
 }
 
-// next returns what get will.
-func (p pool[T]) next() *T {
-	if len(p) == 0 {
-		return nil
-	}
-	return p[len(p)-1]
-}
-
 func (p *pool[T]) put(v *T) (kept bool) {
 	if len(*p) == poolSize {
 		return false

@@ -3,7 +3,6 @@ package held
 import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/prefetch"
 )
 
 // A Lock is one key or range that a holding has.
@@ -40,14 +39,6 @@ func (r *record) locksIn(c *Claim, yield func(*Claim, Lock) bool) bool {
 // inTheWay yields the locks in t, but those of except, that conflict with c.
 func (t *trees) inTheWay(c *Claim, except *Holding, yield func(*Claim, Lock) bool) bool {
 	return t.meet(c, against[c.Mode], except, func(r *record) bool { return r.locksIn(c, yield) })
-}
-
-// Expect says that keys are about to be asked for in t. It only saves time.
-func (s *Store) Expect(t *Table, keys []keyspace.Key) {
-	s.points.expect(t, keys)
-	if r := s.spareRecords.next(); r != nil {
-		prefetch.Slice(r.keys.words[:min(len(keys), cap(r.keys.words))])
-	}
 }
 
 // Conflicts yields the locks of other holdings than h that are in the way of need, ranges before keys.

@@ -9,7 +9,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/prefetch"
 	"rowlock/internal/net/wire"
 )
 
@@ -46,20 +45,8 @@ func (s *Shard) Begin() *Branch {
 		return nil
 	}
 	b := attached[Branch](&locks.Data)
-	prefetch.All(b)
 	*b = Branch{Data: b.Data, Held: locks, shard: s, serial: s.nextSerial()}
 	return b
-}
-
-// Expect says that b is about to be used. It only saves time.
-func (b *Branch) Expect() {
-	prefetch.All(b)
-	prefetch.All(b.Held)
-	if holdings := b.Held.Holdings(); len(holdings) > 0 {
-		prefetch.All(holdings[0])
-		prefetch.All(holdingOf(holdings[0]))
-		holdings[0].Expect()
-	}
 }
 
 // Doomed reports whether Doom has been called.

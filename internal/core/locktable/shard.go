@@ -7,7 +7,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/prefetch"
 )
 
 // Config is what a Shard needs from its owner. No function in it may change the shard.
@@ -173,9 +172,7 @@ func (s *Shard) open(b *Branch, id keyspace.Table, keys []keyspace.Key) (*holdin
 	if status != held.Fits {
 		return nil, status
 	}
-	s.store.Expect(opened.Table, keys)
 	h := attached[holding](&opened.Data)
-	prefetch.All(h)
 	if !newHolding {
 		return h, held.Fits
 	}

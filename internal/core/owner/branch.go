@@ -10,7 +10,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/locktable"
-	"rowlock/internal/core/prefetch"
 	"rowlock/internal/net/wire"
 )
 
@@ -64,7 +63,6 @@ func (s *shard) begin(h head) *branch {
 		b = &branch{shard: s}
 		locks.Data = b
 	}
-	prefetch.All(b)
 	h.label = s.keepLabel(h.label, b.label)
 	b.branchState = branchState{head: h, locks: locks, place: len(s.list), began: s.now, lastCall: s.now}
 	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, min(h.priority, math.MaxInt64-1), h.born // the highest is for prepared ones

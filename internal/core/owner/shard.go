@@ -9,7 +9,6 @@ import (
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/internal/core/prefetch"
 	"rowlock/internal/net/wire"
 )
 
@@ -161,11 +160,6 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 		return
 	}
 	b := s.branchFor(ss, r.Txn)
-	if prefetch.All(b); b == nil {
-		s.locks.Store().ExpectBegin()
-	} else if b.locks != nil {
-		b.locks.Expect()
-	}
 	if b != nil && b.session != ss && !s.resume(b, ss) {
 		return
 	}
