@@ -136,6 +136,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
+| [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [spinning](spinning.md) | nodes and clients can spin, which halves the median and leaves the p99 |
 | [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
