@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -26,7 +27,7 @@ var (
 //
 // A file there is as package planted says. It has the promise that must be seen broken:
 //
-//	breaks PROMISE
+//	breaks PROMISE, on several lines if it depends on the seed which of them goes first
 //	seed N, which has caught it. Any change to the core can give that another course, and then the others are tried; -record renews it
 //	scenario NAME, if it makes a step too long: the test in package world that must catch it
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -53,7 +54,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // wantBroken returns the seed that has caught the bug.
 func wantBroken(t *testing.T, bug planted.Bug) (seed string) {
 	out, _ := exec.CommandContext(t.Context(), "go", "test", "-tags", "planted", "-overlay", planted.Overlay(t, bug.Sources), "-vet=off", "-count=1",
-		"-run", "SeekABrokenPromise", "-promise", bug.Lines["breaks"][0], "-first", bug.Lines["seed"][0], "-seeds", strconv.Itoa(*mostSeeds)).CombinedOutput()
+		"-run", "SeekABrokenPromise", "-promise", strings.Join(bug.Lines["breaks"], "|"), "-first", bug.Lines["seed"][0], "-seeds", strconv.Itoa(*mostSeeds)).CombinedOutput()
 	caught := regexp.MustCompile(`caught by seed (\d+),.*`).FindSubmatch(out)
 	if caught == nil {
 		t.Fatalf("no seed broke %q:\n%.2000s", bug.Lines["breaks"][0], out)
@@ -73,7 +74,7 @@ func TestSeekABrokenPromise(t *testing.T) {
 	for from, n := *first, 1; from < *first+uint64(*seeds); from, n = from+uint64(n), min(2*n, 256) {
 		_, violations := Sweep(t.Context(), from, n, runtime.GOMAXPROCS(0))
 		for _, v := range violations {
-			if others[v.Promise]++; v.Promise == Promise(*promise) {
+			if others[v.Promise]++; slices.Contains(strings.Split(*promise, "|"), string(v.Promise)) {
 				t.Fatalf("caught by %v", v)
 			}
 		}
