@@ -10,4 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** It leaves shadows like any other slow call. The oracle was first taught to excuse this, which was wrong, and no longer does.
 
+A count first undoes its call's shadow in that table. At first it did so in all tables, which could cut short another count's frames, and the call then never returned. Only seed 57136129 at `257ddf8d` shows that: two attempts at a scene did not.
+
 **Test.** `TestACycleEndsInTimeThoughItsCallIsBeingCountedAtAShardThatIsAway` in `lab/sim/world`.

@@ -186,7 +186,7 @@ func (h *Holder) peek(r *recount) {
 		r.total, r.beside = y.entries+y.beside(), y.beside()
 	}
 	for i := range r.counter.parts { // a PEEK would end its shadows unseen
-		if p := &r.counter.parts[i]; p.state == shadowed {
+		if p := &r.counter.parts[i]; p.state == shadowed && p.ask.table == r.table { // an UNDO in another could cut short a PEEK there
 			h.giveBack(r.counter, p)
 			h.watch(r.txn)
 		}
