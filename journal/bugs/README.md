@@ -73,6 +73,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [After a failover, a dead client's locks had the lease of the client whose transaction it had attached](an-attached-transaction-lent-its-lease-to-others.md) |
 |  | [A victim that had begun to prepare kept locks after its `Release` had returned nil](a-victim-that-was-preparing-kept-locks.md) |
 |  | [An `Attach`'s refusal went to the earlier client](an-attach-was-refused-to-the-wrong-client.md) |
 |  | [What was left of a killed prepared transaction stayed for its last client's lease](a-killed-prepared-branch-stayed-for-a-lease.md) |

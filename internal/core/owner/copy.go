@@ -166,6 +166,7 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 
 func (s *shard) replayHead(b *branch, e *wire.Entry) {
 	in, h := &s.intake, e.Head
+	b.lease = time.Duration(h.LeaseNs) // another client may have attached it
 	if h.Verdict != nil {
 		s.replayVerdict(b, clone(h.Verdict))
 	}

@@ -256,3 +256,22 @@ func TestAnAttachThatFindsNoLockMemoryIsToldSo(t *testing.T) {
 		t.Errorf("it returns %v", err)
 	}
 }
+
+func TestAnAttachedTransactionLendsItsFirstClientsLeaseToNoOtherInAFailover(t *testing.T) {
+	d := newBedWithStandbys()
+	patient, dead := d.AddClient(time.Hour), d.Clients[0]
+	d.run(time.Second)
+	tables := d.apart(1)
+	d.prepared(patient, "night", tables[0])
+	must(0, d.outcomeOf(d.begin(dead).attach, "night"))
+	other := d.begin(dead)
+	other.Durable = true
+	d.take(other, tables[0], 77)
+	d.Crash(&dead.Process, true)
+	d.Crash(&d.etcd.shards[tables[0]].owner.node.Process, false)
+	granted := false
+	d.begin(d.Clients[1]).lock(tables[0], keyspace.Exclusive, 77, func(err error) { granted = err == nil })
+	if d.run(5 * time.Second); !granted {
+		t.Error("the dead client's lock has outlasted its lease")
+	}
+}
