@@ -79,7 +79,7 @@ func (r *run) mayBeShed(c *call) bool {
 	}
 	return slices.ContainsFunc(c.requests, func(q *request) bool {
 		for shard, there := range r.tables[q.table].in {
-			if there&q.keys != 0 && !r.believesIn(t, shard) {
+			if (there&q.keys != 0 || q.isRange() && r.tables[q.table].id.IsSharded()) && !r.believesIn(t, shard) {
 				return true
 			}
 		}
