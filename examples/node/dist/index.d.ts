@@ -1,4 +1,0 @@
-export { Client, ReleaseError, type ClientOptions, type TxnOptions } from './client.js';
-export { Txn, type CallOptions, type LockOptions, type Savepoint } from './txn.js';
-export { RowlockError, type Kind } from './errors.js';
-export type { Grant, Key, Mode, Range, Table, Wait } from './values.js';

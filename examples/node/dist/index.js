@@ -1,3 +1,0 @@
-export { Client, ReleaseError } from './client.js';
-export { Txn } from './txn.js';
-export { RowlockError } from './errors.js';
