@@ -200,6 +200,8 @@ func parseWord(t *testing.T, e *history.Event, word string) {
 		terms().Retry, terms().Yields = true, int(number(t, value))
 	case name == "to":
 		terms().Yielded, terms().Obstacle.Seq = true, uint64(value[0])
+	case word == "queue":
+		terms().ToQueue = true
 	case name == "for":
 		terms().HeldUp.Seq = uint64(value[0])
 	case name == "table":
