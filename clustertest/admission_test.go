@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -101,7 +102,8 @@ func TestCallsForAnAbsentShardLeaveTheOthersTheirRoom(t *testing.T) {
 	}
 }
 
-// They are more than may be pending, so they come in two bursts.
+// They are more than may be pending, so they come in two bursts. A node that is short of CPU may refuse some of a burst on
+// their way to it (rule 11.5), and those begin again. The client may refuse none, and once they all wait nor may the node.
 func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	suite.Long(t)
 	const burst = admission.BurstRoom * 6 / 10
@@ -115,8 +117,14 @@ func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	for round := range int64(2) {
 		for key := range int64(burst) {
 			callers.Go(func() {
-				_, err := c.Begin().Lock(context.Background(), table, x, rowlock.Int(round*burst+key))
-				failure.CompareAndSwap(nil, &err)
+				for {
+					txn := c.Begin()
+					_, err := txn.Lock(context.Background(), table, x, rowlock.Int(round*burst+key))
+					if !isShedForANode(err) || txn.Release(context.Background()) != nil {
+						failure.CompareAndSwap(nil, &err)
+						return
+					}
+				}
 			})
 		}
 		localtest.Eventually(t, "all wait", func() bool {
@@ -126,6 +134,12 @@ func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	if err := failure.Load(); err != nil {
 		t.Errorf("a call ended with %v", *err)
 	}
+	lock(t, c.Begin(), newTable(), x, 1)
+	tryLock(t, c.Begin(), table, x, rowlock.ErrConflict, -1)
 	c.Close()
 	callers.Wait()
+}
+
+func isShedForANode(err error) bool {
+	return errors.Is(err, rowlock.ErrUnavailable) && strings.Contains(err.Error(), "the node at") && strings.HasSuffix(err.Error(), "is overloaded")
 }
