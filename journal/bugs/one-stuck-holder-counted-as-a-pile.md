@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed. No release had it.
 
 **Cause.** Found by reading, since the history does not show gates. A holder that went from a long wait to a deep one was sent to the hotspot's gate as a member of a pile. That made the gate, with the two permits of a jammed table.
 
-**Fix.** A pile takes 16 transactions in the table, as a burst does, unless its gate is closed or it has a hotspot already.
+**Fix.** A pile takes 16 transactions in the table, as a burst does, unless one of its gates is closed. At first any hotspot would do too. But one that a real pile has opened stays until the table is empty, still with two permits, and took in the next handful.
 
 **Cost.** None measured.
 
-**Test.** `TestOneHolderThatWasStuckMakesNoPileThatKeepsNewcomersOut` in `internal/core/locktable/gate_test.go`.
+**Test.** `TestOneHolderThatWasStuckMakesNoPileThatKeepsNewcomersOut` and `TestTheHotspotThatAPileHasLeftBehindTakesInNoHandful` in `internal/core/locktable/gate_test.go`.

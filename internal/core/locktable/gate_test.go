@@ -145,3 +145,25 @@ func TestOneHolderThatWasStuckMakesNoPileThatKeepsNewcomersOut(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHotspotThatAPileHasLeftBehindTakesInNoHandful(t *testing.T) {
+	r := newRig(t, 100, 1<<30, Bounds{})
+	var crowd []*Branch
+	for range 16 {
+		crowd = append(crowd, r.lockAs(Granted, r.request(keyspace.Shared, ints(1)...)))
+	}
+	last, h := crowd[15], holdingOf(crowd[15].Held.Holding(1))
+	r.say(crowd[0], wire.Progress_STUCK)
+	r.say(crowd[0], wire.Progress_BLOCKED_DEEP)
+	for _, b := range crowd[:15] {
+		r.release(b, 0, false)
+	}
+	if h.table.hotspot == nil {
+		t.Fatal("the pile has left no hotspot")
+	}
+	r.say(last, wire.Progress_STUCK)
+	r.say(last, wire.Progress_BLOCKED_DEEP)
+	if h.gate != &h.table.ownGate {
+		t.Error("the table's only transaction counts as a pile")
+	}
+}

@@ -145,7 +145,7 @@ func (s *Shard) openHotspot(h *holding) bool {
 // Fewer transactions than the least burst are no pile: a new hotspot has only a jam's permits, and would keep newcomers out.
 func (s *Shard) joinPile(h *holding) {
 	g, isOutside := h.gate, func(w *Wait) bool { return w.place == outside }
-	isPile := h.table.holdings >= 2*g.few || h.table.hotspot != nil || g.closed()
+	isPile := h.table.holdings >= 2*g.few || h.table.hotspot != nil && h.table.hotspot.gate.closed() || g.closed()
 	if isPile && g == &h.table.ownGate && g.closedTicks <= conflictTicks && !slices.ContainsFunc(h.waits, isOutside) && s.openHotspot(h) {
 		s.moveToHotspot(h)
 	}
