@@ -61,6 +61,8 @@ What each change gained, in single runs with 512 callers. The two columns of a r
 - **A surge of twice the peak completed next to nothing, and did not recover.** One queue in order puts each release behind all the beginnings that came before it. The node cannot mend that, since the queue is in the caller.
   With at most 128 beginnings on their way, 74% of the peak completed, and all was well a second after the surge. With 10,000 callers the node's memory fell from 382 to 79 MiB. The TypeScript library and the benchmark do so. Java has a thread for each call, and does not.
 - **A batch was first decoded into a list,** which had to be charged at 24 times its length. On a small node whose room for calls was full, the longest message could then never be read, nor the release behind it. This was found by reading.
+- **A flood of 100 streams harms bystanders if all share two cores.** In one run of two, the node closed the connections of 2 of 548 of their transactions. Only the start of a call takes a turn, so a stream probably gets more than its share of time.
+  Counting releases in the pile, and looking at it only during a turn, did not help: one run in ten failed, and the p99 was no better. That was not kept. On four cores 14 runs passed. The older floods together fail on those two cores too.
 - **TLS from Java** fails on Debian 12. Its Netty has no ALPN through the JDK, and does not load Debian's `tcnative`.
 
 ## What it cost
