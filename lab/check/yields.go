@@ -114,7 +114,7 @@ func (c *Checker) wasStuck(k *call, wait period) bool {
 	return obstacle != nil && (long(obstacle) || c.seekBehind(obstacle.waits, long) != nil)
 }
 
-// wasInLongQueue wants the one that k names in its way, and another in its way or in its queue. Those who have yielded to a queue
+// wasInLongQueue wants two others in the way of k, and the one that it names among them. Those who have yielded to a queue
 // go on making it long, and their calls do not show where they wait. So one other will do after such a yield in the table.
 func (k *call) wasInLongQueue(named history.TxnID) bool {
 	others, isAmong := 0, false
@@ -124,23 +124,7 @@ func (k *call) wasInLongQueue(named history.TxnID) bool {
 			break
 		}
 	}
-	if isAmong && !k.table.hadLongQueue {
-		k.table.hadLongQueue = slices.ContainsFunc(k.members, func(m *member) bool { return m != nil && m.queuedWithAnother() })
-	}
 	return isAmong && k.table.hadLongQueue
-}
-
-// queuedWithAnother reports whether another transaction waited for the key of m, in its mode, while m did. Readers queue
-// together, though they are not in each other's way.
-func (m *member) queuedWithAnother() bool {
-	for _, s := range m.met {
-		for _, o := range s.roll.members[s.from:] {
-			if o.txn != m.txn && o.mode == m.mode && o.possiblyWaiting().overlaps(m.possiblyWaiting()) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // seekBehind returns such a transaction among those that some calls may have waited for, directly or not.
