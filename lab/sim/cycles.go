@@ -48,8 +48,8 @@ func (n timedNeed) String() string {
 // An outage is the time up to an audit that has found some shards without an owner, or their owner without a searcher.
 // To its mirrored transactions, an owner that has lost both its standby and etcd is as good as none.
 type outage struct {
-	from, to             time.Duration
-	unserved, unsearched uint64
+	from, to                      time.Duration
+	unserved, unsearched, stalled uint64
 }
 
 // auditCycles looks for a cycle that has stood too long. No client's fault is an excuse for one that the owners have.
@@ -63,7 +63,7 @@ func (r *run) auditCycles() {
 		for _, n := range needs {
 			since, shards = max(since, n.since), shards|1<<n.shard
 		}
-		_, lost := r.outageSince(since, shards)
+		_, lost := r.outageSince(since, shards, slices.ContainsFunc(needs, func(n timedNeed) bool { return n.holder.mayBeMirrored() }))
 		grown := r.growth(since, lost)
 		switch age := r.Now - since; {
 		case r.awaitsPreparedClient(needs, since):
@@ -153,21 +153,30 @@ func onCycles(needs []timedNeed) (kept []timedNeed) {
 func (r *run) noteOutage() {
 	o := outage{from: r.audited, to: r.Now}
 	for shard := range r.views {
-		if v := &r.views[shard]; !v.served() || v.openedAt > o.from || v.node.CannotDrop(shard) {
+		v := &r.views[shard]
+		if !v.served() || v.openedAt > o.from {
 			o.unserved |= 1 << shard
-		} else if !v.node.Searched(slowestFeed) {
+			continue
+		}
+		if !v.node.Searched(slowestFeed) {
 			o.unsearched |= 1 << shard
 		}
+		if v.node.CannotDrop(shard) {
+			o.stalled |= 1 << shard
+		}
 	}
-	if o.unserved|o.unsearched != 0 {
+	if o.unserved|o.unsearched|o.stalled != 0 {
 		r.outages = append(r.outages, o)
 	}
 }
 
 // outageSince returns for how long some of the shards have had no owner, and for how long no owner or no searcher.
-func (r *run) outageSince(since time.Duration, shards uint64) (unserved, either time.Duration) {
+func (r *run) outageSince(since time.Duration, shards uint64, mirrored bool) (unserved, either time.Duration) {
 	for i := len(r.outages) - 1; i >= 0 && r.outages[i].to > since; i-- {
 		o := r.outages[i]
+		if mirrored {
+			o.unserved |= o.stalled
+		}
 		if o.unserved&shards != 0 {
 			unserved += o.to - max(o.from, since)
 		}
@@ -265,7 +274,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
 			continue
 		}
-		if away, _ := r.outageSince(r.audited, 1<<shard); away == 0 && r.lasts(Visible, n, r.shownWithin()) {
+		if away, _ := r.outageSince(r.audited, 1<<shard, holder.mayBeMirrored() || q.txn.mayBeMirrored()); away == 0 && r.lasts(Visible, n, r.shownWithin()) {
 			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
 		}
 	}

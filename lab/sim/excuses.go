@@ -103,7 +103,7 @@ func (r *run) mayBeAborted(t *txn) bool {
 	if r.mustSurvive(t) || !r.outlasted(t.began, t.hosts, lease) {
 		return false
 	}
-	unserved, _ := r.outageSince(t.began, t.shards)
+	unserved, _ := r.outageSince(t.began, t.shards, t.mayBeMirrored())
 	recovery := func(f *world.Fault) bool { return f.Kind == world.Crash && felt(f, t.began, world.Etcd) }
 	return slices.ContainsFunc(r.Faults, recovery) || unserved > 0 && unserved+aftermath > lease-500*ms || r.outlasted(t.began, t.hosts&^world.Etcd, lease-unserved)
 }

@@ -31,6 +31,9 @@ func (m *mirroring) noteCopied(shard int, now time.Duration) {
 	}
 }
 
+// mayBeMirrored allows for an owner that has coarsened or prepared t, and whose answer has yet to come.
+func (t *txn) mayBeMirrored() bool { return t.Mirrored() || t.coarsened || t.stage != unprepared }
+
 // auditMirrors looks for a branch that should be at its shard's standby, and is not.
 func (r *run) auditMirrors() {
 	for shard := range r.views {
