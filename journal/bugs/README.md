@@ -86,6 +86,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-kill-during-an-attach-freed-locks-too-soon.md) |
 |  | [A call that was being counted hid its cycle while any of its shards was away](a-call-that-was-being-counted-hid-its-cycle.md) |
 |  | [A call that returned to a queue went behind later ones](a-call-that-returned-to-a-queue-went-behind-later-ones.md) |
+|  | [A shard that was away held up all the later calls of a prepared transaction](an-absent-shard-held-up-a-prepared-transactions-other-calls.md) |
+|  | [A lock outlived the `Release` of an attached transaction](a-lock-outlived-the-release-of-an-attached-transaction.md) |
+|  | [TypeScript's `run` repeated work that a recovery had finished](typescripts-run-repeated-work-that-a-recovery-had-finished.md) |
 |  | [`Run` repeated work that a recovery had finished](run-repeated-work-that-a-recovery-had-finished.md) |
 |  | [A wait with no room for its many holders was reported again for ever](a-wait-with-many-holders-was-reported-for-ever.md) |
 |  | [An owner that was out of reach reaped mirrored transactions](an-owner-out-of-reach-reaped-mirrored-transactions.md) |

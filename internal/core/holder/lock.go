@@ -136,6 +136,8 @@ func (h *Holder) nextRound(c *Call) {
 		c.keepRoom()
 	}
 	switch p := c.refused; {
+	case h.awaitsListing(c):
+		h.stepListing(c)
 	case c.uncounted > 0:
 		h.awaitCount(c)
 	case next == nil:
@@ -239,7 +241,7 @@ func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 func (h *Holder) castShadows(c *Call) {
 	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
 	alone, after := t.lockCalls == 1 && !c.coarsened, wire.LongAfter
-	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 {
+	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 || h.awaitsListing(c) {
 		return
 	}
 	if alone {
@@ -293,7 +295,7 @@ func (c *Call) granters(yield func(*branch) bool) {
 // succeed hands c back as soon as nothing is in doubt. Until then it is open, so it can still fail and leave nothing.
 func (h *Holder) succeed(c *Call) {
 	t := c.txn
-	if c.reports > 0 || !h.enlisted(t) || !h.vouched(t) {
+	if c.reports > 0 || !h.vouched(t) {
 		return
 	}
 	safe := clock.Time(math.MaxInt64)

@@ -17,7 +17,7 @@ import (
 // A prepared transaction has a name, by which another client can take it over. Package owner has the other half.
 //
 //  1. Each of its branches has a ticket, and a list of them all. So any one of them shows whether another is missing.
-//  2. A branch exists before any other lists it. A call succeeds only once all list the branches that it has added.
+//  2. A branch exists before any other lists it, and all list it before it is asked for a lock. So Attach finds every lock.
 //  3. It always has a branch in its name's home shard, which is asked first. So that one refuses a name that is in use,
 //     and gives each client that attaches a higher generation.
 //  4. Attach takes every listed branch, until the lists stop growing, and then waits out the earlier client's trust.
@@ -141,18 +141,34 @@ func (h *Holder) sendPrepare(br *branch) {
 	}
 }
 
-// enlisted reports whether every branch of t lists all the others, and otherwise sees to that.
-func (h *Holder) enlisted(t *Txn) bool {
-	p := t.prepared
-	if p == nil || p.out > 0 {
-		return p == nil
-	}
+// enlisted reports whether every branch that t is known to have lists all the others, and otherwise sees to that.
+func (h *Holder) enlisted(t *Txn) (all bool) {
+	all = true
 	for _, br := range t.branches {
-		if br.state == holding && br.listed < len(p.tickets) {
+		if br.state == holding && br.listed < len(t.prepared.tickets) {
+			all = false
 			h.sendPrepare(br)
 		}
 	}
-	return p.out == 0
+	return all
+}
+
+// awaitsListing reports whether c must not ask yet, because it would take the first lock in a branch that others may not list.
+func (h *Holder) awaitsListing(c *Call) bool {
+	if c.txn.prepared == nil || c.firstIn(func(p *part) bool { return p.branch.weight == 0 }) == nil {
+		return false
+	}
+	return c.firstIn(func(p *part) bool { return p.branch.state < holding }) != nil || !h.enlisted(c.txn)
+}
+
+// stepListing is all that such a call does. It has no request by which to notice that a shard is away.
+func (h *Holder) stepListing(c *Call) {
+	h.watch(c.txn)
+	for i := range c.parts {
+		if br := c.parts[i].branch; br.waitsForShard(h.now) && h.giveUp(c, br) {
+			return
+		}
+	}
 }
 
 // takeListed asks for the branches that have been listed since known was the list.

@@ -275,3 +275,41 @@ func TestAnAttachedTransactionLendsItsFirstClientsLeaseToNoOtherInAFailover(t *t
 		t.Error("the dead client's lock has outlasted its lease")
 	}
 }
+
+// Rules 16.1 and 27.6. The earlier client fails during a call to shards that are new to the transaction, one of whose parts waits.
+func TestReleaseAfterAttachFreesWhatAnUnfinishedCallTookInANewShard(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond} {
+		d := newBedWithStandbys()
+		tables := d.apart(3)
+		a, b := d.prepared(d.Clients[0], "x", tables[0]), d.begin(d.Clients[1])
+		inWay := d.begin(d.Clients[2])
+		d.take(inWay, tables[2], 1)
+		a.launch(lockAllOf(exclusively(keyspace.Table(tables[1]), consecutive(1, 1)), exclusively(keyspace.Table(tables[2]), consecutive(1, 1))))
+		d.run(after)
+		d.Pause(&a.client.Process, time.Minute)
+		inWay.release()
+		must(0, d.outcomeOf(b.attach, "x"))
+		b.release()
+		if d.run(3 * time.Second); d.freeOf(tables) != len(tables) {
+			t.Errorf("with a pause after %v, a key is still held", after)
+		}
+	}
+}
+
+// Rules 18.3 and 18.7.
+func TestAPreparedTransactionGoesOnWithoutANewShardThatStaysAway(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	home := wire.Home("x", 64)
+	a, owner := d.prepared(d.Clients[0], "x", home), d.etcd.shards[(home+1)%64].owner.node
+	d.Partition(a.client.Host, owner.Host, time.Minute)
+	_, outcome := a.launch(lockAllOf(exclusively(keyspace.Table(home+1), consecutive(1, 1))))
+	if d.run(wire.LongestDoubt + time.Second); !errors.Is(*outcome, holder.ErrUnavailable) || a.Cause() != nil {
+		t.Errorf("the call: %v; the transaction: %v", *outcome, a.Cause())
+	}
+	_, outcome = a.launch(lockAllOf(exclusively(keyspace.Table(home), consecutive(2, 1))))
+	if d.run(time.Second); *outcome != nil {
+		t.Errorf("a call to a shard that is there: %v", *outcome)
+	}
+}
