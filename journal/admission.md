@@ -3,8 +3,8 @@
 - **Problem.** At twice an owner's peak a client completed nothing and grew to 14 GiB, and a stall of 5 s never ended. Credit did not help: the client was the bottleneck, so no owner said that it was overloaded.
 - **Options.** A bound on open transactions; a bound on how long calls wait; or a bound on the calls that wait for the service and not for a lock.
 - **Choice.** The last, with a large room for bursts that shrinks once it has overflowed. `WithMaxOpen` bounds the open transactions too, by default far higher.
-- **Deciding number.** The client stays under 2 GiB, and serves as before within about a second of the surge's end.
-- **Status.** It stands.
+- **Deciding number.** At twice the peak the client stays under 2 GiB, completes 0.56 to 0.70 of the peak, and serves as before a second after the surge.
+- **Status.** It stands. **The goals for the completed rate, and for the p99 after a stall, are missed.**
 
 *The code of what lost.* The first version, whose refusals prolonged every spell, is 495c2b77.
 
@@ -48,5 +48,7 @@ Three rounds at 929642cb, three runs at once on a 32-core virtual machine whose 
 
 **The goal of 0.9 is missed.** The first pile costs two to six seconds. After it the callers' own process is short of CPU, and at five times it cannot even begin them on time. With three busy cores, the first pile has cost leases.
 
-After 5 s without a quorum at 0.7 of the peak (`rowlock bench stall --load 0.7`), the pile was gone in 1.8, 1.3 and 1.5 s. That machine was too unsteady for the p99 to stay within twice its earlier value.
+After 5 s without a quorum at 0.7 of the peak (`rowlock bench stall --load 0.7`), the pile was gone in 1.8, 1.3 and 1.5 s. But the p99 did not return, [nor did it on a steady machine](bugs/a-busy-client-stays-slow-after-a-stall.md).
 With skewed keys at 40,000 a second, about all that eight cores carried, the p99 was back 3 to 4 s after the stall in one run on another machine. In the three rounds it was back after 7 s; after 2 s, only to jam 3 s later; and not at all.
+
+Through the stream of the public API, 0.31, 0.74 and 0.71 of the peak completed in a surge of 8 s, and the p99 was back after 3, 1 and 1 s.

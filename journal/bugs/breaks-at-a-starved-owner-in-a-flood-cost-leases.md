@@ -18,6 +18,7 @@ Ids: none (found later). State: open.
 | with standbys | 8 cores of a busy machine | 0 of 3 | One had only 39 refusals. The others had 30 and 258 aborts, and cycles of up to 2.5 and 3.9 s. |
 | with fixes 5 to 7 too | the same | 0 of 1 | 7 aborts, 126 refusals, and 22 cycles of up to 2.37 s |
 | later code | the same | 2 of 3 | In those no cycle stood for over 1.54 s. The other had 458 aborts, 2,510 refusals and 292 late cycles. |
+| with fix 9 | the same | 0 of 1 | 16 aborts, 1 refusal, and 16 cycles of up to 2.32 s |
 
 The runs after fix 1 had a few lines of tracing. The two cores were not run on the same machine, and six runs cannot rank them.
 
