@@ -20,7 +20,7 @@
 
 ## Figures
 
-All are from eight cores of a machine whose other 24 were overloaded. Those eight could not carry 40,000 transactions a second even without standbys, so the rates are lower.
+Most are from eight cores of a machine whose other 24 were overloaded. Those eight could not carry 40,000 transactions a second even without standbys, so the rates are lower.
 
 `rowlock bench rough-night --rate 15000 --duration 10s`, four runs of each. No transaction failed, and both settlements finished at the first attempt.
 
@@ -30,6 +30,13 @@ All are from eight cores of a machine whose other 24 were overloaded. Those eigh
 | paused | 0.73, 0.78, 0.75, 0.75 | 0.9 | 3.3, 1.5, 2.8, 4.3 | 5 |
 
 At 40,000 a second the cores were overloaded before the kill. The shards were then away for 0.56, 1.26 and 1.49 s, and from 91 transactions to 44% of them failed. The settlements still finished. An overloaded owner takes a lease of 1.2 s.
+
+Twelve cores did carry 40,000 a second. There were two runs of each, and [the pause misses its goal](bugs/a-silent-loss-at-full-load-slows-bystanders.md).
+
+| the settlement's owner is | shards away, s | others' worst second over their calm p99 | failed, of 400,000 |
+| --- | --- | --- | --- |
+| killed | 0.47, 0.45 | 3.7, **6.3** | 0 |
+| paused | 0.73, 0.72 | **436, 401** | **21, 24** |
 
 `rowlock bench night --rate 20000 --duration 10s`, alternating with 64536bc8, which has no standbys. The p99 follows the generator's lateness from run to run, so this does not show that standbys cost bystanders nothing, nor how much they cost.
 
@@ -53,6 +60,7 @@ Two million exact keys outlived two kills. The shard served after 0.46 and 0.41 
 
 | rate, cores | the zone | shards away, s | spread out after its return, s |
 | --- | --- | --- | --- |
+| 40,000, 12 | | **1.22** | 1.3 |
 | 20,000, 8 | | 0.89 | 1.4 |
 | 10,000, 8 | | 0.82 | 1.3 |
 | 4,000, 4 | stays away for 20 s | 0.88 | 1.4 |

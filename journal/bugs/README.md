@@ -10,6 +10,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [The silent loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
 |  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
@@ -21,7 +22,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
-|  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [A client that is short of CPU stays slow after a stall](a-busy-client-stays-slow-after-a-stall.md) |
 |  | [A surge of single requests to the public API outlasts its cause](a-surge-of-single-requests-outlasts-its-cause.md) |
@@ -75,6 +75,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [After a failover, a dead client's locks had the lease of the client whose transaction it had attached](an-attached-transaction-lent-its-lease-to-others.md) |
 |  | [A victim that had begun to prepare kept locks after its `Release` had returned nil](a-victim-that-was-preparing-kept-locks.md) |
 |  | [An `Attach`'s refusal went to the earlier client](an-attach-was-refused-to-the-wrong-client.md) |

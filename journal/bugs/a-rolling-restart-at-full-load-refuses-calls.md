@@ -1,6 +1,6 @@
 # A rolling restart at full load gets calls refused where CPU is short
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** `rowlock-lab chaos rolling`, with its defaults: eight nodes, 40,000 transactions a second and a settlement, all on one machine.
 
@@ -13,8 +13,8 @@ Ids: none (found later). State: open.
 
 **Cause.** Not traced. The fixes [take a quarter more CPU for a transaction](../what-the-fixes-cost.md), which leaves less room for the backlog of a move. The load is an open loop with no bound on its transactions.
 
-**Fix.** A shard is now copied while it serves, over a lasting connection. On eight cores of a busy machine, five runs of five passed with `--rate 20000`, which is the same load for each core as the runs on 16 above. The longest pause of a shard was 34 to 76 ms.
-The full rate has not been shown. It used seven of those eight cores, the settlement crawled, and two runs were stopped unfinished, after 18 and 60 s. Sixteen idle cores were not to be had.
+**Fix.** A shard is now copied while it serves, over a lasting connection, by a new core. Which part of that ended it was not measured. With the defaults, five runs of five passed on 12 cores of a busy machine, and the longest pause of a shard was 55 to 91 ms.
+On eight cores five of five passed with `--rate 20000`. The full rate needs nearly all of eight, so the settlement crawled there, and two runs were stopped unfinished.
 
 **Cost.** None yet.
 
