@@ -71,7 +71,7 @@ The worst gap left is a transaction with many prefixes, whose calls take twice a
 
 ## Long keys from afar
 
-`BenchmarkSettlementOfLongKeys` makes calls of 1,000 keys of 256 bytes, at a round trip of at least 2.4 ms. Runs of 40,000 rows locked 171,000 a second (169,000 to 180,000), against 17,700 at ae9974d2.
+`BenchmarkSettlementOfLongKeys` makes calls of 1,000 keys of 256 bytes, at a round trip of at least 2.4 ms. Runs of 40,000 rows locked 171,000 a second (169,000 to 180,000), against 17,700 at ae9974d2. One run of 8M rows on two busy cores reached 160,000.
 Most of that gain is the new protocol's, whose frames do not wait for each other. With the standby as far away, behind a proxy that also limits bandwidth, it was 92,000 (75,000 to 93,000).
 
 ## Mirroring
