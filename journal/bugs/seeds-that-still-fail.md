@@ -4,15 +4,18 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-About one seed in 10,000 fails, and nearly always because a cycle stands for over 2 s. None in these sweeps broke exclusion or a fence, or brought a transaction back. Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`.
+About one seed in 5,000 fails, because a cycle stands for over 2 s or has the wrong victim. None in these sweeps broke exclusion or a fence, or brought a transaction back. Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`.
 
 | commit | seeds | failed | of those, cycles |
 | --- | --- | --- | --- |
 | `d7d67c35` | 120,000, from 53000000 | 19 | 13 |
 | `12a63a38` | 265,000, from 54000000 | 56 | 44 |
 | `257ddf8d` | 340,000, from 57000000 | 35 | 32 |
+| `99942446` | 195,000, from 58000000 | 35 | 18 |
 
-The failures that were no cycles have been mended, in the core or in the oracle. These are the cycles at `257ddf8d`, by what the oracle says of them:
+At `99942446`, 15 seeds have **a victim that is not the weakest,** such as 58091812 and 58092694. None had at `257ddf8d`. By reading, since `b06921aa` a call's weight grows as it becomes firm, and a searcher can still go by its earlier report. That has not been confirmed or mended. Nor has 58063626, a refusal as overload, been traced.
+
+The earlier failures that were no cycles have been mended, in the core or in the oracle. These are the cycles at `257ddf8d`, by what the oracle says of them:
 
 | how many | it says | examples | cause |
 | --- | --- | --- | --- |
