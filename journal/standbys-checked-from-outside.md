@@ -45,7 +45,7 @@ The checker can fail. With owners that do not wait for their standbys, it report
 None loosens a check of exclusion, fences, the budget or releases. Those of P17, P24, P40 and P60 follow the contract. The two of P67 can hide only a needless yield.
 The excuse for overload was wider than rule 11.5, so a refusal in a table where the transaction holds locks is now a violation. So is a grant without a fence, which had always been skipped.
 
-These further changes are not reviewed:
+These further changes were [reviewed later](changed-tests-reviewed.md):
 
 - The older scenarios fix their coordinators, since they choose their victims from that list.
 - An error of the public API with a `Blocked` detail is no longer taken for a deadlock.
