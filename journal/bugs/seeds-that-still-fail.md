@@ -26,6 +26,8 @@ The earlier failures that were no cycles have been mended, in the core or in the
 
 In 56140500 at `9c3ffd97`, `Attach` kept failing over round trips of 0.67 s. By reading, its client's lease of 0.5 s was too short for that route, so the workload is at fault.
 
+In 11434 at `ebf17b31`, no call returned for 30 s. Two calls that span shards recalled each other's parts over round trips of 0.57 s, with credit for one request. Each had stepped aside about ten times, and rule 2.5 ends that only at 16.
+
 ## The ten that failed at `2b190962` or before
 
 | seeds | what became of them |
