@@ -2,6 +2,8 @@ module rowlock
 
 go 1.26.0
 
+ignore ./clients/typescript/node_modules
+
 require (
 	connectrpc.com/connect v1.21.1
 	connectrpc.com/grpchealth v1.5.0

@@ -55,6 +55,13 @@ func TestTheBooksBalanceThroughKillsAndPauses(t *testing.T) {
 	}
 }
 
+func TestASettlementThatRecoveryRollsBackIsDoneAgain(t *testing.T) {
+	suite.Long(t)
+	if r := audited(t, "", "pause when prepared"); !r.balanced() || r.rolledBack == 0 {
+		t.Fatal(r)
+	}
+}
+
 func TestNoPauseLosesACreditThatIsAnIncrement(t *testing.T) {
 	suite.Long(t)
 	s := defaults

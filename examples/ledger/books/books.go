@@ -115,6 +115,15 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 // Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
 // with that name. So no payment into those accounts gets ahead of the recovery.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
+	for {
+		// Run repeats nothing after Prepare, since another process may have finished it. Here that is safe: a name commits only once.
+		if err := b.trySettling(ctx, name, last, interest); !twophase.Transient(err) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (b Books) trySettling(ctx context.Context, name string, last, interest int64) error {
 	const batch = 5000
 	step := int64(len(b.Servers))
 	return b.run(ctx, name, Treasury, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
