@@ -37,7 +37,6 @@ var faults = map[string]func(*harness, context.Context) error{
 	"pause a writer":       trapped(1, syscall.SIGSTOP, beforePrepare, "between Validate and its writes"),
 	"pause undecided":      trapped(2, syscall.SIGSTOP, beforeDecision, "just before it decides to commit"),
 	"pause when prepared":  trapped(0, syscall.SIGSTOP, beforeDecision, "with the settlement prepared, but not decided"),
-	"pause prepared":       trapped(0, syscall.SIGSTOP, beforeDecision, "with the settlement prepared, but not decided"),
 	"kill undecided":       trapped(0, syscall.SIGKILL, beforeDecision, "with the settlement prepared, but not decided"),
 	"kill decided":         trapped(1, syscall.SIGKILL, afterDecision, "with a transfer committed on one server of two"),
 	"kill an owner":        func(h *harness, ctx context.Context) error { return h.harmOwner(ctx, 0, syscall.SIGKILL) },

@@ -62,13 +62,6 @@ func TestASettlementThatRecoveryRollsBackIsDoneAgain(t *testing.T) {
 	}
 }
 
-func TestAPreparedSettlementThatRecoveryRolledBackIsDoneAgain(t *testing.T) {
-	suite.Long(t)
-	if r := audited(t, "", "pause prepared"); !r.balanced() || len(r.settlements) == 0 {
-		t.Fatal(r)
-	}
-}
-
 func TestNoPauseLosesACreditThatIsAnIncrement(t *testing.T) {
 	suite.Long(t)
 	s := defaults

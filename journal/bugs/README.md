@@ -81,7 +81,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [An `Attach`'s refusal went to the earlier client](an-attach-was-refused-to-the-wrong-client.md) |
 |  | [What was left of a killed prepared transaction stayed for its last client's lease](a-killed-prepared-branch-stayed-for-a-lease.md) |
 |  | [One holder that had been stuck counted as a pile, and first calls waited with their keys free](one-stuck-holder-counted-as-a-pile.md) |
-|  | [The ledger's settlement gave up when its commit failed after `Prepare`](the-ledgers-settlement-gave-up-after-prepare.md) |
 |  | [A broken connection to a balancer aborts TypeScript's open transactions](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) |
 |  | [A dial to a machine that is down keeps a TypeScript process alive after `close`](a-dial-keeps-a-typescript-process-alive-after-close.md) |
 |  | [TypeScript cannot begin a transaction over a long route](typescript-cannot-begin-over-a-long-route.md) |

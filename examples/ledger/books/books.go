@@ -124,20 +124,9 @@ func (b Books) Settle(ctx context.Context, name string, last, interest int64) er
 }
 
 func (b Books) trySettling(ctx context.Context, name string, last, interest int64) error {
-	// Run repeats nothing that has been prepared. This may be repeated, since work with one name commits at most once.
-	for {
-		prepared, err := b.settle(ctx, name, last, interest)
-		if !prepared || ctx.Err() != nil || !errors.Is(err, rowlock.ErrAborted) && !errors.Is(err, rowlock.ErrUnavailable) {
-			return err
-		}
-	}
-}
-
-// settle reports whether it got as far as Prepare.
-func (b Books) settle(ctx context.Context, name string, last, interest int64) (prepared bool, err error) {
 	const batch = 5000
 	step := int64(len(b.Servers))
-	err = b.run(ctx, name, Treasury, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
+	return b.run(ctx, name, Treasury, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
 		if err := b.finishEarlier(ctx, name); err != nil {
 			return err
 		}
@@ -172,10 +161,8 @@ func (b Books) settle(ctx context.Context, name string, last, interest int64) (p
 		if err := servers.Wait(); err != nil {
 			return err
 		}
-		prepared = true
 		return txn.Prepare(ctx, name) // which validates too
 	})
-	return prepared, err
 }
 
 // finishEarlier decides what an earlier attempt at the work has left undecided, and only then frees that attempt's locks.
