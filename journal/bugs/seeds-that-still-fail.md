@@ -13,7 +13,7 @@ About one seed in 5,000 fails, because a cycle stands for over 2 s or has the wr
 | `257ddf8d` | 340,000, from 57000000 | 35 | 32 |
 | `99942446` | 195,000, from 58000000 | 35 | 18 |
 
-At `99942446`, 15 seeds have **a victim that is not the weakest,** such as 58091812 and 58092694. None had at `257ddf8d`. By reading, since `b06921aa` a call's weight grows as it becomes firm, and a searcher can still go by its earlier report. That has not been confirmed or mended. Two more were not traced: 58190158 has two victims for one cycle, and 58063626 a refusal as overload.
+At `99942446`, 15 seeds have **a victim that is not the weakest,** such as 58091812 and 58092694. None had at `257ddf8d`. [That is fixed](a-firm-call-was-cut-by-its-earlier-weight.md): of 50,000 seeds from 59000000, 4 then failed, all by cycles that stood too long. In 58190158 [a cycle has two victims](a-call-that-becomes-firm-has-two-weights.md), which is open. 58063626 has a refusal as overload, and was not traced.
 
 The earlier failures that were no cycles have been mended, in the core or in the oracle. These are the cycles at `257ddf8d`, by what the oracle says of them:
 
