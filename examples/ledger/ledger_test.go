@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"rowlock"
 	"rowlock/examples/ledger/books"
 	"rowlock/examples/ledger/twophase"
 	"rowlock/lab/local/localtest"
@@ -144,6 +145,33 @@ func TestACommittedTransferIsNeverReportedAsRefused(t *testing.T) {
 	})
 	if repeat != nil {
 		t.Fatalf("a repeat that failed in its commit says %q", repeat)
+	}
+}
+
+func TestACommittedSettlementIsNotCalledDoneWhileItsLocksStay(t *testing.T) {
+	t.Parallel()
+	ctx, sc := t.Context(), defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(ctx, sc, t.Output())
+	defer s.close()
+	check(t, err)
+	l, hangUp, err := s.openLedger(ctx, 0, nil)
+	check(t, err)
+	defer hangUp()
+
+	b := l.(books.Books)
+	check(t, b.Settle(ctx, "night", sc.Settled, interest))
+	check(t, b.Locks.Begin().Prepare(ctx, "night")) // as a process leaves it that dies after its commit
+	s.postgres[1].Kill()
+	recoveries := 0
+	b.Recovered = func(int, int) {
+		if recoveries++; recoveries == 2 { // that of database 1 has just failed
+			check(t, s.postgres[1].Start(ctx))
+		}
+	}
+	check(t, b.Settle(ctx, "night", sc.Settled, interest))
+	if _, err := b.Locks.Attach(ctx, "night"); !errors.Is(err, rowlock.ErrNotFound) {
+		t.Fatalf("afterwards Attach says %v", err)
 	}
 }
 

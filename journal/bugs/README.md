@@ -458,6 +458,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [After a break in a flood, a cycle can stand for just over 2 s](a-cycle-in-a-flood-under-long-leases-is-late.md) |
 |  | [A scan that keeps renewing all its claims in the way hides a cycle](a-scan-that-renews-all-its-claims-hides-a-cycle.md) |
 |  | [The ledger gave up on a settlement that failed after Prepare](the-ledger-gave-up-after-prepare.md) |
+|  | [The ledger left the prepared locks of a settlement that had committed](the-ledger-left-prepared-locks.md) |
 |  | [A range that failed freed the keys of a later call](a-failed-range-freed-a-later-calls-keys.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [A call on a sharded table can be refused although it fits, beside very large concurrent calls](a-recount-of-huge-concurrent-calls-refuses-one-that-fits.md) |

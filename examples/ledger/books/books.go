@@ -115,6 +115,10 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 // Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
 // with that name. So no payment into those accounts gets ahead of the recovery.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
+	// Within the work, a failure of this would be dropped if the work has committed, and the earlier locks would stay for good.
+	if err := pgfence.Run(ctx, b.Locks, func(ctx context.Context, _ *rowlock.Txn) error { return b.finishEarlier(ctx, name) }); err != nil {
+		return err
+	}
 	for {
 		// Run repeats nothing after Prepare, since another process may have finished it. Here that is safe: a name commits only once.
 		if err := b.trySettling(ctx, name, last, interest); !twophase.Transient(err) || ctx.Err() != nil {
