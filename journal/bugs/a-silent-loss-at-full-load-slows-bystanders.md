@@ -26,10 +26,10 @@ A higher rate shows it without noise. These ran in turn on 16 cores, with `--rat
 
 The benchmark spares etcd's leader, so the runs with 9.5 and 45 ms killed the second busiest table's owner.
 
-- The pace of newcomers needs 64 links at a node, and this has four clients. The collapse on 16 cores retried 128,000 calls as unavailable, and none as refused by admission. Neither was switched off, nor were long queues or a quiet client's rests.
+- The pace of newcomers needs 64 links at a node, and this has four clients. It was not switched off, nor were admission, long queues or a quiet client's rests.
 - The first move for load comes 10 s after a cluster forms, which with `--duration 16s` is within 0.2 s of the kill. It is not needed for the bug: without such moves a noisy run at 40,000 a second gave 258 ms.
 
-**Fix.** None yet. [A patch](../figures/standbys-by-load.patch) gives each owner's busiest shard the least loaded standby. In the runs of the table, the others' worst second then had a p99 of 64, 14 and 3637 ms, where it had 2.0 to 2.4 s.
+**Fix.** None yet. [A patch](../figures/standbys-by-load.patch) gives each owner's busiest shard the least loaded standby. In the runs of the table, the others' worst second then had a p99 of 64 and 14 ms, where it had 2.0 to 2.4 s. But the one run that killed the busiest table's owner had 3.6 s, and 50 failed. Its heir was not recorded.
 With `--rate 50000 --duration 13s --fault-at 10s`, the kill comes after the move for load. There it had 50, 62 and 8 ms with the patch, and 8 and 117 ms without. So the patch shows no gain in a cluster that is already balanced, and was left out.
 
 **Test.** None: it is a matter of time, on more cores than a test has.
