@@ -56,3 +56,16 @@ So a call of 1,000 keys costs 0.14 ms more. A settlement that works for 0.2 ms o
 
 Only not waiting can do better, which was thought through and not built. The client would keep the keys of the calls that the standby has yet to confirm, and repeat them after a promotion.
 Until then the new owner could grant nothing in that table, since it would not know which keys are missing. If the client had died with its owner, bystanders would wait for its whole lease, and their wait is what rowlock is judged by.
+
+## What it costs the night
+
+These are `rowlock bench night --duration 12s --no-day` and `day --duration 5s`, in turn on a quiet machine of 32 cores. 4527844c has standbys, and also the long queues, the client's admission and the new modes.
+
+| bystanders' p99, ms | before | 4527844c |
+| --- | --- | --- |
+| `night`, against 2b190962, the third core without those | 2.85, 2.69, 2.64, 2.78 | 3.50, 3.12, 3.36, 2.90 |
+| `day`, against the same | 4.58, 2.64, 2.53, and one run with failures while the host stalled | 2.83, 2.51, 2.99, 2.77 |
+| `night`, against ae9974d2 | 3.58, 3.76, 3.01, 3.30, 3.12, 3.23 | 3.55, 3.26, 2.93, 3.46, 3.02, 2.94 |
+
+So the night's p99 has risen by 18%, and can no longer be told from the second core's. The nodes' CPU for a transaction rose from 69 to 74 µs at night, and not at all by day.
+That points at mirroring, but no run had it alone switched off. Beside the last row, `uniform` on four cores carried 171,000 to 216,000 a second, against 149,000 to 166,000.

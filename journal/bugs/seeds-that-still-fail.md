@@ -41,3 +41,5 @@ In 11434 at `ebf17b31`, no call returned for 30 s. Two calls that span shards re
 The seeds of the second core cannot be replayed, and most rested on mechanisms that are gone. This file's history has them. The untraced ones never got a cause, and nor did [five older ones](seeds-that-fail-and-were-not-traced.md).
 
 This stays open until a sweep of 200,000 is clean.
+
+At `719a38f8`, in seed 59063694, a victim still has its locks after 2.1 s. That was not traced.
