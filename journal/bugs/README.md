@@ -10,7 +10,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [A call that becomes firm has two weights, so its cycle can have two victims](a-call-that-becomes-firm-has-two-weights.md) |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
 |  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
@@ -483,4 +482,5 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A shard's timers stopped if its first notice came from a queue that turned long](a-shards-first-notice-stopped-its-timers.md) |
 |  | [A large `LockAll` that became firm while it waited was the victim of a small transaction](a-call-that-became-firm-while-it-waited-weighed-nothing.md) |
 |  | [A call that had become firm was made a victim by its earlier weight](a-firm-call-was-cut-by-its-earlier-weight.md) |
+|  | [A call that becomes firm has two weights, so its cycle can have two victims](a-call-that-becomes-firm-has-two-weights.md) |
 |  | [A reader yielded to a queue that had only other readers in it](readers-yielded-to-their-own-queue.md) |

@@ -6,8 +6,6 @@ Ids: none (found later). State: fixed.
 
 **Cause.** After 16 retreats a call's parts count as held, and towards its weight. The owner knew the first at once, but the client added the weight only when that wait ended.
 
-**Fix.** A waiting part brings that weight along, and its owner adds it when the call becomes firm.
-
-**Cost.** One field in the waits of calls that span shards.
+**Fix.** The parts count as held only once the client has added that weight. A first fix had the owner add it, which gave the call [two weights](a-call-that-becomes-firm-has-two-weights.md).
 
 **Test.** `TestALargeLockAllOnASlowRouteDoesNotStarveAmongTransactionsOfTwoStatements` in `lab/sim/world/starve_test.go`.

@@ -1,6 +1,6 @@
 # A call that becomes firm has two weights, so its cycle can have two victims
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **How it showed.** In one of 195,000 simulated runs at `99942446`, seed 58190158, two `LockTable`s of a sharded table waited for each other, and both were victims. That breaks rule 12.4.
 
@@ -8,6 +8,11 @@ Ids: none (found later). State: open.
 
 [Checking each hop's weight](a-firm-call-was-cut-by-its-earlier-weight.md) does not help, since each report was true of its shard.
 
-**What would mend it.** A call's weight must be the same in all shards. Either it never changes, or the client withdraws every wait and shadow before it asks with more. Neither has been tried.
+**Fix.** Only the client makes a call firm, between two waits. It first withdraws the call's shadows, and awaits their owners' answers. A wait that passes 16 retreats at its owner no longer steps aside, but its parts can still be recalled.
+So a wait's weight never changes, and the two fields that the earlier fixes had added are gone.
 
-**Test.** None but that seed, at that commit.
+A weight that never changes at all would make a large `LockAll` the victim of any small transaction, or else count its keys in every cycle, against rule 14.2.
+
+**Cost.** One round trip, for a call that has shadows when it becomes firm.
+
+**Test.** `TestACallGainsWeightOnlyOnceNoOwnerHasItsEarlierWeight` in `internal/core/holder/lock_test.go`.

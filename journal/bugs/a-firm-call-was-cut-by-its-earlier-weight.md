@@ -6,10 +6,6 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Since `b06921aa` [a wait gains weight as its call becomes firm](a-call-that-became-firm-while-it-waited-weighed-nothing.md). That alone leads to no new report, and no order said by which weights its victim was chosen. So a searcher went by the old report, and the owner obeyed.
 
-**Fix.** Each hop of an order names its wait's weight, and lapses if that is no longer so. A check that fails has the wait reported again. A prompt report would not do, since an order may be under way. A new number for the wait would orphan the edges of those parked behind it.
+**Fix.** At first each hop of an order named its wait's weight, and lapsed if that was no longer so. That left [two victims](a-call-that-becomes-firm-has-two-weights.md), whose fix has replaced it: no wait changes its weight.
 
-**Cost.** One field in a hop. Such a cycle stands 50 ms longer, or 100 ms if the weight grows after the check.
-
-**Test.** `TestACallThatBecomesFirmIsNotCutByItsEarlierWeight` in `internal/core/deadlock/weight_test.go`.
-
-This does not mend [two victims](a-call-that-becomes-firm-has-two-weights.md).
+**Test.** `TestACallGainsWeightOnlyOnceNoOwnerHasItsEarlierWeight` in `internal/core/holder/lock_test.go`, and the simulator's check of each victim.

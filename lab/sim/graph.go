@@ -23,7 +23,6 @@ type link struct {
 	*ask
 	holder *txn
 	part   *call // if all that is in the way was granted to just one call
-	firm   bool  // the waiting call has stepped aside so often that its own parts count as held
 }
 
 const stands = math.MaxInt
@@ -42,7 +41,7 @@ func (r *run) findEdges(v *view) {
 	for _, w := range v.waits {
 		for i := range v.holds {
 			if h := &v.holds[i]; h.table == w.table && h.txn != w.txn && h.conflicts(w.need) {
-				v.edges = append(v.edges, r.edgeOf(link{w.ask, h.txn, h.partInWayOf(w.need), w.retreats > wire.RetreatsForRanges}, old))
+				v.edges = append(v.edges, r.edgeOf(link{w.ask, h.txn, h.partInWayOf(w.need)}, old))
 			}
 		}
 	}

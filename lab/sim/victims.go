@@ -139,15 +139,8 @@ func (r *run) mayReplan(e *edge) bool {
 func hasWeaker(cycle []*edge) bool {
 	v := cycle[0]
 	return slices.ContainsFunc(cycle, func(e *edge) bool {
-		return e.txn.stage == unprepared && cmp.Or(cmp.Compare(e.txn.Priority, v.txn.Priority), cmp.Compare(e.weighs(), v.weighs()), cmp.Compare(v.txn.Born, e.txn.Born)) < 0
+		return e.txn.stage == unprepared && cmp.Or(cmp.Compare(e.txn.Priority, v.txn.Priority), cmp.Compare(e.weight, v.weight), cmp.Compare(v.txn.Born, e.txn.Born)) < 0
 	})
-}
-
-func (e *edge) weighs() int64 {
-	if e.firm {
-		return e.weight + e.partsWeight
-	}
-	return e.weight
 }
 
 // nameOf names a cycle by its calls.

@@ -63,8 +63,8 @@ type ask struct {
 	table, shard int
 	manner       wire.Manner
 	weight       int64
-	partsWeight  int64 // counts too, if the call becomes firm during this wait
-	carried      *ask  // the shadow that a move has made of it
+	firm         bool // the call has stepped aside so often that its own parts count as held
+	carried      *ask // the shadow that a move has made of it
 }
 
 type lockID struct {
@@ -110,7 +110,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		r.toldLeft[c] &^= 1 << m.Shard
 	}
 	t := r.txn(m.Txn)
-	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight, m.PartsWeight, nil}
+	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight, m.Retreats > wire.RetreatsForRanges, nil}
 	if t.asks == nil {
 		t.asks = map[uint64]*ask{}
 	}
@@ -172,7 +172,7 @@ func (a *ask) asShadow() *ask {
 		return a
 	}
 	if a.carried == nil {
-		a.carried = &ask{a.call, a.table, a.shard, wire.Manner_SHADOW, a.weight, 0, nil}
+		a.carried = &ask{a.call, a.table, a.shard, wire.Manner_SHADOW, a.weight, a.firm, nil}
 	}
 	return a.carried
 }

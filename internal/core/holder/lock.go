@@ -26,6 +26,7 @@ type locking struct {
 
 	retreats uint32
 	passes   bool
+	firm     bool
 }
 
 // queuing is what is known of the wait of a call's waiting part.
@@ -107,6 +108,9 @@ func (c *Call) waitingPart() *part {
 // stepLock is the whole protocol of a call for locks.
 func (h *Holder) stepLock(c *Call) {
 	t := c.txn
+	if c.isBecomingFirm() && !c.busy() {
+		h.becomeFirm(c)
+	}
 	if !c.busy() {
 		if h.nextRound(c); c.txn == nil || c.state != asking {
 			return
@@ -213,26 +217,37 @@ func (h *Holder) recalled(reply *wire.Reply) {
 }
 
 func (c *Call) waitEnded(reply *wire.Reply) {
-	wasFirm := c.isFirm()
 	c.retreats, c.passes = max(c.retreats, reply.Retreats), c.passes || reply.Passes
 	if c.stance == recalled {
 		c.retreats++
 	}
 	c.queuing = queuing{}
-	if c.isFirm() && !wasFirm {
-		c.weight += c.partsWeight()
-	}
 }
 
-// partsWeight counts once c is firm. Its parts then count as held, and it would otherwise be the victim of each cycle through them.
-func (c *Call) partsWeight() (weight int64) {
+func (c *Call) isBecomingFirm() bool { return !c.firm && c.retreats > wire.RetreatsForRanges }
+
+// becomeFirm makes the parts of c count as held, and so towards its weight, or it would be the victim of each cycle through them.
+// No owner may have a wait with its earlier weight by then, or two searchers could choose two victims.
+func (h *Holder) becomeFirm(c *Call) {
 	for i := range c.parts {
-		weight += int64(max(c.parts[i].keys, 1))
+		if p := &c.parts[i]; p.state == shadowed {
+			h.giveBack(c, p)
+		}
 	}
-	return weight
+	if c.firm = !c.busy(); c.firm {
+		for i := range c.parts {
+			c.weight += int64(max(c.parts[i].keys, 1))
+		}
+	}
 }
 
-func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
+// toldRetreats is what owners hear, who take a higher number to mean that c is firm.
+func (c *Call) toldRetreats() uint32 {
+	if c.isBecomingFirm() {
+		return wire.RetreatsForRanges
+	}
+	return c.retreats
+}
 
 // castShadows shows the owners what else a slow call needs, since it can be deadlocked there too.
 // A transaction's only call can be only if it has left a range, keeps a part, or its client fails. Parts mostly go back soon by themselves,
@@ -241,7 +256,7 @@ func (c *Call) isFirm() bool { return c.retreats > wire.RetreatsForRanges }
 func (h *Holder) castShadows(c *Call) {
 	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
 	alone, after := t.lockCalls == 1 && !c.coarsened, wire.LongAfter
-	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 || h.awaitsListing(c) {
+	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 || h.awaitsListing(c) || c.isBecomingFirm() {
 		return
 	}
 	if alone {

@@ -66,6 +66,31 @@ func TestARecalledCallGivesBackItsPartsAndCastsShadows(t *testing.T) {
 	r.wantOutcome(c, nil)
 }
 
+func TestACallGainsWeightOnlyOnceNoOwnerHasItsEarlierWeight(t *testing.T) {
+	r := newRig(t)
+	c := r.lock(r.holding(3), 0, 1, 2)
+	for _, try := range r.want("try 0", "try 1", "try 2") {
+		r.answer(try, &wire.Reply{Status: conflict})
+	}
+	wait := r.want("wait 0")[0]
+	r.pass(wire.LongAfter, true)
+	r.want("shadow 1", "shadow 2")
+	r.answer(wait, &wire.Reply{Fence: 1, Retreats: wire.RetreatsForRanges + 1})
+	undos := r.want("undo 1", "undo 2")
+	r.confirm(undos[0])
+	r.pass(wire.LongAfter, true)
+	r.want()
+	r.confirm(undos[1])
+	tries := r.want("try 1", "try 2")
+	for _, try := range tries {
+		if try.Weight != wait.Weight+3 || try.Retreats <= wire.RetreatsForRanges {
+			t.Errorf("after a wait that weighed %d, the firm call asks with %v", wait.Weight, try)
+		}
+	}
+	r.grant(tries...)
+	r.wantOutcome(c, nil)
+}
+
 func TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce(t *testing.T) {
 	r := newRig(t)
 	txn := r.begin()

@@ -88,10 +88,7 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	m.Call, m.Floor, m.Savepoint = c.number, t.locking.oldest().first, c.savepoint
 	h.describeTurn(m, c)
 	m.Born, m.Weight, m.Label, m.Priority = t.Born, c.weight, t.Label, t.Priority
-	if q.manner == wire.Manner_WAIT && len(c.parts) > 1 && !c.isFirm() {
-		m.PartsWeight = c.partsWeight()
-	}
-	m.Retreats, m.Passes, m.Traced = c.retreats, c.passes, c.Traced
+	m.Retreats, m.Passes, m.Traced = c.toldRetreats(), c.passes, c.Traced
 	if q.frame == 0 {
 		q.floor = m.Floor
 	}

@@ -34,7 +34,7 @@ type Request struct {
 	ExactOnly, Passes      bool
 	Retreats               int
 	Total, Limit           int
-	Weight, PartsWeight    int64   // only kept, for the Observer
+	Weight                 int64   // only kept, for the Observer
 	Awaits                 *Branch // with AWAIT: the holder that was yielded to, if it is still there
 	AwaitsTurn             bool    // or instead its turn in the queue for its one key
 }

@@ -24,11 +24,15 @@ func (w *Wait) Shadow(mostKeys int) (frames []Request) {
 	if !w.HasShadow(mostKeys) {
 		return nil
 	}
+	retreats := w.retreats
+	if !w.Firm {
+		retreats = min(retreats, wire.RetreatsForRanges)
+	}
 	for _, c := range w.ask.Claims {
 		r := Request{
 			ID: w.ID, Table: w.holding.table.id, Call: w.Call, Floor: w.ask.Floor, Savepoint: w.ask.Savepoint, Total: w.ask.Total,
 			Shape: wire.Shape_KEYS, Manner: wire.Manner_SHADOW, Mode: c.Mode, Keys: c.Keys, More: true,
-			Began: w.Began, Holder: w.Holder(), Retreats: w.retreats, Weight: w.Weight,
+			Began: w.Began, Holder: w.Holder(), Retreats: retreats, Weight: w.Weight,
 		}
 		if c.Form != held.Keys {
 			r.Shape, r.Keys = wire.Shape_RANGE, []keyspace.Key{c.Range.Lo, c.Range.Hi}

@@ -1,7 +1,6 @@
 package locktable
 
 import (
-	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -17,15 +16,15 @@ import (
 type Wait struct {
 	Edges any // the Observer's, and left as it was when the wait is used again
 
-	Branch      *Branch
-	Holding     *held.Holding
-	ID          uint64
-	Call        uint64
-	Manner      wire.Manner
-	Weight      int64
-	PartsWeight int32      // counts too, once it is firm
-	Began       clock.Time // its call
-	Since       clock.Time // this request
+	Branch  *Branch
+	Holding *held.Holding
+	ID      uint64
+	Call    uint64
+	Manner  wire.Manner
+	Firm    bool // as its client said with Weight, however often it has retreated since
+	Weight  int64
+	Began   clock.Time // its call
+	Since   clock.Time // this request
 
 	holding   *holding
 	serial    uint64
@@ -221,7 +220,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 		w = new(Wait)
 	}
 	w.Branch, w.Holding, w.ID, w.Call, w.Manner, w.Weight = h.branch, h.held, r.ID, r.Call, r.Manner, r.Weight
-	w.PartsWeight = int32(min(r.PartsWeight, math.MaxInt32))
+	w.Firm = r.Retreats > wire.RetreatsForRanges
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
 	w.deadline, w.queuedBefore, w.forTurn = r.Deadline, r.QueuedBefore, r.AwaitsTurn

@@ -120,8 +120,7 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
 		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-claimed(r.AgeNs)),
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
-		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, PartsWeight: r.PartsWeight,
-		Displaced: r.Displaced, Room: r.Room, Writing: r.Writing,
+		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced, Room: r.Room, Writing: r.Writing,
 		OnlyHere: r.OnlyHere, QueuedBefore: claimed(r.QueuedNs), AwaitsTurn: r.Manner == wire.Manner_AWAIT && r.Blocker == nil,
 	}
 	if r.PatienceNs > 0 {

@@ -647,8 +647,6 @@ type Request struct {
 	Blocker  *Blocker `protobuf:"bytes,37,opt,name=blocker,proto3" json:"blocker,omitempty"`
 	// With any request: a reply has come with less than half of its trust left, so the client could do with a longer one.
 	ShortTrust bool `protobuf:"varint,38,opt,name=short_trust,json=shortTrust,proto3" json:"short_trust,omitempty"`
-	// What the call adds to weight if it becomes firm during this wait.
-	PartsWeight int64 `protobuf:"varint,80,opt,name=parts_weight,json=partsWeight,proto3" json:"parts_weight,omitempty"`
 	// With any request, if it is long: a round trip on this link. A shard's next owner gives the client a few of those to find it.
 	DistanceNs    int64 `protobuf:"varint,51,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1012,13 +1010,6 @@ func (x *Request) GetShortTrust() bool {
 		return x.ShortTrust
 	}
 	return false
-}
-
-func (x *Request) GetPartsWeight() int64 {
-	if x != nil {
-		return x.PartsWeight
-	}
-	return 0
 }
 
 func (x *Request) GetDistanceNs() int64 {
@@ -1834,7 +1825,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xfd\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xda\n" +
 	"\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
@@ -1889,8 +1880,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bprogress\x18$ \x01(\x0e2\x16.rowlock.wire.ProgressR\bprogress\x12/\n" +
 	"\ablocker\x18% \x01(\v2\x15.rowlock.wire.BlockerR\ablocker\x12\x1f\n" +
 	"\vshort_trust\x18& \x01(\bR\n" +
-	"shortTrust\x12!\n" +
-	"\fparts_weight\x18P \x01(\x03R\vpartsWeight\x12\x1f\n" +
+	"shortTrust\x12\x1f\n" +
 	"\vdistance_ns\x183 \x01(\x03R\n" +
 	"distanceNs\"\x98\x01\n" +
 	"\x05Hello\x12\x14\n" +

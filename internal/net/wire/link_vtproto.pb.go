@@ -50,13 +50,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PartsWeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartsWeight))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.OnlyHere {
 		i--
 		if m.OnlyHere {
@@ -1432,9 +1425,6 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.OnlyHere {
 		n += 3
-	}
-	if m.PartsWeight != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartsWeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2890,25 +2880,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyHere = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartsWeight", wireType)
-			}
-			m.PartsWeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PartsWeight |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6159,25 +6130,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyHere = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartsWeight", wireType)
-			}
-			m.PartsWeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PartsWeight |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

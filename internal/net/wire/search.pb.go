@@ -434,9 +434,7 @@ type Hop struct {
 	// The holder's call that waits on the cycle. What that call has been granted is only a part, and can be recalled.
 	Part uint64 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	// The victim's error is to show this hop.
-	Shown bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
-	// What the wait weighed when the victim was chosen. The hop stands only while it weighs that.
-	Weight        int64 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	Shown         bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,13 +502,6 @@ func (x *Hop) GetShown() bool {
 		return x.Shown
 	}
 	return false
-}
-
-func (x *Hop) GetWeight() int64 {
-	if x != nil {
-		return x.Weight
-	}
-	return 0
 }
 
 type Order struct {
@@ -691,14 +682,13 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x05edges\x18\x04 \x03(\v2\x12.rowlock.wire.EdgeR\x05edges\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12/\n" +
 	"\afinding\x18\x06 \x01(\v2\x15.rowlock.wire.FindingR\afinding\x12\x12\n" +
-	"\x04ping\x18\a \x01(\bR\x04ping\"\x85\x01\n" +
+	"\x04ping\x18\a \x01(\bR\x04ping\"m\n" +
 	"\x03Hop\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x04R\x04wait\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\x04R\x04part\x12\x14\n" +
-	"\x05shown\x18\x05 \x01(\bR\x05shown\x12\x16\n" +
-	"\x06weight\x18\x06 \x01(\x03R\x06weight\"\x9b\x02\n" +
+	"\x05shown\x18\x05 \x01(\bR\x05shown\"\x9b\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +

@@ -24,7 +24,7 @@
 //
 //  6. CHECK looks at the lock table itself, and pins each hop: a wait, and a holder that is in its way. The hop is looked at again
 //     in each step in which either transaction loses something, or the waiter gains. So a pin breaks only if the hop has really lapsed,
-//     whichever keys it rests on meanwhile. It lapses too if its wait has outgrown the weight by which the victim was chosen.
+//     whichever keys it rests on meanwhile.
 //  7. CONFIRM and CUT succeed if no pin has broken, and the CHECK is less than [wire.PinLife] old.
 //  8. A hop that rests only on what the holder's waiting call has been granted is a part, and is recalled instead.
 //     It counts as held once its recall is [wire.Patience] old.

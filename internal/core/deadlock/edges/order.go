@@ -30,7 +30,6 @@ type pin struct {
 	wait                       *wait
 	waiter, holder             *holder
 	part                       uint64
-	weight                     int64 // the wait's, as the searcher knew it
 	at                         clock.Time
 	inWait, inWaiter, inHolder list.Link[pin]
 }
@@ -91,7 +90,7 @@ func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
 		return met
 	}
 	h := r.holderOf(b)
-	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, weight: hop.Weight, at: now}
+	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, at: now}
 	w.pins.Push(p, &p.inWait)
 	p.waiter.waiting.Push(p, &p.inWaiter)
 	h.pins.Push(p, &p.inHolder)
@@ -112,10 +111,10 @@ type meeting struct {
 	gap  bool
 }
 
-// look reads off the lock table whether the holder is in the way of the wait, and that weighs what the searcher thinks.
+// look reads off the lock table whether the holder is in the way of the wait.
 func (p *pin) look() (standing wire.Finding_Standing, met meeting) {
 	holding := p.holder.branch.Held.Holding(p.wait.Holding.Table.ID)
-	if holding == nil || p.wait.weight() != p.weight {
+	if holding == nil {
 		return wire.Finding_LAPSED, met
 	}
 	p.wait.StoppedBy(holding, func(in *held.Claim, l held.Lock) bool {

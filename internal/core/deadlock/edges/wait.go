@@ -37,23 +37,7 @@ type reported struct {
 func (w *wait) describe(m *wire.Edge) {
 	b := w.Branch
 	m.Kind, m.Wait, m.Client, m.Seq = wire.Edge_WAITS, w.number, b.ID.Client, b.ID.Seq
-	m.Call, m.Priority, m.Weight, m.Born = w.call, b.Priority, w.weight(), b.Born
-}
-
-// recallable returns the call whose parts can be recalled, or 0 once that is firm.
-func (w *wait) recallable() uint64 {
-	if w.Retreats() > wire.RetreatsForRanges {
-		return 0
-	}
-	return w.Call
-}
-
-// weight grows at most once, and never falls.
-func (w *wait) weight() int64 {
-	if w.recallable() == 0 {
-		return w.Weight + int64(w.PartsWeight)
-	}
-	return w.Weight
+	m.Call, m.Priority, m.Weight, m.Born = w.call, b.Priority, w.Weight, b.Born
 }
 
 // behind is the edge from a wait to the one that it is parked behind.
@@ -164,7 +148,11 @@ func (r *Reporter) report(w *wait, to audience) bool {
 		r.widen(&w.needs[i], to)
 	}
 	r.setAhead(w, to)
-	if call := w.recallable(); w.waits.id == 0 || w.waits.audience != to || w.call != call {
+	call := w.Call
+	if w.Firm {
+		call = 0
+	}
+	if w.waits.id == 0 || w.waits.audience != to || w.call != call {
 		w.call = call
 		r.publish(&w.waits, to)
 	}

@@ -19,8 +19,7 @@
 // # Remedies
 //
 //  4. The first that fits is used. A wait with a queued edge passes its queue. Parts are recalled. The weakest member is the victim:
-//     by priority, then weight, then youth. Those are fixed for each call, so all searchers choose alike.
-//     Only a call that becomes firm gains weight, and a hop that names its earlier weight then fails.
+//     by priority, then weight, then youth. Those are the same in all the waits of a call, so all searchers choose alike.
 //  5. A victim needs every hop pinned, and afterwards every pin confirmed, the last by the CUT itself. So all hops stood at once
 //     between those two rounds. The CUT goes to the shard where the victim holds its lock, and ends that hop for every other searcher.
 //  6. A hop that fails rests for a while, so that a cycle that comes and goes cannot hide one that stays.

@@ -120,7 +120,6 @@ func newTrial(cycle []*edge) *trial {
 		waits, held, next := at(i), at(i+2), at(i+3).rank
 		t.hops = append(t.hops, hop{waits: waits, held: held, order: &wire.Hop{
 			Wait: waits.ends[forward].name.number, Client: next.id.Client, Seq: next.id.Seq, Part: next.call, Shown: len(t.hops) < maxShown,
-			Weight: waits.rank.weight,
 		}})
 	}
 	return t
