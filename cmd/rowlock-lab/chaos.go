@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/chaos"
 	"rowlock/lab/history"
+	"rowlock/lab/peak"
 	"rowlock/lab/traffic"
 )
 
@@ -163,12 +165,12 @@ func reference(addr string) (*history.Reference, error) {
 }
 
 func clockCommand() *cobra.Command {
-	var listen string
+	var listen, gather string
 	var duration time.Duration
 	cmd := &cobra.Command{
 		Use:   "clock",
 		Short: "Be the reference clock for recorders on other machines",
-		Long:  "Answers UDP pings with its monotonic time, and does nothing else. It must run for the whole of a recording.",
+		Long:  "Answers UDP pings with its monotonic time. It must run for the whole of a recording.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			conn, err := net.ListenPacket("udp", listen)
@@ -176,14 +178,31 @@ func clockCommand() *cobra.Command {
 				return err
 			}
 			go history.ServeTime(conn)
+			failed := make(chan error, 1)
+			if gather != "" {
+				go func() { failed <- gatherInto(gather, listen) }()
+			}
 			select {
 			case <-cmd.Context().Done():
 			case <-time.After(duration):
+			case err = <-failed:
 			}
-			return conn.Close()
+			return cmp.Or(err, conn.Close())
 		},
 	}
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7123", "its UDP address")
 	cmd.Flags().DurationVar(&duration, "duration", time.Hour, "how long to run")
+	cmd.Flags().StringVar(&gather, "gather", "", "also keep in this `folder` the files that the generators of a peak day send, or anyone else who reaches that port by TCP")
 	return cmd
+}
+
+func gatherInto(dir, listen string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	folder, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	return http.ListenAndServe(listen, peak.Gather(folder))
 }

@@ -37,9 +37,7 @@ func init() {
 			if !events && from != 0 {
 				window.From = window.From.Add(-check.RunUp)
 			}
-			if list {
-				config.List = func(line string) { fmt.Fprintln(cmd.ErrOrStderr(), line) }
-			}
+			config.List = lister(cmd, list)
 			merge, err := openHistory(cmd, follow, window, paths)
 			if err != nil {
 				return err
@@ -66,6 +64,14 @@ func init() {
 	cmd.MarkFlagsMutuallyExclusive("follow", "from")
 	cmd.MarkFlagsMutuallyExclusive("follow", "to")
 	root.AddCommand(cmd)
+}
+
+// lister returns a checker's List.
+func lister(cmd *cobra.Command, wanted bool) func(string) {
+	if !wanted {
+		return nil
+	}
+	return func(line string) { fmt.Fprintln(cmd.ErrOrStderr(), line) }
 }
 
 func openHistory(cmd *cobra.Command, follow bool, window history.Window, paths []string) (*history.Merge, error) {
