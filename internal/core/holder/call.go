@@ -111,7 +111,9 @@ func (c *Call) Number() uint64 { return c.first }
 
 func (c *Call) reset(op op) {
 	c.empty()
-	*c = Call{Data: c.Data, op: op, packing: c.packing}
+	data, packing := c.Data, c.packing
+	*c = Call{} // a literal with fields would be built on the caller's stack
+	c.Data, c.op, c.packing = data, op, packing
 }
 
 // Trim lets go of the buffers of a big call, and of all that leads to its transaction.

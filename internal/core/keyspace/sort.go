@@ -21,9 +21,16 @@ const (
 func Sort(keys []Key) { sortWithin(keys, mostPoorPasses) }
 
 func sortWithin(keys []Key, poorPasses int) {
-	switch {
-	case len(keys) <= fewKeys:
+	if len(keys) <= fewKeys {
 		insertionSort(keys)
+	} else {
+		sortMany(keys, poorPasses)
+	}
+}
+
+// sortMany has a frame of several KiB, for which a short transaction's goroutine must not have to grow its stack.
+func sortMany(keys []Key, poorPasses int) {
+	switch {
 	case slices.IsSortedFunc(keys, Key.Compare):
 	case poorPasses == 0:
 		slices.SortFunc(keys, Key.Compare)
