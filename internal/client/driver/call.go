@@ -20,7 +20,8 @@ type Call struct {
 	receive func(clock.Time)                 // or this, which needs no closure for each step
 	urgent  bool                             // see withUrgency
 	flight  *Flight                          // to land, instead of waking a caller
-	next    *Call                            // in Driver.inbox or Driver.line
+	company company
+	next    *Call // in Driver.inbox or Driver.line
 }
 
 var calls = sync.Pool{New: func() any {
@@ -63,7 +64,8 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 // DoWithin is Do under a timeout, unless that is 0. A context with a deadline would cost every call five allocations.
 func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout time.Duration) error {
 	c.txn = t
-	d.submit(c, true)
+	d.submitInCompany(c)
+	defer d.resumed(c)
 	if c.await(ctx.Done(), timeout) {
 		return c.Err
 	}

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"fmt"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -11,9 +10,6 @@ import (
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
-
-// A read that wakes this many callers marks its connection as busy.
-const busyBatch = 3
 
 // Transactions that were granted together end about together. At a node that is full of packets, their releases wait so long for one another.
 const linger = time.Millisecond
@@ -24,7 +20,6 @@ type conn struct {
 	stream  *transport.Conn
 	link    *holder.Link
 	closing atomic.Bool
-	busy    atomic.Bool // its last read woke several callers
 	paced   atomic.Bool // its node is full of packets
 
 	// These belong to whoever has the holder. See sound.
@@ -49,21 +44,15 @@ func (c *conn) Close() {
 	c.driver.dirty = append(c.driver.dirty, c)
 }
 
-// flush reports whether it has yielded to the scheduler.
-func (c *conn) flush(mayYield bool) (yielded bool) {
+func (c *conn) flush() {
 	switch {
 	case c.closing.Load():
 		c.stream.Close()
 	case c.paced.Load():
 		time.AfterFunc(linger, c.stream.Flush)
 	default:
-		if yielded = mayYield && c.busy.Load(); yielded {
-			// They are about to call again. A write costs more than all the rest of a call, so let them share one.
-			runtime.Gosched()
-		}
 		c.stream.Flush()
 	}
-	return yielded
 }
 
 // read returns when the connection has ended.
@@ -79,7 +68,7 @@ func (c *conn) read() (err error) {
 // receive is a transport.Handler. It takes one message, and those that arrived with it.
 func (c *conn) receive(message []byte, now clock.Time) error {
 	d, reply := c.driver, &c.driver.reply
-	before, first := len(d.finished), c.echo == 0
+	first := c.echo == 0
 	for more := true; more; message, more = c.stream.Next() {
 		*reply = wire.Reply{}
 		if err := reply.UnmarshalVT(message); err != nil {
@@ -95,7 +84,6 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 	}
 	c.noteLosses(now)
 	c.paced.Store(reply.PaceNs > 0)
-	c.busy.Store(len(d.finished)-before >= busyBatch)
 	if first {
 		d.answer.Send()
 	}

@@ -2,7 +2,8 @@
 //
 //  1. One goroutine at a time has the holder, which is called having the turn. It runs the others' steps along with its own (turn.go),
 //     for a tick's time at most. Replies and ticks go first, so renewals wait for no line of calls.
-//  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write.
+//  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write,
+//     and so do the next calls of callers that were woken together (company.go).
 //  3. Each connection has a goroutine that makes it (dial.go). One goroutine reads the replies on all of them (conn.go).
 //  4. A holder with nothing to do gets no ticks, so an idle client uses no CPU and sends nothing. One that only holds locks gets few.
 //  5. A process that one holder cannot keep up with gets several (pool.go).
@@ -59,6 +60,8 @@ type Driver struct {
 	attempts attempts
 
 	worked atomic.Int64 // how long its turns and its reads have taken since the pool last looked
+
+	waking, gathered atomic.Int32 // see company.go
 
 	inbox atomic.Pointer[Call] // newest first
 	taken atomic.Bool          // someone has the turn, and with it the fields below

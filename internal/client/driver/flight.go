@@ -48,7 +48,7 @@ func Launch(flights ...*Flight) {
 		f.Call.txn, f.Call.flight = f.Txn, f
 		f.Driver.enqueue(f.Call)
 		if i+1 == len(flights) || flights[i+1].Driver != f.Driver {
-			f.Driver.takeTurn(false)
+			f.Driver.takeTurn()
 		}
 	}
 }

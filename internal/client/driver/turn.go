@@ -29,7 +29,7 @@ func (d *Driver) with(f func(*holder.Holder, clock.Time), urgent bool) {
 	c := NewCall()
 	defer c.Free()
 	c.step, c.urgent = f, urgent
-	d.submit(c, false)
+	d.submit(c)
 	<-c.done
 }
 
@@ -39,14 +39,14 @@ func (d *Driver) receive(handleAll func(clock.Time), reading time.Duration) {
 	c := NewCall()
 	defer c.Free()
 	c.receive = handleAll
-	d.submit(c, false)
+	d.submit(c)
 	<-c.done
 }
 
-// submit has c started. mayYield says that this goroutine has nothing to do until it is answered.
-func (d *Driver) submit(c *Call, mayYield bool) {
+// submit has c started.
+func (d *Driver) submit(c *Call) {
 	d.enqueue(c)
-	d.takeTurn(mayYield)
+	d.takeTurn()
 }
 
 func (d *Driver) enqueue(c *Call) {
@@ -55,7 +55,7 @@ func (d *Driver) enqueue(c *Call) {
 	}
 }
 
-func (d *Driver) takeTurn(mayYield bool) {
+func (d *Driver) takeTurn() {
 	if d.taken.Load() || d.taken.Swap(true) {
 		return // whoever has it looks at the inbox again after giving it up
 	}
@@ -76,17 +76,11 @@ func (d *Driver) takeTurn(mayYield bool) {
 	busy, outOfTime := d.holder.Busy(), d.line.first != nil
 	d.taken.Store(false)
 	if outOfTime || d.inbox.Load() != nil {
-		go d.takeTurn(false)
+		go d.takeTurn()
 	}
 
 	// Wake-ups and system calls were put off until now.
-	for _, c := range finished {
-		if c.flight != nil {
-			c.flight.Landed()
-		} else {
-			c.done <- struct{}{}
-		}
-	}
+	d.wake(finished)
 	if kick {
 		d.kick.Send()
 	}
@@ -94,10 +88,7 @@ func (d *Driver) takeTurn(mayYield bool) {
 		d.busy.Send()
 	}
 	for _, c := range dirty {
-		// Only once, since nobody else writes the others meanwhile, not even their renewals.
-		if yielded := c.flush(mayYield); yielded {
-			mayYield = false
-		}
+		c.flush()
 	}
 }
 

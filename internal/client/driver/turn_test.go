@@ -20,7 +20,7 @@ func TestRepliesAndTicksDoNotWaitForAllTheCallsInTheInbox(t *testing.T) {
 	var begun, beforeReplies, beforeTick int
 	var out sync.WaitGroup
 	submit := func(c *Call) {
-		d.submit(c, false)
+		d.submit(c)
 		out.Go(func() { <-c.done })
 	}
 	d.taken.Store(true)
@@ -42,7 +42,7 @@ func TestRepliesAndTicksDoNotWaitForAllTheCallsInTheInbox(t *testing.T) {
 		submit(c)
 	}
 	d.taken.Store(false)
-	d.takeTurn(false)
+	d.takeTurn()
 	out.Wait()
 	if begun != calls || max(beforeReplies, beforeTick) > 11 {
 		t.Errorf("of %d calls that began, the replies waited for %d, and the tick for %d", begun, beforeReplies, beforeTick)
@@ -50,7 +50,7 @@ func TestRepliesAndTicksDoNotWaitForAllTheCallsInTheInbox(t *testing.T) {
 }
 
 // Nobody else writes a turn's connections meanwhile, not even their renewals. In a busy process each yield takes a tenth of a second.
-func TestATurnYieldsOnlyOnceHoweverManyConnectionsItWrites(t *testing.T) {
+func TestATurnDoesNotYieldForEachConnectionThatItWrites(t *testing.T) {
 	const conns = 100
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var stop atomic.Bool
@@ -66,12 +66,10 @@ func TestATurnYieldsOnlyOnceHoweverManyConnectionsItWrites(t *testing.T) {
 	d, fewest := &Driver{holder: holder.New(holder.Config{}, nil)}, int64(math.MaxInt64)
 	for range 10 { // the runtime may take the processor away too
 		for range conns {
-			c := &conn{driver: d, stream: new(transport.Conn)}
-			c.busy.Store(true)
-			d.dirty = append(d.dirty, c)
+			d.dirty = append(d.dirty, &conn{driver: d, stream: new(transport.Conn)})
 		}
 		before := rounds.Load()
-		d.takeTurn(true)
+		d.takeTurn()
 		fewest = min(fewest, rounds.Load()-before)
 	}
 	if fewest > conns/10 {

@@ -1,0 +1,38 @@
+package driver
+
+import (
+	"testing"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+)
+
+func TestCallsBeginOnceTheirCompanyHasRunOrTheyAreMany(t *testing.T) {
+	for _, tc := range []struct{ woken, submitted, atOnce int }{
+		{leastCompany - 1, 5, 5},
+		{2 * leastCompany, 5, 0},
+		{2 * leastCompany, mostGathered + 5, mostGathered},
+	} {
+		d, begun := &Driver{holder: holder.New(holder.Config{}, nil)}, 0
+		var woken []*Call
+		for range tc.woken {
+			c := NewCall()
+			c.company, woken = sociable, append(woken, c)
+		}
+		d.wake(woken)
+		for range tc.submitted {
+			c := NewCall()
+			c.step = func(*holder.Holder, clock.Time) { begun, c.company = begun+1, alone }
+			d.submitInCompany(c)
+		}
+		for _, c := range woken {
+			if begun != tc.atOnce {
+				t.Fatalf("%+v: %d have begun while others have yet to run", tc, begun)
+			}
+			d.resumed(c)
+		}
+		if begun != tc.submitted {
+			t.Errorf("%+v: %d have begun in the end", tc, begun)
+		}
+	}
+}
