@@ -1,0 +1,15 @@
+# The brief's load on one-core machines
+
+- **Problem.** 197 one-core owners refused a quarter of 40,000 transactions a second at ae9974d2.
+- **Options.** They depend on what the runs show.
+- **Choice.** None yet.
+- **Deciding number.** None yet.
+- **Status.** Open.
+
+## The questions for separate machines
+
+One machine cannot answer these, since a packet costs a tenth as much there.
+
+1. Does the third core refuse any of that load, and how far is its p99 from the echo's? A transaction holds one owner's keys while it calls another, so one owner does not show that.
+   The smallest cluster that does has an owner for each of the 64 shards, a coordinator, and the clients' machines.
+2. Once that passes: does it hold on 200 machines for 15 minutes, with both settlements and no false failover, and through a kill of the settlement's owner?
