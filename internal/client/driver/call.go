@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/prefetch"
 )
 
 // A Call is a holder.Call that a goroutine can wait for.
@@ -67,6 +68,7 @@ func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout t
 	d.submitInCompany(c)
 	defer d.resumed(c)
 	if c.await(ctx.Done(), timeout) {
+		prefetch.All(c)
 		return c.Err
 	}
 	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })

@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/prefetch"
 )
 
 // A mutex would do, until goroutines queue on it. Then each hand-over waits for a thread to wake, the holder stands
@@ -18,6 +19,9 @@ const roundsPerTurn = 3
 // A turn begins no more calls after this long, and leaves the rest to the next. Replies, ticks and writes, and so the leases,
 // then never wait for more. One that takes much longer was paused, which is no sign that there is much to do.
 const longestTurn = holder.TickEvery
+
+// To read the clock costs a tenth of what starting a short call does.
+const shortCallsPerReading = 16
 
 // With calls f with the holder to itself, perhaps on another goroutine.
 func (d *Driver) With(f func(*holder.Holder, clock.Time)) { d.with(f, false) }
@@ -97,6 +101,9 @@ func (d *Driver) takeTurn() {
 func (d *Driver) runInbox() (now clock.Time) {
 	var oldest *Call
 	for c := d.inbox.Swap(nil); c != nil; {
+		if prefetch.All(c); c.txn != nil {
+			prefetch.All(c.txn)
+		}
 		c.next, oldest, c = oldest, c, c.next
 	}
 	for now = clock.Now(); oldest != nil; {
@@ -107,8 +114,13 @@ func (d *Driver) runInbox() (now clock.Time) {
 			d.line.push(c)
 		}
 	}
-	for at := now; d.line.first != nil && at.Sub(now) < longestTurn; {
-		if d.run(d.line.pop(), at); d.line.first != nil {
+	for n, at := 1, now; d.line.first != nil && at.Sub(now) < longestTurn; n++ {
+		c := d.line.pop()
+		next, isShort := d.line.first, c.txn != nil && c.IsShort()
+		if next != nil && next.txn != nil {
+			d.holder.Prefetch(next.txn, &next.Call)
+		}
+		if d.run(c, at); next != nil && (!isShort || n%shortCallsPerReading == 0) {
 			at = clock.Now()
 		}
 	}

@@ -96,7 +96,8 @@ func (h *Holder) branch(t *Txn, shard int) *branch {
 		return br
 	}
 	if len(t.branches) == 0 {
-		t.branches, h.txns[t.Seq] = t.firstBranches[:0], t
+		t.branches = t.firstBranches[:0]
+		h.txns.put(t.Seq, t)
 	}
 	br := h.branches.get()
 	br.txn, br.route, br.index = t, r, len(t.branches)
@@ -142,7 +143,7 @@ func (h *Holder) removeBranch(br *branch) {
 	if last == 0 {
 		t.branches, t.byShard = nil, nil
 		clear(t.firstBranches[:]) // they would lead to the transactions that use those branches next
-		delete(h.txns, t.Seq)
+		h.txns.remove(t.Seq)
 	}
 	br.inRoute.leave()
 	br.inLine.leave()

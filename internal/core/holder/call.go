@@ -38,6 +38,7 @@ type Call struct {
 	absent   *request       // see absentAt
 	locking
 	picking
+	inline inline
 }
 
 type op uint8
@@ -106,6 +107,9 @@ func (c *Call) FirstShard(shards int) int {
 	return table.Shard(shards)
 }
 
+// IsShort reports whether c has at most one frame.
+func (c *Call) IsShort() bool { return len(c.frames) <= 1 }
+
 // Number returns what its owners call a call for locks that has started, or else 0. LockAvailable uses the numbers that follow too.
 func (c *Call) Number() uint64 { return c.first }
 
@@ -114,12 +118,15 @@ func (c *Call) reset(op op) {
 	data, packing := c.Data, c.packing
 	*c = Call{} // a literal with fields would be built on the caller's stack
 	c.Data, c.op, c.packing = data, op, packing
+	if c.asks == nil {
+		c.packing = c.inline.packing()
+	}
 }
 
 // Trim lets go of the buffers of a big call, and of all that leads to its transaction.
 func (c *Call) Trim() {
 	if c.empty(); c.isBig() {
-		c.packing = packing{}
+		c.packing, c.inline = packing{}, inline{}
 	}
 	c.absent, c.locking, c.picking = nil, locking{}, picking{}
 }

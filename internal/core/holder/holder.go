@@ -61,10 +61,10 @@ type Holder struct {
 	pruneAt    int // see pruneLinks
 	generation uint64
 
-	txns    map[uint64]*Txn     // those with branches
-	watched list[*Txn]          // those that Tick must look at
-	young   list[*Txn]          // holders that are not mirrored or have owners to remind, by when they are to be looked at
-	out     map[uint64]*request // those that have left on a present session, by id
+	txns    numbered[Txn]     // those with branches
+	watched list[*Txn]        // those that Tick must look at
+	young   list[*Txn]        // holders that are not mirrored or have owners to remind, by when they are to be looked at
+	out     numbered[request] // those that have left on a present session, by id
 	lastID  uint64
 	failed  list[*Call] // those that Work has yet to hand back
 	endings []ending
@@ -83,7 +83,7 @@ type Holder struct {
 func New(config Config, env Env) *Holder {
 	h := &Holder{
 		config: config, env: env, id: wire.ClientID(config.Token),
-		links: map[string]*Link{}, txns: map[uint64]*Txn{}, out: map[uint64]*request{},
+		links: map[string]*Link{},
 	}
 	for _, seed := range config.Seeds {
 		h.link(seed)
@@ -98,7 +98,7 @@ func (h *Holder) ID() uint64 { return h.id }
 func (h *Holder) Shards() int { return len(h.routes) }
 
 // Open returns how many transactions have asked for something and are not yet confirmed as released.
-func (h *Holder) Open() int { return len(h.txns) }
+func (h *Holder) Open() int { return h.txns.len }
 
 // Idle reports whether Tick has nothing to do until another call starts.
 func (h *Holder) Idle() bool { return len(h.routes) > 0 && len(h.wanted) == 0 && h.watched.len == 0 }
@@ -177,8 +177,8 @@ func (h *Holder) Work(now clock.Time) {
 
 // openTxns returns those with branches, in an order that a replay repeats.
 func (h *Holder) openTxns() []*Txn {
-	txns := make([]*Txn, 0, len(h.txns))
-	for _, t := range h.txns {
+	txns := make([]*Txn, 0, h.txns.len)
+	for t := range h.txns.all {
 		txns = append(txns, t)
 	}
 	slices.SortFunc(txns, func(a, b *Txn) int { return cmp.Compare(a.Seq, b.Seq) })

@@ -171,7 +171,7 @@ func (h *Holder) nextRound(c *Call) {
 
 // queued handles an owner's word that a part waits.
 func (h *Holder) queued(reply *wire.Reply) {
-	q := h.out[reply.Id]
+	q := h.out.get(reply.Id)
 	if q == nil || q.op != wire.Op_LOCK || q.manner != wire.Manner_WAIT {
 		return
 	}
@@ -198,7 +198,7 @@ func (h *Holder) takeBackParts(c *Call, waiting *part) {
 
 // recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it too, since it is sent only once.
 func (h *Holder) recalled(reply *wire.Reply) {
-	t := h.txns[reply.Txn]
+	t := h.txns.get(reply.Txn)
 	if t == nil {
 		return
 	}

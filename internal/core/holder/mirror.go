@@ -111,7 +111,7 @@ func (h *Holder) sendMirror(br *branch) {
 // mirroredIn handles MIRRORED.
 func (h *Holder) mirroredIn(reply *wire.Reply) {
 	if int(reply.Shard) < len(h.routes) {
-		if br := h.txns[reply.Txn].branchIn(&h.routes[reply.Shard]); br != nil {
+		if br := h.txns.get(reply.Txn).branchIn(&h.routes[reply.Shard]); br != nil {
 			br.copied = true
 		}
 	}

@@ -28,6 +28,18 @@ type packing struct {
 	keys   []keyspace.Key // scratch space for sorting
 }
 
+// inline is where a packing begins, so that a short call is one object.
+type inline struct {
+	ask    [1]ask
+	part   [1]part
+	frame  [1]frame
+	packed [192]byte
+}
+
+func (i *inline) packing() packing {
+	return packing{asks: i.ask[:0], parts: i.part[:0], frames: i.frame[:0], packed: i.packed[:0]}
+}
+
 // An ask is all that a call wants in one table.
 type ask struct {
 	Grant

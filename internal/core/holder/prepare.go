@@ -284,7 +284,7 @@ func (h *Holder) noteLoss(t *Txn, shard int) {
 
 // taken handles TAKEN.
 func (h *Holder) taken(reply *wire.Reply) {
-	t := h.txns[reply.Txn]
+	t := h.txns.get(reply.Txn)
 	if t == nil || t.prepared == nil {
 		return
 	}
@@ -297,7 +297,7 @@ func (h *Holder) taken(reply *wire.Reply) {
 
 // onCycle handles CYCLE.
 func (h *Holder) onCycle(reply *wire.Reply) {
-	if t := h.txns[reply.Txn]; t != nil && t.state == active {
+	if t := h.txns.get(reply.Txn); t != nil && t.state == active {
 		for _, c := range t.locking.snapshot() {
 			h.fail(c, deadlock.ErrorOf(reply.Cycle))
 		}

@@ -112,7 +112,7 @@ func (h *Holder) transmit(q *request) {
 	br := q.branch
 	if q.id == 0 {
 		q.id = h.newID()
-		h.out[q.id] = q
+		h.out.put(q.id, q)
 	}
 	m := h.messageFor(br, q.op)
 	m.Id = q.id
@@ -173,7 +173,7 @@ func (q *request) detach() {
 func (h *Holder) forget(q *request) {
 	br := q.branch
 	if q.id != 0 {
-		delete(h.out, q.id)
+		h.out.remove(q.id)
 	}
 	if q.part != nil {
 		q.part.request = nil
@@ -204,7 +204,7 @@ func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 			calls = append(calls, q.call)
 			q.repeated = q.repeated || q.since <= br.route.link.echo
 		}
-		delete(h.out, q.id)
+		h.out.remove(q.id)
 		q.unread.leave()
 		q.id, q.frame = 0, 0
 		br.unsent.push(&q.inBranch, q)
@@ -231,11 +231,12 @@ func (h *Holder) repeat(branches ...*branch) {
 }
 
 func (h *Holder) answered(l *Link, reply *wire.Reply) {
-	q := h.out[reply.Id]
+	q := h.out.get(reply.Id)
 	if q == nil {
 		h.resumed(l, reply)
 		return
 	}
+	h.prefetchAfter(q.id)
 	br, c, t := q.branch, q.call, q.branch.txn
 	op, p, report, recount, floor, u := q.op, q.part, q.report, q.recount, q.floor, q.undo
 	wasNewcomer := br.isNewcomer()

@@ -45,7 +45,7 @@ func (h *Holder) endRest(now clock.Time) {
 
 func (h *Holder) isQuiet() bool {
 	const fewBranches = 64 // with more, the ticks are the least of its costs
-	if len(h.routes) == 0 || len(h.out)+h.watched.len+h.young.len > 0 {
+	if len(h.routes) == 0 || h.out.len+h.watched.len+h.young.len > 0 {
 		return false
 	}
 	branches := 0

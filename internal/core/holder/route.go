@@ -180,7 +180,7 @@ func (h *Holder) resumed(l *Link, reply *wire.Reply) {
 	}
 	r.resumes = slices.DeleteFunc(r.resumes, func(id uint64) bool { return id == reply.Id })
 	for _, seq := range reply.Lost {
-		if br := h.txns[seq].branchIn(r); br != nil {
+		if br := h.txns.get(seq).branchIn(r); br != nil {
 			h.missing(br)
 		}
 	}

@@ -192,7 +192,7 @@ func (h *Holder) abort(t *Txn, cause error) {
 
 // condemned handles VICTIM.
 func (h *Holder) condemned(reply *wire.Reply) {
-	t, deadline := h.txns[reply.Txn], clock.Time(reply.Deadline)
+	t, deadline := h.txns.get(reply.Txn), clock.Time(reply.Deadline)
 	if t == nil {
 		return
 	}

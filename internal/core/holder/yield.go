@@ -82,7 +82,7 @@ func (h *Holder) shardAsObstacle(c *Call, r *route) *obstacle {
 
 // wantedBy handles an owner's word that someone waits for a lock of a transaction.
 func (h *Holder) wantedBy(reply *wire.Reply) {
-	t := h.txns[reply.Txn]
+	t := h.txns.get(reply.Txn)
 	if t == nil || t.state != active || int(reply.Shard) >= len(h.routes) {
 		return
 	}
