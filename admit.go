@@ -1,9 +1,11 @@
 package rowlock
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"time"
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
@@ -26,12 +28,13 @@ var refusals = [...]error{
 }
 
 // admit comes before each call for locks, and can refuse only a transaction that has yet to make one.
-func (t *Txn) admit(shard int) error {
+func (t *Txn) admit(ctx context.Context, shard int) error {
 	if t.standing.Load() >= admitted {
 		return nil
 	}
 	control := t.client.admission
-	if verdict := control.Admit(shard, clock.Now); verdict != admission.Admitted {
+	times := func() (clock.Time, time.Duration) { return clock.Now(), t.patience(ctx) }
+	if verdict := control.Admit(shard, times); verdict != admission.Admitted {
 		t.standing.CompareAndSwap(unadmitted, refused)
 		// A caller that tries again at once would keep its core from those who work off the pile. But each that yields lengthens the run queue.
 		if rand.N(8) == 0 {
@@ -44,6 +47,18 @@ func (t *Txn) admit(shard int) error {
 		control.Leave() // another call was quicker, or the transaction has ended
 	}
 	return nil
+}
+
+// patience returns how long a call for locks may take.
+func (t *Txn) patience(ctx context.Context) time.Duration {
+	patience := admission.Forever
+	if deadline, has := ctx.Deadline(); has {
+		patience = time.Until(deadline)
+	}
+	if t.lockTimeout > 0 {
+		return min(patience, t.lockTimeout)
+	}
+	return patience
 }
 
 // admitAlways is for a prepared transaction, which must be neither refused nor dropped. It takes no place under WithMaxOpen.
@@ -61,9 +76,9 @@ func (t *Txn) dropIfRefused() bool {
 }
 
 // admitCall is admit for a call that has been filled in. Unless it fails, call.Settle must follow.
-func (t *Txn) admitCall(call *driver.Call) error {
+func (t *Txn) admitCall(ctx context.Context, call *driver.Call) error {
 	shard := call.FirstShard(t.driver.Shards())
-	err := t.admit(shard)
+	err := t.admit(ctx, shard)
 	if err == nil {
 		call.Ticket = t.client.admission.Pend(shard)
 	}

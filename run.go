@@ -109,7 +109,10 @@ func (e *ReleaseError) Is(target error) bool {
 }
 
 func retryable(err error) bool {
+	if errors.Is(err, holder.ErrFull) { // first, since a surge has little else
+		return false
+	}
 	_, committed := errors.AsType[*ReleaseError](err)
-	return !committed && !errors.Is(err, holder.ErrFull) && !errors.Is(err, holder.ErrClosed) &&
+	return !committed && !errors.Is(err, holder.ErrClosed) &&
 		(errors.Is(err, ErrDeadlock) || errors.Is(err, ErrAborted) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrYield))
 }

@@ -38,7 +38,7 @@ type Txn struct {
 
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
-	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(call) }
+	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(context.Background(), call) }
 	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
@@ -56,7 +56,7 @@ func (t *Txn) ID() TxnID {
 // any number, with duplicates. Asking for a key in a stronger mode than it is held in upgrades it.
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	if !table.IsSharded() { // so that a refusal costs no packing
-		if err := t.admit(table.Shard(t.driver.Shards())); err != nil {
+		if err := t.admit(ctx, table.Shard(t.driver.Shards())); err != nil {
 			return Grant{}, err
 		}
 	}
@@ -155,7 +155,7 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 	if invalid != nil {
 		return invalid
 	}
-	if err := t.admitCall(call); err != nil {
+	if err := t.admitCall(ctx, call); err != nil {
 		return err
 	}
 	defer call.Settle()

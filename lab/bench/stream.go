@@ -80,7 +80,7 @@ func (c *publicConn) Close() error {
 }
 
 func (c *publicConn) enterWindow(ctx context.Context) error {
-	if c.admission.Admit(0, clock.Now) != admission.Admitted {
+	if c.admission.Admit(0, func() (clock.Time, time.Duration) { return clock.Now(), admission.Forever }) != admission.Admitted {
 		return holder.ErrFull
 	}
 	defer c.admission.Leave()

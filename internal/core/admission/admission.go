@@ -9,14 +9,18 @@
 //  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
 //     so one that is slow or away cannot crowd out the others.
 //  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], until nothing has been refused for 2 s.
-//  3. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
-//     Refusals do not prolong that. A fixed number of callers, who begin again when they are refused, would be refused for ever.
-//  4. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
+//  3. A caller with a near deadline has less, as much as it would be sure to be served in. If that overflows, rule 2 applies too.
+//     But a fixed number of callers, who begin again as soon as they are refused, would be refused for ever and take all the CPU.
+//     So once refusals far outnumber admissions, deadlines count for nothing until the pile has gone.
+//  4. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
+//     Refusals do not prolong that.
+//  5. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
 //
 // It is safe for concurrent use, and takes no lock: a refusal must cost next to nothing.
 package admission
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +32,9 @@ const (
 	DefaultMaxOpen = 250_000
 	// BurstRoom lets 100,000 callers begin at once.
 	BurstRoom = 110_000
+	// A caller has all of BurstRoom if it will wait for fullPatience, and otherwise its share of that, but at least LeastBurstRoom.
+	// A pile of BurstRoom takes a GiB, and several cores do nothing else for a second while they get that from the kernel.
+	LeastBurstRoom, fullPatience = 20_000, 10 * time.Second
 	// SurgeRoom is enough to keep a client busy. With more, its callers no longer fit the caches.
 	SurgeRoom = 3000
 	// AbsenceRoom is how many calls may wait for shards that have been away for longer than a failover.
@@ -36,6 +43,8 @@ const (
 	spellLasts = 2 * time.Second // long enough to work off a pile
 	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.
 	mostWasted = 1000
+	// Callers are spinning once mostExcess have been refused beyond so many for each that is admitted.
+	refusalsPerAdmission, mostExcess = 32, 2 * BurstRoom
 )
 
 // A Control is shared by all the holders of one client.
@@ -43,12 +52,14 @@ type Control struct {
 	maxOpen int64
 	byShard []atomic.Int32 // the pending calls
 
-	flood, stall spell        // see rules 2 and 3
-	wasted       atomic.Int64 // calls that were given up while pending, in the present pile
-	absent       atomic.Int64 // those of the pending calls whose shards have been away
+	flood, surge, spin, stall spell // see rules 2, 3, 3 and 4
+
+	wasted atomic.Int64 // calls that were given up while pending, in the present pile
+	absent atomic.Int64 // those of the pending calls whose shards have been away
 
 	_             [64]byte // every call writes the rest, and only reads the above
 	open, pending atomic.Int64
+	excess        atomic.Int64 // of refusals in a surge: see mostExcess
 }
 
 // New returns a Control for a cluster with so many shards.
@@ -66,10 +77,19 @@ const (
 	TooManyOpen
 )
 
+// Times returns the present, and how long a caller will wait. It is called only beside a pile.
+type Times func() (now clock.Time, patience time.Duration)
+
+// Forever is the patience of a caller with no deadline.
+const Forever time.Duration = math.MaxInt64
+
 // Admit judges a transaction whose first call is for shard. If it is admitted, Leave must follow its end.
-func (c *Control) Admit(shard int, now func() clock.Time) Verdict {
-	if c.pending.Load() >= SurgeRoom && c.overflows(c.pendingAsSeenFrom(shard), now()) {
+func (c *Control) Admit(shard int, times Times) Verdict {
+	if c.pending.Load() >= SurgeRoom && c.overflows(c.pendingAsSeenFrom(shard), times) {
 		return TooManyPending
+	}
+	if c.excess.Load() > 0 {
+		c.excess.Add(-refusalsPerAdmission)
 	}
 	for {
 		open := c.open.Load()
@@ -96,21 +116,34 @@ func (c *Control) pendingAsSeenFrom(shard int) (calls int64) {
 	return calls
 }
 
-func (c *Control) overflows(calls int64, now clock.Time) bool {
-	switch {
-	case calls < SurgeRoom:
+func (c *Control) overflows(calls int64, times Times) bool {
+	if calls < SurgeRoom {
 		return false
+	}
+	now, patience := times()
+	switch {
 	case calls >= BurstRoom || c.flood.lasts(now):
 		c.flood.extend(now)
 		return true
-	case c.wasted.Load() >= mostWasted:
+	case c.spin.lasts(now) || c.excess.Load() >= mostExcess:
+		c.spin.extend(now)
+	case calls >= roomFor(patience) || c.surge.lasts(now) && patience < fullPatience:
+		c.surge.extend(now)
+		c.excess.Add(1)
+		return true
+	}
+	if c.wasted.Load() >= mostWasted {
 		c.wasted.Store(0)
 		c.stall.extend(now)
 	}
 	return c.stall.lasts(now)
 }
 
-// A spell is a time for which the room is small.
+func roomFor(patience time.Duration) int64 {
+	return max(int64(min(patience, fullPatience)/(fullPatience/BurstRoom)), LeastBurstRoom)
+}
+
+// A spell is a time for which a rule applies.
 type spell struct{ until atomic.Int64 }
 
 func (s *spell) lasts(now clock.Time) bool { return now < clock.Time(s.until.Load()) }

@@ -11,10 +11,13 @@ const shards = 64
 
 type client struct {
 	*Control
-	now clock.Time
+	now      clock.Time
+	patience time.Duration
 }
 
-func newClient(maxOpen int) *client { return &client{New(shards, maxOpen), clock.Time(time.Hour)} }
+func newClient(maxOpen int) *client {
+	return &client{New(shards, maxOpen), clock.Time(time.Hour), Forever}
+}
 
 // begin offers n transactions, to the first few shards in turn, and returns the tickets of those that are admitted.
 func (c *client) begin(n, few int) (tickets []Ticket) {
@@ -27,7 +30,7 @@ func (c *client) begin(n, few int) (tickets []Ticket) {
 }
 
 func (c *client) admits(shard int) bool {
-	return c.Admit(shard, func() clock.Time { return c.now }) == Admitted
+	return c.Admit(shard, func() (clock.Time, time.Duration) { return c.now, c.patience }) == Admitted
 }
 
 func (c *client) end(tickets []Ticket, how func(*Ticket)) {
@@ -117,6 +120,35 @@ func TestThoseWhoWaitForAbsentShardsHaveABoundOfTheirOwn(t *testing.T) {
 		}
 		if waiting != tc.want {
 			t.Errorf("%+v: %d wait", tc, waiting)
+		}
+	}
+}
+
+func TestTheRoomForABurstFollowsItsCallersPatience(t *testing.T) {
+	for patience, room := range map[time.Duration]int{-time.Second: LeastBurstRoom, time.Second: LeastBurstRoom, 5 * time.Second: BurstRoom / 2, time.Minute: BurstRoom} {
+		c := newClient(DefaultMaxOpen)
+		c.patience = patience
+		for _, want := range []int{room, SurgeRoom} {
+			tickets := c.begin(BurstRoom+1, 10)
+			if c.end(tickets, (*Ticket).Served); len(tickets) != want {
+				t.Errorf("with a patience of %v, %d were admitted, want %d", patience, len(tickets), want)
+			}
+		}
+	}
+}
+
+func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
+	for refusalsEach, want := range map[int]int{10: SurgeRoom, 1000: 2 * LeastBurstRoom} {
+		c := newClient(DefaultMaxOpen)
+		c.patience = time.Second
+		c.end(c.begin(LeastBurstRoom+1, 1), (*Ticket).Served)
+		tickets := c.begin(SurgeRoom, 1)
+		for n := 0; n < 2*mostExcess && len(tickets) == SurgeRoom; n += refusalsEach {
+			c.end(tickets[:1], (*Ticket).Served)
+			tickets = append(tickets[1:], c.begin(1+refusalsEach, 1)...)
+		}
+		if tickets = append(tickets, c.begin(2*LeastBurstRoom-len(tickets), 1)...); len(tickets) != want {
+			t.Errorf("after %d refusals for each admission, %d wait, want %d", refusalsEach, len(tickets), want)
 		}
 	}
 }
