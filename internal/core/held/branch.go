@@ -40,12 +40,13 @@ type Holding struct {
 	imaged  bool   // an Image may be reading its records, so neither they nor it are used again
 }
 
-// A Table lasts while it has a holding.
+// A Table lasts while it has a holding or a thin grant.
 type Table struct {
 	Data any
 	ID   keyspace.Table
 
 	holdings []*Holding
+	thin     []thinLog
 	salt     uint64
 	trees    [hashed]trees // the ranges and the runs
 	logs     []log
@@ -57,6 +58,10 @@ func (s *Store) Begin() *Branch {
 	if !s.admit(branchBytes+s.config.Extra.Branch, 0) {
 		return nil
 	}
+	return s.newBranch()
+}
+
+func (s *Store) newBranch() *Branch {
 	if b := s.spareBranches.get(); b != nil {
 		return b
 	}
@@ -71,7 +76,7 @@ func (s *Store) Open(b *Branch, table keyspace.Table) (h *Holding, newHolding, n
 	if len(b.holdings) == wire.MaxTables {
 		return nil, false, false, OverTables
 	}
-	t, bytes := s.tables[table], holdingBytes+s.config.Extra.Holding
+	t, bytes := s.table(table), holdingBytes+s.config.Extra.Holding
 	if newTable = t == nil; newTable {
 		bytes += tableBytes + s.config.Extra.Table
 	}
@@ -81,14 +86,49 @@ func (s *Store) Open(b *Branch, table keyspace.Table) (h *Holding, newHolding, n
 	if newTable {
 		t = s.addTable(table)
 	}
-	if h = s.spareHoldings.get(); h == nil {
+	return s.newHolding(b, t), true, newTable, Fits
+}
+
+func (s *Store) newHolding(b *Branch, t *Table) *Holding {
+	h := s.spareHoldings.get()
+	if h == nil {
 		h = &Holding{store: s}
 		s.endEras(h, allModes)
 	}
 	h.Branch, h.Table, h.floor = b, t, 0
 	h.place, t.holdings = len(t.holdings), append(t.holdings, h)
 	b.add(h)
-	return h, true, newTable, Fits
+	return h
+}
+
+// table returns the one with an id, or nil.
+func (s *Store) table(id keyspace.Table) *Table {
+	if s.latest == nil || s.latest.ID != id {
+		s.latest = s.tables[id]
+	}
+	return s.latest
+}
+
+// Enter returns a table for GrantThin, and whether it is new, or nil if memory is crowded. Unless a grant is made, Leave must follow.
+func (s *Store) Enter(id keyspace.Table) (t *Table, isNew bool) {
+	if t = s.table(id); t != nil || !s.admitBelow(tableBytes+s.config.Extra.Table, s.config.Memory.crowdedAbove()) {
+		return t, false
+	}
+	return s.addTable(id), true
+}
+
+// Leave is the inverse of Enter.
+func (s *Store) Leave(t *Table) { s.Refund(s.dropIfUnused(t)) }
+
+// dropIfUnused returns the bytes that it has freed.
+func (s *Store) dropIfUnused(t *Table) int64 {
+	if len(t.holdings)+len(t.thin) > 0 {
+		return 0
+	}
+	delete(s.tables, t.ID)
+	s.latest, t.thin = nil, emptied(t.thin)
+	s.spareTables.put(t)
+	return tableBytes + s.config.Extra.Table
 }
 
 // addTable may use one again whose dead records are still indexed. They are in nobody's way, and the salt stays for their sake.
@@ -140,11 +180,8 @@ func (s *Store) ReleaseTables(b *Branch, from int) {
 	for _, h := range b.holdings[from:] {
 		freed += holdingBytes + s.config.Extra.Holding + s.dropAll(h)
 		delete(b.byTable, h.Table.ID)
-		if h.Table.remove(h); len(h.Table.holdings) == 0 {
-			delete(s.tables, h.Table.ID)
-			s.spareTables.put(h.Table)
-			freed += tableBytes + s.config.Extra.Table
-		}
+		h.Table.remove(h)
+		freed += s.dropIfUnused(h.Table)
 		if !h.imaged {
 			s.spareHoldings.put(h)
 		}

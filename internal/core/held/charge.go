@@ -48,8 +48,10 @@ func costOfKeys(keys []keyspace.Key) int64 {
 	if tails := tailBytes(keys); tails > 0 {
 		return recordBytes*(1+tails/maxRecordTails) + (keyBytes+hashedBytes)*n + tails
 	}
-	return recordBytes + (8+hashedBytes)*n
+	return costOfWords(len(keys))
 }
+
+func costOfWords(n int) int64 { return recordBytes + (8+hashedBytes)*int64(n) }
 
 func (c *Claim) cost() int64 {
 	if c.Form == Keys {
@@ -72,8 +74,10 @@ func (s *Store) admits(bytes int64, entries int) bool {
 }
 
 // admit charges bytes if the store admits them.
-func (s *Store) admit(bytes int64, entries int) bool {
-	if !s.config.Memory.reserve(bytes, s.ceiling(entries)) {
+func (s *Store) admit(bytes int64, entries int) bool { return s.admitBelow(bytes, s.ceiling(entries)) }
+
+func (s *Store) admitBelow(bytes, ceiling int64) bool {
+	if !s.config.Memory.reserve(bytes, ceiling) {
 		return false
 	}
 	s.bytes += bytes

@@ -29,7 +29,9 @@ func (m *Memory) Reserve(n int64) bool { return m.reserve(n, m.limit) }
 func (m *Memory) Scarce() bool { return m.Used() > m.scarceAbove() }
 
 // Crowded reports whether the largest transactions are about to be refused.
-func (m *Memory) Crowded() bool { return m.Used() > m.limit/100*75 }
+func (m *Memory) Crowded() bool { return m.Used() > m.crowdedAbove() }
+
+func (m *Memory) crowdedAbove() int64 { return m.limit / 100 * 75 }
 
 // AboveScarce returns how many bytes of what is scarce are in use. It can be negative.
 func (m *Memory) AboveScarce() int64 { return m.Used() - m.scarceAbove() }

@@ -164,20 +164,27 @@ func eachHeldGap(h *Holding, mode keyspace.Mode, spans []keyspace.Range, yield f
 		patience--
 		return patience > 0 && (i == 0 || !k.Less(spans[i].Lo) || yield(i-1))
 	}
-	visit := func(r *record) bool {
-		if r.form != Keys {
-			return note(r.span.Lo)
-		}
-		for i := r.keys.seek(0, all.Range.Lo); i < r.keys.len() && !all.Range.Hi.Less(r.keys.at(i)); i++ {
-			if !note(r.keys.at(i)) {
+	noteAll := func(keys *keyList) bool {
+		for i := keys.seek(0, all.Range.Lo); i < keys.len() && !all.Range.Hi.Less(keys.at(i)); i++ {
+			if !note(keys.at(i)) {
 				return false
 			}
 		}
 		return true
 	}
+	visit := func(r *record) bool {
+		if r.form != Keys {
+			return note(r.span.Lo)
+		}
+		return noteAll(&r.keys)
+	}
 	t, modes := h.Table, against[mode]
-	if t.trees[ranged].meet(&all, modes, h, visit) && t.trees[run].meet(&all, modes, h, visit) {
+	more := t.trees[ranged].meet(&all, modes, h, visit) && t.trees[run].meet(&all, modes, h, visit) &&
 		t.logsIn(h, all.Range, modes, func(o *Holding) bool { return o.trees[hashed].meet(&all, modes, nil, visit) })
+	for _, l := range t.thin {
+		if more && l.lo <= head(all.Range.Hi) && head(all.Range.Lo) <= l.hi && l.grant.mode.Conflicts(mode) {
+			more = noteAll(&l.grant.keys)
+		}
 	}
 }
 

@@ -73,8 +73,10 @@ func (p *points) hash(t *Table, k keyspace.Key) uint64 {
 	if !whole {
 		w = maphash.Comparable(p.seed, k)
 	}
-	return keyspace.Mix(w ^ t.salt)
+	return t.hashWord(w)
 }
+
+func (t *Table) hashWord(w uint64) uint64 { return keyspace.Mix(w ^ t.salt) }
 
 // find returns the record or the crowd that may have k.
 func (p *points) find(t *Table, k keyspace.Key) (*record, *crowd) {
@@ -102,7 +104,7 @@ func (r *record) holds(t *Table, k keyspace.Key) bool {
 
 func (p *points) add(r *record) {
 	for _, w := range r.keys.words {
-		p.addHash(r, keyspace.Mix(w^r.table.salt))
+		p.addHash(r, r.table.hashWord(w))
 	}
 	for _, k := range r.keys.keys {
 		p.addHash(r, p.hash(r.table, k))
@@ -129,7 +131,7 @@ func (p *points) addHash(r *record, hash uint64) {
 
 func (p *points) remove(r *record) {
 	for _, w := range r.keys.words {
-		p.removeHash(r, keyspace.Mix(w^r.table.salt))
+		p.removeHash(r, r.table.hashWord(w))
 	}
 	for _, k := range r.keys.keys {
 		p.removeHash(r, p.hash(r.table, k))

@@ -13,12 +13,15 @@ var sharingModes = allModes &^ setOf(keyspace.NoKeyUpdate) &^ setOf(keyspace.Exc
 
 // Room returns how many more entries h is sure to have room for, if each writing mode counts as one range. It takes no look at the keys.
 func (h *Holding) Room() int {
-	limits := h.store.config.Limits(h.Table.ID)
-	if limits.Budget < 2 { // which has none for a second range
+	keys := min(sumOf(&h.tally.recorded, sharingModes), sum(&h.tally.keys))
+	return h.store.config.Limits(h.Table.ID).roomBeside(keys + 2*sumOf(&h.tally.ranges, sharingModes))
+}
+
+func (l Limits) roomBeside(sharing int) int {
+	if l.Budget < 2 { // which has none for a second range
 		return 0
 	}
-	keys := min(sumOf(&h.tally.recorded, sharingModes), sum(&h.tally.keys))
-	return max(limits.exact()-keys-2*sumOf(&h.tally.ranges, sharingModes), 0)
+	return max(l.exact()-sharing, 0)
 }
 
 func sumOf(counts *[keyspace.NumModes]int32, modes modeSet) (n int) {

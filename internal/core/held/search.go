@@ -43,16 +43,27 @@ func (t *trees) inTheWay(c *Claim, except *Holding, yield func(*Claim, Lock) boo
 
 // Conflicts yields the locks of other holdings than h that are in the way of need, ranges before keys.
 // For a range in need it yields at least one lock of each record. Stopping at the first is cheap, however many there are.
-// yield may read the store, and plan.
+// yield may read the store, and plan. Thin grants come last, and each is inflated when its turn comes.
 func (s *Store) Conflicts(h *Holding, need []Claim, yield func(in *Claim, l Lock) bool) {
-	t := h.Table
-	if len(t.holdings) == 1 {
-		return
+	more := len(h.Table.holdings) == 1 || s.recordsInTheWay(h, need, yield)
+	for i := 0; more && i < len(need); i++ {
+		s.inflateInTheWay(h.Table, &need[i], func(o *Holding) bool {
+			o.InTheWay(need[i:], func(in *Claim, l Lock) bool {
+				more = yield(in, l)
+				return more
+			})
+			return more
+		})
 	}
+}
+
+// recordsInTheWay is Conflicts but for thin grants. It reports false if yield did.
+func (s *Store) recordsInTheWay(h *Holding, need []Claim, yield func(in *Claim, l Lock) bool) bool {
+	t := h.Table
 	for place := range t.trees {
 		for i := range need {
 			if !t.trees[place].inTheWay(&need[i], h, yield) {
-				return
+				return false
 			}
 		}
 	}
@@ -61,13 +72,14 @@ func (s *Store) Conflicts(h *Holding, need []Claim, yield func(in *Claim, l Lock
 		case !t.hasHashed(against[c.Mode]):
 		case c.Form != Keys:
 			if !t.readLogs(h, c, yield) {
-				return
+				return false
 			}
 		case len(c.Keys) >= s.sizes.run*(1+len(t.logs)/8) && t.noneBetween(h, c):
 		case !s.probe(h, c, yield):
-			return
+			return false
 		}
 	}
+	return true
 }
 
 func (t *Table) hasHashed(modes modeSet) bool {

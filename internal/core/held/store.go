@@ -29,6 +29,8 @@ type Config struct {
 	// Changed is told of each change to a branch that is Mirrored, once it has been applied.
 	// The change is only lent. It must not re-enter the store.
 	Changed func(*Branch, *Change)
+	// Inflated is told that thin grants have become a branch, perhaps from within Conflicts. They are only lent. It must not change the store.
+	Inflated func(b *Branch, first *Thin)
 }
 
 // A Status says whether something fits.
@@ -52,6 +54,8 @@ func (s Status) String() string {
 type Store struct {
 	config   Config
 	tables   map[keyspace.Table]*Table
+	latest   *Table // of those, unless nil
+	thin     thinGrants
 	points   points
 	serial   uint64
 	bytes    int64
@@ -69,9 +73,11 @@ type Store struct {
 	spareRecords  pool[record]
 
 	// Scratch space.
-	change Change
-	has    []possession
-	keys   []keyspace.Key
+	change   Change
+	has      []possession
+	keys     []keyspace.Key
+	claim    [1]Claim
+	outsider Holding // it has nothing, and is in no table's list
 }
 
 // sizes are narrowed by tests, so that a few keys reach every structure.

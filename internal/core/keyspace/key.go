@@ -10,6 +10,7 @@ package keyspace
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"strconv"
 	"strings"
 )
@@ -108,6 +109,18 @@ func (k Key) Hash() uint64 {
 		h = (h ^ uint64(k.rest[i])) * 0x100000001b3
 	}
 	return Mix(h)
+}
+
+// Fold returns a word that stands for k, and for an 8-byte key is the key itself. It is quicker than Hash, and may change.
+func (k Key) Fold(seed uint64) uint64 {
+	w := k.head
+	for rest := k.rest; rest != ""; rest = rest[min(8, len(rest)):] {
+		var next [8]byte
+		copy(next[:], rest)
+		hi, lo := bits.Mul64(w^seed, 0x9e3779b97f4a7c15)
+		w = (hi ^ lo ^ binary.LittleEndian.Uint64(next[:])) + uint64(len(rest))
+	}
+	return w
 }
 
 // Mix scatters the bits of x. It is the finalizer of SplitMix64.

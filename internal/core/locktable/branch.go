@@ -44,6 +44,10 @@ func (s *Shard) Begin() *Branch {
 	if locks == nil {
 		return nil
 	}
+	return s.attach(locks)
+}
+
+func (s *Shard) attach(locks *held.Branch) *Branch {
 	b := attached[Branch](&locks.Data)
 	*b = Branch{Data: b.Data, Held: locks, shard: s, serial: s.nextSerial()}
 	return b

@@ -100,6 +100,14 @@ func (g *gate) admits() bool { return g.permits > 0 && !g.jammed() }
 // closed reports whether a newcomer must stay outside: it may not pass those who already are.
 func (g *gate) closed() bool { return g.keptOut > 0 || !g.admits() }
 
+// A seat is how a gate counts one holder in one table.
+type seat struct {
+	table   *table
+	gate    *gate
+	counted activity
+	permit  permit
+}
+
 // A permit says what a holder will bring back to its gate when it finishes.
 type permit uint8
 
@@ -114,7 +122,7 @@ const (
 func (p permit) expected() bool { return p == taken || p == forfeited }
 
 // takePermit must come before the first grant to a newcomer. One that has waited inside is granted even if none is left.
-func (h *holding) takePermit() {
+func (h *seat) takePermit() {
 	if g := h.gate; h.permit == noPermit {
 		h.permit = taken
 		if g.permits > 0 {
@@ -171,7 +179,7 @@ func (s *Shard) returnPermits(b *Branch) {
 }
 
 // uncount must come before h is freed.
-func (s *Shard) uncount(h *holding) {
+func (s *Shard) uncount(h *seat) {
 	g := h.gate
 	h.count(-1)
 	switch {
@@ -188,7 +196,7 @@ func (s *Shard) uncount(h *holding) {
 	s.letInTo(h.table)
 }
 
-func (h *holding) count(n int) {
+func (h *seat) count(n int) {
 	g := h.gate
 	if h.counted != idle {
 		g.holders[h.counted] += n

@@ -153,7 +153,7 @@ func (s *Shard) joinPile(h *holding) {
 
 // moveToHotspot makes h count at the second gate from now on. None of its calls may be outside the first.
 func (s *Shard) moveToHotspot(h *holding) {
-	s.uncount(h)
+	s.uncount(&h.seat)
 	h.gate, h.counted, h.permit = &h.table.hotspot.gate, idle, noPermit
 	h.table.hotspot.users++
 }
@@ -172,6 +172,13 @@ func (s *Shard) leaveGate(h *holding) {
 	if cameByIt && spot.gate.closed() {
 		s.noteHotKeys(h) // the next may begin with another of them, and would jam the first gate before that was known
 	}
+	s.reviewHotspot(tb, cameByIt)
+	h.gate = nil
+}
+
+// reviewHotspot follows when a holder has left a table that has one.
+func (s *Shard) reviewHotspot(tb *table, cameByIt bool) {
+	spot := tb.hotspot
 	over := tb.holdings == 0 || spot.gate.permits >= spot.gate.mostPermits && !tb.gate.jammed()
 	switch {
 	case over && spot.users == 0:
@@ -180,5 +187,4 @@ func (s *Shard) leaveGate(h *holding) {
 	case over && cameByIt:
 		clear(spot.keys[:]) // so that its users will leave
 	}
-	h.gate = nil
 }

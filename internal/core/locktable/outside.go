@@ -9,12 +9,11 @@ import (
 )
 
 // meetsClosedGate reports whether an arrival must stay outside.
-func (w *Wait) meetsClosedGate() bool {
-	h := w.holding
-	switch {
-	case w.standing != newcomer:
-		return false
-	case h.permit == noPermit && h.table.standsBy(0):
+func (w *Wait) meetsClosedGate() bool { return w.standing == newcomer && w.holding.isShutOut() }
+
+// isShutOut is for a newcomer.
+func (h *seat) isShutOut() bool {
+	if h.permit == noPermit && h.table.standsBy(0) {
 		h.permit = exempt
 	}
 	return h.permit != exempt && h.gate.closed()

@@ -127,6 +127,8 @@ func waitsFor(o *Wait, h *held.Holding, has []lock) bool {
 	return false
 }
 
+func (w *world) Follows(keyspace.Table, keyspace.Mode, []keyspace.Key) bool { return true }
+
 // Gained: a grant takes nothing that binds it, unless the other waits for its transaction anyway.
 func (w *world) Gained(h *held.Holding, claims []held.Claim) {
 	v, need := w.ended, locksIn(claims)

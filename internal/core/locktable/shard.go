@@ -22,6 +22,8 @@ type Config struct {
 	Wanted func(holder *Branch, by Block)
 	// Silent, unless nil, reports whether the client of a branch has missed a renewal.
 	Silent func(*Branch) bool
+	// Inflated is told that thin grants have become a branch. That can be in any step, and in any look at who holds what.
+	Inflated func(b *Branch, first *held.Thin)
 	// Observer, unless nil, follows the waits and the holders.
 	Observer Observer
 }
@@ -34,6 +36,8 @@ type Observer interface {
 	WaitEnded(*Wait)
 	// Gained says that a holding has been granted need.
 	Gained(h *held.Holding, need []held.Claim)
+	// Follows reports whether it must be told of a grant of these keys. If not, it may hear nothing of that.
+	Follows(keyspace.Table, keyspace.Mode, []keyspace.Key) bool
 	// Lost says that a branch has lost some records, or has been doomed.
 	Lost(*Branch)
 	// Released is the last that is heard of a branch. Its waits have ended, and its locks go as soon as this returns.
@@ -48,6 +52,8 @@ func (noObserver) WaitEnded(*Wait)                    {}
 func (noObserver) Gained(*held.Holding, []held.Claim) {}
 func (noObserver) Lost(*Branch)                       {}
 func (noObserver) Released(*Branch)                   {}
+
+func (noObserver) Follows(keyspace.Table, keyspace.Mode, []keyspace.Key) bool { return false }
 
 // Bounds say how soon a call is overdue, and a gate closes. Only tests set them, so that a handful of transactions reaches them.
 // A zero stands for the usual value.
@@ -64,6 +70,8 @@ type Shard struct {
 	store  *held.Store
 	now    clock.Time
 	serial uint64 // numbers waits and branches, since their addresses are used again
+
+	inflateAt clock.Time // when a thin grant may next be too old, or 0
 
 	due, runQueue line[Wait] // waits to look at again, the urgent ones in due
 	upsets        uint64     // how often a whole line has been moved: see mayBeDue
@@ -106,7 +114,7 @@ type table struct {
 type holding struct {
 	held   *held.Holding
 	branch *Branch
-	table  *table
+	seat
 
 	waits  []*Wait // its own, by call
 	review review
@@ -114,10 +122,6 @@ type holding struct {
 	// The waits that are parked on it: on a coarsened range, which only its release ends; on its other locks; and on those with AWAIT.
 	behindRange, parked, awaiting line[Wait]
 	lastAwaited                   uint64 // no later call has a lock that one of them is parked on
-
-	gate    *gate
-	counted activity
-	permit  permit
 }
 
 const (
@@ -136,7 +140,10 @@ func NewShard(c Config) *Shard {
 	}
 	c.Bounds.Passes, c.Bounds.Front = cmp.Or(c.Bounds.Passes, maxPasses), cmp.Or(c.Bounds.Front, crowd)
 	c.Held.Extra.Branch, c.Held.Extra.Holding, c.Held.Extra.Table = c.Held.Extra.Branch+branchBytes, holdingBytes, tableBytes
-	return &Shard{config: c, store: held.NewStore(c.Held), shardedGate: c.Bounds.newShardedGate(), upsets: 1}
+	s := &Shard{config: c, shardedGate: c.Bounds.newShardedGate(), upsets: 1}
+	c.Held.Inflated = s.inflated
+	s.store = held.NewStore(c.Held)
+	return s
 }
 
 // Store returns the shard's locks, to be read and charged. Only the shard changes them.
@@ -172,22 +179,31 @@ func (s *Shard) open(b *Branch, id keyspace.Table, keys []keyspace.Key) (*holdin
 	if status != held.Fits {
 		return nil, status
 	}
-	h := attached[holding](&opened.Data)
 	if !newHolding {
-		return h, held.Fits
+		return holdingOf(opened), held.Fits
 	}
-	tb := attached[table](&opened.Table.Data)
-	if newTable {
+	h := b.attach(opened, seat{table: s.tableOf(opened.Table, newTable), counted: idle})
+	h.table.holdings++
+	h.joinGate(keys)
+	return h, held.Fits
+}
+
+func (s *Shard) tableOf(t *held.Table, isNew bool) *table {
+	tb := attached[table](&t.Data)
+	if id := t.ID; isNew {
 		*tb = table{id: id, gate: &tb.ownGate, ownGate: s.config.Bounds.newGate()}
 		if id.IsSharded() {
 			tb.gate = &s.shardedGate
 		}
 	}
-	// One that is used again was left with empty lines.
-	h.held, h.branch, h.table, h.lastAwaited, h.counted, h.permit = opened, b, tb, 0, idle, noPermit
-	tb.holdings++
-	h.joinGate(keys)
-	return h, held.Fits
+	return tb
+}
+
+// attach is for a new holding of b.
+func (b *Branch) attach(opened *held.Holding, at seat) *holding {
+	h := attached[holding](&opened.Data) // one that is used again was left with empty lines
+	h.held, h.branch, h.seat, h.lastAwaited = opened, b, at, 0
+	return h
 }
 
 // close ends a holding that has no waits of its own.
@@ -195,7 +211,7 @@ func (s *Shard) close(h *holding) {
 	h.eachLine(s.wakeAll)
 	h.review.link.leave()
 	h.table.holdings--
-	s.uncount(h)
+	s.uncount(&h.seat)
 	s.leaveGate(h)
 }
 

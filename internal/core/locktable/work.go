@@ -24,6 +24,7 @@ func (s *Shard) WorkUrgently(now clock.Time) { s.work(now, false) }
 
 func (s *Shard) work(now clock.Time, tidy bool) {
 	s.now = now
+	s.inflateOld()
 	s.retireHolders(sliceSteps)
 	s.wakeTimedOut(sliceSteps)
 	s.tickGates()
@@ -47,8 +48,8 @@ func (s *Shard) Due() (due clock.Time) {
 	if s.nextDue() != nil || s.changed.first() != nil || s.store.Busy() {
 		return max(s.now, 1)
 	}
-	if s.waiting == 0 {
-		return 0
+	if due = s.inflateAt; s.waiting == 0 {
+		return due
 	}
 	consider := func(t clock.Time) { due = min(cmp.Or(due, t), t) }
 	if b := s.active.first(); b != nil {

@@ -14,12 +14,17 @@ func (o *Owner) bind(b *branch, ss *Session) bool {
 	if !ss.is(open) {
 		return false
 	}
+	o.watch(b, ss)
+	return true
+}
+
+// watch is bind under the mutex of ss, which may have closed.
+func (o *Owner) watch(b *branch, ss *Session) {
 	ss.link(b)
 	if !ss.watched { // once in a lease at the most, so that a short transaction sets no timer
 		ss.watched = true
 		o.agenda.set(&ss.expiry, ss.nextLook(ss.heard))
 	}
-	return true
 }
 
 // rebind is bind for a branch that has a session. If ss has closed meanwhile, b must still end by some lease, so it goes to an heir.
@@ -86,7 +91,12 @@ func (o *Owner) unbind(b *branch) {
 		ss.silence.next = b.next
 	}
 	b.session, b.prev, b.next, b.heard, b.lease = nil, nil, nil, ss.heard, ss.leaseElsewhere()
-	over := ss.first == nil && ss.is(closed)
+	o.noteLeft(ss)
+}
+
+// noteLeft lets go of the mutex of a session that has one transaction fewer, and forgets it if that was its last.
+func (o *Owner) noteLeft(ss *Session) {
+	over := ss.isEmpty() && ss.is(closed)
 	ss.mu.Unlock()
 	ss.client.branches.Add(-1)
 	if over {
@@ -95,6 +105,8 @@ func (o *Owner) unbind(b *branch) {
 		o.forgetSession(ss)
 	}
 }
+
+func (ss *Session) isEmpty() bool { return ss.first == nil && ss.thin == 0 }
 
 func (ss *Session) end() clock.Time { return ss.heard.Add(ss.lease + reapGrace) }
 

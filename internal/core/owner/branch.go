@@ -58,6 +58,15 @@ func (s *shard) begin(h head) *branch {
 	if locks == nil {
 		return nil
 	}
+	if !s.locks.Store().Charge(locks.Held, h.bytes()) {
+		s.locks.Release(locks, s.now)
+		return nil
+	}
+	return s.attach(locks, h)
+}
+
+// attach makes a branch of one that is new in the lock table, and has been charged for.
+func (s *shard) attach(locks *locktable.Branch, h head) *branch {
 	b, used := locks.Data.(*branch)
 	if !used {
 		b = &branch{shard: s}
@@ -65,11 +74,7 @@ func (s *shard) begin(h head) *branch {
 	}
 	h.label = s.keepLabel(h.label, b.label)
 	b.branchState = branchState{head: h, locks: locks, place: len(s.list), began: s.now, lastCall: s.now}
-	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, min(h.priority, math.MaxInt64-1), h.born // the highest is for prepared ones
-	if !s.locks.Store().Charge(locks.Held, b.bytes()) {
-		s.locks.Release(locks, s.now)
-		return nil
-	}
+	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, rank(h.priority), h.born
 	s.branches[h.id], s.list = b, append(s.list, b)
 	return b
 }
@@ -77,7 +82,10 @@ func (s *shard) begin(h head) *branch {
 // isEnding is true of a victim, and while a release waits for the standby.
 func (b *branch) isEnding() bool { return b.verdict != nil || b.locks.Doomed() }
 
-func (b *branch) bytes() int64 { return branchBytes + int64(len(b.label)) + b.prepared.bytes() }
+func (h *head) bytes() int64 { return branchBytes + int64(len(h.label)) + h.prepared.bytes() }
+
+// rank leaves the highest priority to prepared transactions.
+func rank(priority int64) int64 { return min(priority, math.MaxInt64-1) }
 
 // keepLabel copies a label whose bytes are borrowed. A program has few, so mostly there is a copy at hand.
 func (s *shard) keepLabel(label, spare string) string {
@@ -281,6 +289,9 @@ func (o *Owner) Txns(number int, yield func(*locktable.Branch)) (epoch uint64, s
 			if b.locks != nil {
 				yield(b.locks)
 			}
+		}
+		if s.locks != nil {
+			s.locks.ShowThin(yield)
 		}
 		epoch, served = s.epoch, s.state == serving
 	})

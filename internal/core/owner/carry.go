@@ -114,11 +114,11 @@ func (s *shard) castCarried(b *branch) {
 	s.carry(b, nil)
 	var frames []locktable.Request
 	for _, m := range locks {
-		r, problem := s.parse(m)
+		keys, problem := s.check(m)
 		if problem != "" || b.verdict != nil {
 			break
 		}
-		r.Keys = slices.Clone(r.Keys)
+		r := s.parse(m, slices.Clone(keys))
 		if frames = append(frames, *r); !r.More {
 			s.locks.CastShadow(b.locks, frames, s.now)
 			frames = nil

@@ -176,7 +176,7 @@ func (s *shard) newReporter() *edges.Reporter {
 	return edges.New(edges.Config{
 		Memory: s.o.config.Memory, Slice: s.o.config.Slice,
 		Branch: func(id deadlock.TxnID) *locktable.Branch {
-			if b := s.branches[id]; b != nil {
+			if b := s.branch(id); b != nil {
 				return b.locks
 			}
 			return nil

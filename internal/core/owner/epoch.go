@@ -73,7 +73,8 @@ func (s *shard) create() {
 			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.streamChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
-		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Silent: s.silent, Observer: s.reporter,
+		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Silent: s.silent,
+		Inflated: s.inflated, Observer: s.reporter,
 	})
 	s.reporter.Follow(s.locks)
 }
@@ -83,6 +84,9 @@ func (s *shard) stop() {
 	s.state, s.frozenAt, s.idle = frozen, s.now, idleRound{}
 	s.o.retract(s.number)
 	s.leaveFeeds()
+	for s.inflateSome(s.now) {
+		s.letOthersIn()
+	}
 }
 
 // freeze ends the epoch, and keeps its branches for the next.

@@ -12,8 +12,8 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet.
-func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
+// lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet. The rest is what check has returned.
+func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request, keys []keyspace.Key, problem string) {
 	if b == nil && (r.Frame > 0 || r.IsPrepared) || b != nil && b.isEnding() || s.spent() {
 		s.o.pong(ss, 0) // or its client would take the node for silent
 		return
@@ -22,15 +22,14 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 		// Its client has missed a grant, whose coarsened range stays. As a newcomer's, this wait would have no edges.
 		r.Holder, r.EmptyHanded = true, true
 	}
-	req, problem := s.parse(r)
 	if problem != "" {
 		s.refuseLock(ss, b, r, wire.Status_INVALID, problem)
 		return
 	}
 	if r.Frame == 0 && r.Manner != wire.Manner_SHADOW {
-		s.counts.Calls++
-		s.busiest.countCall(keyspace.Table(r.Table))
+		s.countCall(r)
 	}
+	req := s.parse(r, keys)
 	if s.o.config.Memory.Scarce() {
 		defer s.ration(ss, r.Txn)()
 	}
@@ -56,6 +55,11 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 			s.release(b) // as if there had been no room to begin it, or refusals would use up what is left
 		}
 	}
+}
+
+func (s *shard) countCall(r *wire.Request) {
+	s.counts.Calls++
+	s.busiest.countCall(keyspace.Table(r.Table))
 }
 
 // beginFor returns the branch for a transaction's first LOCK here, or refuses that.
@@ -96,8 +100,8 @@ func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.
 // claimed bounds a length of time that is only a client's word, and so keeps times from overflowing.
 func claimed(ns int64) time.Duration { return min(max(time.Duration(ns), 0), 24*time.Hour) }
 
-// parse checks what the lock table cannot know, or says what is wrong.
-func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
+// check returns the keys of a LOCK, or says what is wrong with it that the lock table cannot know.
+func (s *shard) check(r *wire.Request) (_ []keyspace.Key, problem string) {
 	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
 	keys, err := s.unpack(r.Keys)
 	switch {
@@ -116,6 +120,11 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 	case !s.contains(table, keys):
 		return nil, "the keys belong to another shard"
 	}
+	return keys, ""
+}
+
+func (s *shard) parse(r *wire.Request, keys []keyspace.Key) *locktable.Request {
+	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
 	s.request = locktable.Request{
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
 		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-claimed(r.AgeNs)),
@@ -127,11 +136,11 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		s.request.Deadline = s.now.Add(claimed(r.PatienceNs))
 	}
 	if r.Manner == wire.Manner_AWAIT {
-		if holder := s.branches[deadlock.IDOf(r.Blocker.GetWait().GetHolder())]; holder != nil {
+		if holder := s.branch(deadlock.IDOf(r.Blocker.GetWait().GetHolder())); holder != nil {
 			s.request.Awaits = holder.locks
 		}
 	}
-	return &s.request, ""
+	return &s.request
 }
 
 // unpack returns scratch space.

@@ -106,7 +106,7 @@ func New(config Config) *Owner {
 func (o *Owner) SetLimits(limits func(keyspace.Table) held.Limits) {
 	o.limits.Store(&limits)
 	for _, s := range o.shards {
-		if s.lock(0); s.state == serving && len(s.list) > 0 {
+		if s.lock(0); s.state == serving && s.txns() > 0 {
 			s.watchIdle()
 		}
 		s.unlock()

@@ -51,9 +51,9 @@ func (b *branch) handle() deadlock.TxnID {
 func (s *shard) branchFor(ss *Session, seq uint64) *branch {
 	handle := deadlock.TxnID{Client: ss.client.id, Seq: seq}
 	if len(s.handles) == 0 {
-		return s.branches[handle]
+		return s.branch(handle)
 	}
-	b := cmp.Or(s.handles[handle], s.branches[handle])
+	b := cmp.Or(s.handles[handle], s.branch(handle))
 	if b != nil && b.handle() != handle {
 		s.tellTaken(ss, seq) // it may have missed that
 		return nil
@@ -126,7 +126,7 @@ func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 
 // toPrepare returns the branch that a PREPARE is about, which with OK is nil if it is to be created. own is what its handle leads to.
 func (s *shard) toPrepare(own *branch, asked *wire.Prepared) (*branch, wire.Status) {
-	b, byName := s.branches[deadlock.IDOf(asked.Txn)], asked.Step == wire.Prepared_ATTACH || asked.Step == wire.Prepared_FIND
+	b, byName := s.branch(deadlock.IDOf(asked.Txn)), asked.Step == wire.Prepared_ATTACH || asked.Step == wire.Prepared_FIND
 	named := s.named(asked.Name)
 	if byName {
 		b = named
@@ -275,7 +275,7 @@ func (s *shard) sightPrepared(b *branch) Prepared {
 func (o *Owner) Lacks(number int, id deadlock.TxnID, now clock.Time) (lacks bool) {
 	if s := o.shard(number); s != nil {
 		s.look(now, func() {
-			b := s.branches[id]
+			b := s.branch(id)
 			lacks = s.state == serving && o.leased(s.now) && (b == nil || b.locks == nil)
 		})
 	}

@@ -60,6 +60,7 @@ type Session struct {
 	itsClock clock.Remote
 	credit   credit
 	first    *branch // of those that are bound to it
+	thin     int     // its transactions that have no branch yet, once for each shard
 	watched  bool    // expiry is set, or running
 }
 
@@ -182,7 +183,7 @@ func (o *Owner) closeLocked(ss *Session, why string) {
 	o.sessions[ss.place], o.sessions[last].place = o.sessions[last], ss.place
 	o.sessions[last], o.sessions = nil, o.sessions[:last]
 	ss.client.latest = nil
-	if ss.first == nil {
+	if ss.isEmpty() {
 		o.forgetSession(ss)
 	}
 }

@@ -62,6 +62,7 @@ type shard struct {
 
 	// Scratch space, so that a common request allocates nothing.
 	reply   wire.Reply
+	brief   wire.Reply
 	request locktable.Request
 	keys    []keyspace.Key
 	ends    []keyspace.Key
@@ -155,7 +156,18 @@ func (s *shard) receive(ss *Session, r *wire.Request, now clock.Time) {
 }
 
 func (s *shard) serve(ss *Session, r *wire.Request) {
-	if r.Op == wire.Op_RESUME {
+	var keys []keyspace.Key
+	var problem string
+	switch r.Op {
+	case wire.Op_LOCK:
+		if keys, problem = s.check(r); problem == "" && s.lockThin(ss, r, keys) {
+			return
+		}
+	case wire.Op_RELEASE:
+		if s.releaseThin(ss, r) {
+			return
+		}
+	case wire.Op_RESUME:
 		s.resumeAll(ss, r)
 		return
 	}
@@ -165,7 +177,7 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 	}
 	switch r.Op {
 	case wire.Op_LOCK:
-		s.lockKeys(ss, b, r)
+		s.lockKeys(ss, b, r, keys, problem)
 	case wire.Op_UNDO:
 		s.undo(ss, b, r)
 	case wire.Op_RELEASE:

@@ -77,11 +77,11 @@ func (s *shard) addTo(stats *Stats) {
 		return
 	}
 	waiters, outside := s.locks.Waiters()
-	stats.Txns += len(s.list)
+	stats.Txns += s.txns()
 	stats.Waiters += waiters
 	stats.Outside += outside
 	if s.state == serving && s.o.leased(s.now) {
-		stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.counts.Calls - s.callsEarly, len(s.list), waiters, s.locks.Store().Bytes()})
+		stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.counts.Calls - s.callsEarly, s.txns(), waiters, s.locks.Store().Bytes()})
 	}
 }
 

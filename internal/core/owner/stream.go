@@ -123,6 +123,10 @@ func (s *shard) fail(st *stream, why string) {
 
 // fill does a slice of the work of bringing branches into st.
 func (s *shard) fill(st *stream) {
+	if listed := len(s.list); st.whole && st.phase == filling && st.failure == "" && (s.inflateSome(st.since) || len(s.list) > listed) {
+		st.left = len(s.list)
+		return
+	}
 	for effort := s.o.slice; effort > 0 && st.failure == "" && st.hasToFill(); effort-- {
 		switch st.left = min(st.left, len(s.list)); {
 		case st.left > 0:

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -39,6 +40,7 @@ type Survey struct {
 
 	shard     int
 	left      int // the branches of the shard that are still to come; 0 before it is entered
+	entered   clock.Time
 	at        deadlock.TxnID
 	item      int                    // of the branch at left-1, if that is still at's: its holdings, and then its waits
 	obstacles []Obstacle             // those of the shard so far
@@ -109,7 +111,7 @@ func (o *Owner) Survey(v *Survey, now clock.Time) (more bool) {
 }
 
 func (s *shard) survey(v *Survey) {
-	if len(s.list) == 0 || s.standsBy() || v.Table != nil && !v.Table.IsSharded() && v.Table.Shard(len(s.o.shards)) != s.number {
+	if s.txns() == 0 || s.standsBy() || v.Table != nil && !v.Table.IsSharded() && v.Table.Shard(len(s.o.shards)) != s.number {
 		v.left = 0
 		return
 	}
@@ -118,7 +120,10 @@ func (s *shard) survey(v *Survey) {
 		return
 	}
 	if v.left == 0 {
-		v.Entered, v.left = append(v.Entered, s.number), len(s.list)
+		v.Entered, v.entered, v.left = append(v.Entered, s.number), s.now, math.MaxInt
+	}
+	if v.left == math.MaxInt && s.inflateSome(v.entered) {
+		return
 	}
 	// Backwards, because a release moves the last branch into its place: one that has been seen, or is new.
 	v.left = min(v.left, len(s.list))

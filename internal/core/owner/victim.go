@@ -23,7 +23,7 @@ const mostForgiven = wire.VictimGrace - 3*wire.LongAfter
 func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) (has bool) {
 	for _, s := range o.shards {
 		s.lock(now)
-		if b := s.branches[id]; b != nil && b.locks != nil && !s.standsBy() {
+		if b := s.branch(id); b != nil && b.locks != nil && !s.standsBy() {
 			has = true
 			if s.state == serving {
 				s.condemn(b, nil, reason)

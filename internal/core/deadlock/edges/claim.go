@@ -1,6 +1,7 @@
 package edges
 
 import (
+	"math"
 	"slices"
 
 	"rowlock/internal/core/deadlock/list"
@@ -116,14 +117,20 @@ func (r *Reporter) findHolders(c *claim, w *wait, most int) bool {
 		fits = fits && r.addHold(c, l.Holding, w)
 		return fits && c.holds.Len() <= most
 	}
-	r.store.Conflicts(own, need, add)
-	own.InTheWay(need, add)
-	if c.holds.Len() > most {
-		c.unseen = len(own.Table.Holdings())
+	manyThin := r.store.InflateInTheWay(own.Table, &need[0])
+	if !manyThin {
+		r.store.Conflicts(own, need, add)
+		own.InTheWay(need, add)
+	}
+	if manyThin || c.holds.Len() > most {
+		c.unseen = uncounted
 		r.crowded.Push(c, &c.inCrowded)
 	}
 	return fits
 }
+
+// uncounted is claim.unseen while thin grants may be in the way, which have no holdings yet. Follows keeps out further ones.
+const uncounted = math.MaxInt
 
 // tendCrowded finds more holders of the claims that have very many, or drops those of one that has ended. They take turns.
 func (r *Reporter) tendCrowded(most int) (work int) {
@@ -131,6 +138,8 @@ func (r *Reporter) tendCrowded(most int) (work int) {
 		for ; work < most && c.hasWork(); work++ {
 			if c.needs.Len() == 0 {
 				r.dropHold(c.holds.First())
+			} else if c.unseen == uncounted && r.store.InflateInTheWay(c.needs.First().wait.Holding.Table, &c.asNeed()[0]) {
+				work = most
 			} else {
 				r.askNextHolding(c)
 			}

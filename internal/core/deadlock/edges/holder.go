@@ -77,19 +77,32 @@ func (r *Reporter) Gained(h *held.Holding, need []held.Claim) {
 			r.gains = append(r.gains, gain{holder: r.holderOf(locktable.BranchOf(h)), table: h.Table.ID, span: got.Range})
 			continue
 		}
-		for _, k := range got.Keys {
-			if !x.mayHave(k) {
-				continue
-			}
-			at := keyspace.Range{Lo: k, Hi: k}
-			r.found = x.root.overlapping(r.found[:0], &at, nil, math.MaxInt)
-			for _, c := range r.found {
-				if c.mode.Conflicts(got.Mode) && c.meets(at) {
-					r.block(c, h)
-				}
-			}
-			clear(r.found)
+		r.eachBlocked(x, got.Mode, got.Keys, func(c *claim) { r.block(c, h) })
+	}
+}
+
+// Follows is for locktable.Observer.
+func (r *Reporter) Follows(table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (follows bool) {
+	if x := r.claims[table]; x != nil {
+		r.eachBlocked(x, mode, keys, func(*claim) { follows = true })
+	}
+	return follows
+}
+
+// eachBlocked visits the claims in x that locks on some keys are in the way of.
+func (r *Reporter) eachBlocked(x *index, mode keyspace.Mode, keys []keyspace.Key, visit func(*claim)) {
+	for _, k := range keys {
+		if !x.mayHave(k) {
+			continue
 		}
+		at := keyspace.Range{Lo: k, Hi: k}
+		r.found = x.root.overlapping(r.found[:0], &at, nil, math.MaxInt)
+		for _, c := range r.found {
+			if c.mode.Conflicts(mode) && c.meets(at) {
+				visit(c)
+			}
+		}
+		clear(r.found)
 	}
 }
 

@@ -1,0 +1,120 @@
+package locktable
+
+import (
+	"math"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// A grant may be thin (see held.Thin) if the waits have no interest in it: it passes nobody, and makes no edge.
+// Its gate counts it as any running holder. It is inflated before its lock is long, so until then nothing else about it can change.
+
+// LockThin grants a call for keys thinly. Or it returns nil, and the call is one for Lock.
+func (s *Shard) LockThin(id keyspace.Table, a *held.ThinAsk, isNewcomer bool, now clock.Time) (t *held.Thin) {
+	s.now = now
+	entered, isNew := s.store.Enter(id)
+	if entered == nil {
+		return nil
+	}
+	tb := s.tableOf(entered, isNew)
+	at := seat{table: tb, gate: tb.gate, counted: running}
+	if tb.hotspot == nil && tb.gate.keptOut == 0 && !(isNewcomer && at.isShutOut()) && !s.concernsWaits(tb, a) {
+		t = s.store.GrantThin(entered, a)
+	}
+	if t == nil {
+		s.store.Leave(entered)
+		return nil
+	}
+	if t.Opens() {
+		if isNewcomer {
+			at.takePermit()
+		}
+		at.count(+1)
+		tb.holdings++
+	}
+	if t.Since, t.Mark = now, uint8(at.permit); s.inflateAt == 0 {
+		s.inflateAt = lastTick(now.Add(wire.LongAfter))
+	}
+	return t
+}
+
+func (s *Shard) concernsWaits(tb *table, a *held.ThinAsk) bool {
+	if tb.waiting > 0 && tb.index.has(reservedKeys|reservedRange) {
+		q := search{roles: reservedKeys | reservedRange}
+		if !tb.index.meet(&held.Claim{Mode: a.Mode, Keys: a.Keys}, &q, func(*entry, keyspace.Range) step { return stop }) {
+			return true
+		}
+	}
+	return s.config.Observer.Follows(tb.id, a.Mode, a.Keys)
+}
+
+// seatOf is for a thin grant that opens its table.
+func seatOf(t *held.Thin) seat {
+	tb := t.Table.Data.(*table)
+	return seat{table: tb, gate: tb.gate, counted: running, permit: permit(t.Mark)}
+}
+
+// ReleaseThin is Release for a transaction whose first thin grant is given.
+func (s *Shard) ReleaseThin(first *held.Thin, now clock.Time) {
+	s.now = now
+	for t := first; t != nil; t = t.Next {
+		if t.Opens() {
+			at := seatOf(t)
+			at.table.holdings--
+			if s.uncount(&at); at.table.hotspot != nil {
+				s.reviewHotspot(at.table, false)
+			}
+		}
+	}
+	s.store.ReleaseThin(first)
+}
+
+// inflated is held.Config.Inflated. It can come in the middle of any look at a wait, so it wakes nothing and changes no gate.
+func (s *Shard) inflated(locks *held.Branch, first *held.Thin) {
+	b := s.attach(locks)
+	for t := first; t != nil; t = t.Next {
+		if t.Opens() {
+			b.attach(locks.Holding(t.Table.ID), seatOf(t))
+		}
+	}
+	b.holdsSince, b.timerEnds = first.Since, first.Since.Add(wire.LongAfter)
+	// The search for its place is bounded. Out of order, it only counts as running for a little longer.
+	at := s.active.last()
+	for steps := 0; steps < sliceSteps && at.of != nil && at.of.timerEnds > b.timerEnds; steps++ {
+		at = at.prev
+	}
+	b.timer.insertAfter(at, b)
+	s.config.Inflated(b, first)
+}
+
+// lastTick rounds down, so that all of a node's shards share their wake-ups.
+func lastTick(t clock.Time) clock.Time { return t - t%clock.Time(wire.Tick) }
+
+func (s *Shard) inflateOld() {
+	if s.inflateAt == 0 || s.now < s.inflateAt {
+		return
+	}
+	s.inflateAt = 0
+	if oldest := s.store.InflateOlder(lastTick(s.now).Add(wire.Tick - wire.LongAfter)); oldest != 0 {
+		s.inflateAt = lastTick(oldest.Add(wire.LongAfter))
+	}
+}
+
+// ShowThin yields a copy of what inflation would make of each transaction with thin grants. It is for checkers, which must not inflate.
+func (s *Shard) ShowThin(yield func(*Branch)) {
+	var copies *Shard
+	for first := range s.store.EachThin {
+		if copies == nil {
+			copies = NewShard(Config{Held: held.Config{Memory: held.NewMemory(math.MaxInt64), Limits: s.config.Held.Limits}})
+		}
+		b := copies.Begin()
+		b.ID, b.Label, b.Priority, b.Born = first.ID, first.Label, first.Priority, first.Born
+		for t := first; t != nil; t = t.Next {
+			copies.Replay(b, new(s.store.Change(t)), t.Since)
+		}
+		yield(b)
+	}
+}
