@@ -70,8 +70,7 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 	d, reply := c.driver, &c.driver.reply
 	first := c.echo == 0
 	for more := true; more; message, more = c.stream.Next() {
-		*reply = wire.Reply{}
-		if err := reply.UnmarshalVT(message); err != nil {
+		if err := reply.Decode(message); err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
 		}
 		if echo := clock.Time(reply.Echo); echo > c.echo {

@@ -14,8 +14,9 @@ import (
 // An encoder is a connection that only encodes its replies.
 type encoder struct{ buffer [1 << 10]byte }
 
-func (e *encoder) Send(r *wire.Reply) { _, _ = r.MarshalToSizedBufferVT(e.buffer[:r.SizeVT()]) }
-func (e *encoder) Close()             {}
+func (e *encoder) Send(r *wire.Reply)      { _, _ = r.MarshalToSizedBufferVT(e.buffer[:r.SizeVT()]) }
+func (e *encoder) SendBrief(r *wire.Reply) { r.AppendBrief(e.buffer[:0]) }
+func (e *encoder) Close()                  {}
 
 // BenchmarkShortTransaction is one of `rowlock bench uniform`: two calls of 1 to 15 keys, their releases, and the four replies.
 // With many shards and open transactions it mostly measures the cache.

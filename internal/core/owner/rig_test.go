@@ -104,6 +104,13 @@ func (p *peer) Send(r *wire.Reply) {
 	p.replies = append(p.replies, kept)
 }
 
+func (p *peer) SendBrief(r *wire.Reply) {
+	if whole, _ := r.MarshalVT(); !slices.Equal(r.AppendBrief(nil), whole) {
+		p.Errorf("AppendBrief loses a field of %v", r)
+	}
+	p.Send(r)
+}
+
 func (p *peer) Close() { p.closed = true }
 
 func tokenOf(number int) []byte {

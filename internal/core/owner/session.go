@@ -15,6 +15,8 @@ import (
 type Conn interface {
 	// Send queues a reply, and is done with it when it returns. If it drops one, it must drop all that follow.
 	Send(*wire.Reply)
+	// SendBrief is Send for a reply that wire.Reply.AppendBrief can encode.
+	SendBrief(*wire.Reply)
 	Close()
 }
 
@@ -102,11 +104,25 @@ func (o *Owner) send(ss *Session, r *wire.Reply) {
 	ss.mu.Unlock()
 }
 
-// sendLocked stamps r in the order of the link. A trust that was worked out before the mutex was taken could
-// rest on a lease, or on a renewal, that came after a LEFT or a VICTIM which it then overtakes.
 func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
+	if o.stamp(ss, r) {
+		ss.conn.Send(r)
+	}
+}
+
+// sendBrief needs the session's mutex too, and reports whether it is still open.
+func (o *Owner) sendBrief(ss *Session, r *wire.Reply) (isOpen bool) {
+	if isOpen = o.stamp(ss, r); isOpen {
+		ss.conn.SendBrief(r)
+	}
+	return isOpen
+}
+
+// stamp must come in the order of the link. A trust that was worked out before the mutex was taken could
+// rest on a lease, or on a renewal, that came after a LEFT or a VICTIM which it then overtakes.
+func (o *Owner) stamp(ss *Session, r *wire.Reply) (isOpen bool) {
 	if !ss.is(open) {
-		return
+		return false
 	}
 	r.Echo, r.Credit, r.Trust = ss.echo, ss.credit.tell(ss.heard), 0
 	r.Overloaded, r.PaceNs = ss.heard < ss.credit.overloadedUntil, o.pacer.pace.Load()
@@ -116,7 +132,7 @@ func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
 	if left := min(wire.MaxTrust, ss.lease, clock.Time(o.leaseEnd.Load()).Sub(ss.heard)); left > 0 {
 		r.Trust = ss.onItsClock(left)
 	}
-	ss.conn.Send(r)
+	return true
 }
 
 // onItsClock returns what the client's clock reads at the least, so long after it was last heard.

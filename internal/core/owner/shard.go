@@ -148,32 +148,36 @@ func (s *shard) receive(ss *Session, r *wire.Request, now clock.Time) {
 	// The session is checked under this mutex. Checked before, it could be fenced meanwhile, and the request land after the next one's RESUME.
 	if s.state == serving && s.epoch == r.Epoch && ss.is(open) {
 		s.locks.NoteDelay(ss.waited)
-		s.serve(ss, r)
+		if thin := s.serve(ss, r); thin && s.now < s.workAt && s.workAt <= s.locks.Due() {
+			s.mu.Unlock() // it has made nothing due, and neither edges nor streams know of it
+			return
+		}
 	} else {
 		s.o.pong(ss, 0) // or its client would take the node for silent
 	}
 	s.unlock()
 }
 
-func (s *shard) serve(ss *Session, r *wire.Request) {
+// serve reports whether thin grants were all that r had to do with.
+func (s *shard) serve(ss *Session, r *wire.Request) (thin bool) {
 	var keys []keyspace.Key
 	var problem string
 	switch r.Op {
 	case wire.Op_LOCK:
 		if keys, problem = s.check(r); problem == "" && s.lockThin(ss, r, keys) {
-			return
+			return true
 		}
 	case wire.Op_RELEASE:
 		if s.releaseThin(ss, r) {
-			return
+			return true
 		}
 	case wire.Op_RESUME:
 		s.resumeAll(ss, r)
-		return
+		return false
 	}
 	b := s.branchFor(ss, r.Txn)
 	if b != nil && b.session != ss && !s.resume(b, ss) {
-		return
+		return false
 	}
 	switch r.Op {
 	case wire.Op_LOCK:
@@ -191,6 +195,7 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 			s.answerMirror(b)
 		}
 	}
+	return false
 }
 
 // newReply returns scratch space, which any call into the lock table may use again.

@@ -105,7 +105,7 @@ func (s *shard) beginStream(to string) *stream {
 	return st
 }
 
-func (s *shard) beginPass(st *stream) { st.phase, st.since, st.left = filling, s.now, len(s.list) }
+func (s *shard) beginPass(st *stream) { st.phase, st.since, st.left = filling, s.now, uncounted }
 
 // fail lets go of all that st has queued. Its members stay, since answers may have to wait until the record has dropped it.
 func (s *shard) fail(st *stream, why string) {
@@ -123,8 +123,7 @@ func (s *shard) fail(st *stream, why string) {
 
 // fill does a slice of the work of bringing branches into st.
 func (s *shard) fill(st *stream) {
-	if listed := len(s.list); st.whole && st.phase == filling && st.failure == "" && (s.inflateSome(st.since) || len(s.list) > listed) {
-		st.left = len(s.list)
+	if st.left == uncounted && st.whole && s.inflateSome(st.since) {
 		return
 	}
 	for effort := s.o.slice; effort > 0 && st.failure == "" && st.hasToFill(); effort-- {

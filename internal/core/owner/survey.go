@@ -2,7 +2,6 @@ package owner
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -120,9 +119,9 @@ func (s *shard) survey(v *Survey) {
 		return
 	}
 	if v.left == 0 {
-		v.Entered, v.entered, v.left = append(v.Entered, s.number), s.now, math.MaxInt
+		v.Entered, v.entered, v.left = append(v.Entered, s.number), s.now, uncounted
 	}
-	if v.left == math.MaxInt && s.inflateSome(v.entered) {
+	if v.left == uncounted && s.inflateSome(v.entered) {
 		return
 	}
 	// Backwards, because a release moves the last branch into its place: one that has been seen, or is new.

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"math"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
@@ -43,8 +45,8 @@ func (s *shard) lockThin(ss *Session, r *wire.Request, keys []keyspace.Key) bool
 	}
 	t.Data, t.Label, t.Priority, t.Born = ss, s.keepLabel(r.Label, t.Label), rank(r.Priority), r.Born
 	ss.mu.Lock()
-	isOpen := ss.is(open)
-	if s.o.sendLocked(ss, answer); first == nil && isOpen {
+	isOpen := s.o.sendBrief(ss, answer)
+	if first == nil && isOpen {
 		ss.thin++
 		ss.client.branches.Add(1)
 	}
@@ -70,7 +72,7 @@ func (s *shard) releaseThin(ss *Session, r *wire.Request) bool {
 	s.locks.ReleaseThin(first, s.now)
 	ss.mu.Lock()
 	ss.thin--
-	s.o.sendLocked(ss, s.newBrief(r.Id))
+	s.o.sendBrief(ss, s.newBrief(r.Id))
 	s.o.noteLeft(ss)
 	return true
 }
@@ -100,6 +102,9 @@ func (s *shard) txns() int {
 	thin, _ := s.locks.Store().ThinBranches()
 	return len(s.list) + thin
 }
+
+// uncounted is how many branches are left of a pass through them all, until it has inflated those that were thin when it began.
+const uncounted = math.MaxInt32
 
 // inflateSome inflates a slice of the transactions that had begun by a time, and reports whether any of them is left.
 func (s *shard) inflateSome(begunBy clock.Time) (more bool) {

@@ -77,14 +77,24 @@ func (c *Conn) Version() uint8 { return c.version }
 // Queue encodes m for the next Flush. It reports whether m is the first in line, and so needs one.
 func (c *Conn) Queue(m Message) (first bool) {
 	size := m.SizeVT()
+	return c.QueueBy(func(b []byte) []byte {
+		b = slices.Grow(b, size)[:len(b)+size]
+		_, _ = m.MarshalToSizedBufferVT(b[len(b)-size:]) // generated code fails only for a wrong size
+		return b
+	})
+}
+
+// QueueBy is Queue for a message that encode appends.
+func (c *Conn) QueueBy(encode func([]byte) []byte) (first bool) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.queued == nil {
 		c.queued, first = buffers.Get().(*[]byte), !c.writing
 	}
-	b := binary.BigEndian.AppendUint32(*c.queued, uint32(size))
-	*c.queued = slices.Grow(b, size)[:len(b)+size]
-	_, _ = m.MarshalToSizedBufferVT((*c.queued)[len(b):]) // generated code fails only for a wrong size
+	start := len(*c.queued)
+	b := encode(binary.BigEndian.AppendUint32(*c.queued, 0))
+	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-headerLen))
+	*c.queued = b
+	c.mu.Unlock()
 	return first
 }
 

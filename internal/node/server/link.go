@@ -49,10 +49,20 @@ type link struct {
 
 // Send implements owner.Conn.
 func (l *link) Send(r *wire.Reply) {
-	if l.closing.Load() {
-		return
+	if !l.closing.Load() {
+		l.queued(l.conn.Queue(r))
 	}
-	if first := l.conn.Queue(r); first && !l.inTurn.Load() {
+}
+
+// SendBrief implements owner.Conn.
+func (l *link) SendBrief(r *wire.Reply) {
+	if !l.closing.Load() {
+		l.queued(l.conn.QueueBy(r.AppendBrief))
+	}
+}
+
+func (l *link) queued(first bool) {
+	if first && !l.inTurn.Load() {
 		l.server.unwritten.add(l)
 	}
 	if !l.charge(int64(2 * l.conn.Unsent())) {
@@ -207,8 +217,7 @@ func (l *link) takeTurn(message []byte) error {
 func (l *link) handle(message []byte, began clock.Time) (handled int, _ error) {
 	request := &l.request
 	for more := true; more; message, more = l.conn.Next() {
-		*request = wire.Request{}
-		if err := request.UnmarshalVTUnsafe(message); err != nil {
+		if err := request.Decode(message); err != nil {
 			return handled, refusal("malformed request: " + err.Error())
 		}
 		l.server.owner.Receive(l.session, request, began)

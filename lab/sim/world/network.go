@@ -123,10 +123,14 @@ func (c *clientEnd) Close() {
 	c.up.write(nil)
 }
 
-func (c *nodeEnd) Send(r *wire.Reply) {
+func (c *nodeEnd) Send(r *wire.Reply) { c.send(r, must(r.MarshalVT())) }
+
+func (c *nodeEnd) SendBrief(r *wire.Reply) { c.send(r, r.AppendBrief(nil)) }
+
+func (c *nodeEnd) send(r *wire.Reply, encoded []byte) {
 	c.node.world.observer.Replied(c.node, c.client, r)
 	c.node.work()
-	c.down.write(must(r.MarshalVT()))
+	c.down.write(encoded)
 }
 
 func (c *nodeEnd) Close() { c.down.write(nil) }
@@ -168,7 +172,7 @@ func (w *World) connect(c *Client, addr string, n *Node, took time.Duration) {
 func (k *conn) request(b []byte) {
 	n := k.node
 	r := &n.Request
-	must(0, r.UnmarshalVTUnsafe(b))
+	must(0, r.Decode(b))
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
@@ -187,7 +191,7 @@ func (k *conn) request(b []byte) {
 func (k *conn) reply(b []byte) {
 	c := k.client
 	r := &c.Reply
-	must(0, r.UnmarshalVT(b))
+	must(0, r.Decode(b))
 	if w := c.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", c.Name, k.node.Name, k.number, w.showReply(c, r))
 	}
