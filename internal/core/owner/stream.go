@@ -123,7 +123,7 @@ func (s *shard) fail(st *stream, why string) {
 
 // fill does a slice of the work of bringing branches into st.
 func (s *shard) fill(st *stream) {
-	if st.left == uncounted && st.whole && s.inflateSome(st.since) {
+	if st.left == uncounted && st.whole && s.inflateSome(s.now) {
 		return
 	}
 	for effort := s.o.slice; effort > 0 && st.failure == "" && st.hasToFill(); effort-- {

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"math"
+	"slices"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
@@ -58,7 +59,8 @@ func (s *shard) lockThin(ss *Session, r *wire.Request, keys []keyspace.Key) bool
 
 func (s *shard) mayBeginThin(ss *Session, id deadlock.TxnID) bool {
 	hasBranch := len(s.list) > 0 && (s.branches[id] != nil || len(s.handles) > 0 && s.handles[id] != nil)
-	return !hasBranch && ss.client.branches.Load() < int64(s.o.config.MaxTxns)
+	moves := slices.ContainsFunc(s.streams, func(st *stream) bool { return st.whole }) // it would be left for the freeze
+	return !hasBranch && !moves && ss.client.branches.Load() < int64(s.o.config.MaxTxns)
 }
 
 func sessionOf(first *held.Thin) *Session { return first.Data.(*Session) }
