@@ -66,11 +66,16 @@ func (f *filter) bucket(hash uint64) (first int, tags uint64) {
 	return first, binary.LittleEndian.Uint64(f.tags[first : first+ways])
 }
 
+// cell keeps the first cells of all buckets together, and so on. The later ones are seldom used, and take no room in the cache.
+func (f *filter) cell(at int) *sharers {
+	return &f.cells[uint(at)%ways*(uint(len(f.cells))/ways)+uint(at)/ways]
+}
+
 // find returns how many grants may have hash in some kinds, and if that is one, its slot.
 func (f *filter) find(hash uint64, kinds modeSet) (slot uint16, count int) {
 	first, tags := f.bucket(hash)
 	for same := zeroBytes(tags ^ everyByte*uint64(tagOf(hash))); same != 0; same &= same - 1 {
-		if c := f.cells[first+firstByte(same)]; c.matches(hash) && kinds.has(c.kind()) {
+		if c := *f.cell(first + firstByte(same)); c.matches(hash) && kinds.has(c.kind()) {
 			slot, count = c.slot(), count+c.count()
 		}
 	}
@@ -99,7 +104,7 @@ func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, pos
 			return false
 		}
 		at := first + firstByte(empty)
-		f.tags[at], f.cells[at], positions[i] = tag, alone|sharers(hash)&checkBits, uint16(at)
+		f.tags[at], *f.cell(at), positions[i] = tag, alone|sharers(hash)&checkBits, uint16(at)
 	}
 	return true
 }
@@ -108,7 +113,7 @@ func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, pos
 func (f *filter) join(slot uint16, hash uint64, kind, first int, same uint64) (at int, joined bool) {
 	for ; same != 0; same &= same - 1 {
 		at = first + firstByte(same)
-		if c := &f.cells[at]; c.matches(hash) && c.kind() == kind && c.count() < mostSlots {
+		if c := f.cell(at); c.matches(hash) && c.kind() == kind && c.count() < mostSlots {
 			*c = (*c + oneSharer) ^ sharers(slot)
 			return at, true
 		}
@@ -116,9 +121,17 @@ func (f *filter) join(slot uint16, hash uint64, kind, first int, same uint64) (a
 	return 0, false
 }
 
+// empty is remove for a kind that is barred to itself, and so has no sharers.
+func (f *filter) empty(positions []uint16) {
+	tags := f.tags
+	for _, at := range positions {
+		tags[at] = 0
+	}
+}
+
 func (f *filter) remove(slot uint16, positions []uint16) {
 	for _, at := range positions {
-		if c := &f.cells[at]; c.count() == 1 {
+		if c := f.cell(int(at)); c.count() == 1 {
 			f.tags[at] = 0
 		} else {
 			*c = (*c - oneSharer) ^ sharers(slot)

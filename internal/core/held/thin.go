@@ -62,7 +62,6 @@ type thinGrants struct {
 	unused   []*Thin
 
 	inflated uint64
-	scratch  [ShortEntries]uint64
 }
 
 // A ThinAsk is an Ask that may be granted thinly.
@@ -75,6 +74,8 @@ type ThinAsk struct {
 	Total int
 	// Extra is charged with a transaction's first grant. If that is inflated, it stays charged as if by Store.Charge.
 	Extra int64
+
+	hashes [ShortEntries]uint64 // of the keys
 }
 
 // Entries returns what Holding.Retained would have, just after t was granted.
@@ -125,14 +126,14 @@ func (s *Store) GrantThin(table *Table, a *ThinAsk) *Thin {
 	}
 	t := g.unused[len(g.unused)-1]
 	last, plain := s.tallyThin(t, table, a)
-	if !plain || !s.noteKeys(t, table, a.Keys) || s.meetsRecord(table, a) || !s.admitBelow(int64(t.bytes+t.extra), s.config.Memory.crowdedAbove()) {
+	if !plain || !t.noteKeys(table, a) || s.meetsRecord(table, a) || !s.admitBelow(int64(t.bytes+t.extra), s.config.Memory.crowdedAbove()) {
 		return nil
 	}
 	barred := against[a.Mode]
 	if !t.Opens() {
 		barred = allModes // it might be its own transaction that has the key
 	}
-	if !s.enterThin(t, barred) {
+	if !s.enterThin(t, a.hashes[:n], barred) {
 		s.Refund(int64(t.bytes + t.extra))
 		return nil
 	}
@@ -173,15 +174,16 @@ func (s *Store) tallyThin(t *Thin, table *Table, a *ThinAsk) (last *Thin, plain 
 	return last, t.weight <= ShortEntries && int(t.entries) <= limits.Budget && a.Total <= limits.exact()
 }
 
-// noteKeys gives t a copy of keys, leaves their hashes in scratch space, and reports whether they ascend.
-func (s *Store) noteKeys(t *Thin, table *Table, keys []keyspace.Key) bool {
-	words, hashes := t.words[:len(keys)], s.thin.scratch[:len(keys)]
+// noteKeys gives t a copy of the keys of a, hashes them, and reports whether they ascend.
+func (t *Thin) noteKeys(table *Table, a *ThinAsk) bool {
+	keys := a.Keys
+	words, hashes := t.words[:len(keys)], a.hashes[:len(keys)]
 	for i := range keys {
 		w, whole := keys[i].Word()
 		if !whole || i > 0 && w <= words[i-1] {
 			t.keys = keyList{keys: append(emptied(t.keys.keys), keys...)}
 			t.bytes += int32(costOfKeys(keys))
-			s.hashKeys(table, &t.keys)
+			table.hashKeys(hashes, &t.keys)
 			return keyspace.Ascending(keys)
 		}
 		words[i], hashes[i] = w, table.hashWord(w)
@@ -191,16 +193,17 @@ func (s *Store) noteKeys(t *Thin, table *Table, keys []keyspace.Key) bool {
 	return true
 }
 
-func (s *Store) hashKeys(table *Table, keys *keyList) {
-	for i := range keys.len() {
-		s.thin.scratch[i] = s.hashThin(table, keys.at(i))
+func (t *Table) hashKeys(hashes []uint64, keys *keyList) {
+	for i, w := range keys.words {
+		hashes[i] = t.hashWord(w)
+	}
+	for i, k := range keys.keys {
+		hashes[i] = t.hashThin(k)
 	}
 }
 
 // hashThin follows from the seed, unlike points.hash, since an error of the filter changes the course of a simulation.
-func (s *Store) hashThin(table *Table, k keyspace.Key) uint64 {
-	return table.hashWord(k.Fold(table.salt))
-}
+func (t *Table) hashThin(k keyspace.Key) uint64 { return t.hashWord(k.Fold(t.salt)) }
 
 // meetsRecord reports whether any holding is in the way of a.
 func (s *Store) meetsRecord(table *Table, a *ThinAsk) bool {
@@ -211,10 +214,10 @@ func (s *Store) meetsRecord(table *Table, a *ThinAsk) bool {
 	return !s.recordsInTheWay(&s.outsider, s.claim[:], func(*Claim, Lock) bool { return false })
 }
 
-// enterThin puts t into the filter, under the hashes in scratch space, and reports whether that has taken it.
-func (s *Store) enterThin(t *Thin, barred modeSet) bool {
+// enterThin puts t into the filter, under the hashes of its keys, and reports whether that has taken it.
+func (s *Store) enterThin(t *Thin, hashes []uint64, barred modeSet) bool {
 	f := &s.thin.filter
-	if !f.add(t.slot, s.thin.scratch[:t.count], t.mode.Index(), barred, t.cells[:]) {
+	if !f.add(t.slot, hashes, t.mode.Index(), barred, t.cells[:]) {
 		return false
 	}
 	if t.first && !f.add(t.slot, []uint64{s.hashOfID(t.ID)}, idKind, 1<<idKind, t.idCell[:]) {
@@ -241,11 +244,12 @@ func (s *Store) makeThinRoom(hashes int) bool {
 func (s *Store) growFilter() {
 	g := &s.thin
 	g.filter = newFilter(max(2*len(g.filter.tags), leastCells))
+	var hashes [ShortEntries]uint64
 	for _, t := range g.slots {
 		if t.Table == nil {
 			continue
 		}
-		if s.hashKeys(t.Table, &t.keys); !s.enterThin(t, 0) {
+		if t.Table.hashKeys(hashes[:], &t.keys); !s.enterThin(t, hashes[:t.count], 0) {
 			panic("held: a thin grant does not fit a larger filter")
 		}
 	}
@@ -254,10 +258,14 @@ func (s *Store) growFilter() {
 // ReleaseThin ends a transaction's thin grants, given the first.
 func (s *Store) ReleaseThin(first *Thin) {
 	g, freed := &s.thin, int64(first.extra)
-	g.filter.remove(first.slot, first.idCell[:])
+	g.filter.empty(first.idCell[:])
 	g.branches--
 	for t := first; t != nil; t, t.Next = t.Next, nil {
-		g.filter.remove(t.slot, t.cells[:t.count])
+		if t.mode.Writes() {
+			g.filter.empty(t.cells[:t.count])
+		} else {
+			g.filter.remove(t.slot, t.cells[:t.count])
+		}
 		table := t.Table
 		if last := pop(&table.thin); last.grant != t {
 			table.thin[t.place], last.grant.place = last, t.place

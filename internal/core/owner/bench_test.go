@@ -14,9 +14,14 @@ import (
 // An encoder is a connection that only encodes its replies.
 type encoder struct{ buffer [1 << 10]byte }
 
-func (e *encoder) Send(r *wire.Reply)      { _, _ = r.MarshalToSizedBufferVT(e.buffer[:r.SizeVT()]) }
-func (e *encoder) SendBrief(r *wire.Reply) { r.AppendBrief(e.buffer[:0]) }
-func (e *encoder) Close()                  {}
+func (e *encoder) Send(r *wire.Reply) { _, _ = r.MarshalToSizedBufferVT(e.buffer[:r.SizeVT()]) }
+func (e *encoder) Close()             {}
+
+func (e *encoder) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	for i := range answers {
+		answers[i].Append(e.buffer[:0], stamp)
+	}
+}
 
 // BenchmarkShortTransaction is one of `rowlock bench uniform`: two calls of 1 to 15 keys, their releases, and the four replies.
 // With many shards and open transactions it mostly measures the cache.
@@ -48,15 +53,17 @@ func runShortTransactions(b *testing.B, shards int, open uint64) {
 	b.ReportAllocs()
 	for txn := open; b.Loop(); txn++ {
 		r.now += 1000
+		run := r.BeginRun(ss, r.now)
 		for i, c := range txns[txn%uint64(len(txns))] {
 			lock.Txn, lock.Call, lock.Floor, lock.Holder = txn, uint64(1+i), uint64(1+i), i > 0
 			lock.Shard, lock.Table, lock.Keys = c.shard, uint64(c.shard), c.keys
-			r.Receive(ss, lock, r.now)
+			run.Receive(lock)
 		}
 		for _, c := range txns[(txn-open)%uint64(len(txns))] {
 			release.Txn, release.Shard = txn-open, c.shard
-			r.Receive(ss, release, r.now)
+			run.Receive(release)
 		}
+		run.End()
 	}
 	if stats := r.Stats(r.now); stats.Waits+stats.Refused != 0 || stats.Txns > 2*int(open) {
 		b.Fatalf("%+v", stats)

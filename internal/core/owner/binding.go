@@ -91,11 +91,6 @@ func (o *Owner) unbind(b *branch) {
 		ss.silence.next = b.next
 	}
 	b.session, b.prev, b.next, b.heard, b.lease = nil, nil, nil, ss.heard, ss.leaseElsewhere()
-	o.noteLeft(ss)
-}
-
-// noteLeft lets go of the mutex of a session that has one transaction fewer, and forgets it if that was its last.
-func (o *Owner) noteLeft(ss *Session) {
 	over := ss.isEmpty() && ss.is(closed)
 	ss.mu.Unlock()
 	ss.client.branches.Add(-1)

@@ -114,11 +114,11 @@ func (s *shard) castCarried(b *branch) {
 	s.carry(b, nil)
 	var frames []locktable.Request
 	for _, m := range locks {
-		keys, problem := s.check(m)
+		r, problem := s.parse(m)
 		if problem != "" || b.verdict != nil {
 			break
 		}
-		r := s.parse(m, slices.Clone(keys))
+		r.Keys = slices.Clone(r.Keys)
 		if frames = append(frames, *r); !r.More {
 			s.locks.CastShadow(b.locks, frames, s.now)
 			frames = nil

@@ -12,8 +12,8 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet. The rest is what check has returned.
-func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request, keys []keyspace.Key, problem string) {
+// lockKeys handles one frame of a LOCK. b is nil if the transaction has nothing here yet.
+func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	if b == nil && (r.Frame > 0 || r.IsPrepared) || b != nil && b.isEnding() || s.spent() {
 		s.o.pong(ss, 0) // or its client would take the node for silent
 		return
@@ -22,6 +22,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request, keys []keyspac
 		// Its client has missed a grant, whose coarsened range stays. As a newcomer's, this wait would have no edges.
 		r.Holder, r.EmptyHanded = true, true
 	}
+	req, problem := s.parse(r)
 	if problem != "" {
 		s.refuseLock(ss, b, r, wire.Status_INVALID, problem)
 		return
@@ -29,7 +30,6 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request, keys []keyspac
 	if r.Frame == 0 && r.Manner != wire.Manner_SHADOW {
 		s.countCall(r)
 	}
-	req := s.parse(r, keys)
 	if s.o.config.Memory.Scarce() {
 		defer s.ration(ss, r.Txn)()
 	}
@@ -100,10 +100,10 @@ func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.
 // claimed bounds a length of time that is only a client's word, and so keeps times from overflowing.
 func claimed(ns int64) time.Duration { return min(max(time.Duration(ns), 0), 24*time.Hour) }
 
-// check returns the keys of a LOCK, or says what is wrong with it that the lock table cannot know.
-func (s *shard) check(r *wire.Request) (_ []keyspace.Key, problem string) {
+// check returns the keys of a LOCK in scratch space, or says what is wrong with it that the lock table cannot know.
+func (s *shard) check(r *wire.Request, scratch *[]keyspace.Key) (_ []keyspace.Key, problem string) {
 	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
-	keys, err := s.unpack(r.Keys)
+	keys, err := unpack(r.Keys, scratch)
 	switch {
 	case err != nil:
 		return nil, err.Error()
@@ -123,7 +123,11 @@ func (s *shard) check(r *wire.Request) (_ []keyspace.Key, problem string) {
 	return keys, ""
 }
 
-func (s *shard) parse(r *wire.Request, keys []keyspace.Key) *locktable.Request {
+func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
+	keys, problem := s.check(r, &s.keys)
+	if problem != "" {
+		return nil, problem
+	}
 	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
 	s.request = locktable.Request{
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
@@ -140,16 +144,15 @@ func (s *shard) parse(r *wire.Request, keys []keyspace.Key) *locktable.Request {
 			s.request.Awaits = holder.locks
 		}
 	}
-	return &s.request
+	return &s.request, ""
 }
 
-// unpack returns scratch space.
-func (s *shard) unpack(packed []byte) (_ []keyspace.Key, err error) {
+func unpack(packed []byte, scratch *[]keyspace.Key) (_ []keyspace.Key, err error) {
 	if len(packed) == 0 {
 		return nil, nil
 	}
-	s.keys, err = keyspace.Unpack(s.keys[:0], packed)
-	return s.keys, err
+	*scratch, err = keyspace.Unpack((*scratch)[:0], packed)
+	return *scratch, err
 }
 
 func (s *shard) contains(table keyspace.Table, keys []keyspace.Key) bool {

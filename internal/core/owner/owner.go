@@ -113,9 +113,8 @@ func (o *Owner) SetLimits(limits func(keyspace.Table) held.Limits) {
 	}
 }
 
-// Receive handles one request, which it only borrows. It had arrived by now. Those of one session must come one at a time.
-// While the node is Stalled they should be left unread.
-func (o *Owner) Receive(ss *Session, r *wire.Request, now clock.Time) {
+// receive handles any request that is not thin.
+func (o *Owner) receive(ss *Session, r *wire.Request, now clock.Time) {
 	if ss.is(unnamed) != (r.Op == wire.Op_HELLO) {
 		o.refuse(ss, "a link begins with one HELLO")
 		return

@@ -104,11 +104,8 @@ func (p *peer) Send(r *wire.Reply) {
 	p.replies = append(p.replies, kept)
 }
 
-func (p *peer) SendBrief(r *wire.Reply) {
-	if whole, _ := r.MarshalVT(); !slices.Equal(r.AppendBrief(nil), whole) {
-		p.Errorf("AppendBrief loses a field of %v", r)
-	}
-	p.Send(r)
+func (p *peer) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	wire.Expand(stamp, answers, p.Send)
 }
 
 func (p *peer) Close() { p.closed = true }

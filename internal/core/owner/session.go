@@ -15,8 +15,8 @@ import (
 type Conn interface {
 	// Send queues a reply, and is done with it when it returns. If it drops one, it must drop all that follow.
 	Send(*wire.Reply)
-	// SendBrief is Send for a reply that wire.Reply.AppendBrief can encode.
-	SendBrief(*wire.Reply)
+	// SendBriefs is Send for several answers. The stamp has the fields that every reply has.
+	SendBriefs(stamp *wire.Reply, answers []wire.Brief)
 	Close()
 }
 
@@ -81,6 +81,11 @@ func (o *Owner) renew(ss *Session, r *wire.Request, now clock.Time) (renewed, ow
 	if !ss.is(open) {
 		return false, false
 	}
+	o.renewLocked(ss, r, now)
+	return true, ss.credit.owesReply(ss.heard)
+}
+
+func (o *Owner) renewLocked(ss *Session, r *wire.Request, now clock.Time) {
 	// Trust counts from the least that the client's clock can read now, not from r.Sent. So a queue at this node does not use it up.
 	sent, thin := clock.Time(r.Sent), now.Sub(ss.heard) >= thinAfter
 	ss.heard, ss.distance = max(ss.heard, now), min(max(time.Duration(r.DistanceNs), 0), wire.MaxTrust)
@@ -95,7 +100,6 @@ func (o *Owner) renew(ss *Session, r *wire.Request, now clock.Time) (renewed, ow
 	} else if r.ShortTrust {
 		raise(&o.slowUntil, now.Add(slowRemembered))
 	}
-	return true, ss.credit.owesReply(ss.heard)
 }
 
 func (o *Owner) send(ss *Session, r *wire.Reply) {
@@ -104,26 +108,16 @@ func (o *Owner) send(ss *Session, r *wire.Reply) {
 	ss.mu.Unlock()
 }
 
+// sendLocked stamps r in the order of the link. A trust that was worked out before the mutex was taken could
+// rest on a lease, or on a renewal, that came after a LEFT or a VICTIM which it then overtakes.
 func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
-	if o.stamp(ss, r) {
+	if ss.is(open) {
+		o.stamp(ss, r)
 		ss.conn.Send(r)
 	}
 }
 
-// sendBrief needs the session's mutex too, and reports whether it is still open.
-func (o *Owner) sendBrief(ss *Session, r *wire.Reply) (isOpen bool) {
-	if isOpen = o.stamp(ss, r); isOpen {
-		ss.conn.SendBrief(r)
-	}
-	return isOpen
-}
-
-// stamp must come in the order of the link. A trust that was worked out before the mutex was taken could
-// rest on a lease, or on a renewal, that came after a LEFT or a VICTIM which it then overtakes.
-func (o *Owner) stamp(ss *Session, r *wire.Reply) (isOpen bool) {
-	if !ss.is(open) {
-		return false
-	}
+func (o *Owner) stamp(ss *Session, r *wire.Reply) {
 	r.Echo, r.Credit, r.Trust = ss.echo, ss.credit.tell(ss.heard), 0
 	r.Overloaded, r.PaceNs = ss.heard < ss.credit.overloadedUntil, o.pacer.pace.Load()
 	if r.LateNs = int64(ss.theirs) - ss.echo; r.LateNs < int64(wire.Tick/4) {
@@ -132,7 +126,6 @@ func (o *Owner) stamp(ss *Session, r *wire.Reply) (isOpen bool) {
 	if left := min(wire.MaxTrust, ss.lease, clock.Time(o.leaseEnd.Load()).Sub(ss.heard)); left > 0 {
 		r.Trust = ss.onItsClock(left)
 	}
-	return true
 }
 
 // onItsClock returns what the client's clock reads at the least, so long after it was last heard.

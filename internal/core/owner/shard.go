@@ -62,7 +62,6 @@ type shard struct {
 
 	// Scratch space, so that a common request allocates nothing.
 	reply   wire.Reply
-	brief   wire.Reply
 	request locktable.Request
 	keys    []keyspace.Key
 	ends    []keyspace.Key
@@ -145,43 +144,32 @@ func (s *shard) isDue(at clock.Time) bool { return at != 0 && at <= s.now }
 
 func (s *shard) receive(ss *Session, r *wire.Request, now clock.Time) {
 	s.lock(now)
-	// The session is checked under this mutex. Checked before, it could be fenced meanwhile, and the request land after the next one's RESUME.
-	if s.state == serving && s.epoch == r.Epoch && ss.is(open) {
+	if s.serves(ss, r) {
 		s.locks.NoteDelay(ss.waited)
-		if thin := s.serve(ss, r); thin && s.now < s.workAt && s.workAt <= s.locks.Due() {
-			s.mu.Unlock() // it has made nothing due, and neither edges nor streams know of it
-			return
-		}
+		s.serve(ss, r)
 	} else {
 		s.o.pong(ss, 0) // or its client would take the node for silent
 	}
 	s.unlock()
 }
 
-// serve reports whether thin grants were all that r had to do with.
-func (s *shard) serve(ss *Session, r *wire.Request) (thin bool) {
-	var keys []keyspace.Key
-	var problem string
-	switch r.Op {
-	case wire.Op_LOCK:
-		if keys, problem = s.check(r); problem == "" && s.lockThin(ss, r, keys) {
-			return true
-		}
-	case wire.Op_RELEASE:
-		if s.releaseThin(ss, r) {
-			return true
-		}
-	case wire.Op_RESUME:
+// serves checks the session under the shard's mutex. Checked before, it could be fenced meanwhile, and r land after the next one's RESUME.
+func (s *shard) serves(ss *Session, r *wire.Request) bool {
+	return s.state == serving && s.epoch == r.Epoch && ss.is(open)
+}
+
+func (s *shard) serve(ss *Session, r *wire.Request) {
+	if r.Op == wire.Op_RESUME {
 		s.resumeAll(ss, r)
-		return false
+		return
 	}
 	b := s.branchFor(ss, r.Txn)
 	if b != nil && b.session != ss && !s.resume(b, ss) {
-		return false
+		return
 	}
 	switch r.Op {
 	case wire.Op_LOCK:
-		s.lockKeys(ss, b, r, keys, problem)
+		s.lockKeys(ss, b, r)
 	case wire.Op_UNDO:
 		s.undo(ss, b, r)
 	case wire.Op_RELEASE:
@@ -195,7 +183,6 @@ func (s *shard) serve(ss *Session, r *wire.Request) (thin bool) {
 			s.answerMirror(b)
 		}
 	}
-	return false
 }
 
 // newReply returns scratch space, which any call into the lock table may use again.

@@ -12,78 +12,79 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A short transaction that meets nobody gets no branch, only thin grants (see held.Thin). This file is all that knows of them.
+// A short transaction that meets nobody gets no branch, only thin grants (see held.Thin).
 // Whatever asks for the transaction by its id, or goes through all branches, has it inflated first.
 //
 // Its session counts it, but does not list it. It is inflated long before any lease can end, and reaped like any other.
 
-// isPlain reports whether a LOCK asks for nothing but some keys.
-func isPlain(r *wire.Request) bool {
+// mostThinBytes of keys spare a large call from being unpacked twice.
+const mostThinBytes = 4 << 10
+
+// isPlainLock reports whether r asks for a few keys and nothing else.
+func isPlainLock(r *wire.Request) bool {
 	takes := r.Manner == wire.Manner_WAIT || r.Manner == wire.Manner_NO_WAIT || r.Manner == wire.Manner_TRY
-	return takes && r.Shape == wire.Shape_KEYS && r.Frame == 0 && !r.More && r.Call != 0 &&
-		!r.Mirror && !r.IsPrepared && r.Room == wire.Room_NOT_KEPT && r.Retreats == 0 && !r.Passes
+	return r.Op == wire.Op_LOCK && takes && r.Shape == wire.Shape_KEYS && len(r.Keys) <= mostThinBytes && r.Frame == 0 && !r.More &&
+		r.Call != 0 && !r.Mirror && !r.IsPrepared && r.Room == wire.Room_NOT_KEPT && r.Retreats == 0 && !r.Passes
 }
 
-// lockThin answers a LOCK with a thin grant if it can, and reports whether it has dealt with it.
-func (s *shard) lockThin(ss *Session, r *wire.Request, keys []keyspace.Key) bool {
-	id, store := deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}, s.locks.Store()
-	first := store.FindThin(id)
-	if !isPlain(r) || s.spent() || first == nil && !s.mayBeginThin(ss, id) || first != nil && sessionOf(first) != ss {
+// lockThin answers a plain LOCK with a thin grant, or changes nothing and reports false.
+func (run *Run) lockThin(r *wire.Request) bool {
+	s, id := run.shard, deadlock.TxnID{Client: run.ss.client.id, Seq: r.Txn}
+	first := s.locks.Store().FindThin(id)
+	if s.spent() || first == nil && !run.mayBegin(id) || first != nil && sessionOf(first) != run.ss {
 		return false
 	}
-	ask := held.ThinAsk{
-		ID: id, First: first, Call: r.Call, Mode: keyspace.Mode(r.Mode), Keys: keys, Total: int(r.Total), Extra: branchBytes + int64(len(r.Label)),
+	keys, problem := s.check(r, &run.keys)
+	if problem != "" {
+		return false
 	}
-	t := s.locks.LockThin(keyspace.Table(r.Table), &ask, !r.Holder && (first == nil || r.Manner != wire.Manner_WAIT), s.now)
+	a := &run.ask
+	a.ID, a.First, a.Call, a.Mode, a.Keys = id, first, r.Call, keyspace.Mode(r.Mode), keys
+	a.Total, a.Extra = int(r.Total), branchBytes+int64(len(r.Label))
+	isNewcomer := !r.Holder && (first == nil || r.Manner != wire.Manner_WAIT) // as in lockKeys
+	t := s.locks.LockThin(keyspace.Table(r.Table), a, isNewcomer, s.now)
 	if t == nil {
 		return false
 	}
-	s.countCall(r)
-	answer := s.newBrief(r.Id)
+	if s.countCall(r); first == nil {
+		t.Data, t.Label, t.Priority, t.Born = run.ss, s.keepLabel(r.Label, t.Label), rank(r.Priority), r.Born
+		run.begun++
+	}
+	answer := run.answer(r)
 	answer.Fence, answer.Entries, answer.Weight = s.nextFence(), uint64(t.Entries()), t.Weight()
 	if r.Manner == wire.Manner_TRY && !t.Table.ID.IsSharded() {
-		answer.Room = uint32(store.RoomAfter(t))
-	}
-	t.Data, t.Label, t.Priority, t.Born = ss, s.keepLabel(r.Label, t.Label), rank(r.Priority), r.Born
-	ss.mu.Lock()
-	isOpen := s.o.sendBrief(ss, answer)
-	if first == nil && isOpen {
-		ss.thin++
-		ss.client.branches.Add(1)
-	}
-	if ss.mu.Unlock(); first == nil && !isOpen {
-		s.locks.ReleaseThin(t, s.now) // no lease would end it
+		answer.Room = uint32(s.locks.Store().RoomAfter(t))
 	}
 	return true
 }
 
-func (s *shard) mayBeginThin(ss *Session, id deadlock.TxnID) bool {
+func (run *Run) mayBegin(id deadlock.TxnID) bool {
+	s := run.shard
 	hasBranch := len(s.list) > 0 && (s.branches[id] != nil || len(s.handles) > 0 && s.handles[id] != nil)
 	moves := slices.ContainsFunc(s.streams, func(st *stream) bool { return st.whole }) // it would be left for the freeze
-	return !hasBranch && !moves && ss.client.branches.Load() < int64(s.o.config.MaxTxns)
+	return !hasBranch && !moves && int(run.ss.client.branches.Load())+run.begun < s.o.config.MaxTxns
 }
 
 func sessionOf(first *held.Thin) *Session { return first.Data.(*Session) }
 
-// releaseThin answers the RELEASE of a transaction that has thin grants, and reports whether it is one.
-func (s *shard) releaseThin(ss *Session, r *wire.Request) bool {
-	first := s.locks.Store().FindThin(deadlock.TxnID{Client: ss.client.id, Seq: r.Txn})
-	if first == nil || sessionOf(first) != ss {
+// releaseThin is lockThin for a RELEASE.
+func (run *Run) releaseThin(r *wire.Request) bool {
+	s := run.shard
+	first := s.locks.Store().FindThin(deadlock.TxnID{Client: run.ss.client.id, Seq: r.Txn})
+	if first == nil || sessionOf(first) != run.ss {
 		return false
 	}
 	s.locks.ReleaseThin(first, s.now)
-	ss.mu.Lock()
-	ss.thin--
-	s.o.sendBrief(ss, s.newBrief(r.Id))
-	s.o.noteLeft(ss)
+	run.begun--
+	run.answer(r)
 	return true
 }
 
-// newBrief is newAnswer for one that gets no more than a thin grant's fields.
-func (s *shard) newBrief(id uint64) *wire.Reply {
-	r := &s.brief
-	r.Kind, r.Id, r.Fence, r.Entries, r.Weight, r.Room = wire.Kind_ANSWER, id, 0, 0, 0, 0
-	return r
+func (run *Run) answer(r *wire.Request) *wire.Brief {
+	run.answers = append(run.answers, wire.Brief{})
+	answer := &run.answers[len(run.answers)-1]
+	answer.ID = r.Id
+	return answer
 }
 
 // branch returns that of a transaction, or nil.

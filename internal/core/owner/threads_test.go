@@ -58,8 +58,10 @@ func (c *racer) Send(r *wire.Reply) {
 	c.trust = max(c.trust, r.Trust)
 }
 
-func (c *racer) SendBrief(r *wire.Reply) { c.Send(r) }
-func (c *racer) Close()                  {}
+func (c *racer) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	wire.Expand(stamp, answers, c.Send)
+}
+func (c *racer) Close() {}
 
 // Clients lock, wait, reconnect and fall silent, while shards are frozen and dropped, transactions killed and the node surveyed.
 // A clock that jumps ends leases in the middle of all that. It is for the race detector, and for the order of notices.

@@ -77,22 +77,25 @@ func (c *Conn) Version() uint8 { return c.version }
 // Queue encodes m for the next Flush. It reports whether m is the first in line, and so needs one.
 func (c *Conn) Queue(m Message) (first bool) {
 	size := m.SizeVT()
-	return c.QueueBy(func(b []byte) []byte {
+	return c.QueueEach(1, func(b []byte, _ int) []byte {
 		b = slices.Grow(b, size)[:len(b)+size]
 		_, _ = m.MarshalToSizedBufferVT(b[len(b)-size:]) // generated code fails only for a wrong size
 		return b
 	})
 }
 
-// QueueBy is Queue for a message that encode appends.
-func (c *Conn) QueueBy(encode func([]byte) []byte) (first bool) {
+// QueueEach is Queue for n messages, which encode appends.
+func (c *Conn) QueueEach(n int, encode func(b []byte, i int) []byte) (first bool) {
 	c.mu.Lock()
 	if c.queued == nil {
 		c.queued, first = buffers.Get().(*[]byte), !c.writing
 	}
-	start := len(*c.queued)
-	b := encode(binary.BigEndian.AppendUint32(*c.queued, 0))
-	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-headerLen))
+	b := *c.queued
+	for i := range n {
+		start := len(b)
+		b = encode(binary.BigEndian.AppendUint32(b, 0), i)
+		binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-headerLen))
+	}
 	*c.queued = b
 	c.mu.Unlock()
 	return first

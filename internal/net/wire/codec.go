@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"unsafe"
+)
 
 // The generated code looks at every one of some fifty fields to write a message, and takes an unpredictable jump for each that it reads.
 // These deal with the fields of a short transaction, in the order in which they are written, and leave the rest to it. The bytes are the same.
@@ -35,7 +38,9 @@ func (r *Request) Decode(b []byte) error {
 	r.Holder = n != 0
 	r.Born, at = readFixed(b, at, 13)
 	n, at = readVarint(b, at, 14)
-	if r.Weight = int64(n); at == len(b) {
+	r.Weight = int64(n)
+	label, at := readBytes(b, at, 15)
+	if r.Label = unsafe.String(unsafe.SliceData(label), len(label)); at == len(b) {
 		return nil
 	}
 	return r.UnmarshalVTUnsafe(b[at:])
@@ -88,22 +93,40 @@ func readBytes(b []byte, at int, field byte) (bytes []byte, next int) {
 	return nil, at
 }
 
-// AppendBrief encodes a brief answer: one that is OK, and has no more than what every reply has, an id, a fence, entries, a weight and room.
-func (r *Reply) AppendBrief(b []byte) []byte {
+// A Brief is an ANSWER that is OK, and has only these fields beside those that every reply has, its stamp.
+type Brief struct {
+	ID      uint64
+	Fence   int64
+	Entries uint64
+	Weight  int64
+	Room    uint32
+}
+
+// Append encodes the reply.
+func (a *Brief) Append(b []byte, stamp *Reply) []byte {
 	b = append(b, 1<<3|varintTag, byte(Kind_ANSWER))
-	b = appendFixed(b, 2, r.Echo)
-	b = appendFixed(b, 3, r.Trust)
-	b = appendVarint(b, 4, r.Credit)
-	b = appendVarint(b, 5, r.Id)
-	b = appendFixed(b, 7, r.Fence)
-	b = appendVarint(b, 8, r.Entries)
-	b = appendVarint(b, 9, uint64(r.Weight))
-	if r.Overloaded {
+	b = appendFixed(b, 2, stamp.Echo)
+	b = appendFixed(b, 3, stamp.Trust)
+	b = appendVarint(b, 4, stamp.Credit)
+	b = appendVarint(b, 5, a.ID)
+	b = appendFixed(b, 7, a.Fence)
+	b = appendVarint(b, 8, a.Entries)
+	b = appendVarint(b, 9, uint64(a.Weight))
+	if stamp.Overloaded {
 		b = appendVarint(b, 40, 1)
 	}
-	b = appendVarint(b, 41, uint64(r.LateNs))
-	b = appendVarint(b, 61, uint64(r.Room))
-	return appendVarint(b, 80, uint64(r.PaceNs))
+	b = appendVarint(b, 41, uint64(stamp.LateNs))
+	b = appendVarint(b, 61, uint64(a.Room))
+	return appendVarint(b, 80, uint64(stamp.PaceNs))
+}
+
+// Expand passes on answers as a client would read them. It is for connections that carry no bytes.
+func Expand(stamp *Reply, answers []Brief, send func(*Reply)) {
+	for _, a := range answers {
+		r := new(Reply)
+		_ = r.Decode(a.Append(nil, stamp)) // it is whole
+		send(r)
+	}
 }
 
 func appendVarint(b []byte, field, n uint64) []byte {

@@ -77,8 +77,10 @@ func (r *rig) Send(reply *wire.Reply) {
 	}
 }
 
-func (r *rig) SendBrief(reply *wire.Reply) { r.Send(reply) }
-func (r *rig) Close()                      {}
+func (r *rig) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	wire.Expand(stamp, answers, r.Send)
+}
+func (r *rig) Close() {}
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, owners: map[string]*member{}, cut: map[[2]string]*atomic.Bool{}, victims: make(chan uint64, 16)}

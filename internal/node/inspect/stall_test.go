@@ -66,9 +66,9 @@ func knock(srv *server.Server, stop <-chan struct{}) (stalls []time.Duration) {
 
 type deaf struct{}
 
-func (deaf) Send(*wire.Reply)      {}
-func (deaf) SendBrief(*wire.Reply) {}
-func (deaf) Close()                {}
+func (deaf) Send(*wire.Reply)                     {}
+func (deaf) SendBriefs(*wire.Reply, []wire.Brief) {}
+func (deaf) Close()                               {}
 
 // crowded returns a server whose open transactions hold 15 keys each, and whose waiters want a key of the first.
 func crowded(b *testing.B, open, waiting int) *server.Server {

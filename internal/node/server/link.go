@@ -21,8 +21,9 @@ const (
 	// a request takes: twenty bytes can ask for a look at thousands of locks. So a turn ends by the clock, when it has taken
 	// some twenty times what its two system calls do.
 	longestTurn = 200 * time.Microsecond
-	// The clock is read after the first request of a turn and then after so many. After each, it would take a thirtieth of the time.
-	clockEvery = 4
+	// The clock is read after the first request of a turn and then after every fourth, with eight thin ones counted as one.
+	// After each, it would take a thirtieth of the time, and a tenth of a thin one's.
+	clockEvery, fullRequest = 32, 8
 	// A link that keeps to its credit has its requests read long before this, even by a node that is starved of CPU.
 	floodWait = 500 * time.Millisecond
 	// silence is how long a link must have been unused to lose its place. One that carries locks is renewed sooner,
@@ -54,10 +55,10 @@ func (l *link) Send(r *wire.Reply) {
 	}
 }
 
-// SendBrief implements owner.Conn.
-func (l *link) SendBrief(r *wire.Reply) {
+// SendBriefs implements owner.Conn.
+func (l *link) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
 	if !l.closing.Load() {
-		l.queued(l.conn.QueueBy(r.AppendBrief))
+		l.queued(l.conn.QueueEach(len(answers), func(b []byte, i int) []byte { return answers[i].Append(b, stamp) }))
 	}
 }
 
@@ -214,18 +215,26 @@ func (l *link) takeTurn(message []byte) error {
 	return err
 }
 
-func (l *link) handle(message []byte, began clock.Time) (handled int, _ error) {
-	request := &l.request
+func (l *link) handle(message []byte, began clock.Time) (handled int, err error) {
+	request, run := &l.request, l.server.owner.BeginRun(l.session, began)
+	untimed := clockEvery - fullRequest
 	for more := true; more; message, more = l.conn.Next() {
-		if err := request.Decode(message); err != nil {
-			return handled, refusal("malformed request: " + err.Error())
-		}
-		l.server.owner.Receive(l.session, request, began)
-		// Six bytes can ask for every route, so what is not yet charged for must go out first.
-		handled++
-		if request.Op == wire.Op_LOOKUP && l.conn.Queued() > congestedBytes/4 || handled%clockEvery == 1 && clock.Now().Sub(began) > longestTurn {
+		if err = request.Decode(message); err != nil {
+			err = refusal("malformed request: " + err.Error())
 			break
 		}
+		if thin := run.Receive(request); thin {
+			untimed++
+		} else {
+			untimed += fullRequest
+		}
+		// Six bytes can ask for every route, so what is not yet charged for must go out first.
+		handled++
+		if request.Op == wire.Op_LOOKUP && l.conn.Queued() > congestedBytes/4 || untimed >= clockEvery && clock.Now().Sub(began) > longestTurn {
+			break
+		}
+		untimed %= clockEvery
 	}
-	return handled, nil
+	run.End() // not deferred: after a panic the mutexes are kept
+	return handled, err
 }

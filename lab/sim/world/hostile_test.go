@@ -27,8 +27,8 @@ func (s *stranger) Send(r *wire.Reply) {
 		s.send(s.asked[r.Txn]...)
 	}
 }
-func (*stranger) SendBrief(*wire.Reply) {}
-func (*stranger) Close()                {}
+func (*stranger) SendBriefs(*wire.Reply, []wire.Brief) {}
+func (*stranger) Close()                               {}
 
 func (d *bed) stranger(shard int) *stranger {
 	s := &stranger{node: d.etcd.shards[shard].owner.node, shard: shard, epoch: d.etcd.shards[shard].Epoch, asked: map[uint64][]*wire.Request{}}

@@ -123,14 +123,14 @@ func (c *clientEnd) Close() {
 	c.up.write(nil)
 }
 
-func (c *nodeEnd) Send(r *wire.Reply) { c.send(r, must(r.MarshalVT())) }
+func (c *nodeEnd) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	wire.Expand(stamp, answers, c.Send)
+}
 
-func (c *nodeEnd) SendBrief(r *wire.Reply) { c.send(r, r.AppendBrief(nil)) }
-
-func (c *nodeEnd) send(r *wire.Reply, encoded []byte) {
+func (c *nodeEnd) Send(r *wire.Reply) {
 	c.node.world.observer.Replied(c.node, c.client, r)
 	c.node.work()
-	c.down.write(encoded)
+	c.down.write(must(r.MarshalVT()))
 }
 
 func (c *nodeEnd) Close() { c.down.write(nil) }

@@ -1,0 +1,123 @@
+package owner
+
+import (
+	"sync"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// A Run handles requests that have arrived together on one session. Mutexes would be a third of what a thin grant costs.
+// So from one thin request to the next it keeps the session's mutex and the latest shard's, and it sends their answers together.
+// It does that before it lets go of the session, so no other reply can overtake them.
+//
+// Until End its caller may neither block nor otherwise call the Owner.
+type Run struct {
+	o   *Owner
+	ss  *Session
+	now clock.Time
+
+	shard   *shard // unless nil, the run has its mutex and the session's
+	answers []wire.Brief
+	begun   int // thin transactions, less those that have ended, since it took the session's mutex
+
+	// Scratch space. A shard has its own, but this stays in the cache.
+	keys  []keyspace.Key
+	ask   held.ThinAsk
+	stamp wire.Reply
+}
+
+// mostInARun keeps those who want one of the mutexes waiting for no more than a few microseconds.
+const mostInARun = 16
+
+var runs = sync.Pool{New: func() any { return new(Run) }}
+
+// BeginRun is for requests that had arrived by now. A session has one run at a time. While the node is Stalled they should be left unread.
+func (o *Owner) BeginRun(ss *Session, now clock.Time) *Run {
+	run := runs.Get().(*Run)
+	run.o, run.ss, run.now = o, ss, now
+	return run
+}
+
+// Receive is a run of one request.
+func (o *Owner) Receive(ss *Session, r *wire.Request, now clock.Time) {
+	run := o.BeginRun(ss, now)
+	run.Receive(r)
+	run.End()
+}
+
+// Receive handles a request, which it only borrows, and reports whether that was thin, and so took next to no time.
+func (run *Run) Receive(r *wire.Request) (thin bool) {
+	if !run.serveThinly(r) {
+		run.letGo()
+		run.o.receive(run.ss, r, run.now)
+		return false
+	}
+	run.o.renewLocked(run.ss, r, run.now)
+	switch s := run.shard; {
+	case s.workAt <= s.now || s.locks.Due() < s.workAt: // neither edges nor streams know of thin grants
+		run.leaveSession()
+		s.unlock()
+	case len(run.answers) == mostInARun:
+		run.letGo()
+	}
+	return true
+}
+
+func (run *Run) serveThinly(r *wire.Request) bool {
+	o, s := run.o, run.o.shard(int(r.Shard))
+	if r.Op != wire.Op_RELEASE && !isPlainLock(r) || s == nil || !o.leased(run.now) || o.config.Memory.Crowded() {
+		return false
+	}
+	switch run.enter(s); {
+	case !s.serves(run.ss, r):
+		return false
+	case r.Op == wire.Op_RELEASE:
+		return run.releaseThin(r)
+	}
+	return run.lockThin(r)
+}
+
+// enter takes the mutexes. A shard's comes before a session's, so while it has that it can only try.
+func (run *Run) enter(s *shard) {
+	switch {
+	case run.shard == s:
+		return
+	case run.shard != nil && s.mu.TryLock():
+		run.shard.mu.Unlock()
+	default:
+		run.letGo()
+		s.mu.Lock()
+		run.ss.mu.Lock()
+	}
+	run.shard, s.now = s, max(s.now, run.now)
+}
+
+func (run *Run) letGo() {
+	if s := run.shard; s != nil {
+		run.leaveSession()
+		s.mu.Unlock()
+	}
+}
+
+// leaveSession leaves the shard's mutex to its caller.
+func (run *Run) leaveSession() {
+	ss := run.ss
+	if len(run.answers) > 0 {
+		ss.thin += run.begun
+		ss.client.branches.Add(int64(run.begun))
+		run.o.stamp(ss, &run.stamp)
+		ss.conn.SendBriefs(&run.stamp, run.answers)
+	}
+	run.shard, run.answers, run.begun = nil, run.answers[:0], 0
+	ss.mu.Unlock()
+}
+
+// End must follow the last request.
+func (run *Run) End() {
+	run.letGo()
+	run.o, run.ss = nil, nil
+	runs.Put(run)
+}
