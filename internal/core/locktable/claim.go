@@ -101,7 +101,7 @@ func countKeys(need []held.Claim) (n int) {
 	return n
 }
 
-// fewKeys is the most that a short transaction is taken to lock in one table. It is the width of [Wait.stops].
+// fewKeys is the most that a short transaction is taken to lock in one table. It is the width of a keyMask.
 const fewKeys = 64
 
 func onlyFewKeys(need []held.Claim) bool { return onlyKeys(need) && countKeys(need) <= fewKeys }

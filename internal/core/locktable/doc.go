@@ -4,7 +4,7 @@
 // # The parts
 //
 //	Branch ── holding (one for each table) ──► held.Holding, its locks
-//	             └── Wait ──┬── its need ──► the table's index: all of it as wanted, and what lies in its scope as reserved
+//	             └── Wait ──┬── its need ──► the table's index: what it waits for as wanted, and what of that lies in its scope as reserved
 //	                        └── parked on one holding or one other wait, or in a tail, or kept outside the table's gate
 //
 // Read lock.go first, then obstacle.go (whether a call must wait) and queue.go (how it waits). Then order.go (who goes first),
@@ -23,7 +23,7 @@
 //  2. A call is granted when no other transaction holds anything in conflict with its need, and no reservation that binds it is
 //     in conflict with it either.
 //  3. A waiting call reserves its need, and that binds later calls. Earlier and later go by when the calls began, so a call that
-//     spans shards keeps its place in all of them. A newcomer that joins a crowded table reserves its keys one by one, as each stops it.
+//     spans shards keeps its place in all of them. A newcomer that joins a crowded table reserves only the key that stops it (stops.go).
 //     Any call for a few keys that comes to a long or crowded queue waits in its tail, and reserves nothing until it is at the front.
 //  4. Holders go first, since others may be waiting for what they hold. Their calls are bound only by replacements
 //     and by overdue calls, but a replacement itself keeps its turn. While a holder's call for exact keys is parked on
@@ -83,7 +83,7 @@
 //
 // So take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
-// rule 3, which stops it once at each key, or under rule 8, which ends unless coarsened ranges follow one another.
+// rule 3, which stops it five times and then once at each key, or under rule 8, which ends unless coarsened ranges follow one another.
 // Once it reserves all that it needs and binds everyone, it only waits for the present holders.
 // A call outside is let in when the jam ends, or after 64 others have been granted past it, or by the clock if nobody is.
 // Those that take its keys count under rule 5, so it is overdue in the end however often it is sent back out.

@@ -16,7 +16,7 @@ import (
 //     wait. Those who only queue for a hot key do not count: that queue moves as fast as it can.
 //  2. While the gate has no permit. That a holder is blocked is known only a round trip or two after its grant, and a burst
 //     would be in by then. So each newcomer that is granted takes one permit, and brings back two when it finishes, as in
-//     TCP's slow start. A gate can save up mostPermits, but each call that has to queue inside costs it a quarter of its savings,
+//     TCP's slow start. A gate can save up mostPermits, but each holder that has to queue inside costs it a quarter of its savings,
 //     down to a few. So the more often a table's transactions meet, the smaller the burst that it lets in. A jammed one saves two.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.

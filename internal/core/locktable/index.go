@@ -11,8 +11,6 @@ import (
 // An index finds a table's waits by what they want and reserve.
 type index struct {
 	points, spans tree
-	unordered     [2]keySet // see unordered.go
-	ordering      int       // so many more points go into the tree, because a range has come
 }
 
 // A class says what an entry stands for. It has a byte for each role, with a bit in it for each mode.
@@ -65,8 +63,7 @@ type visitor func(e *entry, at keyspace.Range) step
 // meet runs q over c, and reports false if it was told to stop.
 func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
 	q.begin(c)
-	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit) &&
-		x.unordered[watchedSet].meet(c, q, visit) && x.unordered[idleSet].meet(c, q, visit)
+	return q.spans(x.spans.root, c, bounds(c), visit) && q.points(&x.points, c, visit)
 }
 
 func (q *search) begin(c *held.Claim) {
@@ -91,28 +88,14 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 	return true
 }
 
-func (x *index) has(c class) bool {
-	return x.points.has(c) || x.spans.has(c) || x.unordered[idleSet].has(c) || x.unordered[watchedSet].has(c)
-}
+func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
 
 // put gives e a class. With none it leaves the index.
 func (x *index) put(e *entry, c class) {
-	if e.kind != point {
-		x.spans.put(e, c)
-	} else if c != e.class {
-		x.putPoint(e, c)
-	}
-}
-
-func (x *index) putPoint(e *entry, c class) {
-	if e.home != inTree {
-		x.unordered[setFor(e.class)].remove(e)
-	}
-	if x.needsOrder(c) {
+	if e.kind == point {
 		x.points.put(e, c)
 	} else {
-		x.points.put(e, 0)
-		x.unordered[setFor(c)].add(e, c)
+		x.spans.put(e, c)
 	}
 }
 

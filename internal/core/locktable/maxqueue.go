@@ -13,17 +13,29 @@ func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) bool {
 	}
 	waiting := w.holding.gate.keptOut
 	if o.found() {
-		waiting = 0
-		tb.index.meet(&s.probe.key(o.at.Lo, keyspace.Exclusive)[0], &search{roles: wanted}, func(*entry, keyspace.Range) step {
-			if waiting++; waiting == most {
-				return stop
-			}
-			return next
-		})
+		waiting = s.waitingFor(tb, o.at.Lo, most)
 	}
 	if waiting < most {
 		return false
 	}
 	res.Outcome, res.Limit = QueueFull, most
 	return true
+}
+
+// waitingFor counts the calls that wait for k, until it has found so many.
+func (s *Shard) waitingFor(tb *table, k keyspace.Key, enough int) (n int) {
+	for _, mode := range keyspace.Modes {
+		for standing := range holder + 1 {
+			if q := tb.queues.of[queueID{k, mode, standing}]; q != nil {
+				n += len(q.tail)
+			}
+		}
+	}
+	tb.index.meet(&s.probe.key(k, keyspace.Exclusive)[0], &search{roles: wanted}, func(*entry, keyspace.Range) step {
+		if n++; n >= enough {
+			return stop
+		}
+		return next
+	})
+	return n
 }

@@ -18,6 +18,7 @@ func liveHeap() int64 {
 	return int64(m.HeapAlloc)
 }
 
+// A call in a crowd has no entries for most of its keys, but pays for them: it may need them later, and is not refused then.
 func TestWaitersAreChargedForTheirHeap(t *testing.T) {
 	for name, keys := range map[string]int{"one key": 0, "30 keys": 29, "1,000 keys": 999} {
 		for place, bounds := range map[string]Bounds{"inside": withoutGates, "outside": {Permits: 1}} {
@@ -26,7 +27,7 @@ func TestWaitersAreChargedForTheirHeap(t *testing.T) {
 			for r.store.Bytes() < 16<<20 {
 				r.open(Waiting, append(ints(-1), scattered(dice, keys)...)...)
 			}
-			if heap, charged := liveHeap()-before, r.store.Bytes(); charged < heap*85/100 || keys < fewKeys && charged > 2*heap {
+			if heap, charged := liveHeap()-before, r.store.Bytes(); charged < heap*85/100 || keys < fewKeys && charged > 3*heap {
 				t.Errorf("with %s %s, %d bytes are charged for a heap of %d", name, place, charged, heap)
 			}
 			r.Close()

@@ -145,7 +145,6 @@ func (s *Shard) countPasses(w *Wait, need []held.Claim) {
 // Its retreats alone would not bound that, since any number of ranges can be granted during one.
 func (s *Shard) countPassesByRange(w *Wait, c *held.Claim) {
 	x, grant := &w.holding.table.index, s.nextSerial()
-	x.noteRange()
 	x.meet(c, &search{roles: confinable, except: w.Branch, before: w}, func(e *entry, _ keyspace.Range) step {
 		v := e.wait
 		if v.scope.extent != inRange || v.scope.coarse || v.cause.long() || e.class&reservedKeys != 0 || v.passedBy == grant {

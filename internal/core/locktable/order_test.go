@@ -81,15 +81,16 @@ func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
 	}
 	holder := r.open(Granted, keys[0])
 	patient := r.open(Waiting, keys...)
-	for i := range keys {
-		r.open(Waiting, keys[i])
+	// Others take each key just before the last is freed. At first the call leaves them those that it has been stopped by.
+	for move := 1; move < freeMoves+len(keys); move++ {
 		previous := holder
-		if i+1 < len(keys) {
-			holder = r.open(Granted, keys[i+1])
-		}
+		holder = r.open(Granted, keys[move%len(keys)])
 		r.finish(previous)
 	}
-	if !slices.Equal(r.granted, []*Branch{patient}) {
+	for _, k := range keys {
+		r.open(Waiting, k)
+	}
+	if r.finish(holder); !slices.Equal(r.granted, []*Branch{patient}) {
 		t.Fatalf("%d calls were granted, and it should be just the one that was stopped by each key in turn", len(r.granted))
 	}
 }

@@ -87,12 +87,13 @@ func (s *Shard) entered(g *gate, w *Wait) {
 
 // noteParked must come before w is parked inside. A wait for a range is no conflict to the gate, and costs it no permits.
 // Otherwise the calls that run into a settlement would slow those that want only keys outside its range.
+// Nor is that of a newcomer, which holds nobody up. A sharded gate sees too few waits to leave those out.
 func (s *Shard) noteParked(w *Wait, o *obstacle) {
 	g, queued := w.holding.gate, w.queuesInside() || w.place == inTail && w.Holder()
 	if w.place == outside {
 		s.countOutside(w, -1)
 	}
-	if o.scope.extent != everywhere {
+	if o.scope.extent != everywhere || w.standing == newcomer && !g.sharded {
 		return
 	}
 	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {

@@ -77,17 +77,19 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 		*o = obstacle{}
 		w.findObstacle(w.need, o)
 	}
+	w.noteMove(o)
 	if s.takeTurn(w, o) {
 		s.standInTail(w, o)
 		return
 	}
 	newCause := o.cause != w.cause
 	unindexed := changed || w.place == outside || w.place == inTail
-	stops := w.dueStops(o, changed)
+	keys := w.dueKeys(o)
 	s.noteParked(w, o)
 	s.stand(w, o, newCause)
-	if scope, band := w.dueScope(o), w.dueBand(); unindexed || newCause || scope != w.scope || band != w.band || stops != w.stops {
-		w.scope, w.band, w.stops = scope, band, stops
+	if scope, band := w.dueScope(o), w.dueBand(); unindexed || newCause || scope != w.scope || band != w.band || keys != w.indexed {
+		w.scope, w.band = scope, band
+		s.setEntries(w, keys)
 		s.reserve(w)
 	}
 	s.setTimer(w, s.nextLook(w, o))
@@ -170,7 +172,7 @@ func (s *Shard) standAside(w *Wait) {
 	s.wakeAll(&w.followers)
 	s.handOn(w)
 	s.setTimer(w, 0)
-	w.behind, w.behindSerial, w.cause, w.deep, w.scope, w.stops = nil, 0, cause{}, false, scope{extent: nowhere}, 0
+	w.behind, w.behindSerial, w.cause, w.deep, w.scope = nil, 0, cause{}, false, scope{extent: nowhere}
 }
 
 // leave takes w out of its table. It is then an arrival again, and can still be read.

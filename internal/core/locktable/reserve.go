@@ -7,19 +7,19 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// want makes need that of w, and gives it entries that are in no tree yet. With no room for them it changes nothing.
-// A key of a run pays for an entry too. That is more than its grant takes, which therefore is not refused.
+// want makes need that of w, and takes it out of the index if that is a change. With no room for its entries it changes nothing.
+// Each key pays for an entry, whether it gets one or not. That is more than its grant takes, which therefore is not refused.
 func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
 	if len(w.need) > 0 && slices.EqualFunc(w.need, need, sameClaim) {
 		return false, true
 	}
-	entries, spans, bytes := 0, 0, int64(0)
+	entries, bytes := 0, int64(0)
 	runs := make([]bool, 0, 8)
 	for i := range need {
 		c := &need[i]
 		runs = append(runs, w.holding.table.index.takesAsSpan(c))
 		if runs[i] {
-			entries, spans, bytes = entries+2, spans+1, bytes+claimBytes+entryBytes*int64(len(c.Keys))
+			entries, bytes = entries+2, bytes+claimBytes+entryBytes*int64(len(c.Keys))
 		} else {
 			entries += len(c.Keys)
 		}
@@ -35,16 +35,38 @@ func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
 		return false, false
 	}
 	w.unindex()
-	w.need, w.clipped, w.entries = sized(w.need, len(need)), sized(w.clipped, spans), sized(w.entries, entries)
+	w.need = sized(w.need, len(need))
 	for i, c := range need {
 		if c.Keys = w.asked(&c); c.Keys == nil {
 			c.Keys = slices.Clone(need[i].Keys)
 		}
 		c.Range = bounds(&c)
 		w.need = append(w.need, c)
-		s.addEntries(w, &w.need[i], runs[i])
+	}
+	if w.indexed, w.entries = 0, sized(w.entries, 0); !onlyFewKeys(need) {
+		w.indexed, w.clipped, w.entries = allKeys, sized(w.clipped, len(need)), sized(w.entries, entries)
+		for i := range w.need {
+			s.addEntries(w, &w.need[i], runs[i])
+		}
 	}
 	return true, true
+}
+
+// setEntries gives w entries for just these keys, which are in no tree yet if they are new.
+func (s *Shard) setEntries(w *Wait, keys keyMask) {
+	if keys == w.indexed {
+		return
+	}
+	w.unindex()
+	w.indexed, w.entries = keys, sized(w.entries, min(keys.len(), countKeys(w.need)))
+	for i := range w.need {
+		for _, k := range w.need[i].Keys {
+			if keys&1 != 0 {
+				s.addEntry(w, point, k, &w.need[i])
+			}
+			keys >>= 1
+		}
+	}
 }
 
 // sized returns an empty list with room for n, so that its elements never move.
@@ -74,19 +96,20 @@ func (x *index) takesAsSpan(c *held.Claim) bool {
 }
 
 func (s *Shard) addEntries(w *Wait, c *held.Claim, asSpan bool) {
-	add := func(kind entryKind, k keyspace.Key, c *held.Claim) {
-		priority := uint32(keyspace.Mix(s.nextSerial() ^ s.config.Held.Seed))
-		w.entries = append(w.entries, entry{key: k, began: w.Began, wait: w, claim: c, priority: priority, kind: kind})
-	}
 	if asSpan {
 		w.clipped = append(w.clipped, *c)
-		add(wantedSpan, c.Range.Lo, c)
-		add(reservedSpan, c.Range.Lo, &w.clipped[len(w.clipped)-1])
+		s.addEntry(w, wantedSpan, c.Range.Lo, c)
+		s.addEntry(w, reservedSpan, c.Range.Lo, &w.clipped[len(w.clipped)-1])
 		return
 	}
 	for _, k := range c.Keys {
-		add(point, k, c)
+		s.addEntry(w, point, k, c)
 	}
+}
+
+func (s *Shard) addEntry(w *Wait, kind entryKind, k keyspace.Key, c *held.Claim) {
+	priority := uint32(keyspace.Mix(s.nextSerial() ^ s.config.Held.Seed))
+	w.entries = append(w.entries, entry{key: k, began: w.Began, wait: w, claim: c, priority: priority, kind: kind})
 }
 
 // unindex takes w out of its table's index.
@@ -107,7 +130,7 @@ func (w *Wait) reindex() {
 			continue
 		}
 		c := wants & inMode(e.claim.Mode)
-		if e.kind == point && w.scope.covers(e.key) && (w.stops == 0 || w.stops>>i&1 != 0) {
+		if e.kind == point && w.scope.covers(e.key) {
 			c |= w.band & inMode(w.scope.weaken(e.claim.Mode))
 		}
 		x.put(e, c)
@@ -153,28 +176,4 @@ func (s *Shard) reserve(w *Wait) {
 		}
 		s.confine(w.holding, c, w)
 	}
-}
-
-// crowd is how many waiting calls make a table crowded, and a queue very long. Calm traffic has fewer in a whole table.
-const crowd = 32
-
-// dueStops keeps a call that joins a crowd from reserving any keys but those that have stopped it. Reserving them all would put
-// everyone who wants any of them behind its longest queue, and after a stall that convoy drains more slowly than new calls arrive.
-// It is stopped at most once by each key.
-func (w *Wait) dueStops(o *obstacle, changed bool) uint64 {
-	stops, joins := w.stops, w.place == arriving || w.place == outside
-	switch {
-	case o.scope.extent != everywhere || !onlyFewKeys(w.need) || w.goesFirst(w.need) || w.outOfPatience():
-		return 0
-	case w.place == inTail:
-		stops = 0
-	case joins && w.holding.table.waiting <= crowd, !joins && (changed || stops == 0):
-		return 0
-	}
-	for i := range w.entries {
-		if w.entries[i].key == o.at.Lo {
-			stops |= 1 << i
-		}
-	}
-	return stops
 }

@@ -205,7 +205,7 @@ func (w *world) checkAlways() {
 			if clash(locksOf(h), w.heldByOthers(h)) {
 				w.Fatalf("%s holds a key that another does", BranchOf(h).Label)
 			}
-			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil)+w.checkKeySet(x, idleSet)+w.checkKeySet(x, watchedSet) != entries {
+			if x := &holdingOf(h).table.index; i == 0 && w.checkTree(x.points.root, nil)+w.checkTree(x.spans.root, nil) != entries {
 				w.Fatalf("the index does not have the %d entries of the waits", entries)
 			}
 			if points, tops := &holdingOf(h).table.index.points, map[uint64]*entry{}; i == 0 {
@@ -227,28 +227,6 @@ func (w *world) checkTree(e, parent *entry) int {
 	inOrder := (e.left == nil || !e.before(e.left)) && (e.right == nil || !e.right.before(e))
 	if reach := e.reach; e.parent != parent || !inOrder || parent != nil && parent.priority < e.priority || e.sum() || reach != e.reach {
 		w.Fatalf("the tree is broken at %v", e.key)
-	}
-	return n
-}
-
-func (w *world) checkKeySet(x *index, set int) (n int) {
-	u, groups := &x.unordered[set], map[uint64]*entry{}
-	var last *entry
-	for e := u.hashed.first; e != nil; e, last, n = e.right, e, n+1 {
-		if e.left != last || setFor(e.class) != set || e.class&(reservedKeys|^u.classes) != 0 || e.isTop != (groups[e.group()] == nil) || !e.isTop && last.group() != e.group() {
-			w.Fatalf("the list of unreserved keys is broken at %v", e.key)
-		}
-		if e.isTop {
-			groups[e.group()] = e
-		}
-	}
-	for e := u.unhashed.first; e != nil; e, n = e.right, n+1 {
-		if e.home != unhashed || setFor(e.class) != set || e.class&(reservedKeys|^u.classes) != 0 {
-			w.Fatalf("%v has no place among the keys that are not hashed", e.key)
-		}
-	}
-	if last != u.hashed.last || n != u.len() || !maps.Equal(groups, u.groups.of) {
-		w.Fatalf("the unreserved keys have %d groups, which are not the %d of their list", len(u.groups.of), len(groups))
 	}
 	return n
 }
@@ -351,13 +329,18 @@ func (w *world) checkObserver(v *Wait) {
 	}
 }
 
+// awaited returns the part of its need that v waits for just now. In a crowd that is its stop, and a tail leaves even that to the front.
+func awaited(v *Wait, need []lock) []lock {
+	return where(need, func(l lock) bool { return v.indexed == allKeys || v.place != inTail && l.Keys.Lo == v.key })
+}
+
 // checkWait: no wake-up is missed, and each call reserves what it should.
 func (w *world) checkWait(v *Wait) {
 	need := w.needOf(v)
 	holders := inTheWay(w.heldByOthers(v.Holding), need)
 	if v.place == outside {
 		wanted := func(o *Wait) bool {
-			return o != v && o.Manner == wire.Manner_WAIT && o.place != outside && clash(locksOf(v.Holding), locksIn(o.need))
+			return o != v && o.Manner == wire.Manner_WAIT && o.place != outside && clash(locksOf(v.Holding), awaited(o, locksIn(o.need)))
 		}
 		inTheWay := v.Branch.Data.(*txn).holds || v.Branch.waits > 1 || slices.ContainsFunc(w.waits(v.Holding.Table.ID), wanted)
 		if v.Holder() && inTheWay || v.holding.gate.admits() || len(reserved(v)) > 0 {
@@ -365,7 +348,7 @@ func (w *world) checkWait(v *Wait) {
 		}
 		return
 	}
-	for _, l := range holders {
+	for _, l := range inTheWay(holders, awaited(v, need)) {
 		b := BranchOf(l.Holding)
 		if _, blocking := b.Blocking(); len(holders) < mostSeen && (!blocking || b.yields(&l) && !b.Data.(*txn).wanted) {
 			w.Fatalf("%s does not know that %s waits for it", b.Label, name(v))
@@ -385,7 +368,7 @@ func (w *world) checkWait(v *Wait) {
 	case v.cause != o.cause || o.scope.extent == inRange && v.heeds(o.scope.coarse) && v.scope.extent == everywhere:
 		w.Fatalf("%s is not stuck or confined as %s is", name(v), name(o))
 	}
-	w.checkReservation(v, need, holders)
+	w.checkReservation(v, need, inTheWay(holders, slices.Concat(awaited(v, need), reserved(v))))
 }
 
 // checkStuck: a call that is parked on a holder is stuck only for something long. Otherwise it will be looked at when that is.
@@ -455,7 +438,7 @@ func (w *world) checkReservation(v *Wait, need, holders []lock) {
 	switch open := beyond(need, reserves); {
 	case len(beyond(reserves, slices.Concat(need, has))) > 0:
 		w.Fatalf("%s reserves %v, and needs only %v", name(v), reserves, need)
-	case len(open) == 0 || v.stops != 0 && len(reserves) > 0 && v.standing != holder:
+	case len(open) == 0 || v.indexed != allKeys && len(reserves) > 0 && v.standing != holder:
 	case v.cause.long() && (v.retreats <= wire.RetreatsForLongHolders || v.scope.extent == nowhere):
 	case len(ranges)+len(awaited) == 0 && (v.Ahead() == nil || v.scope.extent != inRange) && !v.cause.long():
 		w.Fatalf("%s leaves %v unreserved", name(v), open)

@@ -70,7 +70,7 @@ func (c *scope) weaken(mode keyspace.Mode) keyspace.Mode {
 // wants returns the roles in which all that w needs is indexed. A hot range, or a settlement that widens, must not visit its whole queue.
 func (w *Wait) wants() class {
 	switch {
-	case w.scope.sealed() || w.place == inTail:
+	case w.scope.sealed():
 		return wanted
 	case w.scope.extent == inRange && len(w.entries) == 1:
 		return wanted | sealable
@@ -81,10 +81,8 @@ func (w *Wait) wants() class {
 // confine wakes the calls that want something in c, which a range of h has just come to block: with by, only those behind that wait.
 func (s *Shard) confine(h *holding, c *held.Claim, by *Wait) {
 	q := search{roles: confinable, except: h.branch}
-	if c.Form != held.Keys {
-		if h.table.index.noteRange(); c.Mode.Writes() {
-			q.roles = sealable
-		}
+	if c.Form != held.Keys && c.Mode.Writes() {
+		q.roles = sealable
 	}
 	h.table.index.meet(c, &q, func(e *entry, _ keyspace.Range) step {
 		w := e.wait

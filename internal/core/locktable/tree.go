@@ -24,18 +24,8 @@ type entry struct {
 	claim    *held.Claim // a span's Range is its bounds, in any form
 	priority uint32
 	kind     entryKind
-	isTop    bool // see tree.tops, or keySet.groups
-	home     home
+	isTop    bool // see tree.tops
 }
-
-// A home says where an entry is while it has a class.
-type home uint8
-
-const (
-	inTree   home = iota
-	unhashed      // in a keySet
-	hashed
-)
 
 type entryKind uint8
 

@@ -75,7 +75,8 @@ type queued struct {
 	shows        activity
 	scope        scope
 	band         class
-	stops        uint64 // unless 0, it reserves only the entries with these bits: see dueStops
+	indexed      keyMask // the keys that have entries
+	moves        uint8   // see freeMoves
 
 	wasStuck      bool
 	retreatedAt   clock.Time
