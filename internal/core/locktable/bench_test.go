@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -182,4 +183,49 @@ func BenchmarkManyWaitsOfOneTransaction(b *testing.B) {
 		release.drain(r)
 	}
 	release.report(b, "release")
+}
+
+// A day brings 10,000 transactions a second, and each holds its 1 to 30 keys for 40 ms. With skew, ten keys are wanted more often
+// than they can change hands, and one call in seven waits. A call gives up after 5 s.
+func BenchmarkDayFarAway(b *testing.B) {
+	const gap, hold, patience = 100 * time.Microsecond, 400, 50_000
+	for _, skew := range []float64{0, 0.6} {
+		b.Run(fmt.Sprint("skew=", skew), func(b *testing.B) {
+			r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, Bounds{}), newDice()
+			calls := make([][]keyspace.Key, 1<<14)
+			for i := range calls {
+				for range 1 + dice.IntN(30) {
+					calls[i] = append(calls[i], keyspace.Int(int64(keyspace.Mix(uint64(1e7*math.Pow(dice.Float64(), 1/(1-skew)))))))
+				}
+				keyspace.Sort(calls[i])
+				calls[i] = slices.Compact(calls[i])
+			}
+			type txn struct {
+				*Branch
+				serial uint64
+			}
+			ends := make([][]txn, patience+1) // by step
+			endAt := func(step int, t *Branch) { ends[step%len(ends)] = append(ends[step%len(ends)], txn{t, t.serial}) }
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				r.sleep(gap)
+				t := r.Begin()
+				if r.lock(t, keyspace.Exclusive, calls[i%len(calls)]...).Outcome == Granted {
+					endAt(i+hold, t)
+				} else {
+					endAt(i+patience, t)
+				}
+				due := &ends[i%len(ends)]
+				for _, t := range *due {
+					if t.Branch.serial == t.serial {
+						r.finish(t.Branch)
+					}
+				}
+				for _, t := range r.granted {
+					endAt(i+hold, t)
+				}
+				*due, r.granted = (*due)[:0], r.granted[:0]
+			}
+		})
+	}
 }

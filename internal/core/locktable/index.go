@@ -81,7 +81,7 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 		return q.keys(t.root, c.Keys, visit)
 	}
 	for i := len(c.Keys) - 1; i >= 0; i-- {
-		if !q.keys(t.tops.of[firstWord(c.Keys[i])], c.Keys[i:i+1], visit) {
+		if top := t.tops.find(firstWord(c.Keys[i])); top != nil && !q.keys(top, c.Keys[i:i+1], visit) {
 			return false
 		}
 	}
@@ -89,6 +89,18 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 }
 
 func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
+
+// mayHave is false only if no wait wants or reserves any of these keys, which are ascending.
+func (x *index) mayHave(keys []keyspace.Key) bool {
+	if x.points.root != nil {
+		for i := range keys {
+			if x.points.tops.find(firstWord(keys[i])) != nil {
+				return true
+			}
+		}
+	}
+	return x.spans.root != nil && len(keys) > 0 && x.spans.root.spansOver(keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]}, 1) > 0
+}
 
 // put gives e a class. With none it leaves the index.
 func (x *index) put(e *entry, c class) {

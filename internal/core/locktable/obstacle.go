@@ -49,9 +49,10 @@ func (o *obstacle) deep() bool {
 // mostSeen bounds how many locks, and how many awaited ranges, one look sees. Any that it misses is found when the others have gone.
 const mostSeen = 32
 
-// plainlyFree is the short way for an arrival in a table where nobody reserves anything.
+// plainlyFree is the short way for an arrival that meets no reservation.
 func (w *Wait) plainlyFree(need []held.Claim) bool {
-	free := !w.holding.table.index.has(reservedKeys | reservedRange)
+	x := &w.holding.table.index
+	free := !x.has(reservedKeys|reservedRange) || len(need) == 1 && onlyFewKeys(need) && !x.mayHave(need[0].Keys)
 	if free {
 		w.Branch.shard.store.Conflicts(w.Holding, need, func(*held.Claim, held.Lock) bool {
 			free = false

@@ -130,7 +130,7 @@ func (s *Shard) countPasses(w *Wait, need []held.Claim) {
 	for i := range need {
 		points.begin(&need[i])
 		points.points(&x.points, &need[i], func(e *entry, _ keyspace.Range) step {
-			s.countPass(points.oldestAt(x.points.tops.of[e.word()], e.key).wait, grant)
+			s.countPass(points.oldestAt(x.points.tops.find(e.word()), e.key).wait, grant)
 			return nextKey
 		})
 		spans.begin(&need[i])

@@ -39,7 +39,7 @@ type tree struct {
 	root *entry
 	// The points whose keys begin with the same word are neighbours, so one of them is above all the others. A search for a key
 	// begins at that one, and most end at once, since nobody wants their key. From the root each would miss the cache a dozen times.
-	tops shrinkingMap[uint64, *entry]
+	tops tops
 }
 
 func (e *entry) word() uint64 { return firstWord(e.key) }
@@ -75,7 +75,7 @@ func (e *entry) before(o *entry) bool {
 func (t *tree) insert(e *entry) {
 	at := &t.root
 	e.parent, e.left, e.right = nil, nil, nil
-	if top := t.tops.of[e.word()]; top != nil {
+	if top := t.tops.find(e.word()); top != nil {
 		at = &top
 	} else if e.kind == point {
 		t.addTop(e)
@@ -95,7 +95,7 @@ func (t *tree) insert(e *entry) {
 }
 
 func (t *tree) addTop(e *entry) {
-	t.tops.put(e.word(), e)
+	t.tops.add(e.word(), e)
 	e.isTop = true
 }
 
@@ -112,7 +112,7 @@ func (t *tree) removeTop(e, child *entry) {
 	if e.isTop = false; child != nil {
 		t.addTop(child)
 	} else {
-		t.tops.delete(word)
+		t.tops.remove(word)
 	}
 }
 
