@@ -186,21 +186,10 @@ func (c *Checker) waiterFor(t *txn, since clock.Time) *call {
 			continue
 		}
 		for _, o := range held.crowd.roll.members {
-			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && c.onlyWaitsHere(o.call) && !o.mayAwait() && !c.mayBeKeptOut(o.call) &&
-				!o.mayQueueApartFrom(&held.claim) {
+			if o.ask.At.Latest <= since && o.certainlyWants(&held.claim) && slices.Contains(o.txn.open, o.call) && c.onlyWaitsHere(o.call) && !o.mayAwait() && !c.mayBeKeptOut(o.call) {
 				return o.call
 			}
 		}
 	}
 	return nil
-}
-
-// mayQueueApartFrom reports whether a third transaction may stop k at another key than that of held. In a crowd it then waits only there (rule 4.6).
-func (k *call) mayQueueApartFrom(held *claim) bool {
-	for b := range k.blockers {
-		if len(k.ask.Keys) > 1 && b.txn != held.txn && b.span != held.span {
-			return true
-		}
-	}
-	return false
 }

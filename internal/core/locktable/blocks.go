@@ -145,6 +145,9 @@ func (b *Branch) BlockingIn(counts func(keyspace.Table) bool) (block Block, foun
 			}
 		})
 	}
+	if !found {
+		b.shard.holderAsked = b.shard.now
+	}
 	b.meetWaiters(counts, func(l *held.Lock, e *entry) step {
 		block, found = e.wait.blockByLock(e.claim, l), true
 		return stop

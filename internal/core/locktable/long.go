@@ -62,6 +62,7 @@ func (s *Shard) remindWanted(b *Branch) {
 	if b.said != wire.Progress_YIELDING || b.wantedAt != 0 {
 		return
 	}
+	s.holderAsked = s.now
 	b.meetWaiters(anyTable, func(l *held.Lock, e *entry) step {
 		if b.yields(l) {
 			s.tellWanted(e.wait, e.claim, l)
@@ -96,10 +97,12 @@ func (b *Branch) meetWaiters(counts func(keyspace.Table) bool, visit func(*held.
 	left := 2 * keyspace.ManyKeys
 	var p probe
 	for _, locks := range b.Held.Holdings() {
-		if x := &holdingOf(locks).table.index; x.has(wanted) && left > 0 && !enough() && counts(locks.Table.ID) {
+		if tb := holdingOf(locks).table; tb.waiting > 0 && left > 0 && !enough() && counts(locks.Table.ID) {
 			locks.Locks(func(l held.Lock) bool {
-				q := search{roles: wanted, except: b}
-				x.meet(p.lock(&l), &q, func(e *entry, _ keyspace.Range) step { return visit(&l, e) })
+				q, visitAt := search{roles: wanted, except: b}, func(e *entry, _ keyspace.Range) step { return visit(&l, e) }
+				if tb.index.meet(p.lock(&l), &q, visitAt) {
+					tb.otherKeys.meet(p.lock(&l), &q, visitAt)
+				}
 				left--
 				return left > 0 && !enough()
 			})

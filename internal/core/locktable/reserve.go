@@ -54,19 +54,23 @@ func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
 
 // setEntries gives w entries for just these keys, which are in no tree yet if they are new.
 func (s *Shard) setEntries(w *Wait, keys keyMask) {
-	if keys == w.indexed {
-		return
+	if keys != w.indexed {
+		w.unindex()
+		w.indexed, w.entries = keys, s.appendPoints(sized(w.entries, min(keys.len(), countKeys(w.need))), w, keys)
 	}
-	w.unindex()
-	w.indexed, w.entries = keys, sized(w.entries, min(keys.len(), countKeys(w.need)))
+	s.deferOtherKeys(w)
+}
+
+func (s *Shard) appendPoints(entries []entry, w *Wait, keys keyMask) []entry {
 	for i := range w.need {
 		for _, k := range w.need[i].Keys {
 			if keys&1 != 0 {
-				s.addEntry(w, point, k, &w.need[i])
+				entries = append(entries, s.newEntry(w, point, k, &w.need[i]))
 			}
 			keys >>= 1
 		}
 	}
+	return entries
 }
 
 // sized returns an empty list with room for n, so that its elements never move.
@@ -98,18 +102,17 @@ func (x *index) takesAsSpan(c *held.Claim) bool {
 func (s *Shard) addEntries(w *Wait, c *held.Claim, asSpan bool) {
 	if asSpan {
 		w.clipped = append(w.clipped, *c)
-		s.addEntry(w, wantedSpan, c.Range.Lo, c)
-		s.addEntry(w, reservedSpan, c.Range.Lo, &w.clipped[len(w.clipped)-1])
+		w.entries = append(w.entries, s.newEntry(w, wantedSpan, c.Range.Lo, c), s.newEntry(w, reservedSpan, c.Range.Lo, &w.clipped[len(w.clipped)-1]))
 		return
 	}
 	for _, k := range c.Keys {
-		s.addEntry(w, point, k, c)
+		w.entries = append(w.entries, s.newEntry(w, point, k, c))
 	}
 }
 
-func (s *Shard) addEntry(w *Wait, kind entryKind, k keyspace.Key, c *held.Claim) {
+func (s *Shard) newEntry(w *Wait, kind entryKind, k keyspace.Key, c *held.Claim) entry {
 	priority := uint32(keyspace.Mix(s.nextSerial() ^ s.config.Held.Seed))
-	w.entries = append(w.entries, entry{key: k, began: w.Began, wait: w, claim: c, priority: priority, kind: kind})
+	return entry{key: k, began: w.Began, wait: w, claim: c, priority: priority, kind: kind}
 }
 
 // unindex takes w out of its table's index.
@@ -117,6 +120,7 @@ func (w *Wait) unindex() {
 	for i := range w.entries {
 		w.holding.table.index.put(&w.entries[i], 0)
 	}
+	w.unlistOtherKeys()
 }
 
 // reindex makes the index show what w wants, and what its scope, its band and its stops let it reserve.

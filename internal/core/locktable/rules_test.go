@@ -329,9 +329,14 @@ func (w *world) checkObserver(v *Wait) {
 	}
 }
 
-// awaited returns the part of its need that v waits for just now. In a crowd that is its stop, and a tail leaves even that to the front.
+// awaited returns the part of its need that holders must know v to wait for. In a crowd that is at first only its stop: see otherkeys.go.
 func awaited(v *Wait, need []lock) []lock {
-	return where(need, func(l lock) bool { return v.indexed == allKeys || v.place != inTail && l.Keys.Lo == v.key })
+	return where(need, func(l lock) bool { return !v.others.link.inLine() || v.place != inTail && l.Keys.Lo == v.key })
+}
+
+// indexed returns the part of its need at which a new range must confine v.
+func indexed(v *Wait, need []lock) []lock {
+	return slices.Concat(reserved(v), where(need, func(l lock) bool { return v.indexed == allKeys || l.Keys.Lo == v.key }))
 }
 
 // checkWait: no wake-up is missed, and each call reserves what it should.
@@ -368,7 +373,7 @@ func (w *world) checkWait(v *Wait) {
 	case v.cause != o.cause || o.scope.extent == inRange && v.heeds(o.scope.coarse) && v.scope.extent == everywhere:
 		w.Fatalf("%s is not stuck or confined as %s is", name(v), name(o))
 	}
-	w.checkReservation(v, need, inTheWay(holders, slices.Concat(awaited(v, need), reserved(v))))
+	w.checkReservation(v, need, inTheWay(holders, indexed(v, need)))
 }
 
 // checkStuck: a call that is parked on a holder is stuck only for something long. Otherwise it will be looked at when that is.

@@ -79,6 +79,8 @@ type Shard struct {
 	timers        timers
 	notices       notices
 	changed       line[holding] // those whose waits are under review
+	unlisted      line[Wait]    // see otherkeys.go
+	holderAsked   clock.Time
 
 	active      line[Branch] // holders that gates count, by when that is to be reviewed
 	shardedGate gate
@@ -98,12 +100,13 @@ type Shard struct {
 
 // A table is what the waits in one table have in common.
 type table struct {
-	id      keyspace.Table
-	index   index
-	queues  shrinkingMap[queueID, *keyQueue]
-	gate    *gate
-	ownGate gate
-	hotspot *hotspot
+	id        keyspace.Table
+	index     index
+	otherKeys index
+	queues    shrinkingMap[queueID, *keyQueue]
+	gate      *gate
+	ownGate   gate
+	hotspot   *hotspot
 
 	holdings       int
 	waiting        int // with manner WAIT

@@ -96,20 +96,14 @@ func TestACallAtTheBackOfALongQueueNamesItsBlockerAndGoesFirstOnceItIsAHolders(t
 	}
 }
 
-// Before that its yield would let nobody go on.
-func TestAHolderYieldsForACallInATailOnceThatHasGotThroughItsQueue(t *testing.T) {
+func TestAHolderYieldsForACallInATail(t *testing.T) {
 	r := newRig(t, 100, 1<<30, withoutGates)
-	first := r.open(Granted, ints(0)...)
-	queue, holder := r.queueUp(1000), r.open(Granted, ints(1000)...)
+	r.open(Granted, ints(0)...)
+	last, holder := r.queueUp(1000)[999], r.open(Granted, ints(1000)...)
 	var waiter *Branch
 	r.config.Wanted = func(_ *Branch, by Block) { waiter = by.Waiter }
-	if r.say(holder, wire.Progress_YIELDING); waiter != nil {
-		t.Fatal("it is told of a call that has 999 ahead of it at another key")
-	}
-	for _, b := range append([]*Branch{first}, queue[:999]...) {
-		r.finish(b)
-	}
-	if waiter != queue[999] {
+	r.say(holder, wire.Progress_YIELDING)
+	if r.sleep(wire.LongAfter); waiter != last {
 		t.Error("it is not told of the call that wants its key")
 	}
 }

@@ -60,6 +60,8 @@ type queued struct {
 	followers  line[Wait] // the waits that are parked on it
 	companions line[Wait] // see parkOnHolder
 
+	others otherKeys
+
 	queue *keyQueue
 	turn  int  // its position in the tail of that, plus one
 	late  bool // see turns.go

@@ -28,6 +28,7 @@ func (s *Shard) work(now clock.Time, tidy bool) {
 	s.retireHolders(sliceSteps)
 	s.wakeTimedOut(sliceSteps)
 	s.tickGates()
+	s.listOtherKeys()
 	if s.wakeQueue.line.first() != nil {
 		s.letGo()
 	}
@@ -63,6 +64,9 @@ func (s *Shard) Due() (due clock.Time) {
 	}
 	if s.notices.untold.first() != nil {
 		consider(max(s.notices.next, 1)) // before the first it is 0, which would say that nothing is due
+	}
+	if at := s.listingDue(); at != 0 {
+		consider(at)
 	}
 	if s.outside > 0 {
 		consider(s.nextTick)

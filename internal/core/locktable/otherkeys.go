@@ -1,0 +1,55 @@
+package locktable
+
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// A call in a crowd is in the index only at its stop. Its other keys matter just to a holder that asks whether it holds anybody up,
+// in order to yield or under an idle limit. Mostly none asks, and most waits are short. So those keys get an index of their own,
+// and are put there only when a holder has asked since the call stopped, and it has stood there for wire.LongAfter.
+
+// otherKeys is what a wait keeps for that.
+type otherKeys struct {
+	link    link[Wait] // in Shard.unlisted, until they have entries
+	since   clock.Time
+	entries []entry
+}
+
+// deferOtherKeys must follow when w has been left with entries for only some of its keys.
+func (s *Shard) deferOtherKeys(w *Wait) {
+	if o := &w.others; !o.link.inLine() && o.entries == nil && w.indexed.len() < countKeys(w.need) && w.indexed != allKeys {
+		o.since = s.now
+		s.unlisted.push(&o.link, w)
+	}
+}
+
+// listingDue returns when listOtherKeys has something to do, or 0.
+func (s *Shard) listingDue() clock.Time {
+	if w := s.unlisted.first(); w != nil && w.others.since <= s.holderAsked {
+		return w.others.since.Add(wire.LongAfter)
+	}
+	return 0
+}
+
+func (s *Shard) listOtherKeys() {
+	for effort := sliceSteps; effort > 0 && s.listingDue() != 0 && s.listingDue() <= s.now; {
+		w := s.unlisted.first()
+		w.others.link.leave()
+		w.others.entries = s.appendPoints(make([]entry, 0, countKeys(w.need)-w.indexed.len()), w, ^w.indexed)
+		for i := range w.others.entries {
+			e := &w.others.entries[i]
+			w.holding.table.otherKeys.put(e, wanted&inMode(e.claim.Mode))
+		}
+		w.findHolders(w.need, new(obstacle), new(obstacle)) // which tells those that have asked in vain
+		effort -= len(w.others.entries)
+	}
+}
+
+func (w *Wait) unlistOtherKeys() {
+	for i := range w.others.entries {
+		w.holding.table.otherKeys.put(&w.others.entries[i], 0)
+	}
+	w.others.link.leave()
+	w.others.entries = nil
+}
