@@ -53,8 +53,10 @@ type Wait struct {
 
 // queued is all that an arrival does not touch, unless it has to wait.
 type queued struct {
-	frames  uint32 // how many have been staged
 	charged int64
+	frames  uint32 // how many have been staged
+	late    bool   // see turns.go
+	moves   uint8  // see freeMoves
 
 	link       link[Wait]
 	followers  line[Wait] // the waits that are parked on it
@@ -63,30 +65,28 @@ type queued struct {
 	others otherKeys
 
 	queue *keyQueue
-	turn  int  // its position in the tail of that, plus one
-	late  bool // see turns.go
+	turn  int // its position in the tail of that, plus one
 
 	// These are as of its last look.
 	looked       uint64 // Shard.upsets then, or 0 since it was woken
 	behind       *Wait  // the wait that it is parked on
 	behindSerial uint64
 	key          keyspace.Key // where it is stopped
-	mode         keyspace.Mode
 	cause        cause
+	mode         keyspace.Mode
 	deep         bool
 	shows        activity
 	scope        scope
 	band         class
 	indexed      keyMask // the keys that have entries
-	moves        uint8   // see freeMoves
 
-	wasStuck      bool
 	retreatedAt   clock.Time
 	passedBy      uint64 // the last grant that was counted in passed
 	passedOutside uint8  // see countPassOutside
 	passedAside   uint8  // see countPassesByRange
-	inquiry       uint64 // see isBlockedBy
+	wasStuck      bool
 	isBlocked     bool
+	inquiry       uint64 // see isBlockedBy
 
 	timer     int // its position in Shard.timers, plus one
 	timerEnds clock.Time
