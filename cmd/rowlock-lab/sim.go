@@ -35,10 +35,7 @@ func init() {
 			debug.SetGCPercent(2000) // a seed's heap is tiny, and collecting it often keeps the cores from working
 			debug.SetMemoryLimit(2 << 30)
 			began := time.Now()
-			counts, violations := sim.Sweep(cmd.Context(), first, seeds, parallel)
-			for _, v := range violations {
-				fmt.Fprintln(cmd.OutOrStdout(), v)
-			}
+			counts, violations := sim.Sweep(cmd.Context(), first, seeds, parallel, cmd.OutOrStdout())
 			fmt.Fprintf(cmd.OutOrStdout(), "%s\n%d violations, in %v\n", counts, len(violations), time.Since(began).Round(time.Millisecond))
 			if len(violations) > 0 {
 				return fmt.Errorf("%w; to see how, run rowlock-lab sim --seed %d", errBroken, violations[0].Seed)

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,7 +73,7 @@ func TestSeekABrokenPromise(t *testing.T) {
 	}
 	others := map[Promise]int{}
 	for from, n := *first, 1; from < *first+uint64(*seeds); from, n = from+uint64(n), min(2*n, 256) {
-		_, violations := Sweep(t.Context(), from, n, runtime.GOMAXPROCS(0))
+		_, violations := Sweep(t.Context(), from, n, runtime.GOMAXPROCS(0), io.Discard)
 		for _, v := range violations {
 			if others[v.Promise]++; slices.Contains(strings.Split(*promise, "|"), string(v.Promise)) {
 				t.Fatalf("caught by %v", v)

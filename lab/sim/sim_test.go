@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"runtime"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ var (
 )
 
 func TestEveryPromiseHolds(t *testing.T) {
-	counts, violations := Sweep(t.Context(), *first, *seeds, runtime.GOMAXPROCS(0))
+	counts, violations := Sweep(t.Context(), *first, *seeds, runtime.GOMAXPROCS(0), io.Discard)
 	for _, v := range violations {
 		t.Errorf("%v\nreplay it with: go run ./cmd/rowlock-lab sim --seed %d", v, v.Seed)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,8 +79,8 @@ func (r *run) addOwnersCounts(c *Counts) {
 }
 
 // Sweep plays the seeds from first on, so many at a time, until all are done or ctx ends.
-// It returns the violations in order of seed.
-func Sweep(ctx context.Context, first uint64, seeds, parallel int) (total Counts, violations []*Violation) {
+// It writes each violation to out as it is found, and returns them in order of seed.
+func Sweep(ctx context.Context, first uint64, seeds, parallel int, out io.Writer) (total Counts, violations []*Violation) {
 	var mu sync.Mutex
 	var running sync.WaitGroup
 	var taken atomic.Int64
@@ -91,6 +92,7 @@ func Sweep(ctx context.Context, first uint64, seeds, parallel int) (total Counts
 				total.add(counts)
 				if violation != nil {
 					violations = append(violations, violation)
+					fmt.Fprintln(out, violation)
 				}
 				mu.Unlock()
 			}
