@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"rowlock"
-	"rowlock/lab/suite"
 )
 
 // A job waits for a replacement, and each of the 1,000 that are in its way asks for one of its keys.
@@ -20,7 +19,6 @@ func TestAThousandCyclesThroughAReplacementThatKeepsGapsEndInTime(t *testing.T) 
 
 // The 1,000 hold keys between those that the job names. Those whose gaps it leaves open are on no cycle, and are granted after it.
 func TestAThousandCyclesThroughTheGapsOfAReplacementEndInTime(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	closeAThousandCyclesThroughAReplacement(t, 5, func(err error) bool { return err == nil || errors.Is(err, rowlock.ErrDeadlock) })
 }
 

@@ -81,6 +81,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
+| [lost-waits](lost-waits.md) | the searchers keep the waits of a lost owner; which cycles no protocol can see |
 | [finding-cycles](finding-cycles.md) | *gone:* probes, not detectors |
 | [tangles](tangles.md) | *gone:* a sweep on demand, and a cap on probes |
 | [credit-for-probes](credit-for-probes.md) | *gone:* a slow client says how many probes it can read |

@@ -11,7 +11,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
-|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
@@ -21,7 +20,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
-|  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [A client that is short of CPU stays slow after a stall](a-busy-client-stays-slow-after-a-stall.md) |
 |  | [A surge of single requests to the public API outlasts its cause](a-surge-of-single-requests-outlasts-its-cause.md) |
@@ -32,10 +30,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
-|  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
-|  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
@@ -51,6 +47,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
+|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [A heavy move to a node of 0.1.0 granted a key twice](a-heavy-move-to-0-1-0-granted-a-key-twice.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |
@@ -75,6 +73,10 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
+|  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
+|  | [Two kinds of cycle through prepared transactions stood for over 2 s](cycles-through-prepared-transactions-stood.md) |
+|  | [A move after a kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-move-after-a-kill-during-an-attach-freed-locks-too-soon.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [After a failover, a dead client's locks had the lease of the client whose transaction it had attached](an-attached-transaction-lent-its-lease-to-others.md) |
 |  | [A victim that had begun to prepare kept locks after its `Release` had returned nil](a-victim-that-was-preparing-kept-locks.md) |

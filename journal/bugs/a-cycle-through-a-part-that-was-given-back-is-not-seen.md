@@ -1,6 +1,6 @@
 # A cycle through a silent client's part is not seen if its other part never left
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** a tester of the running system.
 
@@ -21,3 +21,5 @@ One way was only weighed. To send no part until all its links are open would pas
 **In the third core.** It is as it was. Under a longer lease a waiting call leaves a shadow at each other part at once, so only the case of a part that never left is open.
 
 In the marked test both parts had in fact left, and one was refused unheard. Such a `TRY` now leaves a shadow, and that scene passes as `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard`. The marked test now cuts the client off from the other owner.
+
+**Now.** Nothing more was mended. By [rule 12.6](../lost-waits.md#what-no-protocol-can-do) a request that never left is no wait. The marked test has become `TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft`.

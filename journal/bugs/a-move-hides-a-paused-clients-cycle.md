@@ -1,6 +1,6 @@
 # A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease
 
-Ids: none (found later). State: fixed, but for cases that are open.
+Ids: none (found later). State: fixed.
 
 **Found by** the port of the scenes, and confirmed by [a model-run review](../checking-the-ported-tests.md). The simulator found the rest once [its oracle counted such waits](../standbys-in-the-simulator.md).
 
@@ -18,6 +18,6 @@ Ids: none (found later). State: fixed, but for cases that are open.
 
 To mirror every waiter under a long lease would close the case below. It was not done, because short transactions would then wait for standbys, and most of all in a jam. To stream their waits without waiting was weighed too: a promotion could then bring back a wait that had been granted, and make a victim of no cycle.
 
-**What is left.** A transaction that is not mirrored loses its wait if the owner fails before its client has been silent for 0.5 s, and the client fails before the shard is back. That matters only under a longer lease. No wait is carried that has over 1,024 keys, is beyond 64 of a branch, or finds no lock memory. A mirrored branch has 32 KiB for them. A move has 512 KiB, of which default leases share 32.
+**The rest.** A wait was still lost if its transaction was not mirrored, or if it had over 1,024 keys, was beyond 64 of a branch, or found no lock memory. [The searchers now keep those](../lost-waits.md), and silent waiters are no longer mirrored. A wait that no searcher had heard of is a changed rule, 12.6.
 
-**Tests.** `TestAMoveHidesNoCycleThroughAPausedClientWithALongLease`, and the four scenes of cycles in `promotion_test.go`, in `lab/sim/world`; `carry_test.go` in `internal/core/owner`. `TestACycleEndsInTimeThoughAnOwnerAndThenAShortWaitersClientFail` shows what is open.
+**Tests.** `TestAMoveHidesNoCycleThroughAPausedClientWithALongLease`, and the four scenes of cycles in `promotion_test.go`, in `lab/sim/world`; `carry_test.go` in `internal/core/owner`. `TestACycleEndsInTimeThoughAnOwnerAndThenAShortWaitersClientFail` and `lostwait_test.go` have the rest.

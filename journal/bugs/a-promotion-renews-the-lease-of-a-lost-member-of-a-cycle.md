@@ -1,6 +1,6 @@
 # A promotion renews the lease of a cycle's member that was lost with its owner
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** [the model-run check from outside](../standbys-checked-from-outside.md), on real processes.
 
@@ -11,3 +11,5 @@ Ids: none (found later). State: open.
 **What a fix needs.** The standby could count the failover against the lease of a client that has not resumed. But then a client's pause of a second, which must lose nothing, could cost a settlement that meets a failover. That has not been tried.
 
 **Test.** `TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner` in `lab/sim/world`.
+
+**Now.** Nothing was mended. By rule 12.6 a call of which no survivor knows is no wait, and [no protocol can do better](../lost-waits.md#what-no-protocol-can-do). The test has become `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease`.

@@ -1,6 +1,6 @@
 # Hundreds of cycles through a replacement that keeps gaps cost their clients their leases
 
-Ids: none (found later). State: fixed for keys that the call names, open for its gaps.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -27,3 +27,5 @@ That is exact, since every plan needs each named key that its transaction lacks.
 `TestAThousandCyclesThroughAReplacementThatKeepsGapsEndInTime` in `crowdedcycle_test.go` fails without it.
 
 A holder that is only in a gap still costs a plan at each check. 1,000 of those took 1.5 s under the default budget. Under 300,000 they took 4.0 to 5.9 s, and about 570 had no answer within 2 s (`TestAThousandCyclesThroughTheGapsOfAReplacementEndInTime`). To keep the plan again has not been tried.
+
+**The gaps.** A plan that knew of a lock, and closed its gap all the same, really waits for it. So a check now plans again only for a range, or for a key that is newer than the last look. In one run on a busy machine, the 1,000 cycles took 0.17 s under the default budget, and 0.39 s under 300,000. Nor does a check plan for a holder whom the last plan went round. In seed 80092729 at `353e763b` that had made a new edge, and a victim of it in the same step.

@@ -47,6 +47,9 @@ type call struct {
 	contended  claim          // of one that cannot wait: what others have held or awaited in its table since it began
 	recalls    []recall
 	blockers   []need  // those that an audit has found at an owner
+	reportable []need  // those of them that it could have told a searcher by then
+	heldIn     uint64  // the shards where its transaction held locks when it last sent an UNDO
+	withdrawn  uint64  // the shards where an UNDO is the last that it has sent
 	wasGranted bool    // an owner has had a record of it
 	coarsened  bool    // a part that was allowed to coarsen has been granted, and there is such a range
 	mustFail   bool    // an Unlock has gone ahead beside it

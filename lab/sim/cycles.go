@@ -19,6 +19,8 @@ const (
 	quickFailover = 750 * ms
 	// slowestFeed is the longest round trip at which an owner still reaches a coordinator, as rule 12.5 means that.
 	slowestFeed = 200 * ms
+	// reportWithin is when an owner has sent a searcher a holder's wait.
+	reportWithin = 3 * ms
 )
 
 // shownWithin is when the owners must know all that a holder's call waits for. Its requests may wait a second for credit.
@@ -66,7 +68,7 @@ func (r *run) auditCycles() {
 		_, lost := r.outageSince(since, shards, slices.ContainsFunc(needs, func(n timedNeed) bool { return n.holder.mayBeMirrored() }))
 		grown := r.growth(since, lost)
 		switch age := r.Now - since; {
-		case r.awaitsPreparedClient(needs, since):
+		case r.awaitsPreparedClient(needs):
 		case age > cycleBound+grown:
 			r.fail(Broken, "%s, after %v, and %v without an owner or a searcher: %v", r.diagnose(needs), age, lost, needs)
 		case grown == 0:
@@ -265,7 +267,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		}
 		shown := r.shown(n)
 		if shown {
-			q.blockers = append(slices.DeleteFunc(q.blockers, func(o need) bool { return o == n }), n)
+			r.noteBlocker(n)
 		}
 		reaped := v.open && !v.has(q.txn) && !q.txn.dropped
 		if slices.Contains(q.blockers, n) && !reaped && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
@@ -280,11 +282,37 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 	}
 }
 
+func (r *run) noteBlocker(n need) {
+	c, v := n.call, &r.views[n.shard]
+	if c.withdrawn&(1<<n.shard) != 0 {
+		return
+	}
+	if !slices.Contains(c.blockers, n) {
+		c.blockers = append(c.blockers, n)
+	}
+	old := func(e *edge) bool {
+		return e.call == c && e.holder == n.holder && r.Now-e.since > reportWithin+r.Latency+r.Jitter
+	}
+	if !slices.Contains(c.reportable, n) && slices.ContainsFunc(v.edges, old) && v.node.Searched(0) {
+		c.reportable = append(c.reportable, n)
+	}
+}
+
+// forgetUnreported is rule 12.6, for a shard whose owner has been lost. Only their clients still know of those waits.
+func (r *run) forgetUnreported(shard int) {
+	for _, t := range r.open {
+		for _, c := range t.calls {
+			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == shard && !slices.Contains(c.reportable, n) })
+		}
+	}
+}
+
 // noteWithdrawn follows an UNDO. It may be the last that an owner hears of a call, which then waits there no more.
-func (t *txn) noteWithdrawn(m *wire.Request) {
+func (r *run) noteWithdrawn(t *txn, m *wire.Request) {
 	for _, c := range t.calls {
 		if c.Number() >= m.Call && c.Number() <= m.LastCall {
 			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == int(m.Shard) })
+			c.heldIn, c.withdrawn = r.shardsHeld(t), c.withdrawn|1<<m.Shard
 		}
 	}
 }

@@ -77,14 +77,27 @@ func (r *run) mayBeShed(c *call) bool {
 	if r.Lateness == 0 && r.calm(t.client, c.busySince-time.Second) {
 		return false
 	}
+	held := r.shardsHeld(t)
+	if c.withdrawn != 0 { // it was refused then, and has returned only with the answer
+		held &= c.heldIn
+	}
 	return slices.ContainsFunc(c.requests, func(q *request) bool {
 		for shard, there := range r.tables[q.table].in {
-			if (there&q.keys != 0 || q.isRange() && r.tables[q.table].id.IsSharded()) && !r.believesIn(t, shard) {
+			if (there&q.keys != 0 || q.isRange() && r.tables[q.table].id.IsSharded()) && held&(1<<shard) == 0 {
 				return true
 			}
 		}
 		return false
 	})
+}
+
+func (r *run) shardsHeld(t *txn) (shards uint64) {
+	for shard := range r.views {
+		if t.shards&(1<<shard) != 0 && r.believesIn(t, shard) {
+			shards |= 1 << shard
+		}
+	}
+	return shards
 }
 
 // troubleSince is when c began, unless a failover was still held up then. If no node was left to take a shard, the one that was

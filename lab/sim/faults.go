@@ -76,7 +76,7 @@ func (r *run) ambushOrder(n *world.Node, o *wire.Order) {
 	r.orderAmbushes--
 	if len(o.Hops) == 0 || o.Step == wire.Order_PASS {
 		oneOf(r.Rand, r.StallFeed, r.StallFeeds)(n, r.Between(0, time.Second)) // this order comes late
-		if o.Step == wire.Order_CUT && r.OneIn(2) {
+		if o.Cycle != nil && r.OneIn(2) {
 			r.leaveCycle(r.txn(o.Cycle.Waits[0].Waiter.Seq))
 		}
 		return

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
@@ -35,12 +34,21 @@ func (r *run) auditPrepared() {
 				continue
 			}
 			heir, left := oneOf(r.Rand, r.Clients...), t.cause != nil || t.client.Dead
+			if left && r.slowRoute != nil && !slices.ContainsFunc(r.Clients, r.canAttachSlowly) {
+				r.AddClient(holder.DefaultLease)
+				r.workers = append(r.workers, 0)
+			}
 			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && !r.closing[heir] && heir.Holder.Shards() > 0 {
 				t.heir = heir
 				heir.After(0, func() { r.finish(t, heir) })
 			}
 		}
 	}
+}
+
+// canAttachSlowly is false if the lease of c may be shorter than a slow round trip, so that it would believe no answer.
+func (r *run) canAttachSlowly(c *world.Client) bool {
+	return !r.closing[c] && c.Lease >= holder.DefaultLease
 }
 
 // finish attaches t and releases it. The owners then know it by another number.
@@ -100,9 +108,10 @@ func (r *run) mayFailAsPrepared(c *call) bool {
 		t.stage != unprepared && errors.Is(c.Err, holder.ErrLimit) && r.Memory < ampleMemory
 }
 
-// awaitsPreparedClient reports whether all on a cycle are prepared, and one's client has been cut off.
+// awaitsPreparedClient reports whether all on a cycle are prepared, and none's client has been in touch for the last 2 s.
 // Rule 27.9 frees nothing, and a call fails only when its client hears.
-func (r *run) awaitsPreparedClient(cycle []timedNeed, since time.Duration) bool {
-	return !slices.ContainsFunc(cycle, func(n timedNeed) bool { return n.holder.stage < prepared }) &&
-		slices.ContainsFunc(cycle, func(n timedNeed) bool { return r.cutOff(n.holder.client, since) })
+func (r *run) awaitsPreparedClient(cycle []timedNeed) bool {
+	return !slices.ContainsFunc(cycle, func(n timedNeed) bool {
+		return n.holder.stage < prepared || !r.cutOff(n.holder.client, r.Now-cycleBound)
+	})
 }

@@ -31,6 +31,9 @@ type recall struct {
 
 // ordered is for world.World.OnOrder. An owner cannot send RECALL to a client that has no connection, so the order counts.
 func (r *run) ordered(n *world.Node, o *wire.Order) {
+	if slices.ContainsFunc(o.Hops, func(h *wire.Hop) bool { return h.Lost != nil && (h.Seq == 0 || h.Lost.Waiter == nil) }) {
+		return // it is about no cycle
+	}
 	r.ambushOrder(n, o)
 	for _, hop := range o.Hops {
 		if hop.Part != 0 && (o.Step == wire.Order_RECALL || o.Step == wire.Order_CUT_WHOLE) {
@@ -161,6 +164,25 @@ func (r *run) judgeVictim(t *txn) {
 		r.fail(RealCycle, "%s is told: %v", t, t.cause)
 	}
 	r.checkReport(t, report)
+}
+
+// judgeLostWaiter is rule 12.7. A wait of t has ended with its epoch, its client could not repeat it, and somebody has waited for t.
+func (r *run) judgeLostWaiter(t *txn) {
+	r.counts.Aborts++
+	lost := func(e *edge) bool {
+		return e.end != stands && r.views[e.shard].openedAt >= e.endedAt && !r.calm(t.client, e.endedAt) && r.leadsTo(e.holder, t, e.since, map[*txn]bool{})
+	}
+	if !slices.ContainsFunc(t.waited, lost) || r.only(world.Moving, t.began-time.Second, world.Everyone) {
+		r.fail(Justified, "%s: %v", t, t.cause)
+	}
+}
+
+// leadsTo follows the edges that have stood since then.
+func (r *run) leadsTo(from, to *txn, since time.Duration, seen map[*txn]bool) bool {
+	seen[from] = true
+	return slices.ContainsFunc(from.waited, func(e *edge) bool {
+		return e.stoodSince(since) && (e.holder == to || !seen[e.holder] && r.leadsTo(e.holder, to, since, seen))
+	})
 }
 
 // checkGrace follows the loss of a lock.

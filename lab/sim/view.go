@@ -101,7 +101,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		r.greeted[c] = r.Now
 	}
 	if m.Op == wire.Op_UNDO {
-		r.txn(m.Txn).noteWithdrawn(m)
+		r.noteWithdrawn(r.txn(m.Txn), m)
 	}
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
@@ -114,7 +114,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if t.asks == nil {
 		t.asks = map[uint64]*ask{}
 	}
-	t.asks[m.Id] = a
+	t.asks[m.Id], a.withdrawn = a, a.withdrawn&^(1<<m.Shard)
 	if a.spans && !m.ExactOnly && m.Manner <= wire.Manner_TRY {
 		r.mayCoarsen[lockID{c, m.Id}] = a.call
 	}

@@ -135,6 +135,9 @@ func (r *rig) reconnect(l *link) {
 	l.out.Close()
 	l.in.Close()
 	r.connect(l)
+	if err := l.in.Receive(&wire.Report{Shard: uint32(l.shard), Epoch: 1}, r.now); err != nil { // as an owner does
+		r.t.Fatal(err)
+	}
 }
 
 // begin returns a transaction that says that it holds locks elsewhere, so that no gate keeps it out.

@@ -234,7 +234,12 @@ func (h *Holder) becomeFirm(c *Call) {
 			h.giveBack(c, p)
 		}
 	}
-	if c.firm = !c.busy(); c.firm {
+	if c.busy() {
+		return
+	}
+	if c.firm = c.firstIn(func(p *part) bool { return p.branch.isUndoing() }) == nil; !c.firm {
+		c.retreats = wire.RetreatsForRanges // a shard that is away may still have a shadow, so its next retreat must do
+	} else {
 		for i := range c.parts {
 			c.weight += int64(max(c.parts[i].keys, 1))
 		}
@@ -256,7 +261,7 @@ func (c *Call) toldRetreats() uint32 {
 func (h *Holder) castShadows(c *Call) {
 	t, atOnce := c.txn, c.count[waiting] > 0 && h.config.Lease > DefaultLease
 	alone, after := t.lockCalls == 1 && !c.coarsened, wire.LongAfter
-	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 || h.awaitsListing(c) || c.isBecomingFirm() {
+	if c.count[idle] == 0 || c.op != lockOp || alone && !atOnce && c.count[held] == 0 || c.isBecomingFirm() {
 		return
 	}
 	if alone {
@@ -267,7 +272,7 @@ func (h *Holder) castShadows(c *Call) {
 		return
 	}
 	for i := range c.parts {
-		if p := &c.parts[i]; p.state == idle {
+		if p := &c.parts[i]; p.state == idle && (t.prepared == nil || p.branch.state == holding) { // a prepared one must first have its branch
 			h.ask(c, p, wire.Manner_SHADOW)
 		}
 	}

@@ -80,6 +80,18 @@ func (h *Holder) sendUndo(c *Call, br *branch, u undo) {
 	h.sendFor(c, q)
 }
 
+// isUndoing reports whether an UNDO is unanswered for which no call waits.
+func (br *branch) isUndoing() bool {
+	for _, requests := range []*list[*request]{&br.out, &br.unsent} {
+		for q := range requests.all {
+			if q.op == wire.Op_UNDO && q.call == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // countUndo follows when u is made, and with a sign of -1 when it ends.
 func (br *branch) countUndo(u *undo, sign int) {
 	if br.txn.addWithdrawing(u.table, sign*u.reserved); u.ofRange {

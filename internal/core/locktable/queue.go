@@ -72,7 +72,7 @@ func (s *Shard) makeRoom(w *Wait, res *Result) bool {
 
 // park makes w wait for its obstacle, and brings its reservation up to date. changed says that its need is new.
 func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
-	w.looked = s.upsets
+	w.looked, w.lookedAt = s.upsets, s.now
 	if w.noteRetreat(o) && w.retreats == wire.RetreatsForRanges+1 {
 		*o = obstacle{}
 		w.findObstacle(w.need, o)

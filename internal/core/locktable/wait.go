@@ -69,7 +69,8 @@ type queued struct {
 
 	// These are as of its last look.
 	looked       uint64 // Shard.upsets then, or 0 since it was woken
-	behind       *Wait  // the wait that it is parked on
+	lookedAt     clock.Time
+	behind       *Wait // the wait that it is parked on
 	behindSerial uint64
 	key          keyspace.Key // where it is stopped
 	cause        cause
@@ -150,12 +151,12 @@ func (w *Wait) keepsGaps() bool {
 	return hasForm(w.need, held.Coarsened) && w.Branch.shard.config.Held.Limits(w.holding.table.id).KeepGaps
 }
 
-// StoppedBy yields the locks of h that would be in the way of w if it were planned now, some perhaps twice.
-// Only this may make anyone a victim. A replacement that keeps gaps is not looked at when another takes a key in one,
-// and would now go round that. But no choice of gaps leaves open what the call names, so those locks come first, and need no plan.
+// StoppedBy yields the locks of h that are in the way of w, some perhaps twice. Only this may make anyone a victim.
+// A replacement that keeps gaps is not looked at when another takes a key in one, and might now go round that. So it is planned again
+// for a lock that its plan did not know, unless the call names that key. A lock that it did know is really waited for.
 func (w *Wait) StoppedBy(h *held.Holding, yield func(in *held.Claim, l held.Lock) bool) {
 	if w.keepsGaps() {
-		more := true
+		more, known := true, true
 		h.InTheWay(w.ask.Claims, func(in *held.Claim, l held.Lock) bool {
 			more = yield(in, l)
 			return more
@@ -163,7 +164,13 @@ func (w *Wait) StoppedBy(h *held.Holding, yield func(in *held.Claim, l held.Lock
 		if !more {
 			return
 		}
-		w.Branch.shard.wake(w)
+		h.InTheWay(w.need, func(_ *held.Claim, l held.Lock) bool {
+			known = l.Form == held.Keys && l.Since < w.lookedAt
+			return known
+		})
+		if !known {
+			w.Branch.shard.wake(w)
+		}
 	}
 	h.InTheWay(w.Need(), yield)
 }

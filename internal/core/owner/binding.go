@@ -23,7 +23,7 @@ func (o *Owner) watch(b *branch, ss *Session) {
 	ss.link(b)
 	if !ss.watched { // once in a lease at the most, so that a short transaction sets no timer
 		ss.watched = true
-		o.agenda.set(&ss.expiry, ss.nextLook(ss.heard))
+		o.agenda.set(&ss.expiry, ss.end())
 	}
 }
 
@@ -87,9 +87,6 @@ func (o *Owner) unbind(b *branch) {
 	if b.next != nil {
 		b.next.prev = b.prev
 	}
-	if ss.silence.next == b {
-		ss.silence.next = b.next
-	}
 	b.session, b.prev, b.next, b.heard, b.lease = nil, nil, nil, ss.heard, ss.leaseElsewhere()
 	over := ss.isEmpty() && ss.is(closed)
 	ss.mu.Unlock()
@@ -109,10 +106,6 @@ func (ss *Session) end() clock.Time { return ss.heard.Add(ss.lease + reapGrace) 
 // each of which has lasted without a break.
 func (o *Owner) expire(ss *Session, now clock.Time) {
 	for range (o.slice + 1) / 2 { // each is a step of its shard too
-		if b := ss.nextSilenced(now); b != nil {
-			b.shard.mirrorWaiter(b, ss, now)
-			continue
-		}
 		b := o.nextExpired(ss, now)
 		if b == nil {
 			return
@@ -135,7 +128,7 @@ func (o *Owner) nextExpired(ss *Session, now clock.Time) *branch {
 	case ss.first == nil:
 		ss.watched = false
 	case now < ss.end():
-		o.agenda.set(&ss.expiry, ss.nextLook(now))
+		o.agenda.set(&ss.expiry, ss.end())
 	default:
 		o.closeLocked(ss, "the client's lease ran out")
 		return ss.first

@@ -224,6 +224,9 @@ func (s *shard) resumeAll(ss *Session, r *wire.Request) {
 		s.o.refuse(ss, "a RESUME lists too many transactions")
 		return
 	}
+	ss.mu.Lock()
+	ss.resumed = s.now
+	ss.mu.Unlock()
 	var lost []uint64
 	for _, seq := range r.Txns {
 		b := s.branchFor(ss, seq)

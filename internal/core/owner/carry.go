@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
@@ -15,7 +14,7 @@ import (
 //
 //   - A freeze carries the waits of every branch.
 //   - A standby has those of the mirrored branches at all times. A wait's end is a change like any other, so no answer overtakes it.
-//   - Under a longer lease than the default, a branch that waits is mirrored once its client is silent.
+//   - The others are lost (lostwait.go).
 
 // What passes these bounds is left out, so that a shard stands still for little longer.
 const (
@@ -135,47 +134,4 @@ func (s *shard) forgetAllButShadows(b *branch) {
 	}
 	s.forgetRequests(b)
 	s.castCarried(b)
-}
-
-// silentAfter is two renewals and some slack.
-const silentAfter = 2*wire.RenewEvery + wire.LongAfter
-
-// A silence is a pass through the branches of a session that is not heard.
-type silence struct {
-	since clock.Time
-	next  *branch
-}
-
-// nextLook returns when ss may next have fallen silent, or come to the end of its lease.
-func (ss *Session) nextLook(now clock.Time) clock.Time {
-	switch silent := ss.heard.Add(silentAfter); {
-	case ss.lease <= wire.DefaultLease:
-		return ss.end()
-	case now < silent:
-		return silent
-	}
-	return min(ss.end(), now.Add(silentAfter))
-}
-
-// nextSilenced returns each branch of ss once in each silence, and then nil.
-func (ss *Session) nextSilenced(now clock.Time) (b *branch) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	if ss.lease <= wire.DefaultLease || now.Sub(ss.heard) < silentAfter {
-		return nil
-	}
-	if ss.silence.since != ss.heard {
-		ss.silence = silence{ss.heard, ss.first}
-	}
-	if b = ss.silence.next; b != nil {
-		ss.silence.next = b.next
-	}
-	return b
-}
-
-func (s *shard) mirrorWaiter(b *branch, of *Session, now clock.Time) {
-	if s.lock(now); b.session == of && s.state == serving && b.waits() {
-		s.mirror(b)
-	}
-	s.unlock()
 }

@@ -24,19 +24,29 @@ func (c *contact) note(now clock.Time) {
 
 // spare reports whether b outlasts its client's lease for now. It is then looked at again shortly.
 func (s *shard) spare(b *branch) bool {
-	if !b.mirrored {
-		return false
-	}
-	o := s.o
-	o.mu.Lock()
-	c := o.contact
-	o.mu.Unlock()
-	if s.now.Sub(c.renewed) <= longestGap && s.now >= c.back {
+	o, until := s.o, s.sparedUntil(b)
+	if until <= s.now {
 		return false
 	}
 	o.unbind(b)
 	heir := o.newHeir(b.handle().Client)
 	heir.inherit(b)
-	o.agenda.set(&heir.expiry, max(c.back, s.now.Add(longestGap)))
+	o.agenda.set(&heir.expiry, until)
 	return true
+}
+
+func (s *shard) sparedUntil(b *branch) clock.Time {
+	if b.verdict != nil && b.prepared != nil { // the client that had it before an Attach may count on its locks, whatever this one's lease
+		return b.verdict.deadline
+	}
+	if !b.mirrored {
+		return 0
+	}
+	s.o.mu.Lock()
+	c := s.o.contact
+	s.o.mu.Unlock()
+	if s.now.Sub(c.renewed) <= longestGap && s.now >= c.back {
+		return 0
+	}
+	return max(c.back, s.now.Add(longestGap))
 }

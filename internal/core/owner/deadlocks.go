@@ -80,14 +80,20 @@ func (s *shard) joinFeeds() {
 	for _, f := range feeds.all {
 		if s.shareOf(f) == nil {
 			s.feeds = append(s.feeds, shardFeed{s.reporter.Open(func() { f.enqueue(s) }), f})
+			if s.epoch > 1 || s.counts.Probes > 0 { // its searcher may have kept earlier waits, and must know whom to ask about them
+				f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch})
+			}
 		}
 		s.shareOf(f).SetFirst(f == feeds.first)
 	}
 }
 
-// leaveFeeds ends the edges of a shard with its epoch.
+// leaveFeeds ends the epoch. The searchers keep its waits for a while, so they first get the latest news.
 func (s *shard) leaveFeeds() {
 	for _, sf := range s.feeds {
+		if last := s.report(sf.of); last != nil {
+			sf.of.answer(last)
+		}
 		sf.Close()
 		sf.of.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Closed: true})
 	}
@@ -174,7 +180,7 @@ func (f *Feed) Receive(order *wire.Order, now clock.Time) {
 
 func (s *shard) newReporter() *edges.Reporter {
 	return edges.New(edges.Config{
-		Memory: s.o.config.Memory, Slice: s.o.config.Slice,
+		Memory: s.o.config.Memory, Slice: s.o.config.Slice, JudgeLost: s.judgeLost,
 		Branch: func(id deadlock.TxnID) *locktable.Branch {
 			if b := s.branch(id); b != nil {
 				return b.locks

@@ -86,15 +86,13 @@ func TestNoCutCountsWithoutALease(t *testing.T) {
 	p.only(wire.Kind_VICTIM)
 }
 
-func TestEdgesAndOrdersEndWithTheirEpoch(t *testing.T) {
+func TestOrdersEndWithTheirEpochAndEdgesOnceTheirClientsHaveAskedAgain(t *testing.T) {
 	r := newRig(t, Config{})
 	p, s := r.connect(1), r.newSearcher()
 	p.deadlock()
 	s.listen(5 * ms)
 	r.must(r.Freeze(0, r.now))
-	if s.listen(0); s.Counts().Edges != 0 {
-		t.Fatalf("%d edges outlive their epoch", s.Counts().Edges)
-	}
+	s.listen(0)
 	r.open(0, true)
 	p.ok(resumeOf(1, 2))
 	p.waits(lockOf(1, 2, 2))
@@ -106,6 +104,13 @@ func TestEdgesAndOrdersEndWithTheirEpoch(t *testing.T) {
 	s.listen(0)
 	s.deliver()
 	p.only(wire.Kind_VICTIM)
+	p.ok(releaseOf(1))
+	p.ok(releaseOf(2))
+	s.listen(wire.Patience)
+	s.deliver()
+	if s.listen(0); s.Counts().Edges != 0 {
+		t.Errorf("%d edges are left", s.Counts().Edges)
+	}
 }
 
 func TestARecallIsRepeatedInANewSession(t *testing.T) {

@@ -46,7 +46,7 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 		s.drop()
 		s.create()
 	}
-	s.state, s.epoch, s.fence = serving, epoch, int64(epoch)<<wire.FenceCountBits
+	s.state, s.epoch, s.fence, s.openedAt = serving, epoch, int64(epoch)<<wire.FenceCountBits, s.now
 	o.announce(number, epoch)
 	s.joinFeeds()
 	s.unlock()
@@ -144,7 +144,7 @@ func (s *shard) thaw(epoch uint64) {
 	}
 	for _, ss := range sessions {
 		ss.heard, ss.forgiven = ss.heard.Add(away), forgiven
-		o.agenda.set(&ss.expiry, ss.nextLook(s.now))
+		o.agenda.set(&ss.expiry, ss.end())
 	}
 	for _, v := range victims {
 		o.agenda.set(&v.timer, v.deadline)

@@ -223,14 +223,17 @@ func (s *shard) replayPrepared(b *branch, p *wire.Prepared) bool {
 
 // breakCycle carries out a searcher's verdict. That falls on a prepared transaction only if all on its cycle are.
 func (s *shard) breakCycle(b *branch, cycle *wire.Cycle) {
-	if !b.isPrepared() {
+	switch {
+	case !b.isPrepared() && cycle == nil:
+		s.condemn(b, nil, lostOnCycle)
+	case !b.isPrepared():
 		s.condemn(b, cycle, "")
-		return
+	case cycle != nil:
+		s.noteDeadlock(cycle)
+		reply := s.newNotice(wire.Kind_CYCLE, b)
+		reply.Cycle = cycle
+		s.o.send(b.session, reply)
 	}
-	s.noteDeadlock(cycle)
-	reply := s.newNotice(wire.Kind_CYCLE, b)
-	reply.Cycle = cycle
-	s.o.send(b.session, reply)
 }
 
 // Prepared is what one shard knows of a prepared transaction.

@@ -40,6 +40,7 @@ type shard struct {
 	state    shardState
 	epoch    uint64
 	fence    int64
+	openedAt clock.Time
 	frozenAt clock.Time
 
 	locks      *locktable.Shard // nil while it is absent

@@ -88,7 +88,7 @@ const (
 	Order_CHECK Order_Step = 1
 	// See whether those of the CHECK with this id have stood ever since.
 	Order_CONFIRM Order_Step = 2
-	// Likewise, and if they have, make the holder of the last one a victim, with this cycle.
+	// Likewise, and if they have, make the holder of the last one a victim, with this cycle. There is none if a wait on it was lost.
 	Order_CUT Order_Step = 3
 	// The hops are a whole cycle. If they stand, recall the parts among them, or if there are none, make the last holder a victim.
 	Order_CUT_WHOLE Order_Step = 4
@@ -144,7 +144,7 @@ func (x Order_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Step.Descriptor instead.
 func (Order_Step) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3, 0}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Finding_Standing int32
@@ -199,7 +199,7 @@ func (x Finding_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Finding_Standing.Descriptor instead.
 func (Finding_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4, 0}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // An edge of the wait-for graph. It never changes. Its id, and the numbers of waits and claims, are unique in the shard's epoch.
@@ -334,7 +334,7 @@ type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// What has changed since the last report: the ids of edges that have ended, and new edges.
+	// What has changed since the last report: the ids of edges that have ended, and new edges. An epoch's first report may have neither.
 	Gone  []uint64 `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`
 	Edges []*Edge  `protobuf:"bytes,4,rep,name=edges,proto3" json:"edges,omitempty"`
 	// The epoch is over, and so are all its edges.
@@ -434,7 +434,9 @@ type Hop struct {
 	// The holder's call that waits on the cycle. What that call has been granted is only a part, and can be recalled.
 	Part uint64 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	// The victim's error is to show this hop.
-	Shown         bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	Shown bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
+	// In place of wait.
+	Lost          *LostWait `protobuf:"bytes,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,67 @@ func (x *Hop) GetShown() bool {
 	return false
 }
 
+func (x *Hop) GetLost() *LostWait {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// A wait of an earlier epoch. It is HELD while its holder is still there and its client has not come to ask again, and ENDED once either
+// is otherwise. It is LAPSED while that client may just be on its way. A hop that lacks the waiter or the holder asks only about the other.
+type LostWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waiter        *TxnID                 `protobuf:"bytes,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	Call          uint64                 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostWait) Reset() {
+	*x = LostWait{}
+	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostWait) ProtoMessage() {}
+
+func (x *LostWait) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostWait.ProtoReflect.Descriptor instead.
+func (*LostWait) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LostWait) GetWaiter() *TxnID {
+	if x != nil {
+		return x.Waiter
+	}
+	return nil
+}
+
+func (x *LostWait) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
 type Order struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -518,7 +581,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	mi := &file_rowlock_wire_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +593,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	mi := &file_rowlock_wire_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +606,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Order) GetShard() uint32 {
@@ -602,7 +665,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[4]
+	mi := &file_rowlock_wire_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +677,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[4]
+	mi := &file_rowlock_wire_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +690,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Finding) GetId() uint64 {
@@ -682,13 +745,17 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x05edges\x18\x04 \x03(\v2\x12.rowlock.wire.EdgeR\x05edges\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12/\n" +
 	"\afinding\x18\x06 \x01(\v2\x15.rowlock.wire.FindingR\afinding\x12\x12\n" +
-	"\x04ping\x18\a \x01(\bR\x04ping\"m\n" +
+	"\x04ping\x18\a \x01(\bR\x04ping\"\x99\x01\n" +
 	"\x03Hop\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x04R\x04wait\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\x04R\x04part\x12\x14\n" +
-	"\x05shown\x18\x05 \x01(\bR\x05shown\"\x9b\x02\n" +
+	"\x05shown\x18\x05 \x01(\bR\x05shown\x12*\n" +
+	"\x04lost\x18\x06 \x01(\v2\x16.rowlock.wire.LostWaitR\x04lost\"K\n" +
+	"\bLostWait\x12+\n" +
+	"\x06waiter\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06waiter\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\x04R\x04call\"\x9b\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -729,7 +796,7 @@ func file_rowlock_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rowlock_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_rowlock_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rowlock_wire_search_proto_goTypes = []any{
 	(Edge_Kind)(0),        // 0: rowlock.wire.Edge.Kind
 	(Order_Step)(0),       // 1: rowlock.wire.Order.Step
@@ -737,25 +804,29 @@ var file_rowlock_wire_search_proto_goTypes = []any{
 	(*Edge)(nil),          // 3: rowlock.wire.Edge
 	(*Report)(nil),        // 4: rowlock.wire.Report
 	(*Hop)(nil),           // 5: rowlock.wire.Hop
-	(*Order)(nil),         // 6: rowlock.wire.Order
-	(*Finding)(nil),       // 7: rowlock.wire.Finding
-	(*Cycle)(nil),         // 8: rowlock.wire.Cycle
-	(*Wait)(nil),          // 9: rowlock.wire.Wait
+	(*LostWait)(nil),      // 6: rowlock.wire.LostWait
+	(*Order)(nil),         // 7: rowlock.wire.Order
+	(*Finding)(nil),       // 8: rowlock.wire.Finding
+	(*TxnID)(nil),         // 9: rowlock.wire.TxnID
+	(*Cycle)(nil),         // 10: rowlock.wire.Cycle
+	(*Wait)(nil),          // 11: rowlock.wire.Wait
 }
 var file_rowlock_wire_search_proto_depIdxs = []int32{
-	0, // 0: rowlock.wire.Edge.kind:type_name -> rowlock.wire.Edge.Kind
-	3, // 1: rowlock.wire.Report.edges:type_name -> rowlock.wire.Edge
-	7, // 2: rowlock.wire.Report.finding:type_name -> rowlock.wire.Finding
-	1, // 3: rowlock.wire.Order.step:type_name -> rowlock.wire.Order.Step
-	5, // 4: rowlock.wire.Order.hops:type_name -> rowlock.wire.Hop
-	8, // 5: rowlock.wire.Order.cycle:type_name -> rowlock.wire.Cycle
-	2, // 6: rowlock.wire.Finding.hops:type_name -> rowlock.wire.Finding.Standing
-	9, // 7: rowlock.wire.Finding.shown:type_name -> rowlock.wire.Wait
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: rowlock.wire.Edge.kind:type_name -> rowlock.wire.Edge.Kind
+	3,  // 1: rowlock.wire.Report.edges:type_name -> rowlock.wire.Edge
+	8,  // 2: rowlock.wire.Report.finding:type_name -> rowlock.wire.Finding
+	6,  // 3: rowlock.wire.Hop.lost:type_name -> rowlock.wire.LostWait
+	9,  // 4: rowlock.wire.LostWait.waiter:type_name -> rowlock.wire.TxnID
+	1,  // 5: rowlock.wire.Order.step:type_name -> rowlock.wire.Order.Step
+	5,  // 6: rowlock.wire.Order.hops:type_name -> rowlock.wire.Hop
+	10, // 7: rowlock.wire.Order.cycle:type_name -> rowlock.wire.Cycle
+	2,  // 8: rowlock.wire.Finding.hops:type_name -> rowlock.wire.Finding.Standing
+	11, // 9: rowlock.wire.Finding.shown:type_name -> rowlock.wire.Wait
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_search_proto_init() }
@@ -770,7 +841,7 @@ func file_rowlock_wire_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_search_proto_rawDesc), len(file_rowlock_wire_search_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

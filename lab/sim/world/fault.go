@@ -112,7 +112,8 @@ func (w *World) Crash(p *Process, power bool) *Fault {
 			f.sever()
 		}
 	}
-	return w.note(Crash, p.Host, Everyone, Forever)
+	p.crash = w.note(Crash, p.Host, Everyone, Forever)
+	return p.crash
 }
 
 // Restart crashes n, and starts an empty node on its machine after d.

@@ -201,6 +201,26 @@ func TestAKillDuringAnAttachFreesNothingBeforeTheEarlierClientsHeldUntil(t *test
 	}
 }
 
+func TestAMoveAfterAKillDuringAnAttachFreesNothingBeforeTheEarlierClientsHeldUntil(t *testing.T) {
+	d := newBedWithStandbys()
+	d.SetLease(2 * time.Second)
+	d.run(time.Second)
+	tables, c := d.apart(2), d.Clients[0]
+	earlier, later := d.prepared(c, "night", tables[0]), d.begin(d.Clients[1])
+	until := must(c.Holder.HeldUntil(&earlier.Txn, c.Clock()))
+	later.attach("night", func(error) { later.release() })
+	d.run(20 * time.Millisecond)
+	killAt(earlier.PreparedID(), d.Nodes...)
+	d.run(20 * time.Millisecond)
+	d.Move(tables[0], d.etcd.shards[tables[1]].owner.node, func(_, _ *Node) {})
+	if d.run(until.Sub(c.Clock()) - 100*time.Millisecond); c.Clock() >= until || d.entries(earlier, tables[0]) == 0 {
+		t.Error("its lock has gone too soon")
+	}
+	if d.run(time.Second); d.freeOf(tables[:1]) == 0 {
+		t.Error("its lock has outlasted the kill")
+	}
+}
+
 func killAt(id deadlock.TxnID, nodes ...*Node) {
 	for _, n := range nodes {
 		n.After(0, func() { n.Owner.Kill(id, "killed", n.Clock()) })

@@ -10,7 +10,6 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // nameStandbys gives every shard one, now and after each loss.
@@ -63,7 +62,6 @@ func TestAFailoverHidesNoCycleThroughAPausedClientWithALongLease(t *testing.T) {
 }
 
 func TestACycleEndsInTimeThoughAnOwnerAndThenAShortWaitersClientFail(t *testing.T) {
-	suite.KnownIssue(t)
 	failOverUnderAPausedWaiter(t, 0)
 }
 

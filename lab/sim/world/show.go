@@ -121,6 +121,7 @@ func (w *World) showReport(r *wire.Report) string {
 func (w *World) showOrder(o *wire.Order) string {
 	l := line{fmt.Sprintf("%s %d shard %d@%d", o.Step, o.Id, o.Shard, o.Epoch)}
 	for _, h := range o.Hops {
+		l.add(h.Lost != nil, "lost %s", w.showTxn(h.Lost.GetWaiter()))
 		l.add(true, "wait %d>%s", h.Wait, w.showTxn(&wire.TxnID{Client: h.Client, Seq: h.Seq}))
 	}
 	return strings.Join(l, " ")

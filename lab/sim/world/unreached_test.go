@@ -9,7 +9,6 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
-	"rowlock/lab/suite"
 )
 
 // The owner's lease outlasts the client's. After 2 s it is back, and after 5 s it has been replaced.
@@ -42,9 +41,8 @@ func TestAnOwnerDoesNotBlameItsOwnAbsenceOnAMirroredTransaction(t *testing.T) {
 	}
 }
 
-// As when their zone is lost. The owner has the client's wait, but cannot pass it on to the standby.
-func TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner(t *testing.T) {
-	suite.KnownIssue(t)
+// Rule 12.6, as when their zone is lost. The owner has the client's wait, but can tell nobody.
+func TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	d.nameStandbys()
 	lost, live := d.begin(d.Clients[0]), d.begin(d.Clients[1])
@@ -54,5 +52,9 @@ func TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner(t *testing.T)
 	zone := lost.client.Host | d.etcd.shards[0].owner.node.Host
 	d.Partition(zone, ^zone, time.Minute)
 	lost.lock(0, keyspace.Exclusive, 2, ignore)
-	d.wantCycleEnded(t, live, 0, 1)
+	granted := false
+	live.lock(0, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
+	if d.run(time.Second + lost.client.Lease); !granted {
+		t.Error("its key has outlasted the failover and its lease")
+	}
 }

@@ -153,6 +153,7 @@ type Process struct {
 	resumes   time.Duration
 	busyUntil time.Duration
 	stepped   func()
+	crash     *Fault
 }
 
 // maxDrift keeps any two clocks just within the 2% that clock.Discount allows.

@@ -60,6 +60,9 @@ type claim struct {
 	audience audience // the widest that any of its waits has had
 	// It has had a holder. Until then the edges to it are not worth reporting, and afterwards they outlast each hand-over.
 	contended bool
+	// It has had a mirrored holder. Its waits go to all searchers at once, since the first may be lost together with this owner.
+	outlivesOwner bool
+
 	number    uint64
 	table     keyspace.Table
 	needs     list.List[need]

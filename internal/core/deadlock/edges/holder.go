@@ -153,7 +153,7 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 		return false
 	}
 	h := &hold{holdKey: holdKey{c, r.holderOf(b)}}
-	h.of, r.holds[h.holdKey] = h, h
+	h.of, r.holds[h.holdKey], c.outlivesOwner = h, h, c.outlivesOwner || b.Held.Mirrored
 	c.holds.Push(h, &h.inClaim)
 	h.holder.holds.Push(h, &h.inHolder)
 	if r.publish(&h.edge, c.audience); c.holds.Len() > r.cfg.Slice {

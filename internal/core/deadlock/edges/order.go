@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/deadlock/list"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
@@ -21,6 +22,7 @@ type check struct {
 	feed     *Feed
 	at       clock.Time
 	pins     []pin
+	last     *wire.Hop
 	inChecks list.Link[check]
 }
 
@@ -28,6 +30,7 @@ type check struct {
 type pin struct {
 	standing                   wire.Finding_Standing
 	wait                       *wait
+	lost                       *wire.Hop // in place of all the rest
 	waiter, holder             *holder
 	part                       uint64
 	at                         clock.Time
@@ -55,7 +58,9 @@ func (f *Feed) Obey(o *wire.Order, now clock.Time) *wire.Finding {
 	case wire.Order_CUT_WHOLE, wire.Order_RECALL:
 		c := f.check(o, finding, now)
 		cycle := &wire.Cycle{Waits: finding.Shown, Length: uint32(len(o.Hops))}
-		finding.Shown = nil
+		if finding.Shown = nil; slices.ContainsFunc(c.pins, func(p pin) bool { return p.lost != nil }) {
+			cycle = nil
+		}
 		r.recall(c, now)
 		r.conclude(c, o.Step == wire.Order_CUT_WHOLE, finding, cycle)
 	}
@@ -72,16 +77,32 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 	r.checks.Push(c, &c.inChecks)
 	for i, hop := range o.Hops {
 		p := &c.pins[i]
-		if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
+		if hop.GetLost() != nil {
+			p.lost, p.standing = hop, r.judgeLost(hop)
+		} else if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
 			finding.Shown = append(finding.Shown, p.show(met))
 		}
-		finding.Hops = append(finding.Hops, p.standing)
+		c.last, finding.Hops = hop, append(finding.Hops, p.standing)
 	}
 	return c
 }
 
+func (r *Reporter) holderIn(hop *wire.Hop) *locktable.Branch {
+	return r.cfg.Branch(deadlock.TxnID{Client: hop.GetClient(), Seq: hop.GetSeq()})
+}
+
+func (r *Reporter) judgeLost(hop *wire.Hop) wire.Finding_Standing {
+	switch b := r.holderIn(hop); {
+	case hop.Seq != 0 && (b == nil || b.Doomed()):
+		return wire.Finding_ENDED
+	case hop.Lost.Waiter == nil:
+		return wire.Finding_HELD
+	}
+	return r.cfg.JudgeLost(deadlock.IDOf(hop.Lost.Waiter), hop.Lost.Call)
+}
+
 func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
-	w, b := r.waits[hop.GetWait()], r.cfg.Branch(deadlock.TxnID{Client: hop.GetClient(), Seq: hop.GetSeq()})
+	w, b := r.waits[hop.GetWait()], r.holderIn(hop)
 	if w == nil {
 		p.standing = wire.Finding_ENDED
 		return met
@@ -190,6 +211,8 @@ func (r *Reporter) confirm(c *check, finding *wire.Finding) {
 		p := &c.pins[i]
 		if p.wait != nil {
 			r.testPin(p)
+		} else if p.lost != nil {
+			p.standing = r.judgeLost(p.lost)
 		}
 		finding.Hops = append(finding.Hops, p.standing)
 	}
@@ -197,12 +220,15 @@ func (r *Reporter) confirm(c *check, finding *wire.Finding) {
 
 // recall asks for the parts among the hops of c, if they all stand.
 func (r *Reporter) recall(c *check, now clock.Time) {
-	if slices.ContainsFunc(c.pins, func(p pin) bool { return p.wait == nil }) {
+	if slices.ContainsFunc(c.pins, func(p pin) bool { return p.standing < wire.Finding_PART }) {
 		return
 	}
 	for i := range c.pins {
 		p := &c.pins[i]
-		if _, recalled := p.holder.recalls[p.part]; p.standing == wire.Finding_PART && !recalled {
+		if p.standing != wire.Finding_PART {
+			continue
+		}
+		if _, recalled := p.holder.recalls[p.part]; !recalled {
 			p.holder.noteRecall(p.part, now)
 			r.cfg.Recall(p.holder.branch, p.part)
 		}
@@ -228,9 +254,10 @@ func (r *Reporter) conclude(c *check, cut bool, finding *wire.Finding, cycle *wi
 		r.unpin(c)
 		return
 	}
-	victim := c.pins[len(c.pins)-1].holder.branch
 	r.unpin(c)
-	r.cfg.Condemn(victim, cycle)
+	if victim := r.holderIn(c.last); victim != nil {
+		r.cfg.Condemn(victim, cycle)
+	}
 }
 
 func (r *Reporter) unpin(c *check) {

@@ -144,6 +144,9 @@ func (r *Reporter) report(w *wait, to audience) bool {
 	if !r.setNeeds(w, pieces(need)) {
 		return false
 	}
+	if w.waits.audience == all || slices.ContainsFunc(w.needs, outlivesOwner) {
+		to = all
+	}
 	for i := range w.needs {
 		r.widen(&w.needs[i], to)
 	}
@@ -158,6 +161,8 @@ func (r *Reporter) report(w *wait, to audience) bool {
 	}
 	return true
 }
+
+func outlivesOwner(n need) bool { return n.claim.outlivesOwner }
 
 // setNeeds takes up the new claims before it lets go of the earlier ones, so that those in both keep their holders.
 func (r *Reporter) setNeeds(w *wait, wanted []piece) bool {

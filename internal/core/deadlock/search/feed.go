@@ -37,11 +37,12 @@ func (f *Feed) resume() {
 
 // A source is one epoch of a shard, as one feed tells of it.
 type source struct {
-	feed     *Feed
+	feed     *Feed // or else it has a loss
 	shard    uint32
 	epoch    uint64
 	edges    map[uint64]*edge
 	vertices map[name]*vertex
+	*loss
 }
 
 // Open returns a new feed. Its orders go to send, which must not re-enter the searcher.
@@ -50,7 +51,7 @@ func (s *Searcher) Open(send func(*wire.Order)) *Feed {
 	return &Feed{s: s, send: send, room: maxTried, sources: map[uint32]*source{}}
 }
 
-// Close forgets all that f has reported. It is not used again.
+// Close ends f, which is not used again.
 func (f *Feed) Close() {
 	for _, shard := range slices.Sorted(maps.Keys(f.sources)) {
 		f.s.drop(f.sources[shard])
@@ -106,21 +107,28 @@ func (f *Feed) sourceOf(shard uint32, epoch uint64) *source {
 			s.drop(other)
 		}
 	}
-	src := &source{f, shard, epoch, map[uint64]*edge{}, map[name]*vertex{}}
+	src := &source{f, shard, epoch, map[uint64]*edge{}, map[name]*vertex{}, nil}
 	f.sources[shard], s.sources[shard] = src, append(s.sources[shard], src)
+	s.succeed(src)
 	return src
 }
 
 func (s *Searcher) drop(src *source) {
-	for id := range src.edges { // the lists that they leave come out the same in any order
-		s.remove(src, id)
-	}
 	delete(src.feed.sources, src.shard)
 	s.sources[src.shard] = slices.DeleteFunc(s.sources[src.shard], func(o *source) bool { return o == src })
 	for t := range s.trying.All {
 		if slices.ContainsFunc(t.legs, func(l *leg) bool { return l.source == src }) {
 			s.end(t)
 		}
+	}
+	for _, earlier := range s.lost {
+		if earlier.successor == src {
+			earlier.doubt()
+		}
+	}
+	s.keep(src)
+	for _, other := range s.sources[src.shard] { // its owner's next feed may have come first
+		s.succeed(other)
 	}
 }
 

@@ -16,7 +16,7 @@ func waitFor(shard uint32, epoch, waiter, holder uint64) *wire.Report {
 	}}
 }
 
-func TestALaterEpochEndsTheEdgesAndTrialsOfASilentOwner(t *testing.T) {
+func TestALaterEpochEndsTheReportsAndTrialsOfASilentOwner(t *testing.T) {
 	s := New(Config{})
 	var checks int
 	ignore := func(*wire.Order) {}
@@ -31,7 +31,7 @@ func TestALaterEpochEndsTheEdgesAndTrialsOfASilentOwner(t *testing.T) {
 	receive(other, waitFor(1, 1, 2, 1))
 	receive(heir, waitFor(0, 2, 1, 2))
 	receive(paused, waitFor(0, 1, 3, 2))
-	if checks != 1 || s.Counts().Edges != 6 {
+	if checks != 1 || s.Counts().Edges != 9 { // three are kept as lost
 		t.Errorf("the heir has had %d checks, and there are %d edges", checks, s.Counts().Edges)
 	}
 }

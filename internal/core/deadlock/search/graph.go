@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"math"
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/deadlock/list"
@@ -42,6 +43,7 @@ type name struct {
 type edge struct {
 	ends   [2]*vertex // where it leads in each direction
 	links  [2]list.Link[edge]
+	id     uint64
 	kind   wire.Edge_Kind
 	source *source // nil once it is gone
 	aside  *list.List[edge]
@@ -53,11 +55,14 @@ type rank struct {
 	priority, weight, born int64
 	id                     deadlock.TxnID
 	call                   uint64
+	cuts                   int // of a prepared one, whose wait ends only if its client hears. Until then the others take their turns
 }
+
+func (a rank) isPrepared() bool { return a.priority == math.MaxInt64 }
 
 // compare puts the better victim first.
 func (a rank) compare(b rank) int {
-	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.weight, b.weight), cmp.Compare(b.born, a.born), b.id.Compare(a.id))
+	return cmp.Or(cmp.Compare(a.priority, b.priority), a.cuts-b.cuts, cmp.Compare(a.weight, b.weight), cmp.Compare(b.born, a.born), b.id.Compare(a.id))
 }
 
 func (e *edge) link() {
@@ -89,11 +94,11 @@ func (s *Searcher) add(src *source, m *wire.Edge) {
 		return
 	}
 	var from, to *vertex
-	e, id := &edge{kind: m.Kind, source: src, aside: &s.pending}, deadlock.TxnID{Client: m.Client, Seq: m.Seq}
+	e, id := &edge{id: m.Id, kind: m.Kind, source: src, aside: &s.pending}, deadlock.TxnID{Client: m.Client, Seq: m.Seq}
 	switch m.Kind {
 	case wire.Edge_WAITS:
 		from, to = s.txn(id), src.vertex(name{m.Wait, false})
-		e.rank, to.txn = &rank{m.Priority, m.Weight, m.Born, id, m.Call}, from
+		e.rank, to.txn = &rank{m.Priority, m.Weight, m.Born, id, m.Call, 0}, from
 	case wire.Edge_NEEDS:
 		from, to = src.vertex(name{m.Wait, false}), src.vertex(name{m.Claim, true})
 	case wire.Edge_BEHIND:
@@ -124,8 +129,9 @@ func (s *Searcher) remove(src *source, id uint64) {
 	}
 	e.source = nil
 	delete(src.edges, id)
-	s.counts.Edges--
-	src.feed.edges--
+	if s.counts.Edges--; src.feed != nil {
+		src.feed.edges--
+	}
 }
 
 // txn returns a transaction's vertex, and counts a use of it.

@@ -66,7 +66,7 @@ type leg struct {
 func (s *Searcher) resolve(cycle []*edge, now clock.Time) {
 	s.counts.Cycles++
 	for _, e := range cycle {
-		if f := e.source.feed; f.busy() {
+		if f := e.source.served().feed; f.busy() {
 			e.setAside(&f.aside)
 			return
 		}
@@ -121,6 +121,9 @@ func newTrial(cycle []*edge) *trial {
 		t.hops = append(t.hops, hop{waits: waits, held: held, order: &wire.Hop{
 			Wait: waits.ends[forward].name.number, Client: next.id.Client, Seq: next.id.Seq, Part: next.call, Shown: len(t.hops) < maxShown,
 		}})
+		if o := t.hops[len(t.hops)-1].order; waits.source.loss != nil {
+			o.Wait, o.Lost, o.Shown = 0, waits.rank.lostWait(), false
+		}
 	}
 	return t
 }
@@ -129,10 +132,10 @@ func (s *Searcher) divide(t *trial) {
 	open := map[*source]*leg{}
 	for i := range slices.Backward(t.hops) {
 		h := &t.hops[i]
-		l := open[h.held.source]
+		l := open[h.held.source.served()]
 		if l == nil || len(l.hops) == s.cfg.LegHops {
 			s.numbered++
-			l = &leg{id: s.numbered, trial: t, source: h.held.source}
+			l = &leg{id: s.numbered, trial: t, source: h.held.source.served()}
 			l.source.feed.legs++
 			l.place = l.source.feed.legs
 			open[l.source], t.legs = l, append(t.legs, l)
@@ -165,12 +168,20 @@ func (s *Searcher) advance(t *trial) {
 		}
 	default:
 		t.phase = cutting
-		cycle := &wire.Cycle{Length: uint32(len(t.hops))}
-		for _, h := range t.hops[:min(len(t.hops), maxShown)] {
-			cycle.Waits = append(cycle.Waits, h.shown)
-		}
-		s.ask(t.legs[0], &wire.Order{Step: wire.Order_CUT, Cycle: cycle})
+		s.ask(t.legs[0], &wire.Order{Step: wire.Order_CUT, Cycle: t.shown()})
 	}
+}
+
+// shown returns nil if a wait was lost.
+func (t *trial) shown() *wire.Cycle {
+	if slices.ContainsFunc(t.hops, func(h hop) bool { return h.order.Lost != nil }) {
+		return nil
+	}
+	cycle := &wire.Cycle{Length: uint32(len(t.hops))}
+	for _, h := range t.hops[:min(len(t.hops), maxShown)] {
+		cycle.Waits = append(cycle.Waits, h.shown)
+	}
+	return cycle
 }
 
 func (v *vertex) justCut() bool { return v.spared != nil && v.spared.phase >= cutting }
@@ -191,6 +202,7 @@ func (s *Searcher) ask(l *leg, o *wire.Order) {
 func (s *Searcher) hear(f *wire.Finding, now clock.Time) {
 	l := s.legs[f.Id]
 	if l == nil {
+		s.hearOfLost(f)
 		return
 	}
 	delete(s.legs, l.id)
@@ -205,7 +217,9 @@ func (s *Searcher) hear(f *wire.Finding, now clock.Time) {
 		t.makeRoom(now)
 		s.recall(t, now)
 	case t.phase == cutting:
-		s.counts.Victims++
+		if s.counts.Victims++; t.rank.isPrepared() {
+			t.hops[0].waits.rank.cuts++
+		}
 		t.makeRoom(now)
 		s.dismiss(t)
 		t.phase = cut

@@ -1,0 +1,55 @@
+package owner
+
+import (
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/net/wire"
+)
+
+// A wait that no copy has (carry.go) is lost with its epoch, and only its client can ask again. The searchers keep what they had
+// been told of it, and ask the next owner whether that client has yet to come. If so, and if the wait closes a cycle, its transaction ends.
+// It gets no ErrDeadlock, since the owner before may have ended the wait at the last moment.
+const lostOnCycle = "it waited in a shard that changed its owner, did not ask again in time, and seems to be deadlocked"
+
+// judgeLost is edges.Config.JudgeLost.
+func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing {
+	if b := s.branches[id]; b != nil && (b.isEnding() || b.lastCall > s.openedAt || b.handle() != id) {
+		return wire.Finding_ENDED
+	} else if b != nil && b.waitsIn(call) {
+		return wire.Finding_LAPSED // its edges may yet find no lock memory
+	}
+	if ss := s.o.sessionOf(id.Client); ss != nil {
+		ss.mu.Lock()
+		defer ss.mu.Unlock()
+		switch {
+		case ss.resumed < s.openedAt:
+		case ss.heard.Sub(ss.resumed) >= wire.LongAfter+2*ss.distance: // its repeats have come
+			return wire.Finding_ENDED
+		case s.now.Sub(ss.heard) < wire.RenewEvery+wire.LongAfter:
+			return wire.Finding_LAPSED
+		}
+	}
+	if s.now.Sub(s.openedAt) < wire.Patience {
+		return wire.Finding_LAPSED
+	}
+	return wire.Finding_HELD
+}
+
+// waitsIn reports whether a wait of that call, or with 0 of any, has been carried here.
+func (b *branch) waitsIn(call uint64) bool {
+	for w := range b.locks.Waits {
+		if w.Call == call || call == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// sessionOf returns nil unless the client has one that is open.
+func (o *Owner) sessionOf(client uint64) *Session {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c := o.clients[client]; c != nil {
+		return c.latest
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+)
+
+// A lostWait has a transaction with a long lease wait for a durable one, which is the weaker. Each holds key 1 of its table.
+type lostWait struct {
+	*bed
+	waiter, holder *txn
+	held, awaited  int // the waiter's tables
+}
+
+func newLostWait(keys int) lostWait {
+	d := newBed(1, time.Millisecond)
+	waiter := d.begin(d.AddClient(time.Minute))
+	d.nameStandbys()
+	tables := d.apart(2)
+	s := lostWait{d, waiter, d.begin(d.Clients[0]), tables[0], tables[1]}
+	s.holder.Durable, s.holder.Priority = true, -1
+	d.take(waiter, s.held, 1)
+	d.take(s.holder, s.awaited, 1)
+	c := new(holder.Call)
+	waiter.start(c, c.SetLockAll(64, []holder.Request{exclusively(keyspace.Table(s.awaited), consecutive(1, keys))}), ignore)
+	d.run(20 * time.Millisecond)
+	return s
+}
+
+func (s lostWait) failOver() { s.Crash(&s.etcd.shards[s.awaited].owner.node.Process, true) }
+
+func TestACycleThroughALostWaitEndsInTimeAndCostsOnlyItsOwnTransaction(t *testing.T) {
+	for name, c := range map[string]struct {
+		keys  int
+		fault func(lostWait)
+	}{
+		"the owner fails": {1, lostWait.failOver},
+		"the first searcher fails with it": {1, func(s lostWait) {
+			s.Pause(&s.Nodes[0].first.coordinator.Process, time.Minute)
+			s.failOver()
+		}},
+		"the cycle closes long afterwards": {1, func(s lostWait) {
+			s.failOver()
+			s.run(15 * time.Second)
+		}},
+		"it is too large for a move to carry": {2000, func(s lostWait) {
+			s.Move(s.awaited, s.etcd.shards[s.held].owner.node, func(_, _ *Node) {})
+			s.run(100 * time.Millisecond)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLostWait(c.keys)
+			s.Pause(&s.waiter.client.Process, 20*time.Second)
+			c.fault(s)
+			s.wantCycleEnded(t, s.holder, s.held, 1)
+			s.run(20 * time.Second)
+			if err := s.waiter.Cause(); !errors.Is(err, holder.ErrAborted) || errors.Is(err, deadlock.Err) || s.holder.Cause() != nil {
+				t.Errorf("the waiter has ended with %v, and the holder with %v", err, s.holder.Cause())
+			}
+		})
+	}
+}
+
+func TestALostWaitThatIsOnNoCycleCostsNothing(t *testing.T) {
+	s := newLostWait(1)
+	s.Pause(&s.waiter.client.Process, 10*time.Second)
+	s.failOver()
+	s.begin(s.Clients[1]).lock(s.held, keyspace.Exclusive, 1, ignore)
+	if s.run(12 * time.Second); s.waiter.Cause() != nil {
+		t.Error(s.waiter.Cause())
+	}
+}
+
+func TestALostWaitIsForgottenOnceItsClientHasReachedTheNextOwner(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	waiter, c := d.begin(d.AddClient(time.Minute)), new(holder.Call)
+	d.nameStandbys()
+	tables, durable := d.apart(2), d.begin(d.Clients[0])
+	durable.Durable = true
+	d.take(waiter, tables[0], 1)
+	d.take(durable, tables[1], 1)
+	waiter.start(c, c.SetLockAll(64, []holder.Request{exclusively(keyspace.Table(tables[1]), consecutive(1, 1))}), ignore)
+	d.run(20 * time.Millisecond)
+	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, true)
+	waiter.client.After(0, func() { waiter.client.Holder.Withdraw(c, waiter.client.Clock()) })
+	d.run(2 * time.Second)
+	d.Pause(&waiter.client.Process, 5*time.Second)
+	durable.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	if d.run(6 * time.Second); c.Err == nil || waiter.Cause() != nil {
+		t.Errorf("its call has returned %v, and it has ended with %v", c.Err, waiter.Cause())
+	}
+}
+
+func TestACycleOfPreparedTransactionsEndsInTimeThoughItsWeakestCannotHear(t *testing.T) {
+	d := newBedWithStandbys()
+	deaf := d.AddClient(time.Minute)
+	d.run(time.Second)
+	tables := d.apart(2)
+	stronger, weaker := d.prepared(d.Clients[0], "a", tables[0]), d.prepared(deaf, "b", tables[1])
+	d.take(stronger, tables[0], 2)
+	weaker.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	d.run(100 * time.Millisecond)
+	d.Pause(&deaf.Process, 20*time.Second)
+	d.wantCycleEnded(t, stronger, tables[1], 1)
+}
+
+// Before it locks in another shard, a prepared transaction lists that in its others. One of those is away.
+func TestAPreparedTransactionsCallThatWaitsForAnAbsentShardHidesNoCycle(t *testing.T) {
+	d := newBedWithStandbys()
+	tables, other := d.apart(3), d.begin(d.Clients[1])
+	prepared := d.prepared(d.Clients[0], "a", tables[0], tables[1])
+	d.take(other, tables[2], 1)
+	d.LoseQuorum(time.Minute)
+	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, true)
+	prepared.lock(tables[2], keyspace.Exclusive, 1, ignore)
+	d.wantCycleEnded(t, other, tables[0], 1)
+}
