@@ -307,12 +307,12 @@ func (r *run) forgetUnreported(shard int) {
 	}
 }
 
-// noteWithdrawn follows an UNDO. It may be the last that an owner hears of a call, which then waits there no more.
-func (r *run) noteWithdrawn(t *txn, m *wire.Request) {
+// noteWithdrawn follows an UNDO, or an Attach. That may be the last that an owner hears of a call, which then waits there no more.
+func (r *run) noteWithdrawn(t *txn, shard int, first, last uint64) {
 	for _, c := range t.calls {
-		if c.Number() >= m.Call && c.Number() <= m.LastCall {
-			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == int(m.Shard) })
-			c.heldIn, c.withdrawn = r.shardsHeld(t), c.withdrawn|1<<m.Shard
+		if c.Number() >= first && c.Number() <= last {
+			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == shard })
+			c.heldIn, c.withdrawn = r.shardsHeld(t), c.withdrawn|1<<shard
 		}
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -100,8 +101,10 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if m.Op == wire.Op_HELLO {
 		r.greeted[c] = r.Now
 	}
-	if m.Op == wire.Op_UNDO {
-		r.noteWithdrawn(r.txn(m.Txn), m)
+	if t := r.txn(m.Txn); m.Op == wire.Op_UNDO {
+		r.noteWithdrawn(t, int(m.Shard), m.Call, m.LastCall)
+	} else if m.Op == wire.Op_PREPARE && m.Txn != t.Seq && m.Prepared.Step != wire.Prepared_FIND {
+		r.noteWithdrawn(t, int(m.Shard), 0, math.MaxUint64)
 	}
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
 		return
