@@ -49,6 +49,17 @@ record Checks(String address, Client client, long table) {
     }
   }
 
+  void aDeadlineWithdrawsACall() throws Exception {
+    try (Txn txn = client.begin(PATIENT.deadline(Duration.ofMillis(300)))) {
+      client.run(PATIENT, holder -> {
+        holder.lock(table, Mode.EXCLUSIVE, 1);
+        assert kindOf(() -> txn.lock(table, Mode.EXCLUSIVE, 1)) == Kind.TIMEOUT;
+        return null;
+      });
+      client.run(PATIENT, other -> other.lock(table, Mode.EXCLUSIVE, 1));
+    }
+  }
+
   void runYieldsAndTriesAgain() throws Exception {
     var attempts = new AtomicInteger();
     var holds = new CountDownLatch(1);

@@ -1,3 +1,4 @@
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -8,16 +9,17 @@ import rowlock.Client;
 import rowlock.Mode;
 import rowlock.ReleaseException;
 import rowlock.RowlockException;
+import rowlock.Tls;
 import rowlock.Txn;
 
 /**
  * Locks pairs of a few accounts in any order until its input ends, and says for how long it relied on each lock.
- * Usage: java Transfers TABLE HOST:PORT...
+ * Usage: ROWLOCK_CERTS=FOLDER java Transfers TABLE HOST:PORT...
  */
 final class Transfers {
   public static void main(String[] args) throws Exception {
     var threads = Executors.newCachedThreadPool();
-    try (Client client = new Client(List.of(args).subList(1, args.length))) {
+    try (Client client = new Client(List.of(args).subList(1, args.length), Tls.fromFolder(Path.of(System.getenv("ROWLOCK_CERTS"))))) {
       Future<byte[]> input = threads.submit(System.in::readAllBytes);
       Callable<Void> teller = () -> {
         while (!input.isDone()) transfer(client, Long.parseLong(args[0]));

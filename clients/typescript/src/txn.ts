@@ -1,3 +1,4 @@
+import { patienceOf } from './deadline.js';
 import { RowlockError } from './errors.js';
 import { patienceMs } from './link.js';
 import { giveUpAfterMs, type Stream } from './stream.js';
@@ -218,6 +219,7 @@ export class Txn {
   // A silent node cannot count the lock timeout. The call may have been granted there, so it fails with `unavailable`, and not with `timeout`.
   async #lock(command: Message, signal?: AbortSignal): Promise<Message> {
     this.#stage = Math.max(this.#stage, Stage.asking);
+    command.patienceMs = patienceOf([signal, this.#terms.signal]);
     const reply = await this.#call(command, signal, Math.min((this.#terms.lockTimeoutMs || Infinity) + timeoutGraceMs, giveUpAfterMs));
     const grants: Message[] = reply.grants;
     this.#stage = Math.max(this.#stage, Stage.holding);

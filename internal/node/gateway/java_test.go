@@ -4,13 +4,17 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/certs/certstest"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
 )
@@ -62,7 +66,34 @@ func TestJavaLibrary(t *testing.T) {
 		})
 	}
 	t.Run("runsCarryOnWhileTheirOwnerAndTheirNodesFail", func(t *testing.T) {
-		const tls = false // Debian 12's Netty has no ALPN
-		transfersCarryOn(t, tls, func(args ...string) *exec.Cmd { return command(t, append([]string{"Transfers"}, args...)...) })
+		transfersCarryOn(t, func(args ...string) *exec.Cmd { return command(t, append([]string{"Transfers"}, args...)...) })
 	})
+	t.Run("aDeadlineIsSentAsPatience", func(t *testing.T) {
+		wantPatienceOfAMinute(t, awaitLine(t, command(t, "LockOnce", echoPatience(t)), "fence "))
+	})
+	t.Run("aNodeNeedsACertificateOfTheClustersCAForItsHost", func(t *testing.T) {
+		ours := certstest.NewAuthority(t)
+		for why, ca := range map[string]certs.Authority{"No subject alternative names": ours, "PKIX": certstest.NewAuthority(t)} {
+			node := t.TempDir()
+			must(0, ca.Issue(node, certs.Identity{Role: certs.Node, Name: "n"}, time.Hour, "127.0.0.2"))(t)
+			_, addr := listen(t, http.NewServeMux(), certstest.Load(t, node))
+			awaitLine(t, command(t, "LockOnce", addr, certstest.Issue(t, ours, certs.Client, time.Hour)), why)
+		}
+	})
+}
+
+// awaitLine runs cmd until it prints some text, and returns the rest of that line.
+func awaitLine(t *testing.T, cmd *exec.Cmd, text string) string {
+	lines := bufio.NewScanner(must(cmd.StdoutPipe())(t))
+	must(0, cmd.Start())(t)
+	defer cmd.Wait()
+	defer cmd.Process.Kill()
+	for lines.Scan() {
+		if _, rest, found := strings.Cut(lines.Text(), text); found {
+			return rest
+		}
+		t.Log(lines.Text())
+	}
+	t.Fatalf("it never said %q", text)
+	return ""
 }

@@ -94,7 +94,11 @@ func (w way) node(t *testing.T) string {
 	}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: addr})
 	proxy.Transport = h2c(t).Transport
-	server := httptest.NewUnstartedServer(proxy)
+	return serveH2C(t, proxy)
+}
+
+func serveH2C(t *testing.T, handler http.Handler) (addr string) {
+	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()

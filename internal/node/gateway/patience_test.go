@@ -1,9 +1,14 @@
 package gateway_test
 
 import (
+	"context"
+	"strconv"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"rowlock/internal/node/gateway"
+	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
 func TestAStreamedCallWithNoPatienceLeftLosesItsTurn(t *testing.T) {
@@ -26,5 +31,47 @@ func TestAStreamedCallWithNoPatienceLeftLosesItsTurn(t *testing.T) {
 			t.Fatalf("transaction %d: %v", txn, failure)
 		}
 		s.do(releaseOf(txn))
+	}
+}
+
+func TestATypeScriptDeadlineIsSentAsPatience(t *testing.T) {
+	t.Parallel()
+	nextLine := script(t, echoPatience(t), 1, `
+		const { deadline } = await import('../index.js'), client = new Client([address]);
+		for (const [run, call] of [[60_000, 600_000], [600_000, 60_000]]) {
+		  const { fence } = await client.run((txn) => txn.lock(table, 'SHARED', [1], { signal: deadline(call) }), { signal: deadline(run) });
+		  console.log(String(fence));
+		}`)
+	wantPatienceOfAMinute(t, nextLine())
+	wantPatienceOfAMinute(t, nextLine())
+}
+
+func wantPatienceOfAMinute(t *testing.T, fence string) {
+	t.Helper()
+	if ms := must(strconv.Atoi(fence))(t); ms < 2 || ms > minute {
+		t.Errorf("the call's patience_ms was %d", ms)
+	}
+}
+
+// echoPatience returns the address of a node that grants everything, with the command's patience_ms as the fence.
+func echoPatience(t *testing.T) (addr string) {
+	_, handler := pb.NewLocksHandler(patienceEcho{})
+	return serveH2C(t, handler)
+}
+
+type patienceEcho struct{ pb.UnimplementedLocksHandler }
+
+func (patienceEcho) Stream(_ context.Context, rpc *connect.BidiStream[pb.Commands, pb.Answers]) error {
+	for answers := (&pb.Answers{Stream: "echo/"}); ; {
+		_ = rpc.Send(answers) // Receive fails too
+		batch, err := rpc.Receive()
+		if err != nil {
+			return err
+		}
+		answers = new(pb.Answers)
+		for _, c := range batch.Commands {
+			answer := &pb.Answer{Id: c.Id, Grants: []*pb.Grant{{Fence: int64(c.PatienceMs)}}}
+			answers.Answers = append(answers.Answers, answer)
+		}
 	}
 }

@@ -62,8 +62,8 @@ func (all *tellers) awaitProgress(t *testing.T, when string) {
 }
 
 // transfersCarryOn runs two copies of a program while their owner and their nodes fail.
-func transfersCarryOn(t *testing.T, tls bool, transfers func(args ...string) *exec.Cmd) {
-	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 1, Shards: 8, TLS: tls, Args: func(i int) []string {
+func transfersCarryOn(t *testing.T, transfers func(args ...string) *exec.Cmd) {
+	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 1, Shards: 8, TLS: true, Args: func(i int) []string {
 		return []string{"--capacity", []string{"0", "0", "0", "1", "1"}[i]} // n0 coordinates, n1 and n2 take calls, n3 and n4 own
 	}})
 	nodes := cluster.Nodes()

@@ -695,6 +695,5 @@ func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	nodeCommand(t) // skip before starting a cluster
-	const tls = true
-	transfersCarryOn(t, tls, func(args ...string) *exec.Cmd { return nodeCommand(t, append([]string{"transfers.js"}, args...)...) })
+	transfersCarryOn(t, func(args ...string) *exec.Cmd { return nodeCommand(t, append([]string{"transfers.js"}, args...)...) })
 }

@@ -1,10 +1,9 @@
 package rowlock;
 
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
 import rowlock.RowlockException.Kind;
 import rowlock.v1.LocksOuterClass.BeginRequest;
 
@@ -17,21 +16,21 @@ public final class Client implements AutoCloseable {
   }
 
   private final List<String> addresses;
-  private final ChannelCredentials credentials;
+  private final SSLContext tls; // or null
   private final List<Stream> streams = new ArrayList<>(); // new transactions begin in the last
   private int next;
   private boolean closed;
 
   /** Each address is the host:port of a node's HTTP port. Transactions begin at the first, and at the next once that is away. */
   public Client(List<String> addresses) {
-    this(addresses, InsecureChannelCredentials.create());
+    this(addresses, null);
   }
 
-  /** For a cluster with TLS, give it TlsChannelCredentials with the CA and a client's certificate. That needs another Netty than Debian 12's: see README.md. */
-  public Client(List<String> addresses, ChannelCredentials credentials) {
+  /** For a cluster with TLS. The context trusts its CA and has a client's certificate, as that of {@link Tls#fromFolder} does. */
+  public Client(List<String> addresses, SSLContext tls) {
     if (addresses.isEmpty()) throw new IllegalArgumentException("a client needs the address of a node");
     this.addresses = List.copyOf(addresses);
-    this.credentials = credentials;
+    this.tls = tls;
   }
 
   public <T, E extends Exception> T run(Work<T, E> work) throws E, InterruptedException {
@@ -40,20 +39,22 @@ public final class Client implements AutoCloseable {
 
   /**
    * Calls work in a new transaction, and releases that whatever happens. If work throws a retryable RowlockException, run backs off
-   * and calls it again, until the thread is interrupted. After a yield it first waits, holding nothing, until the obstacle has gone.
+   * and calls it again, until its deadline or an interrupt. After a yield it first waits, holding nothing, until the obstacle has gone.
    * Once work has returned it may have committed, so it is never called again: see {@link ReleaseException}.
    */
   public <T, E extends Exception> T run(Options options, Work<T, E> work) throws E, InterruptedException {
     BeginRequest request = options.request.toBuilder().setMayYield(true).build();
+    Deadline deadline = options.deadlineFromNow();
     Txn earlier = null;
     Kind failure = null;
     for (long pauseMs = 0; ; Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMs + 1))) {
-      Txn txn = new Txn(stream(), request, earlier);
+      Txn txn = new Txn(stream(), request, deadline, earlier);
       try {
         if (failure == Kind.YIELD) txn.lock(0, Mode.EXCLUSIVE); // a call for no keys only waits
         return released(txn, work.in(txn));
       } catch (RowlockException e) {
         if (!e.retryable()) throw e;
+        if (deadline.leftNanos() <= 0) throw Deadline.passed();
         earlier = txn;
         failure = e.kind();
         pauseMs = backOff(pauseMs, failure, txn.waitedMs());
@@ -65,7 +66,7 @@ public final class Client implements AutoCloseable {
 
   /** Starts a transaction, without any I/O. It is kept alive until it is released. */
   public Txn begin(Options options) {
-    return new Txn(stream(), options.request, null);
+    return new Txn(stream(), options.request, options.deadlineFromNow(), null);
   }
 
   /** Aborts and releases the transactions that are still open, and closes the connections. */
@@ -79,7 +80,7 @@ public final class Client implements AutoCloseable {
     if (closed) throw new RowlockException(Kind.INVALID, "the client has been closed");
     if (streams.isEmpty() || streams.get(streams.size() - 1).retireIfAway()) {
       streams.removeIf(Stream::hasEnded);
-      streams.add(new Stream(addresses.get(next), credentials, addresses.size() > 1));
+      streams.add(new Stream(addresses.get(next), tls, addresses.size() > 1));
       next = (next + 1) % addresses.size();
     }
     return streams.get(streams.size() - 1);

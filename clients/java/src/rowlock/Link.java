@@ -1,7 +1,6 @@
 package rowlock;
 
 import io.grpc.CallOptions;
-import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -9,6 +8,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.protobuf.ProtoUtils;
+import javax.net.ssl.SSLContext;
 import rowlock.v1.LocksOuterClass.Answers;
 import rowlock.v1.LocksOuterClass.Commands;
 import rowlock.v1.LocksOuterClass.Failure;
@@ -23,10 +23,13 @@ final class Link extends ClientCall.Listener<Answers> {
   private final Stream stream;
   private final ManagedChannel channel;
   private final ClientCall<Commands, Answers> rpc;
+  private volatile Throwable handshakeFailure; // gRPC sees only that the connection has closed
 
-  Link(Stream stream, String address, ChannelCredentials credentials, String resumes) {
+  Link(Stream stream, String address, SSLContext tls, String resumes) {
     this.stream = stream;
-    channel = NettyChannelBuilder.forTarget(address, credentials).maxInboundMessageSize(Integer.MAX_VALUE).disableRetry().build();
+    var builder = NettyChannelBuilder.forTarget(address).usePlaintext().maxInboundMessageSize(Integer.MAX_VALUE).disableRetry();
+    if (tls != null) Tls.beneath(builder, tls, address, failure -> handshakeFailure = failure);
+    channel = builder.build();
     rpc = channel.newCall(METHOD, CallOptions.DEFAULT);
     Metadata headers = new Metadata();
     headers.put(RESUMES, resumes);
@@ -51,7 +54,8 @@ final class Link extends ClientCall.Listener<Answers> {
   @Override
   public void onClose(Status status, Metadata trailers) {
     close();
-    String why = "node " + channel.authority() + ": " + (status.getCause() != null ? status.getCause() : status.getDescription());
+    Throwable cause = status.getCause() != null ? status.getCause() : handshakeFailure;
+    String why = "node " + channel.authority() + ": " + (cause != null ? cause : status.getDescription());
     stream.failed(this, new RowlockException(Failure.newBuilder().setCode(status.getCode().value()).setMessage(why).build()));
   }
 }

@@ -1,6 +1,5 @@
 package rowlock;
 
-import io.grpc.ChannelCredentials;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +11,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
 import rowlock.RowlockException.Kind;
 import rowlock.v1.LocksOuterClass.Answer;
 import rowlock.v1.LocksOuterClass.Answers;
@@ -37,7 +38,7 @@ final class Stream {
   private static final int MAX_RENEWALS = 4; // that are out
 
   private final String address;
-  private final ChannelCredentials credentials;
+  private final SSLContext tls; // or null
   private final boolean hasAlternative;
   private final ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor(work -> {
     Thread thread = new Thread(work, "rowlock");
@@ -57,9 +58,9 @@ final class Stream {
   private boolean retired;
   private RowlockException ended;
 
-  Stream(String address, ChannelCredentials credentials, boolean hasAlternative) {
+  Stream(String address, SSLContext tls, boolean hasAlternative) {
     this.address = address;
-    this.credentials = credentials;
+    this.tls = tls;
     this.hasAlternative = hasAlternative;
     dial();
     sender.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
@@ -92,9 +93,12 @@ final class Stream {
     return sent;
   }
 
-  Answer await(Pending sent) throws InterruptedException {
+  Answer await(Pending sent, long withinNanos) throws InterruptedException {
     try {
-      return sent.answer.get();
+      return sent.answer.get(withinNanos, TimeUnit.NANOSECONDS);
+    } catch (TimeoutException e) {
+      cancel(sent);
+      throw Deadline.passed();
     } catch (ExecutionException e) {
       throw ((RowlockException) e.getCause()).here();
     } catch (InterruptedException e) {
@@ -143,7 +147,7 @@ final class Stream {
   }
 
   private synchronized void dial() {
-    dials.put(new Link(this, address, credentials, name), nowMs);
+    dials.put(new Link(this, address, tls, name), nowMs);
   }
 
   private void closeDials(long throughMs) {

@@ -27,6 +27,7 @@ public final class Txn implements AutoCloseable {
 
   private final Stream stream; // its monitor guards all that changes here
   private final BeginRequest options;
+  private final Deadline deadline;
   private final long retryOf;
   private final Set<CompletableFuture<Answer>> calls = ConcurrentHashMap.newKeySet();
   private long number; // 0 until its first command
@@ -36,9 +37,10 @@ public final class Txn implements AutoCloseable {
   private RowlockException ended;
   private CompletableFuture<RowlockException> released; // with null for success
 
-  Txn(Stream stream, BeginRequest options, Txn earlier) {
+  Txn(Stream stream, BeginRequest options, Deadline deadline, Txn earlier) {
     this.stream = stream;
     this.options = options;
+    this.deadline = deadline;
     this.retryOf = earlier != null && earlier.stream == stream ? earlier.number : 0;
   }
 
@@ -125,7 +127,7 @@ public final class Txn implements AutoCloseable {
   }
 
   private Grant lock(LockRequest.Builder request, long... ints) throws InterruptedException {
-    var command = Command.newBuilder().setLock(request);
+    var command = Command.newBuilder().setLock(request).setPatienceMs(deadline.patienceMs());
     Arrays.stream(ints).forEach(command::addInts);
     var grant = call(command).getGrants(0);
     synchronized (stream) {
@@ -139,6 +141,7 @@ public final class Txn implements AutoCloseable {
     Stream.Pending pending;
     synchronized (stream) {
       if (ended != null) throw ended.here();
+      if (deadline.leftNanos() <= 0) throw Deadline.passed();
       if (number == 0) command.setBegin(options).setRetryOf(retryOf);
       Stream.checkLength(command);
       if (number == 0) number = stream.join(this, options.getLeaseMs());
@@ -146,7 +149,7 @@ public final class Txn implements AutoCloseable {
       calls.add(pending.answer());
     }
     try {
-      return stream.await(pending);
+      return stream.await(pending, deadline.leftNanos());
     } finally {
       calls.remove(pending.answer());
     }
