@@ -25,6 +25,7 @@ type Config struct {
 	GeneratorCores string   `json:"generator_cores,omitempty"`
 	TLS            bool     `json:"tls,omitempty"`
 	PublicAPI      bool     `json:"public_api,omitempty"`
+	SingleRequests bool     `json:"single_requests,omitempty"`
 	Certs          string   `json:"-"`
 	Consoles       int      `json:"consoles,omitempty"`
 	KeepAwake      bool     `json:"keep_awake"`

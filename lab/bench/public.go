@@ -5,25 +5,70 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/certs"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/workload"
 )
+
+// A publicConn is a caller of the public API, at one node. It retries only after a yield.
+type publicConn struct {
+	publicWay
+	stop context.CancelFunc
+}
+
+// A publicWay gets commands to the node, and begins a transaction with its first.
+type publicWay interface {
+	call(context.Context, *publicTxn, *pb.Command) (*pb.Answer, error)
+}
+
+// dialPublic returns System.Connect for callers that take the nodes in turn.
+func dialPublic(addrs []string, certsDir string, open func(context.Context, pb.LocksClient) (publicWay, error)) func(context.Context) (Conn, error) {
+	var dialled atomic.Int64
+	return func(context.Context) (Conn, error) {
+		transport, scheme := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}, "http://"
+		transport.Protocols.SetHTTP2(true)
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		if certsDir != "" {
+			folder, err := certs.Load(certsDir, nil)
+			if err != nil {
+				return nil, err
+			}
+			transport.TLSClientConfig, scheme = folder.Dialling(), "https://"
+		}
+		addr := addrs[int(dialled.Add(1))%len(addrs)]
+		ctx, stop := context.WithCancel(context.Background())
+		context.AfterFunc(ctx, transport.CloseIdleConnections)
+		way, err := open(ctx, pb.NewLocksClient(&http.Client{Transport: transport}, scheme+addr, connect.WithGRPC()))
+		if err != nil {
+			stop()
+			return nil, err
+		}
+		return &publicConn{way, stop}, nil
+	}
+}
+
+func (c *publicConn) Close() error {
+	c.stop()
+	return nil
+}
 
 func (c *publicConn) Begin(o workload.Options) workload.Txn { return &publicTxn{conn: c, options: o} }
 
 // Run implements workload.Retrier.
 func (c *publicConn) Run(ctx context.Context, o workload.Options, attempt func(workload.Txn) error) error {
-	for earlier := uint64(0); ; {
+	for earlier := (publicName{}); ; {
 		t := &publicTxn{conn: c, options: o, mayYield: true, retryOf: earlier}
 		err, released := attempt(t), t.Release(context.WithoutCancel(ctx))
-		if earlier = t.number; !errors.Is(err, rowlock.ErrYield) {
+		if earlier = t.publicName; !errors.Is(err, rowlock.ErrYield) {
 			return cmp.Or(err, released)
 		}
 	}
@@ -31,12 +76,22 @@ func (c *publicConn) Run(ctx context.Context, o workload.Options, attempt func(w
 
 // A publicTxn begins with its first call.
 type publicTxn struct {
-	conn    *publicConn
-	options workload.Options
-	number  uint64 // 0 until then
+	conn       *publicConn
+	options    workload.Options
+	publicName // zero until then
 
 	mayYield bool
-	retryOf  uint64
+	retryOf  publicName
+}
+
+// A publicName is what a transaction goes by in a stream, or in single requests.
+type publicName struct {
+	number uint64
+	handle string
+}
+
+func (t *publicTxn) beginning() *pb.BeginRequest {
+	return &pb.BeginRequest{MayYield: t.mayYield, LockTimeoutMs: uint32(t.options.LockTimeout.Milliseconds())}
 }
 
 var publicModes = map[keyspace.Mode]pb.Mode{
@@ -86,7 +141,7 @@ func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspac
 }
 
 func (t *publicTxn) Validate(ctx context.Context) error {
-	if t.number == 0 {
+	if t.publicName == (publicName{}) {
 		return nil
 	}
 	_, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Validate{}})
@@ -97,7 +152,7 @@ func (t *publicTxn) Validate(ctx context.Context) error {
 func (t *publicTxn) Err() error { return nil }
 
 func (t *publicTxn) Release(ctx context.Context) error {
-	if t.number == 0 {
+	if t.publicName == (publicName{}) {
 		return nil
 	}
 	_, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Release{}})

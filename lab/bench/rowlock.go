@@ -41,8 +41,10 @@ func Rowlock(binary string) Starter {
 			}
 		}
 		sys.Connect = sys.Cluster.dial(sys.Cluster.network, rowlock.WithSpin(c.ClientSpin))
-		if c.PublicAPI {
-			sys.Connect = dialPublic(seeds, c.Certs)
+		if c.SingleRequests {
+			sys.Connect = dialPublic(seeds, c.Certs, sendSingleRequests)
+		} else if c.PublicAPI {
+			sys.Connect = dialPublic(seeds, c.Certs, openStream)
 		}
 		if err := survey(ctx, c, seeds, sys); err != nil {
 			sys.Stop()

@@ -3,10 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,13 +14,12 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
-	"rowlock/internal/net/certs"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/internal/notify"
 )
 
-// A publicConn is a caller of the public API: one stream at one node. It retries only after a yield, and does not resume a stream that breaks.
-type publicConn struct {
+// A publicStream is a publicWay that is not resumed if it breaks.
+type publicStream struct {
 	rpc  *connect.BidiStreamForClientSimple[pb.Commands, pb.Answers]
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -44,42 +41,21 @@ const (
 	mostBeginning = 128 // as docs/api.md advises
 )
 
-// dialPublic returns System.Connect for callers that take the nodes in turn.
-func dialPublic(addrs []string, certsDir string) func(context.Context) (Conn, error) {
-	var dialled atomic.Int64
-	return func(context.Context) (_ Conn, err error) {
-		transport, scheme := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true}, "http://"
-		transport.Protocols.SetHTTP2(true)
-		transport.Protocols.SetUnencryptedHTTP2(true)
-		if certsDir != "" {
-			folder, err := certs.Load(certsDir, nil)
-			if err != nil {
-				return nil, err
-			}
-			transport.TLSClientConfig, scheme = folder.Dialling(), "https://"
-		}
-		addr := addrs[int(dialled.Add(1))%len(addrs)]
-		c := &publicConn{
-			due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen), window: make(chan struct{}, mostBeginning),
-			marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
-		}
-		c.ctx, c.stop = context.WithCancelCause(context.Background())
-		if c.rpc, err = pb.NewLocksClient(&http.Client{Transport: transport}, scheme+addr, connect.WithGRPC()).Stream(c.ctx); err != nil {
-			c.stop(nil)
-			return nil, err
-		}
-		go func() { c.stop(c.read()) }()
-		go c.write()
-		return c, nil
+func openStream(ctx context.Context, locks pb.LocksClient) (_ publicWay, err error) {
+	c := &publicStream{
+		due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen), window: make(chan struct{}, mostBeginning),
+		marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
 	}
+	c.ctx, c.stop = context.WithCancelCause(ctx)
+	if c.rpc, err = locks.Stream(c.ctx); err != nil {
+		return nil, err
+	}
+	go func() { c.stop(c.read()) }()
+	go c.write()
+	return c, nil
 }
 
-func (c *publicConn) Close() error {
-	c.stop(nil)
-	return nil
-}
-
-func (c *publicConn) enterWindow(ctx context.Context) error {
+func (c *publicStream) enterWindow(ctx context.Context) error {
 	if c.admission.Admit(0, func() (clock.Time, time.Duration) { return clock.Now(), admission.Forever }) != admission.Admitted {
 		return holder.ErrFull
 	}
@@ -96,7 +72,7 @@ func (c *publicConn) enterWindow(ctx context.Context) error {
 	return nil
 }
 
-func (c *publicConn) call(ctx context.Context, t *publicTxn, command *pb.Command) (*pb.Answer, error) {
+func (c *publicStream) call(ctx context.Context, t *publicTxn, command *pb.Command) (*pb.Answer, error) {
 	if t.number == 0 {
 		if err := c.enterWindow(ctx); err != nil {
 			return nil, err
@@ -110,8 +86,7 @@ func (c *publicConn) call(ctx context.Context, t *publicTxn, command *pb.Command
 	if t.number == 0 {
 		c.lastTxn++
 		c.beginning++
-		t.number, command.RetryOf = c.lastTxn, t.retryOf
-		command.Begin = &pb.BeginRequest{MayYield: t.mayYield, LockTimeoutMs: uint32(t.options.LockTimeout.Milliseconds())}
+		t.number, command.RetryOf, command.Begin = c.lastTxn, t.retryOf.number, t.beginning()
 	}
 	command.Txn = t.number
 	id := c.queue(command)
@@ -129,21 +104,21 @@ func (c *publicConn) call(ctx context.Context, t *publicTxn, command *pb.Command
 }
 
 // tell sends a command whose answer is of no interest.
-func (c *publicConn) tell(command *pb.Command) {
+func (c *publicStream) tell(command *pb.Command) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queue(command)
 }
 
 // queue returns the command's id. c.mu is held.
-func (c *publicConn) queue(command *pb.Command) uint64 {
+func (c *publicStream) queue(command *pb.Command) uint64 {
 	c.lastID++
 	command.Id, c.unsent = c.lastID, append(c.unsent, command)
 	c.due.Send()
 	return c.lastID
 }
 
-func (c *publicConn) write() {
+func (c *publicStream) write() {
 	defer c.rpc.CloseRequest()
 	renew := time.NewTicker(100 * time.Millisecond)
 	defer renew.Stop()
@@ -164,7 +139,7 @@ func (c *publicConn) write() {
 	}
 }
 
-func (c *publicConn) nextBatch() *pb.Commands {
+func (c *publicStream) nextBatch() *pb.Commands {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.beginning >= mostBeginning/4 {
@@ -181,7 +156,7 @@ func (c *publicConn) nextBatch() *pb.Commands {
 	return batch
 }
 
-func (c *publicConn) read() error {
+func (c *publicStream) read() error {
 	defer c.rpc.CloseResponse()
 	for {
 		batch, err := c.rpc.Receive()
