@@ -1,7 +1,6 @@
 package callers
 
 import (
-	"cmp"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -19,8 +18,7 @@ import (
 //     A dead peer sends nothing, so the second comes. A live one answers, so the first comes, whatever it goes on to send.
 //     The peer has had no cause to hold anything back: see spool.
 //  2. Each request that has been read reaches its handler, and has a Charge.
-//  3. Each of those is heard, or else it is the node that waits: for a body, with nothing else of the connection's left to do,
-//     or which the peer has long been free to send, or has passed over for those of many later requests.
+//  3. Each of those is heard, or else the node waits for the bodies of all that are left, and step 1 again brings none.
 //
 // So the time that this adds to a lease is that in which the node does what it had been sent by then, or a few times that.
 type backlog struct {
@@ -29,9 +27,6 @@ type backlog struct {
 
 	reads    atomic.Uint64 // counts the starts and the ends of reads from the stream, so it is odd during one
 	starting atomic.Int64  // HTTP/2 requests that have been read, and have no Charge yet
-
-	bodiesSent atomic.Int64 // how much of the connection's window the frames that have been read have taken
-	overtaking overtaking
 }
 
 const lookEvery = 2 * time.Millisecond
@@ -128,119 +123,33 @@ func (c *webConn) awaitCharges() {
 
 func (c *webConn) awaitHeard() {
 	unheard := c.account.unheard()
-	c.overtaking.restart()
-	var window windowWatch
-	var idle idleWatch
 	for began := clock.Now(); ; {
-		for len(unheard) > 0 && !unheard[0].unheard.Load() {
+		for len(unheard) > 0 && unheard[0].isHeard() {
 			unheard = unheard[1:]
 		}
-		// The window for a body is shared, so while other requests wait for turns, it may be they that hold it up.
-		onlyBodies := len(unheard) > 0 && !slices.ContainsFunc(unheard, (*Charge).waitsForNode)
-		if onlyBodies && c.http2 {
-			window.look(c)
-		} else {
-			window = windowWatch{}
-		}
-		idle.look(c)
-		freeToSend := window.longSpare() || idle.long() || c.overtaking.isPastChance(c.account.requests())
-		if len(unheard) == 0 || onlyBodies && freeToSend || !c.lookAgain(began) {
+		if len(unheard) == 0 || c.withholdsBodies(unheard) || !c.lookAgain(began) {
 			return
 		}
 	}
 }
 
-// An idleWatch is for a peer that answers no ping. It finds out whether the node has had nothing to do for the connection, and no body
-// has come. One look is not enough: the node may just have caught up, and freed the window for which a body has waited.
-type idleWatch struct {
-	bodiesSent  int64
-	first, last clock.Time // of a run of such looks
-}
-
-func (w *idleWatch) look(c *webConn) {
-	if sent := c.bodiesSent.Load(); sent != w.bodiesSent || c.account.waitsForTurn() || !c.drained() {
-		*w = idleWatch{bodiesSent: sent}
-		return
+// withholdsBodies reports whether the peer sends nothing for any of the requests, though it could. While it sends for some, the rest may be next.
+func (c *webConn) withholdsBodies(requests []*Charge) bool {
+	lately := clock.Now().Add(-longestPause)
+	advances := func(r *Charge) bool {
+		since := clock.Time(r.readingSince.Load())
+		return r.unheard.Load() && (since == 0 || since > lately)
 	}
-	w.last = clock.Now()
-	w.first = cmp.Or(w.first, w.last)
-}
-
-func (w *idleWatch) long() bool { return w.last.Sub(w.first) >= longestPause }
-
-// A windowWatch finds out whether a peer leaves the connection's window unused. When it answers a ping it knows of all the window
-// that was granted before, and all that it has used precedes the answer. One answer is not enough, for it may have had no time to use the rest.
-type windowWatch struct {
-	granted  int64      // as of the look before the ping
-	looked   clock.Time // when that was; 0 before the first
-	answered <-chan struct{}
-
-	firstSpare, lastSpare clock.Time // the looks before the first and the last ping of a run of answers with window to spare
-}
-
-const (
-	initialWindow = 1<<16 - 1
-	spareWindow   = 16 << 10 // the largest frame, which a library might not split
-)
-
-// look does not block.
-func (w *windowWatch) look(c *webConn) {
-	if w.looked != 0 && w.answered == nil {
-		w.answered = c.ping()
-		return
-	} else if w.answered != nil {
-		select {
-		case <-w.answered:
-		default:
-			return
-		}
-		// A peer whose socket was full may have had heads to write first.
-		heldUp := c.proven.Load() == 0 || clock.Time(c.spool.full.Load()) >= w.looked.Add(-2*longestPause)
-		if spare := initialWindow+w.granted-c.bodiesSent.Load() >= spareWindow; spare && !heldUp {
-			w.firstSpare, w.lastSpare = cmp.Or(w.firstSpare, w.looked), w.looked
-		} else {
-			w.firstSpare, w.lastSpare = 0, 0
-		}
+	if slices.ContainsFunc(requests, advances) {
+		return false
 	}
-	w.granted, w.looked, w.answered = c.written.granted.Load(), clock.Now(), nil
+	waiting := slices.DeleteFunc(slices.Clone(requests), (*Charge).isHeard)
+	c.awaitRead()
+	time.Sleep(longestPause) // for the handlers to see what has been read
+	return !slices.ContainsFunc(waiting, advances) && !slices.ContainsFunc(waiting, (*Charge).isHeard)
 }
 
-func (w *windowWatch) longSpare() bool { return w.lastSpare.Sub(w.firstSpare) >= longestPause }
-
-// overtaking is for a window that is always full. It counts the frames of bodies that a peer sends in a row for requests that began after the count did.
-// A peer that sends bodies in order has none of those while an earlier body is ready, and one that takes its streams in turn has one for each.
-// Go's net/http lets them race. One body among n then loses framesPerRequest*n fair races once in 3,000 times, and any of a lease's renewals will do.
-type overtaking struct {
-	latest atomic.Uint32 // the stream of the last request that has been read
-	since  atomic.Uint32 // what that was when the count began
-	frames atomic.Int64
-}
-
-const framesPerRequest = 8
-
-func (o *overtaking) restart() {
-	o.since.Store(o.latest.Load())
-	o.frames.Store(0)
-}
-
-func (o *overtaking) noteBody(stream uint32, length int) {
-	if stream <= o.since.Load() {
-		o.frames.Store(0)
-	} else if length > 0 {
-		o.frames.Add(1)
-	}
-}
-
-func (o *overtaking) isPastChance(openRequests int) bool {
-	return o.frames.Load() > int64(framesPerRequest*openRequests)
-}
-
-// requests is at least the number of those that may want the window.
-func (a *account) requests() int {
-	a.pool.mu.Lock()
-	defer a.pool.mu.Unlock()
-	return len(a.charges)
-}
+func (c *Charge) isHeard() bool { return !c.unheard.Load() }
 
 func (a *account) unheard() (requests []*Charge) {
 	a.pool.mu.Lock()
@@ -251,12 +160,6 @@ func (a *account) unheard() (requests []*Charge) {
 		}
 	}
 	return requests
-}
-
-// waitsForNode is false for a request that has been heard, and for one whose handler has been waiting for its body.
-func (c *Charge) waitsForNode() bool {
-	since := clock.Time(c.readingSince.Load())
-	return c.unheard.Load() && (since == 0 || clock.Now().Sub(since) < longestPause)
 }
 
 // drained reports whether the reader wants more, and the socket has none.

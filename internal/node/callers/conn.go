@@ -38,6 +38,8 @@ type webConn struct {
 	proven      atomic.Int64  // essential requests that were seen through to the end
 	dropped     atomic.Int64  // those that the caller gave up
 	messages    atomic.Int64  // of streams, since the reader last looked. Each explains as many small frames as a request.
+	bodiesSent  atomic.Int64  // bytes, in all the frames that have been read
+	bodiesPaid  atomic.Int64  // see chargeBodies
 	bodyRead    atomic.Int64  // bytes that handlers have read, since the reader last looked
 	deadlineSet atomic.Int64  // the clock.Time
 
@@ -55,6 +57,7 @@ type webConn struct {
 	// These are the reader's.
 	started, http2 bool
 	frameLeft      int
+	lastStream     uint32
 	late           *time.Timer
 	lost           []*Charge // for the requests that have not reached the handler in time
 	unclaimed      int64     // bytes of large frames that no handler has read
@@ -176,15 +179,15 @@ func (c *webConn) beginFrame() error {
 	}
 	if head[3] == dataFrame {
 		c.bodiesSent.Add(int64(length))
-		c.overtaking.noteBody(stream, length)
+		c.chargeBodies()
 	}
 	c.smallFrames = min(c.smallFrames+int(c.messages.Swap(0))*smallFramesPerRequest, mostSmallFrames)
 	switch {
-	case head[3] == headersFrame && stream <= c.overtaking.latest.Load():
+	case head[3] == headersFrame && stream <= c.lastStream:
 		// These are trailers, which no caller needs, or a request: net/http forgets the number of a stream that was malformed.
 		return c.refuse()
 	case head[3] == headersFrame:
-		c.overtaking.latest.Store(stream)
+		c.lastStream = stream
 		c.smallFrames = min(c.smallFrames+smallFramesPerRequest, mostSmallFrames)
 		c.awaitHandlers()
 		if c.account.stallsAgain(fewStalled + int(c.proven.Load())) {
@@ -207,11 +210,35 @@ func (c *webConn) beginFrame() error {
 // whose frames net/http drops as fast as they come. What is read counts twice, so that a refused body is forgiven in time.
 func (c *webConn) mayBeRead(length int) bool {
 	c.unclaimed = max(0, c.unclaimed-2*c.bodyRead.Swap(0))
-	if c.unclaimed > 4*receiveWindow {
+	if c.unclaimed-c.bodiesKept() > 4*receiveWindow {
 		return false
 	}
 	c.unclaimed += int64(length)
 	return true
+}
+
+// bodiesKept returns how many bytes net/http keeps for handlers. It gives the window back for any others.
+func (c *webConn) bodiesKept() int64 {
+	const firstUpdate = sharedWindow - (1<<16 - 1)
+	return c.bodiesSent.Load() - max(0, c.written.granted.Load()-firstUpdate)
+}
+
+// chargeBodies follows each change of that. One request's window is included in the connection's footprint.
+func (c *webConn) chargeBodies() {
+	due := func() int64 { return c.bodiesKept() / receiveWindow * receiveWindow }
+	if due() == c.bodiesPaid.Load() {
+		return
+	}
+	a := c.account
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if bytes := due(); a.hangUp != nil {
+		if c.bodiesPaid.Swap(bytes) == 0 {
+			a.bodies.since = clock.Now()
+		}
+		a.bodies.set(bytes, revocable)
+		a.pool.makeRoom(nil)
+	}
 }
 
 // A countedBody tells its connection what has been read of it, and its charge when it is waited for.
@@ -311,6 +338,7 @@ func (c *webConn) Write(b []byte) (int, error) {
 	if c.written.follow(b); err == nil && c.written.atGap() && c.pings.takeDue() {
 		_, err = c.write([]byte(pingRequest))
 	}
+	c.chargeBodies()
 	return n, err
 }
 

@@ -13,7 +13,10 @@ import (
 
 const (
 	maxHeaderBytes = 32 << 10
-	receiveWindow  = 64 << 10 // the least that HTTP/2 allows; handlers read bodies as they come
+	receiveWindow  = 64 << 10 // of each request; handlers read bodies as they come
+	// The window that a connection's requests share is never full, and what is kept of their bodies is charged instead. A body that waits for
+	// others' may be a KeepAlive's. And Go's client wakes all that wait at each update, so with thousands it sends next to nothing.
+	sharedWindow = 1 << 30
 	// requestCost is a goroutine and its stream, rounded up. Headers, bodies and answers are charged on top.
 	requestCost = 32 << 10
 	// http2Cost is what HTTP/2 adds to a connection: its tables, and headers that are never finished.
@@ -47,7 +50,9 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 		MaxHeaderBytes: maxHeaderBytes, IdleTimeout: time.Minute,
 		ReadHeaderTimeout: strangerTime, ReadTimeout: 30 * time.Second, // to send a request, and not to wait for its answer
 		// With a limit on streams, a connection's waiting calls would hold up its KeepAlives. Their charges bound them.
-		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 1 << 20, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: receiveWindow},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 1 << 20, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: receiveWindow, MaxReceiveBufferPerConnection: sharedWindow,
+		},
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ErrorLog:    slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}

@@ -96,7 +96,8 @@ type account struct {
 	own      Charge               // for the connection itself; it is reserved while any of its requests is
 	route    weak.Pointer[Charge] // to own: see Routes
 	spooled  Charge               // for what has been read ahead: see spool
-	charges  map[*Charge]struct{} // those that end with the connection, own among them
+	bodies   Charge               // for what net/http keeps of them: see chargeBodies
+	charges  map[*Charge]struct{} // those that end with the connection, with own and bodies
 	sums     sums
 	waiting  int          // requests that are reserved
 	queue    queue        // as in caller
@@ -142,8 +143,8 @@ func (p *pool) open(name string, from net.Addr, bytes int64, hangUp func(again b
 		p.callers[name] = c
 	}
 	a := &account{pool: p, caller: c, from: from, hangUp: hangUp}
-	a.own, a.spooled = Charge{account: a, since: clock.Now()}, Charge{account: a}
-	a.charges, c.accounts[a] = map[*Charge]struct{}{&a.own: {}}, struct{}{}
+	a.own, a.spooled, a.bodies = Charge{account: a, since: clock.Now()}, Charge{account: a}, Charge{account: a}
+	a.charges, c.accounts[a] = map[*Charge]struct{}{&a.own: {}, &a.bodies: {}}, struct{}{}
 	a.route = weak.Make(&a.own)
 	a.own.set(max(bytes, p.fileBytes), revocable)
 	p.makeRoom(a)
@@ -402,7 +403,7 @@ func (a *account) closeLocked(why offence) {
 }
 
 // stalled counts the requests that are not reserved.
-func (a *account) stalled() int { return len(a.charges) - 1 - a.waiting }
+func (a *account) stalled() int { return len(a.charges) - 2 - a.waiting }
 
 // forget drops a caller that has nothing left. One that owes steps, or is suspect, cannot shed that by connecting anew.
 func (p *pool) forget(c *caller) {
