@@ -54,7 +54,7 @@ func (n *node) acceptCallers(routes http.Handler) {
 	guard := access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}
 	n.callers = callers.New(callers.Config{
 		LockMemory: n.cfg.LockMemory, Certs: n.network.certs, Log: n.log,
-		Link: n.serveLink, Handler: access.Guard(guard, commonVersion(n.ownCluster(routes))), Essential: essential, Ready: n.ready,
+		Link: n.serveLink, Handler: onlyCallsRenew(access.Guard(guard, commonVersion(n.ownCluster(routes)))), Essential: essential, Ready: n.ready,
 	})
 	go n.callers.Serve(n.network.addr)
 	go n.callers.Serve(n.network.http)
@@ -77,6 +77,16 @@ func (n *node) serveLink(l *callers.Link) {
 func essential(r *http.Request) bool {
 	mayBeNode := r.TLS == nil || certs.Peer(r.TLS).Role == certs.Node
 	return gateway.Serves(r) || mayBeNode && len(r.Header.Values(api.ClusterHeader)) > 0
+}
+
+// onlyCallsRenew keeps the end of a caller's lease from waiting for a node's requests, which may last for ever and come from the same address.
+func onlyCallsRenew(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !gateway.Serves(r) {
+			callers.ChargeOf(r.Context()).Heard()
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func listen(addr string) (net.Listener, error) {

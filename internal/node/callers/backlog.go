@@ -37,9 +37,12 @@ func (c *Charge) Heard() { c.unheard.Store(false) }
 // HeardThrough reports whether every request has been heard that was sent on the charge's connection before t, which has passed.
 // If that is not known yet it sets about finding out, and is to be asked again. It may be called after Free.
 func (c *Charge) HeardThrough(t clock.Time) bool {
-	c.account.pool.mu.Lock()
-	conn := c.account.conn
-	c.account.pool.mu.Unlock()
+	pooled := c.account.http2.Load() || c.account.pooledHeardThrough(t)
+	return c.account.heardThrough(t) && pooled
+}
+
+func (a *account) heardThrough(t clock.Time) bool {
+	conn := a.open()
 	if conn == nil || clock.Time(conn.heardThrough.Load()) >= t {
 		return true
 	}
@@ -63,7 +66,8 @@ const maxRoutes = 32
 // To take all of the caller's would let one of a fleet's programs, which share a certificate, delay the end of every dead one's lease.
 // It is not safe for concurrent use.
 type Routes struct {
-	conns []weak.Pointer[Charge] // the latest last. They are weak since nothing pays for a connection that has been closed.
+	conns  []weak.Pointer[Charge] // the latest last. They are weak since nothing pays for a connection that has been closed.
+	latest *Charge                // keeps that one, which stands for its caller's others: see pooledBacklog
 }
 
 // Add notes the connection of a request.
@@ -74,7 +78,7 @@ func (r *Routes) Add(request *Charge) {
 	} else if len(r.conns) == maxRoutes {
 		r.conns = slices.Delete(r.conns, 0, 1)
 	}
-	r.conns = append(r.conns, conn)
+	r.conns, r.latest = append(r.conns, conn), &request.account.own
 }
 
 // HeardThrough is Charge.HeardThrough for all of them. It asks each, so that they find out at the same time.
@@ -102,9 +106,9 @@ func (c *webConn) awaitRead() {
 		if !c.lookAgain(began) || drained && c.reads.Load() == read {
 			return
 		}
-		if !c.http2 && c.handling.Load() {
+		if !c.isHTTP2() && c.handling.Load() {
 			return // the next request follows the answer to this one
-		} else if c.http2 && answered == nil {
+		} else if c.isHTTP2() && answered == nil {
 			answered = c.ping()
 		}
 		select {
@@ -122,7 +126,9 @@ func (c *webConn) awaitCharges() {
 }
 
 func (c *webConn) awaitHeard() {
-	unheard := c.account.unheard()
+	c.account.pool.mu.Lock()
+	unheard := c.account.appendUnheard(nil)
+	c.account.pool.mu.Unlock()
 	for began := clock.Now(); ; {
 		for len(unheard) > 0 && unheard[0].isHeard() {
 			unheard = unheard[1:]
@@ -151,9 +157,8 @@ func (c *webConn) withholdsBodies(requests []*Charge) bool {
 
 func (c *Charge) isHeard() bool { return !c.unheard.Load() }
 
-func (a *account) unheard() (requests []*Charge) {
-	a.pool.mu.Lock()
-	defer a.pool.mu.Unlock()
+// appendUnheard needs the pool's mutex.
+func (a *account) appendUnheard(requests []*Charge) []*Charge {
 	for c := range a.charges {
 		if c.unheard.Load() {
 			requests = append(requests, c)

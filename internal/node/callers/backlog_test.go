@@ -1,42 +1,34 @@
 package callers
 
 import (
+	"io"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/lab/suite"
 )
 
-// A renewal's body has waited for the window, which another request held while it waited for a turn. The peer answers no ping.
-func TestABodyIsNotGivenUpInTheInstantInWhichTheNodeHasCaughtUp(t *testing.T) {
+// A library may send the heads of a burst first, and then its bodies in order. This peer answers no ping.
+func TestABodyIsNotGivenUpWhileThoseOfEarlierRequestsCome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBench(1000, 1000)
-		b.turns = newTurns(2)
-		socket, _ := net.Pipe()
-		conn := newWebConn(socket, socket, nil, nil)
-		defer conn.Close()
-		conn.account, conn.http2 = b.connect("caller", ""), true
-		conn.account.attach(conn)
+		conn := newBench(1000, 1000).connectHTTP2(t)
 		conn.reads.Add(1) // its reader waits for more
-
-		busy, ahead, renewal := b.connect("another", "").request(1), conn.account.request(1), conn.account.request(1)
-		busy.TakeTurn()
-		go func() {
-			ahead.TakeTurn()
-			ahead.EndTurn()
-		}()
-		time.Sleep(time.Millisecond)
-		leaseEnded := clock.Now()
+		ahead, renewal, leaseEnded := conn.account.request(1), conn.account.request(1), clock.Now()
 		conn.heardThrough.Store(int64(leaseEnded) - 1) // in simulated time the clock is below 0
-		renewal.unheard.Store(true)
-		renewal.readingSince.Store(int64(leaseEnded))
+		for _, r := range []*Charge{ahead, renewal} {
+			r.unheard.Store(true)
+			r.readingSince.Store(int64(leaseEnded))
+		}
 		renewal.HeardThrough(leaseEnded)
-		time.Sleep(2 * longestPause)
+		for range 5 {
+			time.Sleep(longestPause * 3 / 2)
+			ahead.readingSince.Store(int64(clock.Now()))
+		}
+		time.Sleep(longestPause * 3 / 2)
 
-		busy.EndTurn()
+		ahead.Heard()
 		if time.Sleep(longestPause * 9 / 10); renewal.HeardThrough(leaseEnded) {
 			t.Error("the body was given up before the peer had had time to send it")
 		}
@@ -44,6 +36,16 @@ func TestABodyIsNotGivenUpInTheInstantInWhichTheNodeHasCaughtUp(t *testing.T) {
 			t.Error("a body that does not come is still waited for")
 		}
 	})
+}
+
+func (b *bench) connectHTTP2(t *testing.T) *webConn {
+	socket, _ := net.Pipe()
+	conn := newWebConn(socket, socket, nil, nil)
+	t.Cleanup(func() { conn.Close() })
+	conn.account = b.connect("caller", "")
+	conn.account.http2.Store(true)
+	conn.account.attach(conn)
+	return conn
 }
 
 // The reader lets a further request in when one has not begun in time, and charges the connection as if that one were lost.
@@ -68,7 +70,6 @@ func TestARequestThatWaitsForItsFirstTurnIsNotHeldAgainstAConnectionThatRenewsLe
 
 // In HTTP/1 a library sends each KeepAlive on whichever connection is free.
 func TestARenewalIsWaitedForThoughItIsOnAnotherConnectionThanTheLast(t *testing.T) {
-	suite.KnownIssue(t)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(1000, 1000)
 		b.turns = newTurns(2)
@@ -82,8 +83,43 @@ func TestARenewalIsWaitedForThoughItIsOnAnotherConnectionThanTheLast(t *testing.
 			renewal.EndTurn()
 		}()
 		time.Sleep(time.Second)
-		if last.HeardThrough(clock.Now()) {
+		leaseEnded := clock.Now()
+		if endsWithin(time.Second, last, leaseEnded) {
 			t.Error("the lease ends while a request that came in time waits for its turn")
 		}
+		if renewal.Heard(); !endsWithin(longestPause, last, leaseEnded) {
+			t.Error("the lease outlasts that request")
+		}
 	})
+}
+
+func TestAnotherProgramsSlowBodyDoesNotProlongALease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(1000, 1000)
+		last, slow := b.connect("caller", "").request(1), b.connect("caller", "").request(1)
+		slow.unheard.Store(true)
+		body, trickle := io.Pipe()
+		go io.Copy(io.Discard, countedBody{body, new(webConn), slow})
+		go func() {
+			defer trickle.Close()
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				trickle.Write([]byte{0})
+			}
+		}()
+		if !endsWithin(2*longestPause, last, clock.Now()) {
+			t.Error("the lease lasts while a body comes byte by byte")
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+// endsWithin asks as a reaper does.
+func endsWithin(d time.Duration, last *Charge, leaseEnded clock.Time) bool {
+	for began := clock.Now(); clock.Now().Sub(began) < d; time.Sleep(5 * time.Millisecond) {
+		if last.HeardThrough(leaseEnded) {
+			return true
+		}
+	}
+	return false
 }

@@ -45,6 +45,7 @@ type webConn struct {
 
 	backlog
 	spool   spool
+	line    line
 	pings   pings
 	writing sync.Mutex // the server and the pings share the stream
 	written writtenFrames
@@ -55,13 +56,13 @@ type webConn struct {
 	headCost  atomic.Int64 // of what has been read since the last handler ended
 
 	// These are the reader's.
-	started, http2 bool
-	frameLeft      int
-	lastStream     uint32
-	late           *time.Timer
-	lost           []*Charge // for the requests that have not reached the handler in time
-	unclaimed      int64     // bytes of large frames that no handler has read
-	smallFrames    int       // how many more of them the requests so far can explain
+	started     bool
+	frameLeft   int
+	lastStream  uint32
+	late        *time.Timer
+	lost        []*Charge // for the requests that have not reached the handler in time
+	unclaimed   int64     // bytes of large frames that no handler has read
+	smallFrames int       // how many more of them the requests so far can explain
 }
 
 func newWebConn(stream, socket net.Conn, state *tls.ConnectionState, ignored chan struct{}) *webConn {
@@ -88,7 +89,7 @@ func (c *webConn) Read(b []byte) (int, error) {
 			return 0, err
 		}
 	}
-	if !c.http2 {
+	if !c.isHTTP2() {
 		return c.readHTTP1(b)
 	}
 	if c.frameLeft == 0 {
@@ -100,6 +101,8 @@ func (c *webConn) Read(b []byte) (int, error) {
 	c.frameLeft -= n
 	return n, err
 }
+
+func (c *webConn) isHTTP2() bool { return c.account.http2.Load() }
 
 // start tells the protocols apart in the way that the server does.
 func (c *webConn) start() error {
@@ -113,7 +116,8 @@ func (c *webConn) start() error {
 	if start, err = c.in.Peek(len(http2Preface)); err != nil || string(start) != http2Preface {
 		return c.refuse() // the server would go on in HTTP/1
 	}
-	c.started, c.http2, c.frameLeft = true, true, len(http2Preface)
+	c.started, c.frameLeft = true, len(http2Preface)
+	c.account.http2.Store(true)
 	return c.account.own.Grow(http2Cost)
 }
 
@@ -145,7 +149,7 @@ func (c *webConn) readHTTP1(b []byte) (int, error) {
 
 // handle marks the time in which a request has a charge of its own. In HTTP/2 there is nothing to mark.
 func (c *webConn) handle(begins bool) {
-	if c.http2 {
+	if c.isHTTP2() {
 		return
 	}
 	c.handling.Store(begins)
@@ -251,7 +255,7 @@ type countedBody struct {
 func (b countedBody) Read(p []byte) (int, error) {
 	b.charge.readingSince.Store(int64(clock.Now()))
 	n, err := b.ReadCloser.Read(p)
-	b.charge.readingSince.Store(0)
+	b.charge.readFor.Add(int64(clock.Now()) - b.charge.readingSince.Swap(0))
 	b.conn.bodyRead.Add(int64(n))
 	return n, err
 }
@@ -292,7 +296,7 @@ func (c *webConn) awaitHandlers() {
 func (c *webConn) step() { c.resume.Store(int64(c.account.step())) }
 
 func (c *webConn) pause() {
-	if wait := clock.Time(c.resume.Load()).Sub(clock.Now()); wait > 0 && c.http2 {
+	if wait := clock.Time(c.resume.Load()).Sub(clock.Now()); wait > 0 && c.isHTTP2() {
 		c.await(wait, nil)
 	} else if wait > 0 {
 		select {
@@ -307,7 +311,7 @@ func (c *webConn) began(essential bool) {
 	if !essential {
 		c.step()
 	}
-	if !c.http2 {
+	if !c.isHTTP2() {
 		c.pause() // the next request is not read before this one is answered
 		return
 	}
@@ -329,7 +333,7 @@ func (c *webConn) ended(seenThrough bool) {
 
 // Write adds a ping if one is due.
 func (c *webConn) Write(b []byte) (int, error) {
-	if !c.http2 {
+	if !c.isHTTP2() {
 		return c.write(b)
 	}
 	c.writing.Lock()

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,7 +88,11 @@ func TestRequestsOnLowerStreamsStayWithinTheNodesMemory(t *testing.T) {
 
 // dialFrontend connects to a Frontend in this process, which has no TLS and answers every request with 404.
 func dialFrontend(t *testing.T) (*callers.Frontend, net.Conn) {
-	front := callers.New(callers.Config{Handler: http.NotFoundHandler(), Essential: func(*http.Request) bool { return false }})
+	return dialHandler(t, http.NotFound)
+}
+
+func dialHandler(t *testing.T, handler http.HandlerFunc) (*callers.Frontend, net.Conn) {
+	front := callers.New(callers.Config{Handler: handler, Essential: func(*http.Request) bool { return false }})
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	go front.Serve(l)
@@ -145,4 +150,36 @@ func TestUnfinishedHeadersOfHTTP1AreCharged(t *testing.T) {
 	_, err := conn.Read(make([]byte, 1))
 	check(t, err)
 	localtest.Eventually(t, "their charge ends with the request", func() bool { return used() < 100*headers })
+}
+
+// net/http would reset a stream that passed a window.
+func TestUnreadBodiesAreChargedAndHoldUpNoOther(t *testing.T) {
+	const requests, frames, frameBytes = 100, 4, 16 << 10
+	const sent = requests * frames * frameBytes
+	var read atomic.Int64
+	held, letRead := context.WithCancel(t.Context())
+	defer letRead()
+	front, conn := dialHandler(t, func(_ http.ResponseWriter, r *http.Request) {
+		<-held.Done()
+		n, _ := io.Copy(io.Discard, r.Body)
+		read.Add(n)
+	})
+	used := func() int64 {
+		used, _ := front.HTTPMemory()
+		return used
+	}
+	io.WriteString(conn, http2.ClientPreface)
+	go io.Copy(io.Discard, conn)
+	c := &h2{Framer: http2.NewFramer(conn, nil), scheme: "http"}
+	c.encoder = hpack.NewEncoder(&c.block)
+	check(t, c.WriteSettings())
+	for range requests {
+		check(t, c.open("POST", "/"))
+		for i := range frames {
+			check(t, c.WriteData(c.stream, i == frames-1, make([]byte, frameBytes)))
+		}
+	}
+	localtest.Eventually(t, "the bodies are charged", func() bool { return used() > sent+requests*32<<10 })
+	letRead()
+	localtest.Eventually(t, "all are read, and their charge ends", func() bool { return read.Load() == sent && used() < sent/10 })
 }

@@ -113,12 +113,12 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(context.WithValue(r.Context(), chargeKey{}, charge))
 	r.TLS = c.tls
 	essential := w.essential(r)
-	if c.http2 || essential {
+	if c.isHTTP2() || essential {
 		r.Body = countedBody{r.Body, c, charge}
 	}
 	charge.unheard.Store(essential)
 	defer charge.Heard()
-	if c.http2 {
+	if c.isHTTP2() {
 		c.starting.Add(-1)
 	}
 	if essential {

@@ -42,6 +42,8 @@ var ceilings = [kinds]struct {
 	links: {8, "links"}, handshakes: {7, "handshakes"},
 }
 
+func (p *pool) roomFor(k kind) int64 { return p.size / 8 * ceilings[k].eighths }
+
 // sums are the bytes that are charged, by kind.
 type sums [kinds]int64
 
@@ -80,6 +82,7 @@ type caller struct {
 	forgetting   bool                             // a timer will see whether it can be forgotten
 	keptRoom     []*Charge                        // of its links that have lately broken, oldest first
 	links        map[[wire.TokenLen]byte]*account // the latest of each of its clients, while that is open
+	pooled       pooledBacklog
 
 	queue queue           // guarded by the mutex of the pool's turns
 	share transport.Share // of the time in which links are read
@@ -102,6 +105,7 @@ type account struct {
 	waiting  int          // requests that are reserved
 	queue    queue        // as in caller
 	renewals atomic.Int64 // how many KeepAlives have renewed a lease on it
+	http2    atomic.Bool  // this outlasts conn
 	conn     *webConn     // nil once it is closed, and for all but HTTP
 	// A link's, from its first message.
 	token      [wire.TokenLen]byte
@@ -123,6 +127,7 @@ type Charge struct {
 
 	unheard      atomic.Bool  // the request may yet renew a lease: see backlog
 	readingSince atomic.Int64 // the clock.Time since which its handler has waited for its body, or 0
+	readFor      atomic.Int64 // the time.Duration of its earlier waits for that
 }
 
 func (a *account) attach(conn *webConn) {
@@ -131,6 +136,13 @@ func (a *account) attach(conn *webConn) {
 	if a.hangUp != nil {
 		a.conn = conn
 	}
+}
+
+// open returns the account's HTTP connection, or nil.
+func (a *account) open() *webConn {
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	return a.conn
 }
 
 // open makes a revocable charge for a new connection.
@@ -191,7 +203,7 @@ const (
 
 func (a *account) fits(bytes int64, k kind, leaves int64) bool {
 	p := a.pool
-	return p.sums[k]+bytes+(a.caller.sums[k]+bytes+(a.sums[k]+bytes)/2)/leaves <= p.size/8*ceilings[k].eighths
+	return p.sums[k]+bytes+(a.caller.sums[k]+bytes+(a.sums[k]+bytes)/2)/leaves <= p.roomFor(k)
 }
 
 func (a *account) mayReserve(bytes int64, k kind, leaves int64) error {
@@ -348,7 +360,7 @@ func (c *Charge) lasting(bytes int64, k kind, leaves int64) (*Charge, error) {
 
 // RoomForTransactions returns how many bytes all callers together can reserve with Transaction.
 func (c *Charge) RoomForTransactions() int64 {
-	return c.account.pool.size / 8 * ceilings[transactions].eighths
+	return c.account.pool.roomFor(transactions)
 }
 
 // RoomForOneRequest returns how many bytes a request can count on in a pool that is otherwise idle.
@@ -459,7 +471,7 @@ func (p *pool) blame() func(*caller) int64 {
 			shares++
 		}
 	}
-	share := max(0, p.size/8*ceilings[calls].eighths-p.sums[calls]) / shares
+	share := max(0, p.roomFor(calls)-p.sums[calls]) / shares
 	return func(c *caller) int64 { return c.sums[revocable] + max(0, c.sums[queued]-share) }
 }
 

@@ -1,6 +1,8 @@
 package callers
 
 import (
+	"cmp"
+	"io"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -22,20 +24,37 @@ type spool struct {
 	bytes   int64        // that have yet to be
 	count   atomic.Int64 // of chunks
 	next    clock.Time   // when the socket is looked at again
-	full    atomic.Int64 // the clock.Time when bytes were last left in the socket for want of room
+
+	unreadSince atomic.Int64 // the clock.Time since which every read has left more behind, or 0
 }
 
 const (
 	chunkBytes = 32 << 10
 	chunkCost  = 64 // beside its bytes
 	// throttledSpool is all that is taken in from a connection that floods with steps. Those are handled slowly on purpose, and the
-	// reaper waits for them all. It is more than a window of bodies, which must not make the socket look full: see windowWatch.
+	// reaper waits for them all.
 	throttledSpool = 4 * receiveWindow
 )
 
 var scratchChunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 func (s *spool) empty() bool { return s.count.Load() == 0 }
+
+// readOr reads the socket if s is empty.
+func (s *spool) readOr(socket io.Reader, b []byte) (n int, err error) {
+	if !s.empty() {
+		n = s.read(b)
+	} else if n, err = socket.Read(b); n < len(b) {
+		s.unreadSince.Store(0)
+		return n, err
+	}
+	s.unreadSince.CompareAndSwap(0, int64(clock.Now()))
+	return n, err
+}
+
+func (s *spool) unreadFor(now clock.Time) time.Duration {
+	return now.Sub(cmp.Or(clock.Time(s.unreadSince.Load()), now))
+}
 
 // read must not be called while s is empty.
 func (s *spool) read(b []byte) int {
@@ -61,7 +80,6 @@ func (s *spool) fill(socket transport.Incoming, most int64) {
 	defer scratchChunks.Put(scratch)
 	for socket.HasUnread() {
 		if s.bytes >= most || !s.account.chargeSpool(chunkBytes+chunkCost) {
-			s.full.Store(int64(clock.Now()))
 			break
 		}
 		n, _ := socket.Read(scratch[:]) // the reader will meet an error again, after the bytes that came before it
@@ -86,7 +104,7 @@ func (a *account) chargeSpool(bytes int64) bool {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	left := min(p.size/8*ceilings[calls].eighths-p.sums[calls], p.size-p.used) - bytes
+	left := min(p.roomFor(calls)-p.sums[calls], p.size-p.used) - bytes
 	if a.hangUp == nil || bytes > 0 && a.caller.sums[calls]+bytes > left {
 		return false
 	}

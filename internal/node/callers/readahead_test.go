@@ -38,7 +38,8 @@ func flooded(t *testing.T) transport.Incoming {
 func TestANodeDoesNotTakeInAFloodThatOnlyItsOwnThrottleHoldsUp(t *testing.T) {
 	socket := flooded(t)
 	c := newWebConn(socket, socket, nil, nil)
-	c.account, c.http2 = newBench(64<<20, 1<<20).connect("caller", "flood"), true
+	c.account = newBench(64<<20, 1<<20).connect("caller", "flood")
+	c.account.http2.Store(true)
 	c.spool.account = c.account
 	c.proven.Store(1)
 	const most = throttledSpool + chunkBytes

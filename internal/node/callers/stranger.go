@@ -76,8 +76,8 @@ func (s *stranger) Read(b []byte) (n int, err error) {
 		n = copy(b, s.unread)
 		s.unread = s.unread[n:]
 		return n, nil
-	} else if s.spool != nil && !s.spool.empty() {
-		return s.spool.read(b), nil
+	} else if s.spool != nil {
+		return s.spool.readOr(s.Conn, b)
 	} else if s.account == nil {
 		return s.Conn.Read(b)
 	} else if s.left == 0 {

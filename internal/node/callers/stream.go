@@ -45,10 +45,7 @@ func (c *Charge) Call(bytes int64, finishes bool) (*Charge, error) {
 // Dial pays for a connection that the node makes for the request, and for its file. It is a step.
 func (c *Charge) Dial(bytes int64) error {
 	a := c.account
-	a.pool.mu.Lock()
-	conn := a.conn
-	a.pool.mu.Unlock()
-	if conn != nil {
+	if conn := a.open(); conn != nil {
 		conn.step()
 	}
 	return c.Grow(max(bytes, a.pool.fileBytes))

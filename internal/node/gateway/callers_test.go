@@ -440,9 +440,8 @@ func TestOneCallerIsServedThoughAllWhoStartTogetherKeepWhatTheyHave(t *testing.T
 	startTogetherAndKeep(t, 6)
 }
 
-// The smallest node lets one caller overdraw by seven links.
 func TestOneCallerIsServedThoughAllWhoStartTogetherUseManyOwners(t *testing.T) {
-	suite.KnownIssue(t)
+	suite.Long(t)
 	startTogetherAndKeep(t, 16)
 }
 

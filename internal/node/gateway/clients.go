@@ -43,14 +43,14 @@ const measureEvery = 100 * time.Millisecond
 type clients struct {
 	config  Config
 	closed  atomic.Bool
+	lent    atomic.Bool   // a client has a loan
 	closing func(*client) // is told of one that has been idle
 
 	reclaimer
 
-	mu        sync.Mutex
-	all       []*client
-	paid      int64   // for all of them
-	overdrawn *client // the one that may go past the room for links, or nil: see admit
+	mu   sync.Mutex
+	all  []*client
+	paid int64 // for all of them
 }
 
 type client struct {
@@ -72,6 +72,8 @@ type client struct {
 	footprint, paid int64
 	measured        time.Time
 	charge          *callers.Charge // of what has been paid, or nil
+	borrowed        int64
+	loan            *callers.Charge // of that, or nil: see lend
 }
 
 // take returns the client for a new transaction of a request's caller. It must be given back.
@@ -204,7 +206,7 @@ func (cs *clients) reach(ctx context.Context, c *client, requests []rowlock.Requ
 	return err
 }
 
-func (cs *clients) payToReach(ctx context.Context, c *client, requests []rowlock.Request, overdraw bool) error {
+func (cs *clients) payToReach(ctx context.Context, c *client, requests []rowlock.Request, borrow bool) error {
 	c.preparing.Lock()
 	defer c.preparing.Unlock()
 	sharded := slices.ContainsFunc(requests, func(r rowlock.Request) bool { return r.Table.IsSharded() })
@@ -222,20 +224,34 @@ func (cs *clients) payToReach(ctx context.Context, c *client, requests []rowlock
 		reached[r.Table.Shard(len(reached))] = true
 	}
 	footprint := driver.UnwrapClient(c.Client).Footprint(reached)
-	if err := cs.pay(c, footprint, arrivalOf(ctx).payer, overdraw); err != nil {
+	if err := cs.pay(c, footprint, arrivalOf(ctx).payer, borrow); err != nil {
 		return exhausted(err)
 	}
 	c.reached, c.footprint = reached, footprint
 	return nil
 }
 
-// pay brings c's charge up to a footprint. c.preparing is held.
-func (cs *clients) pay(c *client, footprint int64, request *callers.Charge, overdraw bool) (err error) {
+// pay brings c's charge up to a footprint, or if that has no room and it may, its loan. c.preparing is held.
+func (cs *clients) pay(c *client, footprint int64, request *callers.Charge, borrow bool) error {
+	err := cs.payInFull(c, footprint, request)
+	switch {
+	case err == nil:
+		cs.repay(c)
+	case footprint <= c.paid+c.borrowed:
+	case borrow && (c.loan != nil || cs.lent.CompareAndSwap(false, true)):
+		return cs.lend(c, footprint-c.paid)
+	default:
+		return err
+	}
+	return nil
+}
+
+func (cs *clients) payInFull(c *client, footprint int64, request *callers.Charge) (err error) {
 	more := footprint - c.paid
 	switch {
 	case more <= 0:
 		return nil
-	case !cs.admit(c, more, request.RoomForTransactions(), overdraw):
+	case !cs.admit(more, request.RoomForTransactions()):
 		return errNoLinks
 	case c.charge == nil:
 		c.charge, err = request.Transaction(more)
@@ -250,25 +266,36 @@ func (cs *clients) pay(c *client, footprint int64, request *callers.Charge, over
 	return nil
 }
 
+// lend takes what c's links lack from the room for calls. One client at a time may borrow, and so is sure to finish. Otherwise
+// callers that start together could spend the room with some links each, and all be refused their next one in the same instant.
+func (cs *clients) lend(c *client, bytes int64) (err error) {
+	if c.loan != nil {
+		err = c.loan.Grow(bytes - c.borrowed)
+	} else if c.loan, err = c.charge.Call(bytes, true); err != nil {
+		cs.lent.Store(false)
+	}
+	if err == nil {
+		c.borrowed = bytes
+	}
+	return err
+}
+
+func (cs *clients) repay(c *client) {
+	if c.loan != nil {
+		c.loan.Free()
+		c.loan, c.borrowed = nil, 0
+		cs.lent.Store(false)
+	}
+}
+
 // admit adds to what the clients have paid, if that leaves an eighth of their room to transactions, or none could begin.
-// One client at a time may overdraw half of that eighth. Otherwise callers that start together could spend the room with
-// some links each, and all be refused their next one in the same instant.
-func (cs *clients) admit(c *client, more, room int64, overdraw bool) bool {
+func (cs *clients) admit(more, room int64) (fits bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	limit := room / 8 * 7
-	if cs.paid <= limit {
-		cs.overdrawn = nil
+	if fits = cs.paid+more <= room/8*7; fits {
+		cs.paid += more
 	}
-	if cs.paid+more > limit {
-		anotherHas := cs.overdrawn != nil && cs.overdrawn != c
-		if !overdraw || anotherHas || cs.paid+more > limit+room/16 {
-			return false
-		}
-		cs.overdrawn = c
-	}
-	cs.paid += more
-	return true
+	return fits
 }
 
 func (cs *clients) deduct(bytes int64) {
@@ -279,6 +306,7 @@ func (cs *clients) deduct(bytes int64) {
 
 // refund ends c's charge. c.preparing is held.
 func (cs *clients) refund(c *client) {
+	cs.repay(c)
 	if c.charge != nil {
 		c.charge.Free()
 		cs.deduct(c.paid)

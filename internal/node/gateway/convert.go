@@ -14,6 +14,7 @@ import (
 	"rowlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -103,6 +104,7 @@ var codes = []struct {
 	{rowlock.ErrDeadlock, connect.CodeAborted},
 	{rowlock.ErrAborted, connect.CodeAborted},
 	{rowlock.ErrUnavailable, connect.CodeUnavailable},
+	{callers.ErrSurge, connect.CodeUnavailable},
 	{rowlock.ErrConflict, connect.CodeFailedPrecondition},
 	{rowlock.ErrYield, connect.CodeFailedPrecondition}, // not ABORTED, which says that the locks are lost
 	{rowlock.ErrNotFound, connect.CodeNotFound},

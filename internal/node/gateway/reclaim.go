@@ -104,6 +104,9 @@ func (cs *clients) hangUpUnused(c *client) (links, open int, freed bool) {
 	links, open = pool.HangUpUnused(c.reached)
 	c.footprint, c.measured = pool.Footprint(c.reached), time.Now()
 	less := c.paid - c.footprint
+	if less >= 0 {
+		cs.repay(c)
+	}
 	if less > 0 {
 		c.charge.Shrink(less)
 		cs.deduct(less)

@@ -27,6 +27,9 @@ type service struct {
 }
 
 func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginResponse, error) {
+	if err := callers.ChargeOf(ctx).AwaitAdmission(ctx); err != nil {
+		return nil, status(err)
+	}
 	s, err := g.begin(ctx, r, place{}, beginAnew)
 	if err != nil {
 		return nil, status(err)
