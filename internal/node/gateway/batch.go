@@ -44,21 +44,35 @@ func cutCommand(fields []byte) (command, rest []byte) {
 	return command, fields[tag+protowire.ConsumeFieldValue(number, kind, fields[tag:]):]
 }
 
-// batchCodec is protobuf, in which a batch stands for a pb.Commands.
+// encoded is a pb.Answers.
+type encoded []byte
+
+// batchCodec is protobuf, which passes a batch and encoded on as they are.
 type batchCodec struct{}
 
 func (batchCodec) Name() string { return "proto" }
 
 func (batchCodec) Marshal(message any) ([]byte, error) {
-	if b, ok := message.(*batch); ok {
-		return slices.Clone(b.fields), nil // connect keeps the result for a buffer
-	}
-	return proto.Marshal(message.(proto.Message))
+	return batchCodec{}.MarshalAppend(nil, message)
 }
 
-func (batchCodec) Unmarshal(encoded []byte, message any) error {
-	if b, ok := message.(*batch); ok {
-		return b.add(encoded)
+func (batchCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
+	switch m := message.(type) {
+	case *batch:
+		return append(to, m.fields...), nil
+	case *encoded:
+		return append(to, *m...), nil
 	}
-	return proto.Unmarshal(encoded, message.(proto.Message))
+	return proto.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))
+}
+
+func (batchCodec) Unmarshal(from []byte, message any) error {
+	switch m := message.(type) {
+	case *batch:
+		return m.add(from)
+	case *encoded:
+		*m = slices.Clone(from)
+		return nil
+	}
+	return proto.Unmarshal(from, message.(proto.Message))
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -16,11 +15,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
-	"rowlock"
 	"rowlock/internal/net/certs"
-	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
+	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/internal/notify"
 )
 
@@ -30,16 +29,13 @@ const streamHeader = "Rowlock-Stream"
 // A batch may have one command of the greatest length, and its own few fields.
 const maxBatchBytes = maxRequestBytes + 1<<10
 
-// maxAnswersBytes is where a message of answers is cut, far below what gRPC's libraries take by default.
-const maxAnswersBytes = 64 << 10
-
 // mergeBytes is about how much of the messages that have come together is taken as one batch.
 const mergeBytes = 16 << 10
 
 // A carrier is one RPC of Locks.Stream. It greets its caller at once, but one that resumes a stream carries it only from its first message on.
 // So a caller may try several connections together, and choose the first that answers.
 type carrier struct {
-	rpc      *connect.BidiStream[batch, wire.Answers]
+	rpc      *connect.BidiStream[batch, encoded]
 	body     io.Closer
 	in       *bufio.Reader   // of that
 	request  *callers.Charge // the writer's
@@ -53,7 +49,6 @@ type carrier struct {
 	stream  *stream // nil if it is passed on to another node
 	due     notify.Signal
 	prodded atomic.Bool // by showLife
-	sent    uint64      // answers of the stream, with those on earlier carriers. The stream's mutex guards it.
 }
 
 type carrierKey struct{}
@@ -105,7 +100,7 @@ func (c *carrier) Read(p []byte) (int, error) {
 
 func (c *carrier) Close() error { return c.body.Close() }
 
-func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[batch, wire.Answers]) (err error) {
+func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[batch, encoded]) (err error) {
 	c, name := ctx.Value(carrierKey{}).(*carrier), rpc.RequestHeader().Get(streamHeader)
 	c.rpc = rpc
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // which ends a read
@@ -209,14 +204,11 @@ func (c *carrier) acknowledge(received uint64, takesOver bool) error {
 	defer st.mu.Unlock()
 	if st.ended != nil {
 		return st.ended
-	} else if made := st.received + uint64(len(st.answers)); received > made {
-		return fmt.Errorf("%w: the caller says that it has received %d answers, and there have been %d", rowlock.ErrInvalid, received, made)
-	}
-	for ; st.received < received; st.received++ {
-		st.bytes -= answerCost(st.answers[0])
-		st.answers[0], st.answers = nil, st.answers[1:]
+	} else if err := st.answers.acknowledge(received); err != nil {
+		return err
 	}
 	if takesOver {
+		st.answers.sent = 0
 		st.routes.Add(c.request)
 		st.moveTo(c, errSuperseded)
 	}
@@ -236,11 +228,10 @@ func (c *carrier) leave() {
 }
 
 func (c *carrier) write(ctx context.Context) error {
-	cutOff := c.stream.gateway.cutOff
-	err := c.rpc.Send(&wire.Answers{Stream: c.stream.name, CutOff: cutOff()})
+	err := c.send(nil, c.stream.name)
 	for err == nil {
 		if answers := c.unsent(); c.prodded.Swap(false) || len(answers) > 0 {
-			err = c.rpc.Send(&wire.Answers{Answers: answers, CutOff: cutOff()})
+			err = c.send(answers, "")
 			continue
 		}
 		select {
@@ -252,18 +243,19 @@ func (c *carrier) write(ctx context.Context) error {
 	return err
 }
 
-func (c *carrier) unsent() (answers [][]byte) {
+func (c *carrier) unsent() []byte {
 	st := c.stream
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.carrier != c {
 		return nil
 	}
-	c.sent = max(c.sent, st.received)
-	unsent, count := st.answers[c.sent-st.received:], 0
-	for bytes := 0; count < len(unsent) && bytes < maxAnswersBytes; count++ {
-		bytes += len(unsent[count])
+	return st.answers.next()
+}
+
+func (c *carrier) send(answers []byte, greeting string) error {
+	if cutOff := c.stream.gateway.cutOff(); cutOff || greeting != "" {
+		answers, _ = proto.MarshalOptions{}.MarshalAppend(answers, &pb.Answers{Stream: greeting, CutOff: cutOff}) // a name is ASCII
 	}
-	c.sent += uint64(count)
-	return append(answers, unsent[:count]...)
+	return c.rpc.Send(new(encoded(answers)))
 }

@@ -7,11 +7,11 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -28,6 +28,7 @@ const (
 	// A KeepAlive is only a list of handles. At this price, one for every open transaction fits in the room that cannot be reserved.
 	keepAliveByteCost = 16
 	undecodedByteCost = 6 // an Unlock or a batch is kept as it came, and copied twice, in buffers that grow
+	answerByteCost    = 3 // in a stream's buffer, which has room to grow and may still have those before
 
 	goroutineCost = 16 << 10
 	streamCost    = goroutineCost + 16<<10
@@ -36,9 +37,6 @@ const (
 	commandCost   = 3 << 10                      // one that waits, beside its bytes
 )
 
-// answerCost is for one that a stream keeps.
-func answerCost(encoded []byte) int64 { return 64 + int64(cap(encoded)) }
-
 // Serves reports whether a request is for the API itself, and not for its reflection or its health checks.
 func Serves(r *http.Request) bool {
 	return r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/"+pb.LocksName+"/")
@@ -46,14 +44,14 @@ func Serves(r *http.Request) bool {
 
 // An arrival says when a request or a batch of commands came, with which certificate, and who pays for what it begins.
 type arrival struct {
-	at    time.Time
+	at    clock.Time
 	who   certs.Identity
 	payer *callers.Charge
 	turn  *callers.Charge // the one that has a turn while it is handled, or nil
 }
 
 func arrive(ctx context.Context, who certs.Identity, payer, turn *callers.Charge) context.Context {
-	return context.WithValue(ctx, arrivalKey{}, &arrival{time.Now(), who, payer, turn})
+	return context.WithValue(ctx, arrivalKey{}, &arrival{clock.Now(), who, payer, turn})
 }
 
 // mayWait comes before anything that may take long, and needs no CPU.

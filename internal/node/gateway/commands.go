@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,24 +24,26 @@ type intake struct {
 
 	mu              sync.Mutex // a carrier that has been replaced may still be at work
 	lastID, lastTxn uint64
-	scratch         pb.Command // nothing may keep it beyond takeOne
-	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
+	scratch         pb.Command      // nothing may keep it beyond takeOne
+	keys            [32]rowlock.Key // nor these
+	ready           []*command      // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
 	pending         func() int64 // client.pending, as of the latest call for locks
 }
 
 // A command is one that has yet to be answered.
 type command struct {
-	id      uint64
-	session *session
-	arrived time.Time
-	charge  *callers.Charge // nil if its transaction's covers it
-	flight  *driver.Flight
-	lock    *lockCall             // nil unless it is for locks
-	then    func(*command, error) // otherwise, what follows its landing
-	cancel  context.CancelFunc    // for one that has a goroutine instead of a flight
+	id       uint64
+	arrived  clock.Time
+	charge   *callers.Charge    // nil if its transaction's covers it
+	lockCall                    // of which only the session and the flight are set, unless it is for locks
+	cancel   context.CancelFunc // for one that has a goroutine instead of a flight
 
-	deadline clock.Time // its caller's, or 0
+	// These say what follows its landing.
+	mostTrust time.Duration // that its success brings
+	releases  bool
+	savepoint uint32
+	heldBack  *pb.Answer
 }
 
 // longestTurn is when a batch lets other callers' go first.
@@ -142,10 +145,7 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 	if err != nil {
 		return err
 	} else if r := lockRequestOf(asked); r != nil {
-		if asked.PatienceMs > 0 {
-			c.deadline = clock.Now().Add(millis(asked.PatienceMs))
-		}
-		return in.lock(ctx, c, r, asked.Ints, cost)
+		return in.lock(ctx, c, r, asked, cost)
 	}
 	return in.startOther(c, asked, cost)
 }
@@ -188,27 +188,45 @@ func lockRequestOf(asked *pb.Command) lockRequest {
 	return nil
 }
 
-func (in *intake) lock(ctx context.Context, c *command, r lockRequest, ints []int64, cost int64) error {
-	call, err := newLockCall(c.session, r, ints...)
-	if err != nil {
+func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb.Command, cost int64) error {
+	if asked.GetLock() == nil && len(asked.Ints) > 0 {
+		return fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
+	} else if err := c.open(c.session, r); err != nil {
 		return err
 	}
-	more, err := call.admit(ctx, 0) // rollbacks need no numbers here
+	if len(asked.Ints) > 0 {
+		in.addInts(&c.requests[0], asked.Ints)
+	}
+	more, err := c.admit(ctx, 0) // rollbacks need no numbers here
 	if err == nil && c.charge != nil {
 		err = exhausted(c.charge.Grow(more))
 	} else if err == nil {
 		err = in.pay(c, cost+more, false)
 	}
 	if err == nil {
-		err = call.pack()
+		err = c.pack()
 	}
 	if err != nil {
-		call.close()
+		c.close()
 		return err
 	}
-	c.lock, in.pending = call, c.session.client.pending
-	in.queue(c, &call.Flight)
+	if asked.PatienceMs > 0 {
+		c.Call.Deadline = c.arrived.Add(millis(asked.PatienceMs))
+	}
+	c.mostTrust, in.pending = grantTrust, c.session.client.pending
+	in.queue(c)
 	return nil
+}
+
+// addInts uses the intake's own memory where it can. Once a call is packed, only the grant of a sharded table needs its keys.
+func (in *intake) addInts(r *rowlock.Request, ints []int64) {
+	if len(r.Keys) == 0 && !r.Table.IsSharded() {
+		r.Keys = in.keys[:0]
+	}
+	r.Keys = slices.Grow(r.Keys, len(ints))
+	for _, n := range ints {
+		r.Keys = append(r.Keys, rowlock.Int(n))
+	}
 }
 
 // pay reserves room for a command that has to wait, unless it has done so for its length.
@@ -237,15 +255,16 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 	case *pb.Command_Prepare:
 		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) { return &pb.Answer{}, s.prepare(ctx, r.Prepare.Name) })
 	case *pb.Command_Validate:
-		return in.fly(c, cost, st.validated, func(call *driver.Call) error { call.SetValidate(); return nil })
+		c.mostTrust = s.lease
+		return in.fly(c, cost, setValidate)
 	case *pb.Command_RollbackTo:
-		return in.fly(c, cost, st.succeeded, func(call *driver.Call) error { return s.setRollback(call, rollback{savepoint: r.RollbackTo.Savepoint}) })
+		return in.fly(c, cost, func(call *driver.Call) error { return s.setRollback(call, rollback{savepoint: r.RollbackTo.Savepoint}) })
 	case *pb.Command_Unlock:
 		unlock, err := unlockFrom(r.Unlock)
 		if err != nil {
 			return err
 		}
-		return in.fly(c, cost, st.succeeded, func(call *driver.Call) error { return s.setRollback(call, unlock) })
+		return in.fly(c, cost, func(call *driver.Call) error { return s.setRollback(call, unlock) })
 	case *pb.Command_Savepoint:
 		return in.savepoint(c, cost)
 	}
@@ -258,50 +277,48 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 
 // release is never refused for want of room, unless it is a repeat.
 func (in *intake) release(c *command, cost int64) error {
-	s := c.session
-	if first := s.beginRelease(); first {
+	if first := c.session.beginRelease(); first {
 		cost = 0
 	}
-	released := func(c *command, err error) { in.stream.reply(c, &pb.Answer{}, s.released(err)) }
-	return in.fly(c, cost, released, func(call *driver.Call) error { call.SetRelease(); return nil })
+	c.releases = true
+	return in.fly(c, cost, func(call *driver.Call) error { call.SetRelease(); return nil })
 }
 
 // savepoint answers at once, unless the locks are in doubt: see session.vouch.
-func (in *intake) savepoint(c *command, cost int64) error {
+func (in *intake) savepoint(c *command, cost int64) (err error) {
 	in.launch()
-	number, err := c.session.savepoint()
-	if err != nil {
+	if c.savepoint, err = c.session.savepoint(); err != nil {
 		return err
+	} else if err = c.session.txn.Err(); inDoubt(err) {
+		return in.fly(c, cost, setValidate)
 	}
-	marked := func(c *command, err error) { in.stream.reply(c, &pb.Answer{Savepoint: number}, c.session.explain(err)) }
-	if err := c.session.txn.Err(); !inDoubt(err) {
-		marked(c, err)
-		return nil
-	}
-	return in.fly(c, cost, marked, func(call *driver.Call) error { call.SetValidate(); return nil })
+	in.stream.reply(c, &pb.Answer{Savepoint: c.savepoint}, c.session.explain(err))
+	return nil
+}
+
+func setValidate(call *driver.Call) error {
+	call.SetValidate()
+	return nil
 }
 
 // fly has the driver make a call that is not for locks.
-func (in *intake) fly(c *command, cost int64, then func(*command, error), set func(*driver.Call) error) error {
-	flight := c.session.newFlight()
-	err := set(flight.Call)
+func (in *intake) fly(c *command, cost int64, set func(*driver.Call) error) error {
+	c.Flight = c.session.newFlight()
+	err := set(c.Call)
 	if err == nil && cost > 0 {
 		err = in.pay(c, cost, true)
 	}
 	if err != nil {
-		flight.Call.Free()
+		c.close()
 		return err
 	}
-	c.then = then
-	in.queue(c, &flight)
+	in.queue(c)
 	return nil
 }
 
-func (in *intake) queue(c *command, flight *driver.Flight) {
-	st := in.stream
-	c.flight, flight.Landed = flight, func() { st.land(c) }
-	flight.Call.Deadline = c.deadline
-	in.ready, in.flights = append(in.ready, c), append(in.flights, flight)
+func (in *intake) queue(c *command) {
+	c.Landed = func() { in.stream.land(c) }
+	in.ready, in.flights = append(in.ready, c), append(in.flights, &c.Flight)
 }
 
 // launch comes before anything that must find the earlier commands started.
@@ -343,8 +360,8 @@ func (in *intake) cancel(id uint64) {
 	in.stream.mu.Lock()
 	c := in.stream.out[id]
 	in.stream.mu.Unlock()
-	if c != nil && c.flight != nil {
-		c.flight.Abandon(context.Canceled)
+	if c != nil && c.cancel == nil {
+		c.Abandon(context.Canceled)
 	} else if c != nil {
 		c.cancel()
 	}

@@ -27,7 +27,7 @@ func tableFrom(number uint64, sharded bool) (rowlock.Table, error) {
 	return rowlock.Table(number), nil
 }
 
-var modes = map[rowlock.Mode]pb.Mode{
+var modes = [math.MaxUint8 + 1]pb.Mode{
 	rowlock.KeyShare: pb.Mode_KEY_SHARE, rowlock.Shared: pb.Mode_SHARED, rowlock.Increment: pb.Mode_INCREMENT,
 	rowlock.NoKeyUpdate: pb.Mode_NO_KEY_UPDATE, rowlock.Exclusive: pb.Mode_EXCLUSIVE,
 }
@@ -81,19 +81,18 @@ func keyTo(k rowlock.Key) *pb.Key {
 
 func rangeTo(r rowlock.Range) *pb.Range { return &pb.Range{Lo: keyTo(r.Lo), Hi: keyTo(r.Hi)} }
 
-func grantTo(g *holder.Grant, granted rowlock.Request, shards int) *pb.Grant {
-	grant := &pb.Grant{Cluster: g.Cluster, Entries: uint32(g.Entries), WaitedMs: uint32(g.Waited.Milliseconds())}
+func setGrant(grant *pb.Grant, g *holder.Grant, granted rowlock.Request, shards int) {
+	*grant = pb.Grant{Cluster: g.Cluster, Entries: uint32(g.Entries), WaitedMs: uint32(g.Waited.Milliseconds())}
 	for i, r := range g.Ranges {
 		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeTo(r)), append(grant.RangeModes, modes[g.RangeModes[i]])
 	}
 	if !granted.Table.IsSharded() {
 		grant.Fence = g.Fence
-		return grant
+		return
 	}
 	for _, k := range granted.Keys {
 		grant.Fences = append(grant.Fences, cmp.Or(g.Fences[granted.Table.ShardOf(k, shards)], g.Fence))
 	}
-	return grant
 }
 
 // codes is in order, since an error can be of several kinds.

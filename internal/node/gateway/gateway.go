@@ -31,6 +31,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -113,7 +114,7 @@ func (g *Gateway) Close() {
 		sessions = append(sessions, st.open()...)
 	}
 	for _, s := range sessions {
-		time.Sleep(time.Until(s.lastPromise()))
+		time.Sleep(s.lastPromise().Sub(clock.Now()))
 	}
 	g.clients.close()
 }

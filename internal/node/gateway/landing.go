@@ -3,6 +3,8 @@ package gateway
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"rowlock/internal/core/holder"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
@@ -19,59 +21,91 @@ func (st *stream) land(c *command) {
 func (st *stream) finish() {
 	look := time.NewTicker(lingerFor)
 	defer look.Stop()
-	var landed []*command
-	for !st.isOver() {
-		var again <-chan time.Time
-		if len(st.heldBack) > 0 {
-			again = time.After(holdBackFor)
-		}
+	var again <-chan time.Time
+	for l := (&landing{stream: st}); !st.isOver(); st.deliver() {
 		select {
 		case <-st.landings:
 		case <-again:
+			l.successes, l.heldBack, again = l.heldBack, nil, nil
 		case <-look.C:
-			landed = nil
+			*l = landing{stream: st, heldBack: l.heldBack}
 			st.compact()
 		}
-		st.mu.Lock()
-		landed, st.landed = st.landed, landed[:0]
-		st.mu.Unlock()
-		for _, c := range landed {
-			st.conclude(c)
+		if l.conclude(); len(l.heldBack) > 0 && again == nil {
+			again = time.After(holdBackFor)
 		}
-		clear(landed)
-		st.tellHeldBack()
-		st.deliver()
 	}
 	st.gateway.sessions.removeStream(st)
 	st.payer.Free()
 }
 
-func (st *stream) conclude(c *command) {
-	if c.lock == nil {
-		err := c.flight.Call.Err
-		if err == holder.ErrWithdrawn {
-			err = c.flight.Why
-		}
-		c.flight.Call.Free()
-		c.then(c, err)
-		return
-	}
-	grants, picked, err := c.lock.outcome()
-	if c.lock.close(); err != nil {
-		st.reply(c, &pb.Answer{}, err)
-		return
-	}
-	st.tell(success{c, &pb.Answer{Grants: grants, Keys: picked}, grantTrust})
+// A landing is what finish keeps from one round to the next.
+type landing struct {
+	stream   *stream
+	heldBack []*command // see session.holdsBack
+
+	// Only their memory is kept.
+	landed, successes []*command
+	sessions          []*session
+	grant             pb.Grant
+	grants            [1]*pb.Grant
 }
 
-func (st *stream) succeeded(c *command, err error) { st.reply(c, &pb.Answer{}, c.session.explain(err)) }
+func (l *landing) conclude() {
+	st := l.stream
+	st.mu.Lock()
+	l.landed, st.landed = st.landed, l.landed[:0]
+	st.mu.Unlock()
+	for _, c := range l.landed {
+		if c.mostTrust > 0 && c.Call.Err == nil {
+			l.successes = append(l.successes, c)
+		} else {
+			st.concludeWithoutTrust(c)
+		}
+	}
+	for _, c := range l.successes {
+		l.sessions = append(l.sessions, c.session)
+	}
+	st.withTrust(l.sessions, func(i int, t trust) { l.tell(l.successes[i], t) })
+	clear(l.landed)
+	clear(l.successes)
+	clear(l.sessions)
+	l.successes, l.sessions = l.successes[:0], l.sessions[:0]
+}
 
-func (st *stream) validated(c *command, err error) {
-	if err != nil {
-		st.succeeded(c, err)
+func (st *stream) concludeWithoutTrust(c *command) {
+	err := c.Call.Err
+	if c.asked != nil {
+		_, _, err = c.outcome(nil)
+	} else if err == holder.ErrWithdrawn {
+		err = c.Why
+	}
+	if c.close(); c.releases {
+		err = c.session.released(err)
+	} else if err != nil {
+		err = c.session.explain(err)
+	}
+	st.reply(c, &pb.Answer{Savepoint: c.savepoint}, err)
+}
+
+// tell is session.promiseAll without a goroutine to wait in.
+func (l *landing) tell(c *command, t trust) {
+	answer := c.heldBack
+	if answer == nil {
+		answer = new(pb.Answer)
+		if l.grants[0] = &l.grant; c.asked != nil {
+			answer.Grants, answer.Keys, _ = c.outcome(l.grants[:])
+		}
+		c.close()
+	}
+	ms, covered, err := c.session.promiseOn(t, c.arrived, c.mostTrust)
+	if answer.TrustMs = ms; !c.session.holdsBack(covered, err) {
+		l.stream.reply(c, answer, err)
 		return
 	}
-	st.tell(success{c, &pb.Answer{}, c.session.lease})
+	if l.heldBack = append(l.heldBack, c); c.heldBack == nil {
+		c.heldBack = proto.CloneOf(&pb.Answer{Grants: answer.Grants, Keys: answer.Keys})
+	}
 }
 
 func (st *stream) reply(c *command, a *pb.Answer, err error) {
@@ -80,47 +114,18 @@ func (st *stream) reply(c *command, a *pb.Answer, err error) {
 	st.answer(a, err)
 }
 
-// A success is an answer that brings trust, of which it may have so much.
-type success struct {
-	*command
-	answer *pb.Answer
-	most   time.Duration
-}
-
-// tell is session.promiseAll without a goroutine to wait in.
-func (st *stream) tell(s success) {
-	trust, settled, err := s.session.tryPromiseAll(s.arrived, s.most)
-	if !settled {
-		st.heldBack = append(st.heldBack, s)
-		return
-	}
-	s.answer.TrustMs = trust
-	st.reply(s.command, s.answer, err)
-}
-
-func (st *stream) tellHeldBack() {
-	if len(st.heldBack) == 0 || time.Since(st.triedAgain) < holdBackFor {
-		return
-	}
-	waiting := st.heldBack
-	st.heldBack = nil
-	for _, s := range waiting {
-		st.tell(s)
-	}
-	st.triedAgain = time.Now()
-}
-
 // renew brings trust for each transaction that has locks, and a verdict for each that has ended. It promises no more than a grant does,
 // so that no later grant is held back.
 func (st *stream) renew(c *command) {
-	answer := new(pb.Answer)
-	for _, s := range st.open() {
-		if trust, _, err := s.promise(c.arrived, grantTrust); trust > 0 {
-			answer.Renewed, answer.RenewedMs = append(answer.Renewed, s.number), append(answer.RenewedMs, trust)
+	open := st.open()
+	answer := &pb.Answer{Renewed: make([]uint64, 0, len(open)), RenewedMs: make([]uint32, 0, len(open))}
+	st.withTrust(open, func(i int, t trust) {
+		if ms, _, err := open[i].promiseOn(t, c.arrived, grantTrust); ms > 0 {
+			answer.Renewed, answer.RenewedMs = append(answer.Renewed, open[i].number), append(answer.RenewedMs, ms)
 		} else if err != nil && !inDoubt(err) {
-			s.tellVerdict(err)
+			open[i].tellVerdict(err)
 		}
-	}
+	})
 	st.reply(c, answer, nil)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"rowlock"
 	"rowlock/internal/client/driver"
@@ -21,34 +20,25 @@ type lockRequest interface {
 
 // A lockCall is one of those on its way, whether it came as a request or in a stream:
 //
-//	newLockCall, admit, pack and driver.Launch; then, once it has landed, outcome. In any case, close.
+//	open, admit, pack and driver.Launch; then, once it has landed, outcome. In any case, close.
 type lockCall struct {
 	driver.Flight
 	session  *session
 	asked    lockRequest
 	requests []rowlock.Request
+	single   [1]rowlock.Request // the memory of those, unless it is a LockAll
 	admitted bool
 }
 
-func newLockCall(s *session, asked lockRequest, ints ...int64) (*lockCall, error) {
-	requests, err := requestsFrom(asked)
-	if err != nil {
-		return nil, err
+func (c *lockCall) open(s *session, asked lockRequest) (err error) {
+	if c.requests, err = c.requestsFrom(asked); err == nil {
+		c.Flight, c.session, c.asked = s.newFlight(), s, asked
 	}
-	if _, plain := asked.(*pb.LockRequest); plain {
-		keys := slices.Grow(requests[0].Keys, len(ints))
-		for _, n := range ints {
-			keys = append(keys, rowlock.Int(n))
-		}
-		requests[0].Keys = keys
-	} else if len(ints) > 0 {
-		return nil, fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
-	}
-	return &lockCall{Flight: s.newFlight(), session: s, asked: asked, requests: requests}, nil
+	return err
 }
 
-func requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
-	one := func(r rowlock.Request, err error) ([]rowlock.Request, error) { return []rowlock.Request{r}, err }
+func (c *lockCall) requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
+	one := func(r rowlock.Request, err error) ([]rowlock.Request, error) { return append(c.single[:0], r), err }
 	switch r := asked.(type) {
 	case *pb.LockRequest:
 		return one(requestFrom(r.Table, r.Sharded, r.Mode, r.Keys...))
@@ -129,18 +119,24 @@ func (c *lockCall) noWait() bool {
 }
 
 // outcome returns a grant for each request, and the keys that LockAvailable has picked. They must not be told before session.promiseAll.
-func (c *lockCall) outcome() (grants []*pb.Grant, picked []*pb.Key, _ error) {
+// It fills in the spare grants if their number is right.
+func (c *lockCall) outcome(spare []*pb.Grant) (grants []*pb.Grant, picked []*pb.Key, _ error) {
 	if c.Call.Settle(); c.Call.Err != nil {
 		return nil, nil, c.failure()
 	}
 	_, took := c.asked.(*pb.LockTableRequest) // on a sharded table it counts as no entries
 	_, picks := c.asked.(*pb.LockAvailableRequest)
-	grants = make([]*pb.Grant, len(c.requests))
+	if grants = spare; len(spare) != len(c.requests) {
+		grants = make([]*pb.Grant, len(c.requests))
+		for i := range grants {
+			grants[i] = new(pb.Grant)
+		}
+	}
 	for i, r := range c.requests {
 		if picks {
 			r.Keys = c.Call.Picked
 		}
-		grants[i] = grantTo(c.Call.Grant(i), r, c.Driver.Shards())
+		setGrant(grants[i], c.Call.Grant(i), r, c.Driver.Shards())
 		took = took || grants[i].Entries > 0
 	}
 	for _, k := range c.Call.Picked {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"rowlock"
 	"rowlock/internal/core/keyspace"
 )
@@ -20,6 +22,33 @@ const (
 type namedKeys struct {
 	count, bytes, longest int64
 	asking                int64 // requests that are out
+}
+
+// namedTables has a transaction's namedKeys. Most use few tables, and need no map.
+type namedTables struct {
+	tables [3]rowlock.Table
+	first  [3]namedKeys
+	count  int // of those
+	rest   map[rowlock.Table]*namedKeys
+}
+
+// find returns nil if nothing has been named in the table.
+func (all *namedTables) find(table rowlock.Table) *namedKeys {
+	if i := slices.Index(all.tables[:all.count], table); i >= 0 {
+		return &all.first[i]
+	}
+	return all.rest[table]
+}
+
+func (all *namedTables) add(table rowlock.Table, n namedKeys) {
+	if all.count < len(all.first) {
+		all.tables[all.count], all.first[all.count] = table, n
+		all.count++
+		return
+	} else if all.rest == nil {
+		all.rest = map[rowlock.Table]*namedKeys{}
+	}
+	all.rest[table] = new(n)
 }
 
 func (n namedKeys) with(keys []rowlock.Key) namedKeys {
@@ -48,21 +77,25 @@ func (s *session) ask(requests []rowlock.Request) (cost int64, _ error) {
 		return 0, s.ended
 	}
 	for _, r := range requests {
-		if r.Table.IsSharded() {
-			continue
-		}
-		before, known := s.named[r.Table]
-		after := before.with(r.Keys)
-		more := before.asking * (after.grantCost() - before.grantCost())
-		if !known {
-			more = tableCost
-		}
-		if err := s.grow(more); err != nil {
+		if err := s.name(r); err != nil {
 			return 0, err
 		}
-		s.named[r.Table] = after
 	}
 	return s.countAsking(requests, 1), nil
+}
+
+func (s *session) name(r rowlock.Request) (err error) {
+	if n := s.named.find(r.Table); n != nil {
+		after := n.with(r.Keys)
+		if err = s.grow(n.asking * (after.grantCost() - n.grantCost())); err == nil {
+			*n = after
+		}
+	} else if !r.Table.IsSharded() {
+		if err = s.grow(tableCost); err == nil {
+			s.named.add(r.Table, namedKeys{}.with(r.Keys))
+		}
+	}
+	return err
 }
 
 func (s *session) answered(requests []rowlock.Request) {
@@ -74,9 +107,8 @@ func (s *session) answered(requests []rowlock.Request) {
 // countAsking returns what the grants of the requests may cost. s.mu is held.
 func (s *session) countAsking(requests []rowlock.Request, change int64) (cost int64) {
 	for _, r := range requests {
-		if n, known := s.named[r.Table]; known {
+		if n := s.named.find(r.Table); n != nil {
 			n.asking += change
-			s.named[r.Table] = n
 			cost += n.grantCost()
 		}
 	}

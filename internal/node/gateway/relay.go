@@ -12,7 +12,6 @@ import (
 
 	"rowlock"
 	"rowlock/internal/net/certs"
-	"rowlock/internal/net/wire"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -48,7 +47,7 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 	}
 	transport, scheme := g.relayTransport()
 	defer transport.CloseIdleConnections()
-	onward := connect.NewClient[batch, wire.Answers](&http.Client{Transport: transport}, scheme+addr+pb.LocksStreamProcedure,
+	onward := connect.NewClient[batch, encoded](&http.Client{Transport: transport}, scheme+addr+pb.LocksStreamProcedure,
 		connect.WithGRPC(), connect.WithCodec(batchCodec{})).CallBidiStream(ctx)
 	onward.RequestHeader().Set(streamHeader, name)
 	onward.RequestHeader().Set(callerHeader, headerOf(arrivalOf(ctx).who))
@@ -57,14 +56,14 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 	return c.passOn(ctx, onward)
 }
 
-func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClient[batch, wire.Answers]) error {
+func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClient[batch, encoded]) error {
 	var sending sync.Mutex
-	send := func(answers *wire.Answers) error {
+	send := func(answers *encoded) error {
 		sending.Lock()
 		defer sending.Unlock()
 		return c.rpc.Send(answers)
 	}
-	c.showLife = func() { _ = send(&wire.Answers{}) } // the next read fails too
+	c.showLife = func() { _ = send(&encoded{}) } // the next read fails too
 	defer onward.CloseResponse()
 	pass := func() error {
 		answers, err := onward.Receive()

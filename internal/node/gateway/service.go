@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -72,8 +72,8 @@ func (g service) lock(ctx context.Context, r lockRequest) (got granted, _ error)
 	if err != nil {
 		return got, status(err)
 	}
-	call, err := newLockCall(s, r)
-	if err != nil {
+	call := new(lockCall)
+	if err := call.open(s, r); err != nil {
 		return got, status(err)
 	}
 	defer s.closeCall(s.openCall(ctx, call.requests)) // before it is admitted, so that a rollback either sees it or shuts it out
@@ -89,7 +89,7 @@ func (g service) lock(ctx context.Context, r lockRequest) (got granted, _ error)
 		return got, status(err)
 	}
 	call.Await(ctx)
-	if got.grants, got.picked, err = call.outcome(); err == nil {
+	if got.grants, got.picked, err = call.outcome(nil); err == nil {
 		got.trustMs, err = s.promiseAll(arrivalOf(ctx).at, grantTrust)
 	}
 	return got, status(s.explain(err))
@@ -205,7 +205,7 @@ func (g service) KeepAlive(ctx context.Context, r *pb.KeepAliveRequest) (*pb.Kee
 	return reply, nil
 }
 
-func (g service) keepAlive(ctx context.Context, handle string, arrived time.Time) (trustMs uint32, _ error) {
+func (g service) keepAlive(ctx context.Context, handle string, arrived clock.Time) (trustMs uint32, _ error) {
 	s, err := g.renew(ctx, handle)
 	if err != nil {
 		return 0, err

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,17 +42,19 @@ type session struct {
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
 
+	promising sync.Mutex // from a trust to its promise. In a stream, that of the stream is used.
+
 	mu         sync.Mutex
-	expires    time.Time
+	expires    clock.Time
 	routes     callers.Routes // of the requests that have set expires
-	reaper     *time.Timer
-	promised   time.Time // the caller may trust its locks until then
+	reaper     *time.Timer    // nil until watch
+	promised   clock.Time     // the caller may trust its locks until then
 	ended      error
 	reaped     bool // its locks were released before its caller asked
 	interest   interest
 	charge     *callers.Charge
 	shards     int // how many the charge has paid for
-	named      map[rowlock.Table]namedKeys
+	named      namedTables
 	savepoints []holder.Savepoint
 	rollbacks  rollbacks
 	calls      map[*openCall]struct{}
@@ -85,7 +88,7 @@ func millis(ms uint32) time.Duration { return time.Duration(ms) * time.Milliseco
 func (g *Gateway) begin(ctx context.Context, r *pb.BeginRequest, at place, open opener) (_ *session, err error) {
 	arrived := arrivalOf(ctx)
 	s := &session{
-		gateway: g, place: at, who: arrived.who, named: map[rowlock.Table]namedKeys{},
+		gateway: g, place: at, who: arrived.who,
 		lease: cmp.Or(millis(r.GetLeaseMs()), holder.DefaultLease), lockTimeout: millis(r.GetLockTimeoutMs()),
 	}
 	if err := wire.CheckLease(s.lease); err != nil {
@@ -107,13 +110,14 @@ func (g *Gateway) begin(ctx context.Context, r *pb.BeginRequest, at place, open 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.expires, s.reaper = arrived.at.Add(s.lease), time.AfterFunc(s.lease, s.reap)
+	s.expires = arrived.at.Add(s.lease)
 	if s.stream != nil {
 		s.stream.add(s)
 		return s, nil
 	}
 	s.handle = rand.Text()
 	s.renew(ctx)
+	s.watch()
 	g.sessions.add(s)
 	return s, nil
 }
@@ -170,15 +174,13 @@ func (g *Gateway) renew(ctx context.Context, handle string) (*session, error) {
 // renew notes a request. s.mu is held.
 func (s *session) renew(ctx context.Context) {
 	s.routes.Add(callers.ChargeOf(ctx))
-	s.expires = time.Now().Add(s.lease)
+	s.expires = clock.Now().Add(s.lease)
 }
 
 // expiry returns when the lease ends. Whatever a stream's caller sends renews all that it wants. s.mu is held.
-func (s *session) expiry(now time.Time) time.Time {
+func (s *session) expiry(now clock.Time) clock.Time {
 	if s.stream != nil && s.interest == wanted {
-		if renewed := now.Add(s.lease - s.stream.silence()); renewed.After(s.expires) {
-			s.expires = renewed
-		}
+		s.expires = max(s.expires, s.stream.lastHeard(now).Add(s.lease))
 	}
 	return s.expires
 }
@@ -186,15 +188,25 @@ func (s *session) expiry(now time.Time) time.Time {
 // reprieve returns for how long the reaper has nothing to do. A renewal that was sent in time counts, however long it lies
 // behind others on any of its connections. That brings no trust, which still ends with s.expires. s.mu is held.
 func (s *session) reprieve() time.Duration {
-	now, heardThrough := time.Now(), s.routes.HeardThrough
+	now, heardThrough := clock.Now(), s.routes.HeardThrough
 	if s.stream != nil {
 		heardThrough = s.stream.heardThrough
 	}
 	left := s.expiry(now).Sub(now)
-	if left > 0 || heardThrough(clock.Now().Add(left)) {
+	if left > 0 || heardThrough(s.expires) {
 		return left
 	}
 	return 5*time.Millisecond - left/4 // ever less often: a burst can leave thousands of reapers waiting
+}
+
+// forgotten is the expiry of a session that has nothing left to reap.
+const forgotten = clock.Time(math.MaxInt64)
+
+// watch starts the reaper, unless it has been. s.mu is held.
+func (s *session) watch() {
+	if s.reaper == nil && s.expires != forgotten {
+		s.reaper = time.AfterFunc(s.expires.Sub(clock.Now()), s.reap)
+	}
 }
 
 // reap releases the transaction of a caller that has been silent for a whole lease.
@@ -261,9 +273,11 @@ func (s *session) forget(failed bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.reaper.Stop()
+	if s.reaper != nil {
+		s.reaper.Stop()
+	}
 	s.charge.Free()
-	s.savepoints, s.named = nil, nil
+	s.expires, s.savepoints, s.named = forgotten, nil, namedTables{}
 	s.rollbacks.refused, s.rollbacks.unlocked = nil, nil
 }
 
@@ -306,85 +320,6 @@ func (s *session) explain(err error) error {
 		return s.ended
 	}
 	return err
-}
-
-// grantTrust is the most that a grant promises. It is what any owner in good health has left of the default lease, so the
-// transaction's next grant is not held back. That would be for up to 0.4 s, with its keys taken, if the first owner had the longer lease.
-const grantTrust = 300 * time.Millisecond
-
-// promise returns how many milliseconds after its request's arrival the caller may trust its locks, which is at most so long from now.
-// It also reports whether every earlier promise holds for all that the transaction has now. Its error may be one of doubt.
-func (s *session) promise(arrived time.Time, most time.Duration) (ms uint32, covered bool, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ended != nil {
-		return 0, false, s.ended
-	} else if s.gateway.clients.closed.Load() {
-		return 0, false, fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing)
-	}
-	until, err := s.txn.HeldUntil()
-	if err != nil {
-		return 0, false, err
-	}
-	if !s.holds.Load() {
-		return 0, true, nil
-	}
-	now := time.Now()
-	if expires := s.expiry(now); expires.Before(until) {
-		until = expires
-	}
-	covered = !until.Before(s.promised)
-	if limit := now.Add(most); limit.Before(until) {
-		until = limit
-	}
-	if until.After(s.promised) {
-		s.promised = until
-	}
-	trust := max(0, clock.Discount(until.Sub(arrived)))
-	return uint32(trust.Milliseconds()), covered, nil
-}
-
-// inDoubt reports whether the error of Txn.Err says only that an owner has yet to answer. The transaction lives on.
-func inDoubt(err error) bool {
-	return errors.Is(err, rowlock.ErrUnavailable) && !errors.Is(err, rowlock.ErrAborted)
-}
-
-// vouch comes before a success that brings no trust, since a caller takes any success to say that its locks have lasted.
-// In doubt it waits for the owners' word.
-func (s *session) vouch(ctx context.Context) error {
-	err := s.txn.Err()
-	if inDoubt(err) {
-		err = s.txn.Validate(ctx)
-	}
-	return s.explain(err)
-}
-
-// promiseAll is promise after a grant. The new lock may be in a shard whose lease ends before
-// an instant already promised. That lease is then renewed or runs out, in under a second.
-func (s *session) promiseAll(arrived time.Time, most time.Duration) (uint32, error) {
-	for {
-		if ms, settled, err := s.tryPromiseAll(arrived, most); settled {
-			return ms, err
-		}
-		time.Sleep(holdBackFor)
-	}
-}
-
-const holdBackFor = 5 * time.Millisecond
-
-// tryPromiseAll is to be repeated after holdBackFor until it has settled.
-func (s *session) tryPromiseAll(arrived time.Time, most time.Duration) (ms uint32, settled bool, _ error) {
-	if ms, covered, err := s.promise(arrived, most); covered || err != nil && !inDoubt(err) {
-		return ms, true, err
-	}
-	s.heldBack.Store(int64(clock.Now().Add(holdBackFor))) // its caller is not idle
-	return 0, false, nil
-}
-
-func (s *session) lastPromise() time.Time {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.promised
 }
 
 // admitCall checks a call's place among the rollbacks, and pays for the shards that its parts may add.

@@ -15,6 +15,7 @@ import (
 	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/internal/notify"
@@ -38,22 +39,21 @@ type stream struct {
 
 	intake intake
 
-	// These belong to finish.
-	heldBack   []success
-	triedAgain time.Time
+	promising sync.Mutex // see withTrust
+	trusts    [64]trust
 
-	mu       sync.Mutex // a session's may be held when this is taken
-	sessions map[uint64]*session
-	out      map[uint64]*command // those that have yet to be answered, by id
-	landed   []*command
-	routes   callers.Routes
-	carrier  *carrier // nil between two
-	ended    error
+	mu        sync.Mutex // a session's may be held when this is taken
+	sessions  map[uint64]*session
+	out       map[uint64]*command // those that have yet to be answered, by id
+	landed    []*command
+	unwatched bool // some sessions have no reaper yet
+	routes    callers.Routes
+	carrier   *carrier // nil between two
+	ended     error
 
-	answers     [][]byte
-	received    uint64          // how many came before those
-	bytes, paid int64           // for those
-	keeper      *callers.Charge // who has paid: the carrier's connection, or without one a reservation
+	answers outbox
+	paid    int64           // for those
+	keeper  *callers.Charge // who has paid: the carrier's connection, or without one a reservation
 }
 
 // lingerFor is how long a stream without transactions waits for its caller to come back for the last answers.
@@ -86,12 +86,12 @@ func (st *stream) handleOf(txn uint64) string { return st.name + "/" + strconv.F
 
 func (st *stream) hear() { st.heard.Store(int64(clock.Now())) }
 
-// silence is for how long the node has listened for the caller in vain. The time that it takes over what it has been sent does not count.
-func (st *stream) silence() time.Duration {
+// lastHeard is since when the node has listened for the caller in vain. The time that it takes over what it has been sent does not count.
+func (st *stream) lastHeard(now clock.Time) clock.Time {
 	if st.handling.Load() > 0 {
-		return 0
+		return now
 	}
-	return clock.Now().Sub(clock.Time(st.heard.Load()))
+	return clock.Time(st.heard.Load())
 }
 
 func (st *stream) heardThrough(t clock.Time) bool {
@@ -103,7 +103,22 @@ func (st *stream) heardThrough(t clock.Time) bool {
 func (st *stream) add(s *session) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.sessions[s.number] = s
+	if st.sessions[s.number] = s; !st.unwatched {
+		st.unwatched = true
+		time.AfterFunc(wire.MinLease/2, st.watch)
+	}
+}
+
+// watch is put off, since most transactions end long before any lease could, and need no timer.
+func (st *stream) watch() {
+	st.mu.Lock()
+	st.unwatched = false
+	st.mu.Unlock()
+	for _, s := range st.open() {
+		s.mu.Lock()
+		s.watch()
+		s.mu.Unlock()
+	}
 }
 
 // remove reports whether s was open until now.
@@ -132,7 +147,7 @@ func (st *stream) find(ctx context.Context, txn uint64) (*session, error) {
 func (st *stream) open() []*session {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	return slices.Collect(maps.Values(st.sessions))
+	return slices.AppendSeq(make([]*session, 0, len(st.sessions)), maps.Values(st.sessions))
 }
 
 // answer queues one for the caller. deliver must follow.
@@ -140,11 +155,10 @@ func (st *stream) answer(a *pb.Answer, err error) {
 	if err != nil {
 		a = &pb.Answer{Id: a.Id, Ended: a.Ended, Failure: failureTo(err)}
 	}
-	encoded, _ := a.MarshalVT() // it never fails
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if delete(st.out, a.Id); st.ended == nil {
-		st.answers, st.bytes = append(st.answers, encoded), st.bytes+answerCost(encoded)
+		st.answers.add(a)
 	}
 }
 
@@ -160,7 +174,7 @@ func (st *stream) deliver() {
 // pay brings the keeper's charge up to date. If there is no room, the stream loses its carrier, and if there is still none, it ends.
 // st.mu is held, as for the next two.
 func (st *stream) pay() {
-	if more := st.bytes - st.paid; more < 0 {
+	if more := st.answers.cost() - st.paid; more < 0 {
 		st.keeper.Shrink(-more)
 	} else if more > 0 {
 		if err := st.keeper.Grow(more); err != nil && st.carrier != nil {
@@ -169,7 +183,7 @@ func (st *stream) pay() {
 			st.end(errUnreceived)
 		}
 	}
-	st.paid = st.bytes
+	st.paid = st.answers.cost()
 }
 
 // moveTo replaces the carrier, perhaps with none.
@@ -187,7 +201,7 @@ func (st *stream) moveTo(next *carrier, why error) {
 // end leaves the transactions to their leases, since the caller may still trust them.
 func (st *stream) end(why error) {
 	if st.ended == nil {
-		st.ended, st.answers, st.bytes = why, nil, 0
+		st.ended, st.answers = why, outbox{}
 		st.moveTo(nil, why)
 		st.landings.Send()
 	}
@@ -211,7 +225,7 @@ func (st *stream) compact() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.sessions, st.out = maps.Collect(maps.All(st.sessions)), maps.Collect(maps.All(st.out))
-	st.landed, st.answers = slices.Clone(st.landed), slices.Clone(st.answers)
+	st.landed = slices.Clone(st.landed)
 }
 
 // isOver reports whether nothing is left of the stream, and if so sees to it that nothing more comes.
@@ -220,7 +234,7 @@ func (st *stream) isOver() bool {
 	defer st.mu.Unlock()
 	if len(st.sessions)+len(st.out) > 0 || st.carrier != nil || st.handling.Load() > 0 {
 		return false
-	} else if st.silence() >= lingerFor {
+	} else if now := clock.Now(); now.Sub(st.lastHeard(now)) >= lingerFor {
 		st.end(errUnknownStream)
 	}
 	return st.ended != nil

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+)
+
+// grantTrust is the most that a grant promises. It is what any owner in good health has left of the default lease, so the
+// transaction's next grant is not held back. That would be for up to 0.4 s, with its keys taken, if the first owner had the longer lease.
+const grantTrust = 300 * time.Millisecond
+
+const holdBackFor = 5 * time.Millisecond
+
+// A trust is what rowlock.Txn.HeldUntil said at some instant. No grant may be told between that and the promise that rests on it.
+type trust struct {
+	at, until clock.Time
+	err       error
+}
+
+func (s *session) trustIn(h *holder.Holder, now clock.Time) trust {
+	_, state := driver.Unwrap(s.txn)
+	until, err := h.HeldUntil(state, now)
+	return trust{now, until, err}
+}
+
+// promise is promiseOn for a session outside a stream.
+func (s *session) promise(arrived clock.Time, most time.Duration) (ms uint32, covered bool, err error) {
+	s.promising.Lock()
+	defer s.promising.Unlock()
+	var t trust
+	d, _ := driver.Unwrap(s.txn)
+	d.With(func(h *holder.Holder, now clock.Time) { t = s.trustIn(h, now) })
+	return s.promiseOn(t, arrived, most)
+}
+
+// withTrust calls promise for each of a stream's sessions. They share the turns of their driver.
+func (st *stream) withTrust(sessions []*session, promise func(i int, t trust)) {
+	for done := 0; done < len(sessions); {
+		st.promising.Lock()
+		rest, trusts := sessions[done:], st.trusts[:0]
+		d, _ := driver.Unwrap(rest[0].txn)
+		d.With(func(h *holder.Holder, now clock.Time) {
+			for i := 0; i < min(len(rest), len(st.trusts)) && rest[i].client == rest[0].client; i++ {
+				trusts = append(trusts, rest[i].trustIn(h, now))
+			}
+		})
+		for _, t := range trusts {
+			promise(done, t)
+			done++
+		}
+		st.promising.Unlock()
+	}
+}
+
+// promiseOn returns how many milliseconds after its request's arrival the caller may trust its locks, which is at most so long from now.
+// It also reports whether every earlier promise holds for all that the transaction has now. Its error may be one of doubt.
+func (s *session) promiseOn(t trust, arrived clock.Time, most time.Duration) (ms uint32, covered bool, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.ended != nil:
+		return 0, false, s.ended
+	case s.gateway.clients.closed.Load():
+		return 0, false, fmt.Errorf("%w: %w", rowlock.ErrAborted, errClosing)
+	case t.err != nil:
+		return 0, false, t.err
+	case !s.holds.Load():
+		return 0, true, nil
+	}
+	until := min(t.until, s.expiry(t.at))
+	covered, until = until >= s.promised, min(until, t.at.Add(most))
+	s.promised = max(s.promised, until)
+	return uint32(max(0, clock.Discount(until.Sub(arrived))).Milliseconds()), covered, nil
+}
+
+// promiseAll is promise after a grant. The new lock may be in a shard whose lease ends before
+// an instant already promised. That lease is then renewed or runs out, in under a second.
+func (s *session) promiseAll(arrived clock.Time, most time.Duration) (uint32, error) {
+	for {
+		if ms, covered, err := s.promise(arrived, most); !s.holdsBack(covered, err) {
+			return ms, err
+		}
+		time.Sleep(holdBackFor)
+	}
+}
+
+// holdsBack is given the outcome of a promise. It reports whether a success must wait for holdBackFor, and then for another.
+func (s *session) holdsBack(covered bool, err error) bool {
+	if covered || err != nil && !inDoubt(err) {
+		return false
+	}
+	s.heldBack.Store(int64(clock.Now().Add(holdBackFor))) // its caller is not idle
+	return true
+}
+
+func (s *session) lastPromise() clock.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.promised
+}
+
+// inDoubt reports whether the error of Txn.Err says only that an owner has yet to answer. The transaction lives on.
+func inDoubt(err error) bool {
+	return errors.Is(err, rowlock.ErrUnavailable) && !errors.Is(err, rowlock.ErrAborted)
+}
+
+// vouch comes before a success that brings no trust, since a caller takes any success to say that its locks have lasted.
+// In doubt it waits for the owners' word.
+func (s *session) vouch(ctx context.Context) error {
+	err := s.txn.Err()
+	if inDoubt(err) {
+		err = s.txn.Validate(ctx)
+	}
+	return s.explain(err)
+}
