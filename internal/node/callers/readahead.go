@@ -21,8 +21,7 @@ type spool struct {
 	account *account
 	chunks  [][]byte
 	at      int          // how much of the first has been passed on
-	bytes   int64        // that have yet to be
-	count   atomic.Int64 // of chunks
+	bytes   atomic.Int64 // that have yet to be
 	next    clock.Time   // when the socket is looked at again
 
 	unreadSince atomic.Int64 // the clock.Time since which every read has left more behind, or 0
@@ -38,7 +37,7 @@ const (
 
 var scratchChunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
-func (s *spool) empty() bool { return s.count.Load() == 0 }
+func (s *spool) empty() bool { return s.bytes.Load() == 0 }
 
 // readOr reads the socket if s is empty.
 func (s *spool) readOr(socket io.Reader, b []byte) (n int, err error) {
@@ -60,11 +59,11 @@ func (s *spool) unreadFor(now clock.Time) time.Duration {
 func (s *spool) read(b []byte) int {
 	first := s.chunks[0]
 	n := copy(b, first[s.at:])
-	s.bytes -= int64(n)
+	s.bytes.Add(-int64(n))
 	if s.at += n; s.at == len(first) {
 		s.account.chargeSpool(-int64(cap(first) + chunkCost))
 		s.chunks[0], s.at = nil, 0
-		if s.chunks = s.chunks[1:]; s.count.Add(-1) == 0 {
+		if s.chunks = s.chunks[1:]; len(s.chunks) == 0 {
 			s.chunks = nil
 		}
 	}
@@ -79,7 +78,7 @@ func (s *spool) fill(socket transport.Incoming, most int64) {
 	scratch, moved := scratchChunks.Get().(*[chunkBytes]byte), 0
 	defer scratchChunks.Put(scratch)
 	for socket.HasUnread() {
-		if s.bytes >= most || !s.account.chargeSpool(chunkBytes+chunkCost) {
+		if s.bytes.Load() >= most || !s.account.chargeSpool(chunkBytes+chunkCost) {
 			break
 		}
 		n, _ := socket.Read(scratch[:]) // the reader will meet an error again, after the bytes that came before it
@@ -90,8 +89,7 @@ func (s *spool) fill(socket transport.Incoming, most int64) {
 		chunk := append([]byte(nil), scratch[:n]...)
 		s.account.chargeSpool(int64(cap(chunk) - chunkBytes))
 		s.chunks, moved = append(s.chunks, chunk), moved+n
-		s.bytes += int64(n)
-		s.count.Add(1)
+		s.bytes.Add(int64(n))
 	}
 	if s.next = clock.Now().Add(longestPause); moved >= chunkBytes {
 		s.next = clock.Now().Add(lookEvery)

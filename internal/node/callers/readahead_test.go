@@ -50,16 +50,16 @@ func TestANodeDoesNotTakeInAFloodThatOnlyItsOwnThrottleHoldsUp(t *testing.T) {
 		}
 		c.pause()
 		c.await(time.Millisecond, nil) // for a handler
-		if c.spool.bytes > most && time.Since(began) < stepBurst/2 {
-			t.Fatalf("it has taken in %d KiB", c.spool.bytes>>10)
-		} else if c.spool.bytes >= throttledSpool {
+		if c.spool.bytes.Load() > most && time.Since(began) < stepBurst/2 {
+			t.Fatalf("it has taken in %d KiB", c.spool.bytes.Load()>>10)
+		} else if c.spool.bytes.Load() >= throttledSpool {
 			looks++
 		}
-		for c.spool.bytes > most { // this test was stalled, which looks like the end of the flood
+		for c.spool.bytes.Load() > most { // this test was stalled, which looks like the end of the flood
 			c.spool.read(make([]byte, chunkBytes))
 		}
 	}
-	for c.spool.bytes <= most { // it reads ahead again once the steps have stopped
+	for c.spool.bytes.Load() <= most { // it reads ahead again once the steps have stopped
 		c.await(longestPause, nil)
 	}
 }

@@ -22,8 +22,10 @@ type line struct {
 const (
 	// A connection is behind once it has not been read to its end for so long.
 	behindAfter = 10 * time.Millisecond
-	// A line that overflows sooner than this has met a burst, of which nothing is refused. A surge is over once none has been for as long.
+	// A full line refuses nobody until it has stood for so long, and thousands of requests are unread. Anything less may be
+	// a burst, or a fixed number of callers. A surge is over once nobody has been refused for as long.
 	surgeAfter = time.Second
+	surgeBytes = 256 << 10
 	// In a surge a longer line would only add to each wait, and to the collector's work.
 	surgeRoom = 64
 	// One is admitted for so many requests that are answered, even if the connection never catches up.
@@ -61,7 +63,7 @@ func (c *webConn) lineUp(verdict chan error) {
 	case c.spool.unreadFor(now) < behindAfter, c.proven.Load()-l.provenAt >= admitEvery:
 		c.admit()
 	case surging, c.account.mayLineUp():
-	case l.since == 0 || now.Sub(l.since) < surgeAfter:
+	case l.since == 0 || now.Sub(l.since) < surgeAfter || c.spool.bytes.Load() < surgeBytes:
 		c.admit()
 	default:
 		surging = true
@@ -109,5 +111,5 @@ func (a *account) mayLineUp() bool {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return 2*a.caller.sums[calls] < p.roomFor(calls)-p.sums[calls]
+	return a.caller.sums[calls] < (p.roomFor(calls)-p.sums[calls])/7
 }

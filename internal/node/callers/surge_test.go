@@ -17,8 +17,9 @@ type beginners struct {
 }
 
 func newBeginners(t *testing.T) *beginners {
-	b := &beginners{conn: newBench(6000*requestCost, 1<<20).connectHTTP2(t)}
+	b := &beginners{conn: newBench(8000*requestCost, 1<<20).connectHTTP2(t)}
 	b.conn.spool.unreadSince.Store(int64(clock.Now().Add(-behindAfter)))
+	b.conn.spool.bytes.Store(surgeBytes)
 	return b
 }
 
@@ -50,6 +51,17 @@ func TestABurstOfBeginsWaitsForItsConnectionAndNoneIsRefused(t *testing.T) {
 			t.Errorf("%d were admitted on a connection that is behind", b.admitted.Load())
 		}
 		b.come(t, 4100, 100*time.Microsecond)
+		if b.catchUp(); b.admitted.Load() != 5000 {
+			t.Errorf("%d of 5,000 were admitted", b.admitted.Load())
+		}
+	})
+}
+
+func TestNoBeginIsRefusedOnAConnectionThatStaysALittleBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBeginners(t)
+		b.conn.spool.bytes.Store(surgeBytes / 2)
+		b.come(t, 5000, time.Millisecond)
 		if b.catchUp(); b.admitted.Load() != 5000 {
 			t.Errorf("%d of 5,000 were admitted", b.admitted.Load())
 		}

@@ -127,3 +127,11 @@ func (a *account) waitsForTurn() bool {
 	defer t.mu.Unlock()
 	return len(a.queue.requests) > 0
 }
+
+// OthersWait reports whether any request waits for a turn.
+func (c *Charge) OthersWait() bool {
+	t := c.account.pool.turns
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.callers.empty()
+}
