@@ -1,8 +1,8 @@
 package callers
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -30,18 +30,30 @@ func newTurns(cores int) *turns { return &turns{free: max(1, cores-1), oneCore: 
 // A queue is a connection's, a caller's, or that of all callers. It is in its parent for as long as any request waits in it.
 type queue struct {
 	had      time.Duration
-	level    time.Duration // what the child that was chosen last had had by then
-	children []*queue
+	level    time.Duration     // what the child that was chosen last had had by then
+	children []child           // the one that has had the least first
 	requests []chan clock.Time // only in a connection's
+}
+
+// A child is a queue, and what it had had when it was put in its place.
+type child struct {
+	*queue
+	rank time.Duration
 }
 
 func (q *queue) empty() bool { return len(q.children)+len(q.requests) == 0 }
 
-// join comes before a request is added to child. One that has been idle has saved nothing up.
-func (q *queue) join(child *queue) {
-	if child.empty() {
-		child.had, q.children = max(child.had, q.level), append(q.children, child)
+// join comes before a request is added to c. One that has been idle has saved nothing up.
+func (q *queue) join(c *queue) {
+	if c.empty() {
+		c.had = max(c.had, q.level)
+		q.place(c)
 	}
+}
+
+func (q *queue) place(c *queue) {
+	at := sort.Search(len(q.children), func(i int) bool { return q.children[i].rank > c.had })
+	q.children = slices.Insert(q.children, at, child{c, c.had})
 }
 
 // next removes the request whose turn it is. q must not be empty.
@@ -50,10 +62,14 @@ func (q *queue) next() (request chan clock.Time) {
 		request, q.requests = q.requests[0], q.requests[1:]
 		return request
 	}
-	child := slices.MinFunc(q.children, func(a, b *queue) int { return cmp.Compare(a.had, b.had) })
-	request, q.level = child.next(), child.had
-	if child.empty() {
-		q.children = slices.DeleteFunc(q.children, func(c *queue) bool { return c == child })
+	for request == nil {
+		first := q.children[0]
+		if q.children = slices.Delete(q.children, 0, 1); first.rank == first.had {
+			request, q.level = first.next(), first.had
+		}
+		if !first.empty() {
+			q.place(first.queue)
+		}
 	}
 	return request
 }

@@ -228,17 +228,19 @@ func (c *carrier) leave() {
 }
 
 func (c *carrier) write(ctx context.Context) error {
+	defer context.AfterFunc(ctx, c.due.Send)()
 	err := c.send(nil, c.stream.name)
 	for err == nil {
 		if answers := c.unsent(); c.prodded.Swap(false) || len(answers) > 0 {
 			err = c.send(answers, "")
 			continue
 		}
-		select {
-		case <-c.due:
-		case <-ctx.Done():
+		if <-c.due; ctx.Err() != nil {
 			return nil
 		}
+		// On a busy node more answers gather meanwhile. The caller's next commands then come together too.
+		c.request.TakeTurn()
+		c.request.EndTurn()
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (l *landing) conclude() {
 	for _, c := range l.successes {
 		l.sessions = append(l.sessions, c.session)
 	}
-	st.withTrust(l.sessions, func(i int, t trust) { l.tell(l.successes[i], t) })
+	withTrust(l.sessions, func(i int, t trust) { l.tell(l.successes[i], t) })
 	clear(l.landed)
 	clear(l.successes)
 	clear(l.sessions)
@@ -119,7 +119,7 @@ func (st *stream) reply(c *command, a *pb.Answer, err error) {
 func (st *stream) renew(c *command) {
 	open := st.open()
 	answer := &pb.Answer{Renewed: make([]uint64, 0, len(open)), RenewedMs: make([]uint32, 0, len(open))}
-	st.withTrust(open, func(i int, t trust) {
+	withTrust(open, func(i int, t trust) {
 		if ms, _, err := open[i].promiseOn(t, c.arrived, grantTrust); ms > 0 {
 			answer.Renewed, answer.RenewedMs = append(answer.Renewed, open[i].number), append(answer.RenewedMs, ms)
 		} else if err != nil && !inDoubt(err) {

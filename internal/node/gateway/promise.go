@@ -18,45 +18,37 @@ const grantTrust = 300 * time.Millisecond
 
 const holdBackFor = 5 * time.Millisecond
 
-// A trust is what rowlock.Txn.HeldUntil said at some instant. No grant may be told between that and the promise that rests on it.
+// A trust is what rowlock.Txn.HeldUntil said at some instant.
 type trust struct {
 	at, until clock.Time
 	err       error
 }
 
-func (s *session) trustIn(h *holder.Holder, now clock.Time) trust {
-	_, state := driver.Unwrap(s.txn)
-	until, err := h.HeldUntil(state, now)
-	return trust{now, until, err}
-}
-
-// promise is promiseOn for a session outside a stream.
-func (s *session) promise(arrived clock.Time, most time.Duration) (ms uint32, covered bool, err error) {
-	s.promising.Lock()
-	defer s.promising.Unlock()
-	var t trust
-	d, _ := driver.Unwrap(s.txn)
-	d.With(func(h *holder.Holder, now clock.Time) { t = s.trustIn(h, now) })
-	return s.promiseOn(t, arrived, most)
-}
-
-// withTrust calls promise for each of a stream's sessions. They share the turns of their driver.
-func (st *stream) withTrust(sessions []*session, promise func(i int, t trust)) {
+// withTrust calls promise for each session. They share the turns of their drivers.
+func withTrust(sessions []*session, promise func(i int, t trust)) {
+	const mostInATurn = 64
+	trusts := make([]trust, min(len(sessions), mostInATurn))
 	for done := 0; done < len(sessions); {
-		st.promising.Lock()
-		rest, trusts := sessions[done:], st.trusts[:0]
+		rest, n := sessions[done:], 0
 		d, _ := driver.Unwrap(rest[0].txn)
 		d.With(func(h *holder.Holder, now clock.Time) {
-			for i := 0; i < min(len(rest), len(st.trusts)) && rest[i].client == rest[0].client; i++ {
-				trusts = append(trusts, rest[i].trustIn(h, now))
+			for ; n < min(len(rest), len(trusts)) && rest[n].client == rest[0].client; n++ {
+				_, state := driver.Unwrap(rest[n].txn)
+				until, err := h.HeldUntil(state, now)
+				trusts[n] = trust{now, until, err}
 			}
 		})
-		for _, t := range trusts {
+		for _, t := range trusts[:n] {
 			promise(done, t)
 			done++
 		}
-		st.promising.Unlock()
 	}
+}
+
+// promise is promiseOn for one session alone.
+func (s *session) promise(arrived clock.Time, most time.Duration) (ms uint32, covered bool, err error) {
+	withTrust([]*session{s}, func(_ int, t trust) { ms, covered, err = s.promiseOn(t, arrived, most) })
+	return ms, covered, err
 }
 
 // promiseOn returns how many milliseconds after its request's arrival the caller may trust its locks, which is at most so long from now.
@@ -74,7 +66,11 @@ func (s *session) promiseOn(t trust, arrived clock.Time, most time.Duration) (ms
 	case !s.holds.Load():
 		return 0, true, nil
 	}
-	until := min(t.until, s.expiry(t.at))
+	if t.at > s.trusted.at {
+		s.trusted = t
+	}
+	s.trusted.until = min(s.trusted.until, t.until) // one that has been overtaken may lack a lock that has been told since
+	until := min(s.trusted.until, s.expiry(t.at))
 	covered, until = until >= s.promised, min(until, t.at.Add(most))
 	s.promised = max(s.promised, until)
 	return uint32(max(0, clock.Discount(until.Sub(arrived))).Milliseconds()), covered, nil

@@ -42,12 +42,11 @@ type session struct {
 	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
 	rolling sync.Mutex
 
-	promising sync.Mutex // from a trust to its promise. In a stream, that of the stream is used.
-
 	mu         sync.Mutex
 	expires    clock.Time
 	routes     callers.Routes // of the requests that have set expires
 	reaper     *time.Timer    // nil until watch
+	trusted    trust          // the latest that a promise has rested on
 	promised   clock.Time     // the caller may trust its locks until then
 	ended      error
 	reaped     bool // its locks were released before its caller asked

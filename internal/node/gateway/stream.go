@@ -39,9 +39,6 @@ type stream struct {
 
 	intake intake
 
-	promising sync.Mutex // see withTrust
-	trusts    [64]trust
-
 	mu        sync.Mutex // a session's may be held when this is taken
 	sessions  map[uint64]*session
 	out       map[uint64]*command // those that have yet to be answered, by id
