@@ -42,6 +42,20 @@ The whole, in three runs. The first two of each version alternated on eight core
 The old figures for 256 are too kind: those runs had 16 to 32 rounds, so the plain `UPDATE` had not warmed up.
 Many rows gain little or nothing. 30 rows went from 5.5–6.7 times to 5.2–5.7. 5,000 rows took 214 to 253 ms and take 205 to 254, which is 5.9–7.7 times and 6.7–7.3. Among 256 partitions they still take 1.5 s.
 
+## Why three is out of reach without `fsync`
+
+[A benchmark](figures/fences-without-guards.patch) alternates these with the plain `UPDATE`. Each adds to the one above. They are from three runs of a second, without partitions.
+
+| what is done | times plain |
+| --- | --- |
+| two bare statements, which write a stamp and use it up | 2.23 to 2.27 |
+| the checks of the guards, the rights and the pin, within those | 2.42 to 2.48 |
+| the same in a function with its owner's rights, so that a second role needs no grant on the stamps | 2.76 to 2.79 |
+| all of pgfence, with the triggers and the statement that checks their count | 3.71 to 3.74 |
+
+So the triggers would have to cost 0.2, and cost over four times that. They are what refuses a writer without a fence, and a change that a cascade sets off.
+Among partitions, checks within the statement are planned anew each time, and came to 3.6 to 4.9 where the function came to 2.2 to 2.8.
+
 ## One rule has changed
 
 A partition whose guard was disabled used to stop all use of its table. Now it stops what can reach its rows: a read or a write of them, and any other statement on a table above it.

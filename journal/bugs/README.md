@@ -17,7 +17,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
 |  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
-|  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
@@ -28,7 +27,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
-|  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
@@ -77,6 +75,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Two kinds of cycle through prepared transactions stood for over 2 s](cycles-through-prepared-transactions-stood.md) |
 |  | [A move after a kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-move-after-a-kill-during-an-attach-freed-locks-too-soon.md) |
+|  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
+|  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [After a failover, a dead client's locks had the lease of the client whose transaction it had attached](an-attached-transaction-lent-its-lease-to-others.md) |
 |  | [A victim that had begun to prepare kept locks after its `Release` had returned nil](a-victim-that-was-preparing-kept-locks.md) |

@@ -21,3 +21,5 @@ To withhold the other streams' windows would take an HTTP/2 server of our own.
 **Cost.** A dead caller's locks went 2.8 to 3.2 s after its trust, under a lease of 3 s, in three runs. The delay grows with the node's backlog on that connection. A sender that always prefers its newest stream could lose a lease that it used to keep.
 
 **Test.** `TestHalfAKeepAliveIsGivenUpThoughOthersBodiesAlwaysFillTheWindow` and `TestALiveCallerKeepsItsLeaseThoughOthersBodiesAlwaysFillTheWindow` in `internal/node/gateway/callers_test.go`.
+
+**Now.** The requests of a connection [share no window](../surges-of-single-requests.md), so the node counts neither windows nor frames. It gives up the missing bodies once none of them has advanced for 100 ms before a ping, and for 100 ms after its answer.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** With half a request on its connection, a dead caller's locks go about 0.2 s after its lease. A caller whose lease has run out, and which then holds back the body of its renewal for 100 ms though it is free to send it, loses its locks on a busy connection as it does on an idle one.
 
 **Test.** `TestADeadCallerLosesItsLocksThoughItLeftHalfAKeepAliveOnItsBusyConnection`, `TestHalfAKeepAliveIsGivenUpThoughOthersRequestsHaveBodies` and `TestAKeepAliveWhoseBodyHasNoWindowIsWaitedFor` in `internal/node/gateway/callers_test.go`. The race has `TestABodyIsNotGivenUpInTheInstantInWhichTheNodeHasCaughtUp` in `internal/node/callers/backlog_test.go`.
+
+**Now.** The requests of a connection [share no window](../surges-of-single-requests.md), so the node counts neither windows nor frames. It gives up the missing bodies once none of them has advanced for 100 ms before a ping, and for 100 ms after its answer. The race's test is `TestABodyIsNotGivenUpWhileThoseOfEarlierRequestsCome`.
