@@ -46,6 +46,7 @@ func TestWorkloadsOnACluster(t *testing.T) {
 			"rows_settled": {110_000, 110_000}, "entries_retained": {2, 502}, "blocked_by_gap_percent": {0.1, 5}, "day_failed": {0, 0}}},
 		{"night --partitions 4 --lock-all --rate 300 --rows 20000 --no-day", map[string][2]bench.Number{"rows_settled": {20_000, 20_000}, "entries_retained": {2, 502}}},
 		{"night --public-api --rate 200 --rows 5000 --no-day", map[string][2]bench.Number{"rows_settled": {5000, 5000}}},
+		{"night --single-requests --rate 200 --rows 5000 --no-day", map[string][2]bench.Number{"rows_settled": {5000, 5000}}},
 		{"rings --rate 500 --ring-size 2-40", map[string][2]bench.Number{"rings_with_one_victim": {5, 40}}},
 		// On a fast machine transfers deadlock only if two queue behind a third. This seed has five such bursts, and seed 1 only one.
 		{"bank --rate 0 --transfers 100 --accounts 2 --seed 1250909", map[string][2]bench.Number{"transfer_deadlocks": {1, 1e6}}},

@@ -17,7 +17,7 @@ type beginners struct {
 }
 
 func newBeginners(t *testing.T) *beginners {
-	b := &beginners{conn: newBench(8000*requestCost, 1<<20).connectHTTP2(t)}
+	b := &beginners{conn: newBench(16_000*requestCost, 1<<20).connectHTTP2(t)}
 	b.conn.spool.unreadSince.Store(int64(clock.Now().Add(-behindAfter)))
 	b.conn.spool.bytes.Store(surgeBytes)
 	return b
