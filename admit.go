@@ -18,6 +18,7 @@ const (
 	unadmitted int32 = iota
 	refused          // likewise, but it has tried
 	admitted
+	begun // likewise, and its first call has a ticket
 	over
 )
 
@@ -76,18 +77,30 @@ func (t *Txn) dropIfRefused() bool {
 }
 
 // admitCall is admit for a call that has been filled in. Unless it fails, call.Settle must follow.
-func (t *Txn) admitCall(ctx context.Context, call *driver.Call) error {
-	shard := call.FirstShard(t.driver.Shards())
-	err := t.admit(ctx, shard)
-	if err == nil {
-		call.Ticket = t.client.admission.Pend(shard)
+func (t *Txn) admitCall(ctx context.Context, call *driver.Call, mayWait bool) error {
+	shard, control := call.FirstShard(t.driver.Shards()), t.client.admission
+	if err := t.admit(ctx, shard); err != nil {
+		return err
 	}
-	return err
+	if isFirst := t.standing.Load() == admitted && t.standing.CompareAndSwap(admitted, begun); !isFirst || !mayWait {
+		t.leaveLobby()
+		call.Ticket = control.Enter(shard)
+	} else if call.Entry = control.Arrive(shard, &call.Ticket); call.Entry != nil {
+		t.entry.Store(call.Entry)
+	}
+	return nil
+}
+
+// leaveLobby comes before each step that must not pass the first call, and starts that if it is still waiting.
+func (t *Txn) leaveLobby() {
+	if entry := t.entry.Load(); entry != nil {
+		entry.Hurry()
+	}
 }
 
 // leave follows the end of t, or under Run that of its last attempt.
 func (t *Txn) leave() {
-	if t.standing.Swap(over) == admitted {
+	if was := t.standing.Swap(over); was == admitted || was == begun {
 		t.client.admission.Leave()
 	}
 }

@@ -26,7 +26,7 @@ func (t *Txn) Prepare(ctx context.Context, name string) error {
 		return err
 	}
 	t.admitAlways()
-	err := t.driver.Do(ctx, &t.state, call)
+	err := t.do(ctx, call, 0)
 	if err == nil {
 		t.prepared.Store(true)
 	}
@@ -47,7 +47,7 @@ func (c *Client) Attach(ctx context.Context, name string, opts ...TxnOption) (*T
 	}
 	t := c.Begin(opts...)
 	t.admitAlways()
-	if err := t.driver.Do(ctx, &t.state, call); err != nil {
+	if err := t.do(ctx, call, 0); err != nil {
 		t.driver.With(func(h *holder.Holder, now clock.Time) { h.Leave(&t.state, err, now) })
 		_ = t.release(ctx, releaseAfterFailure) // err says more
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 )
@@ -22,7 +23,8 @@ import (
 type Txn struct {
 	driver      *driver.Driver
 	client      *Client
-	standing    atomic.Int32 // see admit
+	standing    atomic.Int32                    // see admit
+	entry       atomic.Pointer[admission.Entry] // that of its first call, if it had to wait
 	firstShard  atomic.Int32
 	observed    atomic.Bool // Done has been called
 	prepared    atomic.Bool // Prepare has succeeded, for Run
@@ -38,7 +40,7 @@ type Txn struct {
 
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
-	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(context.Background(), call) }
+	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(context.Background(), call, false) }
 	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
@@ -155,7 +157,7 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 	if invalid != nil {
 		return invalid
 	}
-	if err := t.admitCall(ctx, call); err != nil {
+	if err := t.admitCall(ctx, call, true); err != nil {
 		return err
 	}
 	defer call.Settle()
@@ -199,6 +201,7 @@ var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transacti
 // Savepoint marks the present, without any I/O.
 func (t *Txn) Savepoint() Savepoint {
 	sp := Savepoint{txn: t}
+	t.leaveLobby()
 	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })
 	return sp
 }
@@ -213,7 +216,7 @@ func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRollback(sp.level)
-	return t.driver.Do(ctx, &t.state, call)
+	return t.do(ctx, call, 0)
 }
 
 // Unlock is RollbackTo for just these keys, as READ COMMITTED needs for rows that turned out not to match. What was held at
@@ -232,7 +235,7 @@ func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...
 	if err := call.SetUnlock(t.driver.Shards(), table, since.level, keys); err != nil {
 		return err
 	}
-	return t.driver.Do(ctx, &t.state, call)
+	return t.do(ctx, call, 0)
 }
 
 // Done returns a channel that is closed when the transaction is aborted or released.
@@ -307,7 +310,7 @@ func (t *Txn) Validate(ctx context.Context) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetValidate()
-	return t.driver.Do(ctx, &t.state, call)
+	return t.do(ctx, call, 0)
 }
 
 // Release ends the transaction. Once it has returned nil, nothing of the transaction blocks anyone.
@@ -327,5 +330,11 @@ func (t *Txn) release(ctx context.Context, timeout time.Duration) error {
 	call.SetRelease()
 	call.Ticket = t.client.admission.Pend(int(t.firstShard.Load()))
 	defer call.Ticket.Served()
+	return t.do(ctx, call, timeout)
+}
+
+// do makes a call that is not for locks.
+func (t *Txn) do(ctx context.Context, call *driver.Call, timeout time.Duration) error {
+	t.leaveLobby()
 	return t.driver.DoWithin(ctx, &t.state, call, timeout)
 }

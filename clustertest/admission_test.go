@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -142,4 +143,37 @@ func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 
 func isShedForANode(err error) bool {
 	return errors.Is(err, rowlock.ErrUnavailable) && strings.Contains(err.Error(), "the node at") && strings.HasSuffix(err.Error(), "is overloaded")
+}
+
+// Each is cancelled or released at another moment: in the lobby, on its way, or at the owner.
+func TestAFirstCallThatWaitsBehindAPileEndsLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared, rowlock.WithLease(time.Minute)), newTable()
+	holder := c.Begin()
+	_, err := holder.LockTable(soon(t), table, x)
+	wantErr(t, err, nil)
+	var callers sync.WaitGroup
+	for key := range int64(3 * admission.Window) {
+		callers.Go(func() {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			txn, want := c.Begin(), context.Canceled
+			end := cancel
+			if key%2 == 0 {
+				want, end = rowlock.ErrInvalid, func() { _ = txn.Release(t.Context()) }
+			}
+			time.AfterFunc(time.Duration(key)*10*time.Microsecond, end)
+			if _, err := txn.Lock(ctx, table, x, rowlock.Int(key)); !errors.Is(err, want) && !isShedForANode(err) {
+				t.Errorf("call %d ended with %v, want %v", key, err, want)
+			}
+			if err := txn.Release(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+	release(t, holder)
+	eventually(t, "no call is pending", func() bool { return driver.PendingOf(c)() == 0 })
+	_, err = c.Begin().LockTable(soon(t), table, x)
+	wantErr(t, err, nil)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/prefetch"
 )
@@ -14,6 +15,8 @@ import (
 // A Call is a holder.Call that a goroutine can wait for.
 type Call struct {
 	holder.Call
+	Entry *admission.Entry // unless it is nil, Do waits there for its turn
+
 	done    chan struct{}
 	timer   *time.Timer                      // stopped, or nil, unless its caller is waiting
 	txn     *holder.Txn                      // until it is started
@@ -37,14 +40,17 @@ func NewCall() *Call { return calls.Get().(*Call) }
 // Free gives c back for reuse. The slices in its outcome stay the caller's.
 func (c *Call) Free() {
 	c.Trim()
-	c.flight = nil
+	c.Entry, c.flight = nil, nil
 	calls.Put(c)
 }
+
+// farAhead keeps a deadline from overflowing.
+const farAhead = 24 * time.Hour
 
 // SetDeadline tells the owners of a call for locks when ctx ends.
 func (c *Call) SetDeadline(ctx context.Context) {
 	if deadline, has := ctx.Deadline(); has {
-		c.Deadline = clock.Now().Add(min(time.Until(deadline), 24*time.Hour)) // so that it cannot overflow
+		c.Deadline = clock.Now().Add(min(time.Until(deadline), farAhead))
 	}
 }
 
@@ -64,22 +70,32 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 
 // DoWithin is Do under a timeout, unless that is 0. A context with a deadline would cost every call five allocations.
 func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout time.Duration) error {
-	c.txn = t
-	d.submitInCompany(c)
-	defer d.resumed(c)
-	if c.await(ctx.Done(), timeout) {
-		prefetch.All(c)
-		return c.Err
+	if c.txn = t; c.Entry == nil {
+		d.submitInCompany(c)
+	} else {
+		c.Entry.Join(d.newcomer(c, timeout))
+	}
+	if !c.await(ctx.Done(), timeout) {
+		d.withdraw(c)
+	}
+	prefetch.All(c)
+	d.resumed(c)
+	if c.Err == holder.ErrWithdrawn {
+		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return c.Err
+}
+
+func (d *Driver) withdraw(c *Call) {
+	if c.Entry != nil && c.Entry.Leave() {
+		c.txn, c.Err = nil, holder.ErrWithdrawn
+		return
 	}
 	d.With(func(h *holder.Holder, now clock.Time) { h.Withdraw(&c.Call, now) })
 	if !c.await(nil, holder.WithdrawPatience) {
 		d.With(func(h *holder.Holder, now clock.Time) { h.Abandon(&c.Call, now) })
 		<-c.done
 	}
-	if c.Err == holder.ErrWithdrawn {
-		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
-	}
-	return c.Err
 }
 
 // await reports whether c finished before cancelled was closed, and within timeout if that is above 0.

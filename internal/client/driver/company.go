@@ -19,10 +19,15 @@ const (
 
 // submitInCompany has c started soon. Its caller must call resumed once c has finished.
 func (d *Driver) submitInCompany(c *Call) {
-	c.company = sociable
-	if d.enqueue(c); d.waking.Load() == 0 || d.gathered.Add(1)%mostGathered == 0 {
+	if d.gather(c) {
 		d.takeTurn()
 	}
+}
+
+func (d *Driver) gather(c *Call) (needsTurn bool) {
+	c.company = sociable
+	d.enqueue(c)
+	return d.waking.Load() == 0 || d.gathered.Add(1)%mostGathered == 0
 }
 
 func (d *Driver) resumed(c *Call) {

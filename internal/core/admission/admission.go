@@ -1,4 +1,4 @@
-// Package admission decides which new transactions a client refuses. A pile of callers costs their process so much that it
+// Package admission decides which new transactions a client delays or refuses. A pile of callers costs their process so much that it
 // cannot work the pile off, so without a bound an overload outlasts its cause. journal/admission.md has the figures.
 //
 // A call for locks is pending while it waits for the service: for a turn in the client, for credit, for an owner, or for a core
@@ -15,8 +15,11 @@
 //  4. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
 //     Refusals do not prolong that.
 //  5. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
+//  6. Only about [Window] of the pending calls are inside, being worked on. Further new transactions wait in their shard's lobby,
+//     where they cost nothing and hold nothing. So a pile of any size is served at the peak rate.
+//  7. A lobby lets in the oldest first. But if that one has used half its patience, it lets in the newest.
 //
-// It is safe for concurrent use, and takes no lock: a refusal must cost next to nothing.
+// It is safe for concurrent use. A refusal takes no lock, and must cost next to nothing.
 package admission
 
 import (
@@ -50,21 +53,25 @@ const (
 // A Control is shared by all the holders of one client.
 type Control struct {
 	maxOpen int64
-	byShard []atomic.Int32 // the pending calls
+	byShard []count
+	lobbies []lobby      // by shard
+	longest atomic.Int32 // the shard whose lobby was, when someone last joined one
+	share   atomic.Int64 // see hasRoom
 
 	flood, surge, spin, stall spell // see rules 2, 3, 3 and 4
 
 	wasted atomic.Int64 // calls that were given up while pending, in the present pile
 	absent atomic.Int64 // those of the pending calls whose shards have been away
 
-	_             [64]byte // every call writes the rest, and only reads the above
-	open, pending atomic.Int64
-	excess        atomic.Int64 // of refusals in a surge: see mostExcess
+	_      [64]byte // every call writes the rest, and only reads the above
+	open   atomic.Int64
+	all    count
+	excess atomic.Int64 // of refusals in a surge: see mostExcess
 }
 
 // New returns a Control for a cluster with so many shards.
 func New(shards, maxOpen int) *Control {
-	return &Control{maxOpen: int64(maxOpen), byShard: make([]atomic.Int32, shards)}
+	return &Control{maxOpen: int64(maxOpen), byShard: make([]count, shards), lobbies: make([]lobby, shards)}
 }
 
 // A Verdict is what becomes of a new transaction.
@@ -85,7 +92,7 @@ const Forever time.Duration = math.MaxInt64
 
 // Admit judges a transaction whose first call is for shard. If it is admitted, Leave must follow its end.
 func (c *Control) Admit(shard int, times Times) Verdict {
-	if c.pending.Load() >= SurgeRoom && c.overflows(c.pendingAsSeenFrom(shard), times) {
+	if c.all.pending() >= SurgeRoom && c.overflows(c.pendingAsSeenFrom(shard), times) {
 		return TooManyPending
 	}
 	if c.excess.Load() > 0 {
@@ -106,12 +113,12 @@ func (c *Control) Admit(shard int, times Times) Verdict {
 func (c *Control) Leave() { c.open.Add(-1) }
 
 // Pending returns how many calls are, but for those whose shards are away.
-func (c *Control) Pending() int64 { return c.pending.Load() - c.absent.Load() }
+func (c *Control) Pending() int64 { return c.all.pending() - c.absent.Load() }
 
 func (c *Control) pendingAsSeenFrom(shard int) (calls int64) {
-	own := c.byShard[shard].Load()
+	own := c.byShard[shard].pending()
 	for i := range c.byShard {
-		calls += int64(min(c.byShard[i].Load(), own))
+		calls += min(c.byShard[i].pending(), own)
 	}
 	return calls
 }
@@ -153,63 +160,4 @@ func (s *spell) extend(now clock.Time) {
 	if !s.lasts(now.Add(spellLasts - time.Millisecond)) {
 		s.until.Store(int64(now.Add(spellLasts)))
 	}
-}
-
-// A Ticket counts one call as pending. Its zero value counts nothing. One goroutine at a time may use it.
-type Ticket struct {
-	control *Control
-	shard   int32
-	absent  bool
-}
-
-// Pend returns the ticket of a call for shard.
-func (c *Control) Pend(shard int) Ticket {
-	if c.pending.Add(1) < SurgeRoom/2 && c.wasted.Load() != 0 {
-		c.wasted.Store(0)
-	}
-	c.byShard[shard].Add(1)
-	return Ticket{control: c, shard: int32(shard)}
-}
-
-// Served says that the call has had its answer, or waits for a lock.
-func (t *Ticket) Served() {
-	if c := t.control; c != nil {
-		c.pending.Add(-1)
-		if c.byShard[t.shard].Add(-1); t.absent {
-			c.absent.Add(-1)
-		}
-		*t = Ticket{}
-	}
-}
-
-// Wasted says that the caller has given up.
-func (t *Ticket) Wasted() {
-	if t.control != nil {
-		t.control.wasted.Add(1)
-	}
-	t.Served()
-}
-
-// AwaitShard says that the call waits for a shard that is away, and reports whether there is room for that.
-// An absence that has outlasted a failover has less.
-func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits bool) {
-	c := t.control
-	if c == nil {
-		return true
-	}
-	c.byShard[t.shard].Add(-1)
-	c.byShard[shard].Add(1)
-	if t.shard = int32(shard); t.absent {
-		return true
-	}
-	switch absent := c.absent.Add(1); {
-	case absent > c.maxOpen:
-	case absent > BurstRoom || outlasted && absent > AbsenceRoom:
-		c.stall.extend(now)
-	default:
-		t.absent = true
-		return true
-	}
-	c.absent.Add(-1)
-	return false
 }

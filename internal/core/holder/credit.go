@@ -87,6 +87,9 @@ func (h *Holder) offerAgain(br *branch) {
 }
 
 func (h *Holder) queueUp(br *branch) {
+	if c := br.unsent.oldest().call; c != nil && br.route.link.overloaded {
+		c.Ticket.StepAside() // so the whole pile comes to stand here, where shed sees whether it grows
+	}
 	switch l := br.route.link; {
 	case br.unsent.len == 1 && br.unsent.oldest().manner == wire.Manner_SHADOW:
 		l.shadows.push(&br.inLine, br)
@@ -125,6 +128,7 @@ func (h *Holder) spendCredit(l *Link) {
 	if l.newcomers.len == 0 {
 		l.crowded, l.burst = 0, 0
 	}
+	h.askForEcho(l)
 }
 
 // isInPace reports whether a newcomer would now share a packet, or may have one to itself.

@@ -31,6 +31,7 @@ type Link struct {
 	stirred   clock.Time     // when the first of the present run of late replies came, or 0
 	roundTrip time.Duration  // the shortest since it was last measured: see echoed
 	unread    list[*request] // the LOCKs that may wait, until the node has read them
+	echoAsked clock.Time     // see askForEcho
 	shedUntil clock.Time     // see sheddingPatience
 }
 

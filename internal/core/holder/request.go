@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -153,6 +155,20 @@ func (h *Holder) transmit(q *request) {
 	if h.write(l, m); waits {
 		q.left = l.sent
 		l.unread.push(&q.unread, q)
+	}
+	if l.quickest > longWay && q.part != nil {
+		q.call.Ticket.StepAside()
+	}
+}
+
+// Over a longer round trip, admission's window would limit the rate. Credit still bounds what is under way.
+const longWay = 3 * time.Millisecond
+
+// askForEcho is for LOCKs that may wait for a lock unannounced, and meanwhile keep others in the lobby.
+func (h *Holder) askForEcho(l *Link) {
+	if q := l.unread.newest(); q != nil && l.echo >= l.echoAsked && q.call.Ticket.IsInTheWay() {
+		h.write(l, h.message(wire.Op_PING))
+		l.echoAsked = l.sent
 	}
 }
 

@@ -1,0 +1,36 @@
+package driver
+
+import (
+	"cmp"
+	"time"
+
+	"rowlock/internal/clock"
+)
+
+// A newcomer is an admission.Caller. Its goroutine sleeps on until the call has finished, so the lobby costs it no wake-up.
+type newcomer struct {
+	driver *Driver
+	call   *Call
+	lateAt clock.Time // 0 for never
+}
+
+func (d *Driver) newcomer(c *Call, timeout time.Duration) *newcomer {
+	n, now, deadline := &newcomer{driver: d, call: c}, clock.Now(), c.Deadline
+	if timeout > 0 {
+		timesOut := now.Add(min(timeout, farAhead))
+		deadline = min(cmp.Or(deadline, timesOut), timesOut)
+	}
+	if deadline != 0 {
+		n.lateAt = now.Add(deadline.Sub(now) / 2)
+	}
+	return n
+}
+
+func (n *newcomer) IsLate() bool { return n.lateAt != 0 && clock.Now() >= n.lateAt }
+
+// LetIn is submitInCompany for a goroutine that may not take the turn: it has a mutex, and perhaps another driver's turn.
+func (n *newcomer) LetIn() {
+	if d := n.driver; d.gather(n.call) && !d.taken.Load() {
+		go d.takeTurn()
+	}
+}

@@ -1,0 +1,138 @@
+package admission
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+)
+
+// Window is enough calls to keep a client and its owners busy. With 50,000 each cost both ends twice as much,
+// since none stayed in a cache, and their transactions met.
+const Window = 1024
+
+// A Caller is a first call that has not been started.
+type Caller interface {
+	// LetIn starts it. It must not block or use the Control.
+	LetIn()
+	// IsLate reports whether it has used half its patience.
+	IsLate() bool
+}
+
+// A lobby has those who wait to call one shard. While it has any, the shard has a call inside, whose end lets in the next.
+type lobby struct {
+	len     atomic.Int32
+	mu      sync.Mutex
+	entries list.List
+	looks   int
+}
+
+// An Entry is a place in a lobby. It is used once.
+type Entry struct {
+	control *Control
+	shard   int
+
+	// These belong to the lobby's mutex.
+	ticket  *Ticket
+	caller  Caller
+	element *list.Element // nil unless it waits
+}
+
+// Arrive sets the ticket of a transaction's first call. Unless it returns nil, the call must Join that before it starts.
+func (c *Control) Arrive(shard int, ticket *Ticket) *Entry {
+	if c.lobbies[shard].len.Load() == 0 && c.hasRoom(shard) {
+		*ticket = c.Enter(shard)
+		return nil
+	}
+	*ticket = c.Pend(shard)
+	return &Entry{control: c, shard: shard, ticket: ticket}
+}
+
+// hasRoom leaves each shard a share of the window, even if slower ones have taken it all.
+func (c *Control) hasRoom(shard int) bool {
+	return c.all.inside() < Window || c.byShard[shard].inside() <= c.share.Load()
+}
+
+// reshare finds how many calls each shard may count for, such that they would not fill the window.
+func (c *Control) reshare() {
+	var share int64
+	for step := int64(Window / 4); step > 0; step /= 2 {
+		var calls int64
+		for i := range c.byShard {
+			calls += min(c.byShard[i].inside(), share+step)
+		}
+		if calls < Window*7/8 { // so that the shards which have filled it have more than the share
+			share += step
+		}
+	}
+	c.share.Store(share)
+}
+
+// Join has the caller let in when its turn comes, which may be at once. Until then, or until Leave, its ticket is the lobby's.
+func (e *Entry) Join(caller Caller) {
+	c, l := e.control, &e.control.lobbies[e.shard]
+	l.mu.Lock()
+	const looksPerShare = 64
+	if l.looks++; l.looks%looksPerShare == 1 {
+		c.reshare()
+	}
+	e.caller, e.element = caller, l.entries.PushBack(e)
+	l.len.Add(1) // before the look at the room, as a call that ends frees that before it looks at this
+	if c.fill(e.shard); l.len.Load() > c.lobbies[c.longest.Load()].len.Load() {
+		c.longest.Store(int32(e.shard))
+	}
+	l.mu.Unlock()
+}
+
+// passOn follows when a call for shard has ceased to be inside. If each shard kept what it had, some lobbies would be ten times as slow as others.
+func (c *Control) passOn(shard int) {
+	c.letIn(int(c.longest.Load()))
+	c.letIn(shard)
+}
+
+func (c *Control) letIn(shard int) {
+	if l := &c.lobbies[shard]; l.len.Load() > 0 && c.hasRoom(shard) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		c.fill(shard)
+	}
+}
+
+func (c *Control) fill(shard int) {
+	for entries := &c.lobbies[shard].entries; entries.Len() > 0 && c.hasRoom(shard); {
+		next := entries.Front().Value.(*Entry)
+		if next.caller.IsLate() {
+			next = entries.Back().Value.(*Entry)
+		}
+		next.enter()
+	}
+}
+
+func (e *Entry) enter() {
+	e.ticket.place = inside
+	e.control.add(e.shard, oneInside)
+	e.caller.LetIn()
+	e.remove()
+}
+
+func (e *Entry) remove() {
+	l := &e.control.lobbies[e.shard]
+	l.entries.Remove(e.element)
+	l.len.Add(-1)
+	e.ticket, e.caller, e.element = nil, nil, nil
+}
+
+// Hurry lets the caller in at once, if it waits.
+func (e *Entry) Hurry() { e.ifWaiting((*Entry).enter) }
+
+// Leave reports whether the caller was still waiting. It is then never let in.
+func (e *Entry) Leave() bool { return e.ifWaiting((*Entry).remove) }
+
+func (e *Entry) ifWaiting(do func(*Entry)) (waits bool) {
+	l := &e.control.lobbies[e.shard]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if waits = e.element != nil; waits {
+		do(e)
+	}
+	return waits
+}

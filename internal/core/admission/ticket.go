@@ -1,0 +1,111 @@
+package admission
+
+import (
+	"sync/atomic"
+
+	"rowlock/internal/clock"
+)
+
+// A count has the pending calls in its lower half, and those of them that are inside in its upper half. So one write changes both.
+type count struct{ atomic.Int64 }
+
+const onePending, oneInside = 1, 1 << 32
+
+func (c *count) pending() int64 { return c.Load() % oneInside }
+func (c *count) inside() int64  { return c.Load() / oneInside }
+
+// A Ticket counts one call as pending. Its zero value counts nothing. One goroutine at a time may use it.
+type Ticket struct {
+	control *Control
+	shard   int32
+	place   place
+}
+
+type place uint8
+
+const (
+	aside  place = iota // in a lobby, or waiting for what more room would not hasten
+	inside              // it takes up the window
+	absent              // its shard is away
+)
+
+// Pend returns the ticket of a call for shard that takes up none of the window, as a release does not.
+func (c *Control) Pend(shard int) Ticket { return c.issue(shard, aside, onePending) }
+
+// Enter returns the ticket of a call for locks that waits in no lobby.
+func (c *Control) Enter(shard int) Ticket { return c.issue(shard, inside, onePending+oneInside) }
+
+func (c *Control) issue(shard int, p place, counts int64) Ticket {
+	if c.add(shard, counts); c.wasted.Load() != 0 && c.all.pending() < SurgeRoom/2 {
+		c.wasted.Store(0)
+	}
+	return Ticket{c, int32(shard), p}
+}
+
+func (c *Control) add(shard int, counts int64) {
+	c.all.Add(counts)
+	c.byShard[shard].Add(counts)
+}
+
+// Served says that the call has had its answer, or waits for a lock.
+func (t *Ticket) Served() {
+	if t.control != nil {
+		t.leavePlace(onePending)
+		*t = Ticket{}
+	}
+}
+
+// StepAside says that the call is on a long way, or is being held back, and so leaves room for another.
+func (t *Ticket) StepAside() {
+	if t.place == inside {
+		t.leavePlace(0)
+	}
+}
+
+func (t *Ticket) leavePlace(pending int64) {
+	c, shard, was := t.control, int(t.shard), t.place
+	if t.place = aside; was == inside {
+		c.add(shard, -pending-oneInside)
+		c.passOn(shard)
+		return
+	}
+	if c.add(shard, -pending); was == absent {
+		c.absent.Add(-1)
+	}
+}
+
+// IsInTheWay reports whether the call is inside while the window is nearly full.
+func (t *Ticket) IsInTheWay() bool { return t.place == inside && t.control.all.inside() >= Window/2 }
+
+// Wasted says that the caller has given up.
+func (t *Ticket) Wasted() {
+	if t.control != nil {
+		t.control.wasted.Add(1)
+	}
+	t.Served()
+}
+
+// AwaitShard says that the call waits for a shard that is away, and reports whether there is room for that.
+// An absence that has outlasted a failover has less.
+func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits bool) {
+	c := t.control
+	if c == nil {
+		return true
+	}
+	t.StepAside()
+	c.byShard[t.shard].Add(-onePending)
+	c.byShard[shard].Add(onePending)
+	if t.shard = int32(shard); t.place == absent {
+		return true
+	}
+	switch waiting := c.absent.Add(1); {
+	case waiting > c.maxOpen:
+	case waiting > BurstRoom || outlasted && waiting > AbsenceRoom:
+		c.stall.extend(now)
+	default:
+		t.place = absent
+		return true
+	}
+	c.absent.Add(-1)
+	return false
+}
