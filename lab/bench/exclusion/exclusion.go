@@ -18,6 +18,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/prefetch"
 	"rowlock/lab/workload"
 )
 
@@ -42,7 +43,12 @@ type Checker struct {
 type bucket struct {
 	sync.Mutex
 	notes []keyNote
+	few   [4]keyNote // where the notes usually are
+	_     [32]byte   // so that the first two share two cache lines with the mutex
 }
+
+// prefetch lets the misses of a call's buckets overlap, which taking one mutex after another does not.
+func (b *bucket) prefetch() { prefetch.Slice(b.few[:2]) }
 
 type row struct {
 	table keyspace.Table
@@ -156,7 +162,11 @@ func (t *txn) noteGrant(table keyspace.Table, mode keyspace.Mode, keys []keyspac
 		t.forgetRows(func(row) bool { return true })
 	}
 	t.rows = slices.Grow(t.rows, min(len(keys), notedPerCall))
-	for i := 0; i < len(keys); i += 1 + len(keys)/notedPerCall {
+	stride := 1 + len(keys)/notedPerCall
+	for i := 0; i < len(keys); i += stride {
+		t.checker.bucket(row{table, keys[i]}).prefetch()
+	}
+	for i := 0; i < len(keys); i += stride {
 		if !held.absorb(keys[i], mode) {
 			t.noteRow(row{table, keys[i]}, mode)
 		}
@@ -181,6 +191,9 @@ func (t *txn) noteRow(r row, mode keyspace.Mode) {
 		if n.row == r && n.mode.Conflicts(mode) {
 			t.conflict(n.holder, r)
 		}
+	}
+	if len(b.notes) == 0 {
+		b.notes = b.few[:0]
 	}
 	b.notes = append(b.notes, keyNote{r, mode, t})
 	b.Unlock()
@@ -230,6 +243,9 @@ func (t *txn) publishRanges() []rangeNote {
 }
 
 func (t *txn) forget() {
+	for _, r := range t.rows {
+		t.checker.bucket(r).prefetch()
+	}
 	t.forgetRows(func(row) bool { return true })
 	if t.ranges != nil {
 		t.ranges = nil
