@@ -20,7 +20,7 @@ func (h *Holder) NextTick() time.Duration {
 		if l.owedSince != 0 && l.owedSince < h.now {
 			return TickEvery
 		}
-		rest = min(rest, l.renewed.Add(l.renewAfter(h.now)).Sub(h.now))
+		rest = min(rest, l.renewed.Add(l.renewAfter(h.now)*4/3).Sub(h.now)) // so it is due then, even if the next reply promises more
 	}
 	if rest += TickEvery / 2; rest <= TickEvery { // as late as a tick would have been, on average
 		return TickEvery
