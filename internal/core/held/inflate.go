@@ -7,7 +7,7 @@ import (
 )
 
 // inflatedAtOnce take under a tenth of a millisecond.
-const inflatedAtOnce = 32
+const inflatedAtOnce = 16
 
 // Change returns what t has added to its transaction. It is good until the store is next used.
 func (s *Store) Change(t *Thin) Change {
