@@ -3,11 +3,11 @@ package owner
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -23,49 +23,56 @@ func (e *encoder) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
 	}
 }
 
-// BenchmarkShortTransaction is one of `rowlock bench uniform`: two calls of 1 to 15 keys, their releases, and the four replies.
+// BenchmarkShortTransaction is one of `rowlock bench uniform`: two calls of 1 to 15 keys and their releases, from their bytes to those of the four replies.
 // With many shards and open transactions it mostly measures the cache.
 func BenchmarkShortTransaction(b *testing.B) {
-	for _, c := range []struct{ shards, open int }{{2, 1}, {64, 32}, {64, 512}} {
-		b.Run(fmt.Sprintf("shards=%d/open=%d", c.shards, c.open), func(b *testing.B) { runShortTransactions(b, c.shards, uint64(c.open)) })
+	const x = keyspace.Exclusive
+	for _, c := range []shortCase{{2, 1, 8, x}, {64, 32, 8, x}, {64, 512, 8, x}, {64, 512, 24, x}, {64, 512, 8, keyspace.Shared}} {
+		b.Run(fmt.Sprintf("shards=%d/open=%d/bytes=%d/%v", c.shards, c.open, c.keyLen, c.mode), c.run)
 	}
 }
 
-func runShortTransactions(b *testing.B, shards int, open uint64) {
-	r, ss := newRig(b, Config{Shards: shards}), NewSession(new(encoder))
+type shortCase struct {
+	shards, open, keyLen int
+	mode                 keyspace.Mode
+}
+
+func (c shortCase) encode(txn uint64, random *rand.Rand) (locks, releases [2][]byte) {
+	for i, shard := range random.Perm(c.shards)[:2] {
+		keys := make([]keyspace.Key, 1+random.IntN(15))
+		for k := range keys {
+			keys[k] = keyspace.Bytes(append(keyspace.Int(random.Int64()).Append(nil), make([]byte, c.keyLen-8)...))
+		}
+		keyspace.Sort(keys)
+		q := &wire.Request{Op: wire.Op_RELEASE, Sent: 1, Id: 1<<20 + txn, Txn: 1<<20 + txn, Shard: uint32(shard), Epoch: 1}
+		releases[i], _ = q.MarshalVT()
+		q.Op, q.Table, q.Mode, q.Keys = wire.Op_LOCK, uint64(shard), uint32(c.mode), keyspace.Pack(nil, keys)
+		q.Call, q.Floor, q.Holder, q.Born, q.Label = uint64(1+i), uint64(1+i), i > 0, 1, "payment"
+		locks[i], _ = q.MarshalVT()
+	}
+	return locks, releases
+}
+
+func (c shortCase) run(b *testing.B) {
+	r, ss := newRig(b, Config{Shards: c.shards}), NewSession(new(encoder))
 	r.Receive(ss, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: tokenOf(1), Generation: 1, LeaseNs: int64(time.Hour)}}, r.now)
-	type call struct {
-		shard uint32
-		keys  []byte
+	const txns = 2048
+	var locks, releases [txns][2][]byte
+	random, request := rand.New(rand.NewPCG(1, 2)), new(wire.Request)
+	for txn := range uint64(txns) {
+		locks[txn], releases[txn] = c.encode(txn, random)
 	}
-	txns, random := make([][2]call, 1024), rand.New(rand.NewPCG(1, 2))
-	for i := range txns {
-		for j, shard := range random.Perm(shards)[:2] {
-			keys := make([]int64, 1+random.IntN(15))
-			for k := range keys {
-				keys[k] = random.Int64()
-			}
-			txns[i][j] = call{uint32(shard), packed(slices.Sorted(slices.Values(keys))...)}
-		}
-	}
-	lock := with(lockOf(0, 1), func(q *wire.Request) { q.Epoch, q.Label = 1, "payment" })
-	release := &wire.Request{Op: wire.Op_RELEASE, Epoch: 1}
 	b.ReportAllocs()
-	for txn := open; b.Loop(); txn++ {
+	for txn := c.open; b.Loop(); txn++ {
 		r.now += 1000
-		run := r.BeginRun(ss, r.now)
-		for i, c := range txns[txn%uint64(len(txns))] {
-			lock.Txn, lock.Call, lock.Floor, lock.Holder = txn, uint64(1+i), uint64(1+i), i > 0
-			lock.Shard, lock.Table, lock.Keys = c.shard, uint64(c.shard), c.keys
-			run.Receive(lock)
-		}
-		for _, c := range txns[(txn-open)%uint64(len(txns))] {
-			release.Txn, release.Shard = txn-open, c.shard
-			run.Receive(release)
+		run, lock, release := r.BeginRun(ss, r.now), &locks[txn%txns], &releases[(txn-c.open)%txns]
+		for _, encoded := range [...][]byte{lock[0], lock[1], release[0], release[1]} {
+			_ = request.Decode(encoded)
+			run.Receive(request)
 		}
 		run.End()
 	}
-	if stats := r.Stats(r.now); stats.Waits+stats.Refused != 0 || stats.Txns > 2*int(open) {
+	if stats := r.Stats(r.now); stats.Waits+stats.Refused != 0 || stats.Txns > 2*c.open {
 		b.Fatalf("%+v", stats)
 	}
 }
