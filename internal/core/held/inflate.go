@@ -12,6 +12,9 @@ const inflatedAtOnce = 16
 // Change returns what t has added to its transaction. It is good until the store is next used.
 func (s *Store) Change(t *Thin) Change {
 	s.keys = t.keys.appendTo(s.keys[:0])
+	for i, k := range t.keys.keys {
+		s.keys[i] = k.Clone() // they may share their memory, and a record can lose some
+	}
 	return Change{op: opAdd, mode: t.mode, table: t.Table.ID, first: t.call, keys: s.keys}
 }
 

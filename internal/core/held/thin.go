@@ -150,7 +150,7 @@ func (s *Store) GrantThin(table *Table, a *ThinAsk) *Thin {
 
 // tallyThin fills in what t would add up to. It returns the transaction's last grant, and whether t is within all limits and repeats no call.
 func (s *Store) tallyThin(t *Thin, table *Table, a *ThinAsk) (last *Thin, plain bool) {
-	n := uint8(len(a.Keys))
+	n, limits := uint8(len(a.Keys)), s.config.Limits(table.ID)
 	t.ID, t.call, t.mode, t.count, t.first = a.ID, a.Call, a.Mode, n, a.First == nil
 	t.entries, t.sharing, t.weight, t.bytes, t.extra = n, 0, n, 0, 0
 	for o, calls := a.First, 1; o != nil; o, calls = o.Next, calls+1 {
@@ -170,7 +170,6 @@ func (s *Store) tallyThin(t *Thin, table *Table, a *ThinAsk) (last *Thin, plain 
 	if t.Opens() {
 		t.bytes += int32(holdingBytes + s.config.Extra.Holding)
 	}
-	limits := s.config.Limits(table.ID)
 	return last, t.weight <= ShortEntries && int(t.entries) <= limits.Budget && a.Total <= limits.exact()
 }
 

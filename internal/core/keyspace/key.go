@@ -45,6 +45,9 @@ func Bytes(b []byte) Key {
 	return Key{binary.BigEndian.Uint64(head[:]), lengths[n:min(n+1, 8)]}
 }
 
+// Clone returns a copy of k that shares no memory with it.
+func (k Key) Clone() Key { return Key{k.head, strings.Clone(k.rest)} }
+
 // Word returns the first 8 bytes of k, and whether they are the whole key.
 func (k Key) Word() (w uint64, whole bool) { return k.head, k.rest == "" }
 
@@ -114,12 +117,21 @@ func (k Key) Hash() uint64 {
 // Fold returns a word that stands for k, and for an 8-byte key is the key itself. It is quicker than Hash, and may change.
 func (k Key) Fold(seed uint64) uint64 {
 	w := k.head
-	for rest := k.rest; rest != ""; rest = rest[min(8, len(rest)):] {
-		var next [8]byte
-		copy(next[:], rest)
-		hi, lo := bits.Mul64(w^seed, 0x9e3779b97f4a7c15)
-		w = (hi ^ lo ^ binary.LittleEndian.Uint64(next[:])) + uint64(len(rest))
+	if k.rest == "" {
+		return w
 	}
+	add := func(next uint64) {
+		hi, lo := bits.Mul64(w^seed, 0x9e3779b97f4a7c15)
+		w = hi ^ lo ^ next
+	}
+	rest, last := k.rest, uint64(len(k.rest))
+	for ; len(rest) >= 8; rest = rest[8:] {
+		add(binary.LittleEndian.Uint64([]byte(rest[:8])))
+	}
+	for i := range len(rest) {
+		last = last<<8 | uint64(rest[i])
+	}
+	add(last)
 	return w
 }
 

@@ -40,10 +40,14 @@ func TestIntKeepsOrder(t *testing.T) {
 func FuzzUnpack(f *testing.F) {
 	f.Add(Pack(nil, []Key{Int(1), Int(-5)}))
 	f.Add(Pack(nil, []Key{Int(1), Bytes(nil), Bytes([]byte("a longer key"))}))
+	f.Add(Pack(nil, []Key{Bytes([]byte("nine long")), Int(1), Bytes([]byte("a longer key")), Bytes([]byte("and a third"))}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		keys, err := Unpack(nil, b)
 		if err != nil {
 			return
+		}
+		if joint, err := UnpackJointly(nil, b); err != nil || !slices.Equal(keys, joint) {
+			t.Fatalf("%v are unpacked jointly as %v, %v", keys, joint, err)
 		}
 		if again, err := Unpack(nil, Pack(nil, keys)); err != nil || !slices.Equal(keys, again) {
 			t.Fatalf("%v came back as %v, %v", keys, again, err)

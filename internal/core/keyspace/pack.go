@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 )
 
 // The first byte of a packed list says how its keys are laid out.
@@ -36,16 +37,23 @@ func packBytes(b []byte, keys []Key) []byte {
 }
 
 // Unpack appends the keys packed in b to keys. They do not point into b.
-func Unpack(keys []Key, b []byte) ([]Key, error) {
+func Unpack(keys []Key, b []byte) ([]Key, error) { return unpack(keys, b, nil) }
+
+// UnpackJointly is Unpack with one allocation for all long keys. So whoever keeps only some of them should Clone those.
+func UnpackJointly(keys []Key, b []byte) ([]Key, error) { return unpack(keys, b, new(strings.Builder)) }
+
+func unpack(keys []Key, b []byte, joint *strings.Builder) ([]Key, error) {
 	if len(b) == 0 {
 		return keys, errPacked
 	}
 	form, b := b[0], b[1:]
 	if form == packedWords && len(b)%8 == 0 {
-		for keys = slices.Grow(keys, len(b)/8); len(b) > 0; b = b[8:] {
-			keys = append(keys, Key{head: binary.BigEndian.Uint64(b)})
+		keys = slices.Grow(keys, len(b)/8)
+		words := keys[len(keys) : len(keys)+len(b)/8]
+		for i := range words {
+			words[i] = Key{head: binary.BigEndian.Uint64(b[8*i : 8*i+8])}
 		}
-		return keys, nil
+		return keys[:len(keys)+len(words)], nil
 	}
 	if form != packedBytes {
 		return keys, errPacked
@@ -55,7 +63,15 @@ func Unpack(keys []Key, b []byte) ([]Key, error) {
 		if n <= 0 || size > MaxKeyLen || int(size) > len(b)-n {
 			return keys, errPacked
 		}
-		keys = append(keys, Bytes(b[n:n+int(size)]))
+		if key := b[n : n+int(size)]; joint == nil || size <= 8 {
+			keys = append(keys, Bytes(key))
+		} else {
+			start := joint.Len()
+			joint.Grow(len(b) - 8) // only the first time: the keys that follow take less than they do in b
+			joint.WriteByte(9)
+			joint.Write(key[8:])
+			keys = append(keys, Key{binary.BigEndian.Uint64(key), joint.String()[start:]})
+		}
 		b = b[n+int(size):]
 	}
 	return keys, nil

@@ -100,32 +100,32 @@ func (s *shard) refuseLock(ss *Session, b *branch, r *wire.Request, status wire.
 // claimed bounds a length of time that is only a client's word, and so keeps times from overflowing.
 func claimed(ns int64) time.Duration { return min(max(time.Duration(ns), 0), 24*time.Hour) }
 
-// check returns the keys of a LOCK in scratch space, or says what is wrong with it that the lock table cannot know.
-func (s *shard) check(r *wire.Request, scratch *[]keyspace.Key) (_ []keyspace.Key, problem string) {
+// check says what is wrong with a LOCK that the lock table cannot know.
+func (s *shard) check(r *wire.Request, keys []keyspace.Key) (problem string) {
 	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
-	keys, err := unpack(r.Keys, scratch)
 	switch {
-	case err != nil:
-		return nil, err.Error()
 	case len(keys) == 0 && r.Manner != wire.Manner_PEEK:
-		return nil, "no keys"
+		return "no keys"
 	case !mode.Valid() || uint32(mode) != r.Mode:
-		return nil, fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
+		return fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
 	case len(r.Label) > wire.MaxLabel:
-		return nil, "the label is too long"
+		return "the label is too long"
 	case r.Shape == wire.Shape_RANGE && table.IsSharded():
 		if len(keys) != 2 || (keyspace.Range{Lo: keys[0], Hi: keys[1]}) != keyspace.AllKeys {
-			return nil, "a range on a sharded table must have every key"
+			return "a range on a sharded table must have every key"
 		}
 	case !s.contains(table, keys):
-		return nil, "the keys belong to another shard"
+		return "the keys belong to another shard"
 	}
-	return keys, ""
+	return ""
 }
 
 func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
-	keys, problem := s.check(r, &s.keys)
-	if problem != "" {
+	keys, err := s.unpack(r.Keys)
+	if err != nil {
+		return nil, err.Error()
+	}
+	if problem = s.check(r, keys); problem != "" {
 		return nil, problem
 	}
 	table, mode := keyspace.Table(r.Table), keyspace.Mode(r.Mode)
@@ -147,12 +147,13 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 	return &s.request, ""
 }
 
-func unpack(packed []byte, scratch *[]keyspace.Key) (_ []keyspace.Key, err error) {
+// unpack returns scratch space.
+func (s *shard) unpack(packed []byte) (_ []keyspace.Key, err error) {
 	if len(packed) == 0 {
 		return nil, nil
 	}
-	*scratch, err = keyspace.Unpack((*scratch)[:0], packed)
-	return *scratch, err
+	s.keys, err = keyspace.Unpack(s.keys[:0], packed)
+	return s.keys, err
 }
 
 func (s *shard) contains(table keyspace.Table, keys []keyspace.Key) bool {

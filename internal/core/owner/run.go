@@ -5,7 +5,6 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -24,7 +23,6 @@ type Run struct {
 	begun   int // thin transactions, less those that have ended, since it took the session's mutex
 
 	// Scratch space. A shard has its own, but this stays in the cache.
-	keys  []keyspace.Key
 	ask   held.ThinAsk
 	stamp wire.Reply
 }

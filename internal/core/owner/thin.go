@@ -34,11 +34,11 @@ func (run *Run) lockThin(r *wire.Request) bool {
 	if s.spent() || first == nil && !run.mayBegin(id) || first != nil && sessionOf(first) != run.ss {
 		return false
 	}
-	keys, problem := s.check(r, &run.keys)
-	if problem != "" {
+	a := &run.ask
+	keys, err := keyspace.UnpackJointly(a.Keys[:0], r.Keys)
+	if err != nil || s.check(r, keys) != "" {
 		return false
 	}
-	a := &run.ask
 	a.ID, a.First, a.Call, a.Mode, a.Keys = id, first, r.Call, keyspace.Mode(r.Mode), keys
 	a.Total, a.Extra = int(r.Total), branchBytes+int64(len(r.Label))
 	isNewcomer := !r.Holder && (first == nil || r.Manner != wire.Manner_WAIT) // as in lockKeys
