@@ -6,8 +6,8 @@
 //  2. Load overrides count where it is high and clearly uneven.
 //  3. No move raises the busier of its two nodes, so under a steady load the moves come to an end.
 //  4. Among nodes that these rules find equal, a shard goes to the machine that has the fewest, and then to such a zone.
-//  5. A standby is as far from its owner as can be. Among those, the standbys of one owner are spread evenly, and then those of
-//     one zone, so that a loss leaves the shards about even (standbys.go).
+//  5. A standby is as far from its owner as can be. Among those, a shard with a load gets the one that its owner's loss would leave
+//     least Busy. Then the standbys of one owner are spread evenly, and then those of one zone (standbys.go).
 //
 // With two equal nodes, and each shard's calls a second:
 //

@@ -8,49 +8,72 @@ import (
 // A succession counts what each node would inherit if another node, or a whole zone, were lost.
 type succession struct {
 	*plan
-	fromNode map[int][]int // by owner, and then by standby
-	fromZone map[int][]int
+	fromNode map[int][]legacy // by owner, and then by standby
+	fromZone map[int][]legacy
 	all      []int
 }
 
+type legacy struct {
+	shards int
+	load   float64
+}
+
+func (l *legacy) add(s Shard, sign int) {
+	l.shards, l.load = l.shards+sign, l.load+float64(sign)*s.Load
+}
+
 func newSuccession(nodes []Node, shards []Shard, standbys []Standby) *succession {
-	s := &succession{plan: newPlan(nodes, shards), fromNode: map[int][]int{}, fromZone: map[int][]int{}, all: make([]int, len(nodes))}
+	s := &succession{plan: newPlan(nodes, shards), fromNode: map[int][]legacy{}, fromZone: map[int][]legacy{}, all: make([]int, len(nodes))}
 	for i, standby := range standbys {
-		s.count(shards[i].Owner, standby.Node, 1)
+		s.count(s.shards[i], standby.Node, 1)
 	}
 	return s
 }
 
 // heirs returns what each node would inherit from an owner, and from its zone.
-func (s *succession) heirs(owner int) (ofNode, ofZone []int) {
-	row := func(table map[int][]int, key int) []int {
+func (s *succession) heirs(owner int) (ofNode, ofZone []legacy) {
+	row := func(table map[int][]legacy, key int) []legacy {
 		if table[key] == nil {
-			table[key] = make([]int, len(s.nodes))
+			table[key] = make([]legacy, len(s.nodes))
 		}
 		return table[key]
 	}
 	return row(s.fromNode, owner), row(s.fromZone, s.zones.of[owner])
 }
 
-func (s *succession) count(owner, standby, more int) {
-	if owner != Nobody && standby != Nobody {
-		ofNode, ofZone := s.heirs(owner)
-		ofNode[standby] += more
-		ofZone[standby] += more
+func (s *succession) count(shard Shard, standby, more int) {
+	if shard.Owner != Nobody && standby != Nobody {
+		ofNode, ofZone := s.heirs(shard.Owner)
+		ofNode[standby].add(shard, more)
+		ofZone[standby].add(shard, more)
 		s.all[standby] += more
 		s.machines.add(standby, more)
 	}
 }
 
 // choose is rule 5. It keeps the present standby unless another is clearly better.
-func (s *succession) choose(owner int, present Standby) int {
+func (s *succession) choose(shard Shard, present Standby) int {
+	owner := shard.Owner
 	ofNode, ofZone := s.heirs(owner)
+	burden := func(node int) float64 { // what it would carry beside this shard
+		load := s.load[node] + ofNode[node].load
+		if s.zones.of[node] != s.zones.of[owner] {
+			load = s.load[node] + ofZone[node].load
+		}
+		if node == present.Node {
+			load *= gain
+		}
+		if shard.Load == 0 || load < Busy {
+			return 0
+		}
+		return load / s.nodes[node].Capacity
+	}
 	byMerit := func(a, b int) int {
-		share := func(node, shards int) float64 { return float64(shards) / s.nodes[node].Capacity }
+		share := func(node int) float64 { return float64(ofNode[node].shards) / s.nodes[node].Capacity }
 		from := s.nodes[owner].Place
 		return cmp.Or(cmp.Compare(from.DistanceTo(s.nodes[b].Place), from.DistanceTo(s.nodes[a].Place)),
-			cmp.Compare(share(a, ofNode[a]), share(b, ofNode[b])),
-			cmp.Compare(s.share(a, ofZone[a]), s.share(b, ofZone[b])))
+			cmp.Compare(burden(a), burden(b)), cmp.Compare(share(a), share(b)),
+			cmp.Compare(s.share(a, ofZone[a].shards), s.share(b, ofZone[b].shards)))
 	}
 	order := func(a, b int) int {
 		return cmp.Or(byMerit(a, b), s.all[a]-s.all[b], s.machines.at(a)-s.machines.at(b))
@@ -82,13 +105,13 @@ func nominate(nodes []Node, shards []Shard, standbys []Standby, due func(Standby
 	}
 	s := newSuccession(nodes, shards, standbys)
 	for _, i := range s.busiestFirst() {
-		owner, present := shards[i].Owner, standbys[i]
-		if owner == Nobody || !due(present) {
+		shard, present := s.shards[i], standbys[i]
+		if shard.Owner == Nobody || !due(present) {
 			continue
 		}
-		s.count(owner, present.Node, -1)
-		to := s.choose(owner, present)
-		s.count(owner, to, 1)
+		s.count(shard, present.Node, -1)
+		to := s.choose(shard, present)
+		s.count(shard, to, 1)
 		if to != Nobody && to != present.Node {
 			moves = append(moves, Move{i, to})
 		}

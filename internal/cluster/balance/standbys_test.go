@@ -142,3 +142,38 @@ func BenchmarkReviewOfStandbys(b *testing.B) {
 		BetterStandbys(nodes, shards, standbys)
 	}
 }
+
+func TestABusyShardsStandbyIsTheLeastBusyNode(t *testing.T) {
+	nodes := inZones(1, 4)
+	shards := placed(nodes, 64)
+	standbys := settleStandbys(t, nodes, shards, nil)
+	for i, load := range []float64{30_000, 20_000, 10_000, 3000} {
+		shards[i].Load = load
+	}
+	standbys = settleStandbys(t, nodes, shards, standbys)
+	for i, standby := range standbys[:3] {
+		if standby.Node != shards[3].Owner {
+			t.Errorf("shard %d has the standby %d, and the least busy node is %d", i, standby.Node, shards[3].Owner)
+		}
+	}
+	shards[3].Load = 11_000
+	if moves := BetterStandbys(nodes, shards, standbys); len(moves) > 0 {
+		t.Errorf("a difference of a tenth replaces standbys: %v", moves)
+	}
+}
+
+func TestNoOwnerIsABusyShardsStandbyWhileNodesAreIdle(t *testing.T) {
+	for _, c := range []struct{ zones, each, busy int }{{1, 200, 64}, {3, 67, 64}, {1, 84, 20}, {3, 30, 20}} {
+		nodes := inZones(c.zones, c.each)
+		shards := placed(nodes, 64)
+		standbys := settleStandbys(t, nodes, shards, nil)
+		for i := range c.busy {
+			shards[i].Load = 5000
+		}
+		for i, standby := range settleStandbys(t, nodes, shards, standbys)[:c.busy] {
+			if slices.ContainsFunc(shards[:c.busy], func(s Shard) bool { return s.Owner == standby.Node }) {
+				t.Errorf("%+v: the standby of shard %d owns a busy shard", c, i)
+			}
+		}
+	}
+}
