@@ -9,28 +9,32 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// Credit protects an owner, but not the hot keys that its callers go on to. So the calls that have piled up while a shard was away
-// do not all leave when it is back. They stand in its backlogs, and leave in the order and rhythm in which their work first began,
-// only faster. journal/backlogs-by-age.md and journal/the-pile-after-a-failover.md have the figures.
+// Credit keeps an owner from drowning, but allows a queue in which every lock is held for twenty times as long. Calls then meet,
+// each costs twice as much, and the queue stays. So the calls that have piled up while a shard was away do not all leave when it is back.
+// They stand in its backlogs, and leave in the order and rhythm in which their work first began, only faster or slower.
+// journal/pacing-a-pile.md has the figures.
 //
-//  1. Later newcomers line up behind those in the backlog until none is left.
-//  2. Holders have a backlog of their own, which they join only while the shard is away. They pass every gate, so a thousand at once
-//     would jam the table, and the owner would be too busy with that for its other shards.
-//  3. For a holder there, the shard is still away. So it yields if it holds anyone up, and one that may not yield does not stay.
+//  1. The speed follows the client's strain, so a replay takes what the owners and the client have to spare.
+//  2. Later newcomers line up behind those in the backlog, and under strain so do holders. So a slow replay relieves the new owner
+//     of its ordinary work too, and a queue there ends. But all pass the backlogs of a long outage, which get only what they leave.
+//  3. Holders have a backlog of their own, which goes faster. They pass every gate, so a thousand at once would jam the table.
+//  4. For a holder there, the shard is still away. So it yields if it holds anyone up, and one that may not yield does not stay.
+//  5. A branch that has done nothing but join a backlog is dormant. No new session or owner concerns it, so none costs a visit to each.
 const (
-	// The oldest waits no longer under a slow replay than under a quick one, and everyone else has less load to put up with.
-	leastSpeedup = 1.5
-	// These are for what came during the outage.
-	longestReplay, longestReplayOfHolders = time.Second, wire.CycleBound / 4
+	mostSpeedup = 3
+	// Whatever the strain, a replay nears this speed, and has half of it after so long. An owner that cannot bear that is for credit to deal with.
+	leastSpeedup, relief = 1.25, 1500 * time.Millisecond
 
-	longestGap = 5 * time.Millisecond // or a few calls, far apart, would wait for nothing
+	longOutage = DefaultLease       // more than a failover
+	longestGap = wire.LongAfter / 2 // or a few calls, far apart, would wait for nothing
 )
 
 type backlog struct {
 	list[*branch]
 	// A retry can join at any time, and must not wait its turn a second time. Those that have left the list are skipped.
 	order byAge
-	replay
+	// Its replay came to the work that began at reached when the time was at. Both are 0 until that begins.
+	reached, at clock.Time
 }
 
 func (b *backlog) join(br *branch) {
@@ -54,22 +58,36 @@ func (b *backlog) eldest() *branch {
 	}
 }
 
-// A replay is the zero value until the shard is back.
-type replay struct {
-	speedup     float64
-	reached, at clock.Time // it came to the work that began at reached when the time was at
-}
-
 // backlogs are a route's.
-type backlogs struct{ ofNewcomers, ofHolders backlog }
+type backlogs struct {
+	ofNewcomers, ofHolders backlog
+	back                   clock.Time    // when the shard was, or 0
+	outage                 time.Duration // how long the first call had waited by then
+}
 
 func (b *backlogs) len() int { return b.ofNewcomers.len + b.ofHolders.len }
 
-func (b *backlogs) stopReplays() { b.ofNewcomers.replay, b.ofHolders.replay = replay{}, replay{} }
+func (b *backlogs) both() [2]*backlog { return [...]*backlog{&b.ofHolders, &b.ofNewcomers} }
 
-// mustLineUp is rule 1. A retry whose age the replay has passed goes at once.
+func (b *backlogs) startReplays(now clock.Time) {
+	b.back = now
+	for _, one := range b.both() {
+		if one.len > 0 {
+			b.outage = max(b.outage, now.Sub(one.oldest().unsent.oldest().since))
+		}
+	}
+}
+
+func (b *backlogs) stopReplays() {
+	b.back, b.outage = 0, 0
+	for _, one := range b.both() {
+		one.reached, one.at = 0, 0
+	}
+}
+
+// mustLineUp is rule 2. A retry whose age the replay has passed goes at once.
 func (b *backlogs) mustLineUp(t *Txn) bool {
-	return b.ofNewcomers.len > 0 && t.began > b.ofNewcomers.reached
+	return b.ofNewcomers.len > 0 && t.began > b.ofNewcomers.reached && b.outage <= longOutage
 }
 
 func (br *branch) isHolderInBacklog() bool { return br.inLine.in == &br.route.backlogs.ofHolders.list }
@@ -81,14 +99,30 @@ func (h *Holder) holdBack(br *branch) bool {
 		return false
 	case br.isNewcomer():
 		r.backlogs.ofNewcomers.join(br)
-	case r.away && br.state <= asked && q.isAllThatAYieldingHolderDoes():
+	case (r.away || r.backlogs.back != 0 && h.strain.headroom() < 1) && br.state <= asked && q.isAllThatAYieldingHolderDoes():
 		r.backlogs.ofHolders.join(br)
 		h.mindAbsence(q)
 		h.watch(br.txn)
 	default:
 		return false
 	}
+	if br.hasOnlyBegun() {
+		br.route.dormant.push(&br.inRoute, br)
+	}
 	return true
+}
+
+func (br *branch) hasOnlyBegun() bool {
+	return br.state == fresh && br.out.len == 0 && br.unsent.len == 1 && br.unsent.oldest().takesTurn()
+}
+
+// awaken must come before br makes another request, or joins another line.
+func (br *branch) awaken() {
+	if r := br.route; br.inRoute.in == &r.dormant {
+		if r.branches.push(&br.inRoute, br); r.state != open {
+			r.stalled.push(&br.inLine, br)
+		}
+	}
 }
 
 func (q *request) isAllThatAYieldingHolderDoes() bool {
@@ -102,39 +136,47 @@ func (h *Holder) replayBacklogs(r *route) {
 		r.backlogs = backlogs{}
 		return
 	}
-	if r.state != open || r.link.silent(h.now) {
+	if r.state != open || r.link.silent(h.now) || r.isAway(h.now) {
 		r.backlogs.stopReplays()
 		return
 	}
-	h.replay(&r.backlogs.ofHolders, longestReplayOfHolders)
-	h.replay(&r.backlogs.ofNewcomers, longestReplay)
+	b := &r.backlogs
+	if b.back == 0 {
+		b.startReplays(h.now)
+	}
+	headroom := h.strain.headroom()
+	h.replay(&b.ofHolders, b.speedup(2*headroom, h.now)*max(float64(b.outage)/float64(longOutage), 1))
+	if speedup := b.speedup(headroom, h.now); b.outage <= longOutage {
+		h.replay(&b.ofNewcomers, speedup)
+	} else {
+		h.replay(&b.ofNewcomers, max(speedup, leastSpeedup)-1)
+	}
 	h.spendCredit(r.link)
 }
 
-func (h *Holder) replay(b *backlog, longest time.Duration) {
+func (b *backlogs) speedup(headroom float64, now clock.Time) float64 {
+	spent := float64(now.Sub(b.back)) / float64(relief)
+	return max(min(headroom, mostSpeedup), leastSpeedup*spent*spent/(1+spent*spent))
+}
+
+func (h *Holder) replay(b *backlog, speedup float64) {
 	if b.len > 0 && b.at == 0 {
-		b.start(longest, h.now)
+		b.reached, b.at = b.eldest().txn.began, h.now
 	}
-	for b.len > 0 {
+	reach := time.Duration(speedup * float64(min(h.now.Sub(b.at), 2*TickEvery))) // to make up for a pause of the client would cause the next
+	for b.at = h.now; b.len > 0; {
 		br := b.eldest()
-		gap := float64(max(br.txn.began.Sub(b.reached), 0)) / b.speedup
-		due := b.at.Add(min(time.Duration(gap), longestGap))
-		if h.now < due {
+		b.reached = max(b.reached, br.txn.began.Add(-longestGap))
+		gap := max(br.txn.began.Sub(b.reached), 0)
+		if b.reached = b.reached.Add(min(gap, reach)); reach < gap {
 			return
 		}
-		b.reached, b.at = max(b.reached, br.txn.began), due
+		reach -= gap
+		br.awaken()
 		h.queueUp(br)
 		h.report(br.txn)
 	}
 	*b = backlog{}
-}
-
-func (b *backlog) start(longest time.Duration, now clock.Time) {
-	formed := now
-	for br := range b.all {
-		formed = min(formed, br.unsent.oldest().since)
-	}
-	b.replay = replay{max(leastSpeedup, float64(now.Sub(formed))/float64(longest)), b.eldest().txn.began, now}
 }
 
 // A ticket names its transaction too, since branches are used again.

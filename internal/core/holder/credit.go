@@ -51,13 +51,13 @@ func (h *Holder) offer(br *branch) {
 		return
 	}
 	if r.state != open {
-		r.stalled.push(&br.inLine, br)
+		if !r.away || !br.hasOnlyBegun() || !h.holdBack(br) {
+			r.stalled.push(&br.inLine, br)
+		}
 		return
 	}
-	if r.backlogs.mustLineUp(br.txn) || r.link.silent(h.now) {
-		if h.holdBack(br) {
-			return
-		}
+	if (r.backlogs.mustLineUp(br.txn) || r.isAway(h.now) || r.link.silent(h.now)) && h.holdBack(br) {
+		return
 	}
 	if r.link.overloaded && br.mayOverdraw() {
 		h.takeTurn(br)
@@ -104,7 +104,7 @@ func (h *Holder) queueUp(br *branch) {
 
 // hurry is for a newcomer that has ceased to be one, or a holder that may yield no more.
 func (h *Holder) hurry(br *branch) {
-	if !br.isStalled() {
+	if br.awaken(); !br.isStalled() {
 		br.inLine.leave()
 		h.offer(br)
 	}
@@ -217,9 +217,9 @@ func (h *Holder) refuseOverdue(l *Link, line *list[*branch]) {
 }
 
 // mayBeRefused spares a call that a node had taken in before its connection broke. It also spares a large transaction or call,
-// which may be the overload by itself, and would lose all its work at every attempt.
+// which may be the overload by itself, and would lose all its work at every attempt. And a retry that awaits its obstacle is not tried again.
 func (q *request) mayBeRefused() bool {
-	return q.op == wire.Op_LOCK && q.manner != wire.Manner_SHADOW && !q.repeated && q.frame == 0 &&
+	return q.op == wire.Op_LOCK && q.manner != wire.Manner_SHADOW && q.manner != wire.Manner_AWAIT && !q.repeated && q.frame == 0 &&
 		len(q.call.Picked) == 0 && len(q.call.parts) < keyspace.ManyKeys && !q.branch.txn.isLarge()
 }
 

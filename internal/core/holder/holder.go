@@ -76,7 +76,8 @@ type Holder struct {
 	requests pool[request]
 	scratch  wire.Request
 
-	race race
+	race   race
+	strain strain
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.

@@ -144,7 +144,9 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 			return
 		}
 	}
-	l.echoed(clock.Time(r.Echo), now)
+	if l.echoed(clock.Time(r.Echo), now); r.Kind == wire.Kind_ANSWER && r.WaitedNs == 0 {
+		h.strain.note(now.Sub(clock.Time(r.Echo))-l.quickest, now)
+	}
 	l.credit, l.overloaded, l.pace = r.Credit, r.Overloaded, time.Duration(r.PaceNs)
 	// What limits trust comes before the trust that this reply gives.
 	switch r.Kind {

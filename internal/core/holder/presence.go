@@ -109,7 +109,13 @@ func (h *Holder) setAway(r *route, away bool) {
 		return
 	}
 	r.away = away
-	for br := range r.branches.all {
+	if h.mindAbsences(&r.branches); away {
+		h.mindAbsences(&r.dormant)
+	}
+}
+
+func (h *Holder) mindAbsences(branches *list[*branch]) {
+	for br := range branches.all {
 		for _, requests := range []*list[*request]{&br.out, &br.unsent} {
 			for q := range requests.all {
 				if q.call != nil {

@@ -108,7 +108,7 @@ func (q *request) takesTurn() bool {
 
 func (h *Holder) send(q *request) {
 	br := q.branch
-	if br.route.state == open && br.isStalled() {
+	if br.awaken(); br.route.state == open && br.isStalled() {
 		h.repeat(br)
 	}
 	if br.route.state == open && !q.takesTurn() {

@@ -50,7 +50,7 @@ func (h *Holder) isQuiet() bool {
 	}
 	branches := 0
 	for _, r := range h.wanted {
-		if branches += r.branches.len; branches > fewBranches || r.state != open || r.downSince != 0 || !r.inUse() {
+		if branches += r.branches.len; branches > fewBranches || r.state != open || r.downSince != 0 || !r.inUse() || r.dormant.len > 0 {
 			return false
 		}
 		for br := range r.branches.all {

@@ -22,6 +22,7 @@ type route struct {
 	left            bool       // its owner has said that it no longer serves it, and it has not been open since
 
 	branches list[*branch]
+	dormant  list[*branch] // more of them: see backlog.go
 	holders  int           // how many of them are holding
 	stalled  list[*branch] // those that have something to send, or to say again, once it is open
 	backlogs backlogs
@@ -43,7 +44,7 @@ const (
 	open                       // requests leave, and replies renew its trust
 )
 
-func (r *route) inUse() bool { return r.branches.len > 0 }
+func (r *route) inUse() bool { return r.branches.len+r.dormant.len > 0 }
 
 // hasAsked reports whether the owner may have a branch of this client.
 func (r *route) hasAsked() bool {
