@@ -47,8 +47,8 @@ func (n *node) considerOffer(ctx context.Context, offer api.Offer) (none struct{
 func (n *node) serveStreams(w http.ResponseWriter, r *http.Request) {
 	if a, err := n.agentOf(r.FormValue("to")); err != nil {
 		http.Error(w, err.Error(), http.StatusGone)
-	} else if link, err := api.AcceptStreams(w); err == nil {
-		a.ServeStreams(link)
+	} else {
+		api.AcceptStreams(w, a.ServeStreams)
 	}
 }
 

@@ -30,16 +30,28 @@ var (
 // Client opens a link over c, with TLS unless config is nil. When it succeeds the node's process is alive;
 // the node has not yet been told who is calling. It closes c if it fails.
 func Client(ctx context.Context, c net.Conn, config *tls.Config) (*Conn, error) {
+	return open(ctx, c, config, Protocol, func(net.Conn) error { return nil })
+}
+
+// Upgrade is Client for a connection that begins as HTTP/1. ask returns once the node has agreed to switch.
+func Upgrade(ctx context.Context, c net.Conn, config *tls.Config, ask func(net.Conn) error) (*Conn, error) {
+	return open(ctx, c, config, "http/1.1", ask)
+}
+
+func open(ctx context.Context, c net.Conn, config *tls.Config, protocol string, ask func(net.Conn) error) (*Conn, error) {
 	s := &socket{Conn: c, dialled: true}
 	stream := net.Conn(s)
 	if config != nil {
 		config = config.Clone()
-		config.NextProtos = []string{Protocol}
+		config.NextProtos = []string{protocol}
 		stream = tls.Client(s, config)
 	}
 	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
 	var version uint8
-	_, err := stream.Write(greeting)
+	err := ask(stream)
+	if err == nil {
+		_, err = stream.Write(greeting)
+	}
 	if err == nil {
 		version, err = readGreeting(stream)
 	}
@@ -63,13 +75,16 @@ func NewIncoming(c net.Conn) Incoming { return Incoming{&socket{Conn: c}} }
 func OpensLink(first []byte) bool { return len(first) > 0 && first[0] == magic[0] }
 
 // Link answers a client's greeting. stream is the connection itself, or what has been put on top of it.
-func (in Incoming) Link(stream net.Conn) (*Conn, error) {
+func (in Incoming) Link(stream net.Conn) (*Conn, error) { return in.LinkUpTo(stream, wire.MaxRequest) }
+
+// LinkUpTo is Link for messages of up to limit bytes.
+func (in Incoming) LinkUpTo(stream net.Conn, limit int) (*Conn, error) {
 	version, err := readGreeting(stream)
 	// Answer even a wrong version, so that the client can say which two met.
 	if _, werr := stream.Write(greeting); err != nil || werr != nil {
 		return nil, errors.Join(err, werr)
 	}
-	return newConn(stream, in.socket, wire.MaxRequest, version), nil
+	return newConn(stream, in.socket, limit, version), nil
 }
 
 // readGreeting returns the version that both sides will speak.

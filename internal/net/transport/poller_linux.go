@@ -84,7 +84,7 @@ func (p *Poller) Close() {
 	}
 }
 
-// Each calls handle with each message that arrives on c, which must not be over the size of a request, until that or
+// Each calls handle with each message that arrives on c, until that or
 // the connection fails. One call is one turn, whose time is charged to the caller's Share. So handle must not block, and
 // should soon stop taking further messages with Next. Afterwards c is read only by Each, and must be freed.
 func (p *Poller) Each(c *Conn, caller *Share, handle func([]byte) error) error {

@@ -43,6 +43,7 @@ type Client struct {
 	HTTP    *http.Client
 	Cluster func() string // if set, names the only cluster whose nodes may answer
 
+	certs      *certs.Folder
 	handshaken *atomic.Int64 // the clock.Time of its latest handshake; nil without TLS
 }
 
@@ -57,7 +58,7 @@ func NewClient(dir string) (Client, error) {
 
 // Over returns a Client that uses t, with TLS unless folder is nil.
 func Over(t *http.Transport, folder *certs.Folder) Client {
-	c := Client{HTTP: &http.Client{Transport: t}}
+	c := Client{HTTP: &http.Client{Transport: t}, certs: folder}
 	if folder != nil {
 		c.handshaken = new(atomic.Int64)
 		t.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -153,6 +154,10 @@ func (c Client) send(req *http.Request, want int) (*http.Response, error) {
 	} else if ok {
 		return nil, fmt.Errorf(NoAnswer+" %s: %w", req.Host, ue.Err)
 	}
+	return expect(resp, want)
+}
+
+func expect(resp *http.Response, want int) (*http.Response, error) {
 	if resp.StatusCode != want {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))

@@ -22,14 +22,21 @@ type Link struct {
 	w *bufio.Writer
 }
 
+func (c Client) newUpgrade(ctx context.Context, addr, path, protocol string) (*http.Request, error) {
+	req, err := c.newRequest(ctx, http.MethodPost, addr, path, nil)
+	if err == nil {
+		req.Header.Set("Connection", "Upgrade")
+		req.Header.Set("Upgrade", protocol)
+	}
+	return req, err
+}
+
 // Upgrade makes a link to the node at addr.
 func (c Client) Upgrade(ctx context.Context, addr, path, protocol string) (*Link, error) {
-	req, err := c.newRequest(ctx, http.MethodPost, addr, path, nil)
+	req, err := c.newUpgrade(ctx, addr, path, protocol)
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", protocol)
 	resp, err := c.send(req, http.StatusSwitchingProtocols)
 	if err != nil {
 		return nil, err
@@ -44,15 +51,23 @@ func (c Client) Upgrade(ctx context.Context, addr, path, protocol string) (*Link
 
 // AcceptUpgrade is the other end of Upgrade.
 func AcceptUpgrade(w http.ResponseWriter, protocol string) (*Link, error) {
-	conn, buffered, err := http.NewResponseController(w).Hijack()
+	conn, buffered, err := switchTo(w, protocol)
 	if err != nil {
 		return nil, err
 	}
+	return &Link{conn, bufio.NewReader(withDeadline{conn, buffered}), bufio.NewWriter(conn)}, nil
+}
+
+func switchTo(w http.ResponseWriter, protocol string) (net.Conn, io.Reader, error) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
 		conn.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return &Link{conn, bufio.NewReader(withDeadline{conn, buffered}), bufio.NewWriter(conn)}, nil
+	return conn, buffered, nil
 }
 
 // withDeadline gives up on a node that has been silent for far longer than any lease. One that lives dials again.
@@ -85,13 +100,6 @@ func (l *Link) Queue(m interface{ MarshalVT() ([]byte, error) }) error {
 
 // Flush writes what has been queued.
 func (l *Link) Flush() error { return l.w.Flush() }
-
-// Arrived reports whether Receive would return without waiting.
-func (l *Link) Arrived() bool {
-	buffered, _ := l.r.Peek(l.r.Buffered())
-	size, n := binary.Uvarint(buffered)
-	return n > 0 && size <= uint64(len(buffered)-n)
-}
 
 // Receive reads one message.
 func (l *Link) Receive(m interface{ UnmarshalVT([]byte) error }) error {

@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
-	"net/url"
 
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
@@ -68,13 +66,3 @@ func (c Client) Offer(ctx context.Context, addr string, o Offer) error {
 	_, err := post[struct{}](ctx, c, addr, "/v1/node/offer", o)
 	return err
 }
-
-const streamsProtocol = "rowlock-streams"
-
-// DialStreams connects an owner to an incarnation that keeps copies of its shards.
-func (c Client) DialStreams(ctx context.Context, to record.Owner) (*Link, error) {
-	return c.Upgrade(ctx, to.Addr, "/v1/node/streams?to="+url.QueryEscape(to.ID), streamsProtocol)
-}
-
-// AcceptStreams is the other end of DialStreams.
-func AcceptStreams(w http.ResponseWriter) (*Link, error) { return AcceptUpgrade(w, streamsProtocol) }

@@ -361,6 +361,13 @@ func (c *webConn) write(b []byte) (int, error) {
 	return n, err
 }
 
+// LinkUpTo is for a connection that has been hijacked, and whose caller has sent nothing since. It must still be closed.
+func (c *webConn) LinkUpTo(limit int) (*transport.Conn, error) {
+	_ = c.socket.SetDeadline(time.Now().Add(strangerTime))
+	defer c.socket.SetDeadline(time.Time{})
+	return c.socket.(transport.Incoming).LinkUpTo(c.Conn, limit)
+}
+
 // SetWriteDeadline leaves that to Write. The server would clear it after each answer in HTTP/1.
 func (c *webConn) SetWriteDeadline(time.Time) error { return nil }
 

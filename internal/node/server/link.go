@@ -90,7 +90,8 @@ func (l *link) charge(bytes int64) bool {
 	return true
 }
 
-func (l *link) flush() {
+// Flush writes what is queued, and then closes a link that is closing.
+func (l *link) Flush() {
 	closing := l.closing.Load() // first, so that the reply that says why is written
 	l.conn.Flush()
 	if closing {
@@ -102,10 +103,12 @@ func (l *link) flush() {
 type unwritten struct {
 	any   atomic.Bool
 	mu    sync.Mutex
-	links []*link
+	links []flusher
 }
 
-func (u *unwritten) add(l *link) {
+type flusher interface{ Flush() }
+
+func (u *unwritten) add(l flusher) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.links = append(u.links, l)
@@ -116,7 +119,7 @@ func (u *unwritten) write() {
 	if !u.any.Load() {
 		return
 	}
-	var few [16]*link
+	var few [16]flusher
 	u.mu.Lock()
 	links := append(few[:0], u.links...)
 	clear(u.links)
@@ -124,7 +127,7 @@ func (u *unwritten) write() {
 	u.any.Store(false)
 	u.mu.Unlock()
 	for _, l := range links {
-		l.flush()
+		l.Flush()
 	}
 }
 
@@ -149,7 +152,7 @@ func (s *Server) Serve(caller *callers.Link) {
 	}
 	s.owner.Disconnect(l.session)
 	l.charge(0)
-	l.flush()
+	l.Flush()
 	s.unwritten.write()
 }
 
@@ -206,9 +209,8 @@ func (l *link) takeTurn(message []byte) error {
 	handled, err := l.handle(message, began)
 	l.inTurn.Store(false)
 	s.unwritten.write() // first, since a grant to another is what more calls wait for
-	l.flush()
+	l.Flush()
 	s.timing.note(clock.Now().Sub(began), handled)
-	s.yieldToStreams()
 	if err == nil && l.conn.Unsent() > congestedBytes {
 		return errCongested
 	}

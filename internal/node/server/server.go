@@ -71,7 +71,6 @@ type Server struct {
 
 	surveying chan struct{} // one at a time
 	unwritten unwritten
-	streamed  atomic.Bool // see send
 	timing    timing
 	yielded   atomic.Int64 // a clock.Time: see between
 
@@ -96,7 +95,7 @@ func New(config Config) *Server {
 	s.owner = owner.New(owner.Config{
 		Cluster: config.Cluster, Former: config.Former, Shards: config.Shards, Memory: s.memory, Seed: rand.Uint64(),
 		IdleLimit: config.IdleLimit, MaxTxns: config.MaxTxns, EpochFences: config.EpochFences, Wake: s.kick.Send, Between: s.between,
-		Stir: config.Stir, Send: s.send,
+		Stir: config.Stir, Send: config.Send,
 	})
 	s.poller.Spin(config.Spin)
 	s.running.Go(s.work)

@@ -1,10 +1,11 @@
 package server
 
 import (
-	"runtime"
+	"net"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
 
@@ -19,36 +20,38 @@ func (s *Server) BeginMove(shard int) {
 	s.Each(func(o *owner.Owner, now clock.Time) { o.BeginMove(shard, now) })
 }
 
-// smallBatch is the bytes of a few changes, whose call waits for the acknowledgement.
-const smallBatch = 1 << 10
-
-// TakeBatch is owner.Owner.TakeBatch. A large copy comes without a break, so the node's own clients get a turn now and then.
-func (s *Server) TakeBatch(batch *wire.Changes) (ack *wire.Ack) {
-	s.Each(func(o *owner.Owner, now clock.Time) { ack = o.TakeBatch(batch, now) })
-	if batch.SizeVT() > smallBatch {
-		s.between()
+// Poll implements streams.Server. The connection takes turns with the callers, so a large copy cannot keep them waiting.
+func (s *Server) Poll(conn *transport.Conn, handle func([]byte) error) error {
+	l := &link{conn: conn}
+	if !s.join(l) {
+		return net.ErrClosed
 	}
-	return ack
+	defer s.leave(l)
+	return s.poller.Each(conn, new(transport.Share), func(message []byte) (err error) {
+		defer endOnPanic()
+		for began, more := clock.Now(), true; more; message, more = conn.Next() {
+			if err = handle(message); err != nil || clock.Now().Sub(began) > longestTurn {
+				break
+			}
+		}
+		conn.Flush()
+		if s.unwritten.write(); conn.Unsent() > mostUnsentToNode {
+			return errCongested
+		}
+		return err
+	})
 }
 
-// TakeAcks is owner.Owner.TakeAck for each. It writes the answers itself, which spares each mirrored call a thread's wake-up.
-func (s *Server) TakeAcks(acks []*wire.Ack) {
-	defer endOnPanic()
-	for _, ack := range acks {
-		s.owner.TakeAck(ack, clock.Now())
-	}
-	s.unwritten.write()
+// mostUnsentToNode is more than a sender of streams queues, so only a node that reads no acknowledgements meets it.
+const mostUnsentToNode = 64 << 20
+
+// FlushAfterStep implements streams.Server.
+func (s *Server) FlushAfterStep(conn *transport.Conn) { s.unwritten.add(conn) }
+
+// TakeBatch is owner.Owner.TakeBatch, for a handler of Poll.
+func (s *Server) TakeBatch(batch *wire.Changes) *wire.Ack {
+	return s.owner.TakeBatch(batch, clock.Now())
 }
 
-func (s *Server) send(to string, batch *wire.Changes) {
-	s.config.Send(to, batch)
-	s.streamed.Store(true)
-}
-
-// yieldToStreams lets the goroutine that writes a batch run on this thread. The poller is about to block in a system call,
-// and another thread would take that goroutine over only after a sleep.
-func (s *Server) yieldToStreams() {
-	if s.streamed.Load() && s.streamed.Swap(false) {
-		runtime.Gosched()
-	}
-}
+// TakeAck is owner.Owner.TakeAck, for a handler of Poll.
+func (s *Server) TakeAck(ack *wire.Ack) { s.owner.TakeAck(ack, clock.Now()) }

@@ -1,17 +1,15 @@
 package shards
 
 import (
-	"context"
-
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/streams"
 )
 
 func (a *Agent) newSender() *streams.Sender {
-	dial := func(ctx context.Context, to record.Owner) (streams.Link, error) { return a.Peers.DialStreams(ctx, to) }
-	return streams.NewSender(a.ctx, streams.Config{Dial: dial, TakeAcks: a.Server.TakeAcks})
+	return streams.NewSender(a.ctx, a.Server, a.Peers.DialStreams)
 }
 
 // receivers returns, by ID, the nodes that have or are to get a copy of one of this node's shards.
@@ -28,9 +26,9 @@ func (a *Agent) receivers(m *placement.Map) map[string]record.Owner {
 // Send is owner.Config.Send.
 func (a *Agent) Send(to string, batch *wire.Changes) { a.sender.Send(to, batch) }
 
-// ServeStreams takes another owner's batches, until the link fails or the incarnation ends.
-func (a *Agent) ServeStreams(link streams.Link) {
-	streams.Serve(a.ctx, link, func(batch *wire.Changes) *wire.Ack {
+// ServeStreams takes another owner's batches, until the connection fails or the incarnation ends.
+func (a *Agent) ServeStreams(conn *transport.Conn) {
+	streams.Serve(a.ctx, a.Server, conn, func(batch *wire.Changes) *wire.Ack {
 		a.taking.RLock()
 		defer a.taking.RUnlock()
 		if a.ctx.Err() != nil {

@@ -8,6 +8,7 @@
 //  1. An owner has one connection to each node that its shards' records name, whatever the number of shards.
 //  2. Batches keep their order, and are lost with their connection. Package owner notices that, and sends them again.
 //  3. An idle connection costs one ping in pingEvery. One that has brought nothing back since the last ping is dialled again.
+//  4. Nothing is handed to another goroutine. The step that makes a batch writes it, and the thread that reads clients reads these too.
 package streams
 
 import (
@@ -18,35 +19,35 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
-	"rowlock/internal/node/feeds"
-	"rowlock/internal/notify"
 )
 
 const (
 	// pingEvery lets two pings be late before the other node closes the connection as silent.
-	pingEvery = 3 * time.Second
+	pingEvery, silentAfter = 3 * time.Second, 10 * time.Second
 	// redialAfter leaves several attempts before a standby is dismissed for its silence.
 	redialAfter = 50 * time.Millisecond
-	// mostQueued bounds the probes and repeats that pile up behind a blocked write. The streams' windows bound the bytes.
-	mostQueued = 1 << 14
+	// These bound the probes and repeats that pile up behind a dial, or a blocked write. The latter is the windows of 64 streams.
+	mostEarly, mostUnsent = 1 << 14, 32 << 20
 )
 
-// A Link also says whether a whole message is waiting to be received. Those that have come together are answered in one write.
-type Link interface {
-	feeds.Link
-	Arrived() bool
+// A Server is a node's lock server.
+type Server interface {
+	// Poll calls handle with each message until that or the connection fails, and writes what it queues there.
+	Poll(conn *transport.Conn, handle func([]byte) error) error
+	// FlushAfterStep may be called during a step of the owner.
+	FlushAfterStep(*transport.Conn)
+	TakeAck(*wire.Ack)
 }
 
-// Config is what a Sender needs from its node.
-type Config struct {
-	Dial     func(context.Context, record.Owner) (Link, error)
-	TakeAcks func([]*wire.Ack)
-}
+// A Dialer connects to Serve at an incarnation.
+type Dialer func(context.Context, record.Owner) (*transport.Conn, error)
 
 // A Sender is an incarnation's end of the connections that it has dialled. It is safe for concurrent use.
 type Sender struct {
-	cfg     Config
+	server  Server
+	dial    Dialer
 	ctx     context.Context
 	running sync.WaitGroup
 
@@ -57,13 +58,14 @@ type Sender struct {
 type peer struct {
 	record.Owner
 	hangUp context.CancelFunc
-	wake   notify.Signal
-	queue  []*wire.Changes // under the Sender's mutex
+	// These are under the Sender's mutex.
+	conn  *transport.Conn
+	early []*wire.Changes // for as long as that is nil
 }
 
 // NewSender returns a Sender whose connections end with ctx.
-func NewSender(ctx context.Context, cfg Config) *Sender {
-	return &Sender{cfg: cfg, ctx: ctx, peers: map[string]*peer{}}
+func NewSender(ctx context.Context, server Server, dial Dialer) *Sender {
+	return &Sender{server: server, dial: dial, ctx: ctx, peers: map[string]*peer{}}
 }
 
 // Reach keeps a connection to each of these, and to no others. They are given by their IDs.
@@ -79,7 +81,7 @@ func (s *Sender) Reach(wanted map[string]record.Owner) {
 	for id, to := range wanted {
 		if s.peers[id] == nil && s.ctx.Err() == nil {
 			ctx, hangUp := context.WithCancel(s.ctx)
-			p := &peer{Owner: to, hangUp: hangUp, wake: notify.New()}
+			p := &peer{Owner: to, hangUp: hangUp}
 			s.peers[id] = p
 			s.running.Go(func() { s.keepConnected(ctx, p) })
 		}
@@ -90,100 +92,95 @@ func (s *Sender) Reach(wanted map[string]record.Owner) {
 func (s *Sender) Send(to string, batch *wire.Changes) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p := s.peers[to]; p != nil && len(p.queue) < mostQueued {
-		p.queue = append(p.queue, batch)
-		p.wake.Send()
+	if p := s.peers[to]; p != nil {
+		s.queue(p, batch)
 	}
 }
 
-// Wait is for after the Sender's context has ended. Once it has returned, TakeAcks is called no more.
+func (s *Sender) queue(p *peer, batch *wire.Changes) {
+	switch {
+	case p.conn == nil && len(p.early) < mostEarly:
+		p.early = append(p.early, batch)
+	case p.conn != nil && p.conn.Unsent() < mostUnsent && p.conn.Queue(batch):
+		s.server.FlushAfterStep(p.conn)
+	}
+}
+
+// Wait is for after the Sender's context has ended. Once it has returned, TakeAck is called no more.
 func (s *Sender) Wait() {
 	s.Reach(nil)
 	s.running.Wait()
-}
-
-func (s *Sender) dequeue(p *peer) (batches []*wire.Changes) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	batches, p.queue = p.queue, nil
-	return batches
 }
 
 func (s *Sender) keepConnected(ctx context.Context, p *peer) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		dialling, cancel := context.WithTimeout(ctx, pingEvery)
-		link, err := s.cfg.Dial(dialling, p.Owner)
+		conn, err := s.dial(dialling, p.Owner)
 		cancel()
 		if err == nil {
-			s.use(ctx, p, link)
+			s.use(ctx, p, conn)
 		}
-		s.dequeue(p)
+		s.attach(p, nil)
 		_ = clock.Sleep(ctx, redialAfter-time.Since(began))
 	}
 }
 
-// use returns once the link has failed, and is closed.
-func (s *Sender) use(ctx context.Context, p *peer, link Link) {
-	ctx, hangUp := context.WithCancel(ctx)
-	var heard atomic.Bool
-	var tasks sync.WaitGroup
-	tasks.Go(func() { s.write(ctx, p, link); hangUp() })
-	tasks.Go(func() { s.read(link, &heard); hangUp() })
-	for heard.Store(true); clock.Sleep(ctx, pingEvery) == nil && heard.Swap(false); {
-		s.Send(p.ID, &wire.Changes{Stream: noStream})
+// attach queues the early batches on conn, or drops them if that is nil.
+func (s *Sender) attach(p *peer, conn *transport.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := 0; conn != nil && i < len(p.early); i++ {
+		conn.Queue(p.early[i])
 	}
-	hangUp()
-	link.Close()
-	tasks.Wait()
+	p.conn, p.early = conn, nil
 }
 
 // noStream marks a ping, and its answer.
 const noStream = 0
 
-func (s *Sender) read(link Link, heard *atomic.Bool) {
-	var acks []*wire.Ack
-	for ack := new(wire.Ack); link.Receive(ack) == nil; ack = new(wire.Ack) {
-		if heard.Store(true); ack.Stream != noStream {
-			acks = append(acks, ack)
-		}
-		if len(acks) > 0 && !link.Arrived() {
-			s.cfg.TakeAcks(acks)
-			acks = acks[:0]
-		}
-	}
-}
-
-func (s *Sender) write(ctx context.Context, p *peer, link Link) {
-	for {
-		for _, batch := range s.dequeue(p) {
-			if link.Queue(batch) != nil {
-				return
-			}
-		}
-		if link.Flush() != nil {
-			return
-		}
-		select {
-		case <-p.wake:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// Serve answers an owner's batches with what take returns, unless that is nil, until the link fails or ctx ends.
-func Serve(ctx context.Context, link Link, take func(*wire.Changes) *wire.Ack) {
+// use returns once conn has failed, and is freed.
+func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
+	defer conn.Free()
+	s.attach(p, conn)
+	conn.Flush()
 	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	context.AfterFunc(ctx, func() { link.Close() })
-	for batch := new(wire.Changes); link.Receive(batch) == nil; batch = new(wire.Changes) {
-		ack := &wire.Ack{Stream: noStream}
-		if batch.Stream != noStream {
-			ack = take(batch)
+	var heard atomic.Bool
+	var pinging sync.WaitGroup
+	pinging.Go(func() {
+		for heard.Store(true); clock.Sleep(ctx, pingEvery) == nil && heard.Swap(false); conn.Flush() {
+			conn.Queue(&wire.Changes{Stream: noStream})
 		}
-		if ack != nil && link.Queue(ack) != nil || !link.Arrived() && link.Flush() != nil {
-			return
+		conn.Close()
+	})
+	_ = s.server.Poll(conn, func(message []byte) error { // whatever has ended it, the remedy is another
+		var ack wire.Ack
+		err := ack.UnmarshalVT(message)
+		if heard.Store(true); err == nil && ack.Stream != noStream {
+			s.server.TakeAck(&ack)
 		}
-	}
+		return err
+	})
+	hangUp()
+	pinging.Wait()
+}
+
+// Serve answers an owner's batches with what take returns, unless that is nil, until conn fails or falls silent, or ctx ends.
+func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(*wire.Changes) *wire.Ack) {
+	defer context.AfterFunc(ctx, conn.Close)()
+	silence := time.AfterFunc(silentAfter, conn.Close)
+	defer silence.Stop()
+	_ = server.Poll(conn, func(message []byte) error { // the owner dials again
+		var batch wire.Changes
+		if err := batch.UnmarshalVT(message); err != nil {
+			return err
+		}
+		if batch.Stream == noStream {
+			silence.Reset(silentAfter)
+			conn.Queue(&wire.Ack{Stream: noStream})
+		} else if ack := take(&batch); ack != nil {
+			conn.Queue(ack)
+		}
+		return nil
+	})
 }

@@ -3,7 +3,7 @@ package streams
 import (
 	"context"
 	"errors"
-	"io"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
 
@@ -25,45 +26,45 @@ type rig struct {
 	acked          []uint64
 }
 
+// An end is one of a pipe. It loses what follows the greeting if the rig says so.
 type end struct {
-	*rig
+	net.Conn
+	rig     *rig
 	number  int
-	in, out chan []byte
-	ctx     context.Context
-	hangUp  context.CancelFunc
+	greeted bool
 }
 
-func (e end) Arrived() bool { return len(e.in) > 0 }
-func (e end) Flush() error  { return e.ctx.Err() }
-func (e end) Close() error  { e.hangUp(); return nil }
-
-func (e end) Queue(m interface{ MarshalVT() ([]byte, error) }) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	b, err := m.MarshalVT()
-	if e.packets++; e.number > e.deafThrough {
-		e.out <- b
+func (e *end) Write(b []byte) (int, error) {
+	var deaf bool
+	if e.rig.with(func() { deaf, e.greeted = e.greeted && e.number <= e.rig.deafThrough, true }); deaf {
+		return len(b), nil
 	}
-	return err
+	return e.Conn.Write(b)
 }
 
-func (e end) Receive(m interface{ UnmarshalVT([]byte) error }) error {
-	select {
-	case b := <-e.in:
-		return m.UnmarshalVT(b)
-	case <-e.ctx.Done():
-		return io.EOF
+func (r *rig) Poll(conn *transport.Conn, handle func([]byte) error) error {
+	for {
+		message, err := conn.Read()
+		if err == nil {
+			r.with(func() { r.packets++ })
+			err = handle(message)
+		}
+		if conn.Flush(); err != nil {
+			return err
+		}
 	}
+}
+
+func (r *rig) FlushAfterStep(conn *transport.Conn) { conn.Flush() }
+
+func (r *rig) TakeAck(ack *wire.Ack) {
+	r.with(func() { r.acked = append(r.acked, ack.Position) })
 }
 
 func play(t *testing.T, scene func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := new(rig)
-		r.Sender = NewSender(t.Context(), Config{Dial: r.dial, TakeAcks: func(acks []*wire.Ack) {
-			for _, ack := range acks {
-				r.with(func() { r.acked = append(r.acked, ack.Position) })
-			}
-		}})
+		r.Sender = NewSender(t.Context(), r, r.dial)
 		defer r.Wait()
 		r.Reach(map[string]record.Owner{"b": {ID: "b"}})
 		scene(t, r)
@@ -82,16 +83,21 @@ func (r *rig) after(d time.Duration, f func()) {
 	r.with(f)
 }
 
-func (r *rig) dial(context.Context, record.Owner) (Link, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.dials++; r.down {
+func (r *rig) dial(ctx context.Context, _ record.Owner) (*transport.Conn, error) {
+	var number int
+	var down bool
+	if r.with(func() { r.dials++; number, down = r.dials, r.down }); down {
 		return nil, errors.New("refused")
 	}
-	ctx, hangUp := context.WithCancel(context.Background())
-	there, back := make(chan []byte, 100), make(chan []byte, 100)
-	go Serve(ctx, end{r, r.dials, there, back, ctx, hangUp}, func(b *wire.Changes) *wire.Ack { return &wire.Ack{Stream: b.Stream, Position: b.Position} })
-	return end{r, r.dials, back, there, ctx, hangUp}, nil
+	here, there := net.Pipe()
+	go func() {
+		in := transport.NewIncoming(&end{Conn: there, rig: r, number: number})
+		if conn, err := in.Link(in); err == nil {
+			defer conn.Free()
+			Serve(context.Background(), r, conn, func(b *wire.Changes) *wire.Ack { return &wire.Ack{Stream: b.Stream, Position: b.Position} })
+		}
+	}()
+	return transport.Client(ctx, &end{Conn: here, rig: r, number: number}, nil)
 }
 
 func (r *rig) send(to string, positions ...uint64) {
