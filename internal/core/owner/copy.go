@@ -37,19 +37,22 @@ func (s *shard) isCopy() bool { return s.state == copying || s.state == copied }
 func (s *shard) standsBy() bool { return s.state == copying && !s.intake.whole }
 
 // TakeBatch replays a batch, which it only borrows, in one short step. What it returns, unless nil, is for the sender's TakeAck, and may be lost.
-func (o *Owner) TakeBatch(batch *wire.Changes, now clock.Time) *wire.Ack {
+//
+// early, unless nil, may get that answer instead, before the replay and under the shard's mutex. So no promotion comes between the two.
+// A replay that fails then discards the copy, as a standby may at any time. A move's receiver may not, so it answers afterwards.
+func (o *Owner) TakeBatch(batch *wire.Changes, early func(*wire.Ack), now clock.Time) *wire.Ack {
 	s := o.shard(int(batch.Shard))
 	if s == nil {
 		return nil
 	}
 	o.makeRoom(now)
 	s.lock(now)
-	ack := s.takeBatch(batch)
+	ack := s.takeBatch(batch, early)
 	s.unlock()
 	return ack
 }
 
-func (s *shard) takeBatch(batch *wire.Changes) *wire.Ack {
+func (s *shard) takeBatch(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack {
 	in := &s.intake
 	if batch.Stream > in.stream && s.mayBeginCopy(batch) {
 		s.drop()
@@ -61,10 +64,20 @@ func (s *shard) takeBatch(batch *wire.Changes) *wire.Ack {
 	}
 	if s.state == copying && !batch.Probe && batch.Position == in.position {
 		s.epoch, in.position, in.whole, in.revision = batch.Epoch, in.position+1, batch.Whole, batch.Revision
+		answered := early != nil && !batch.Whole
+		if answered {
+			early(in.answer(batch))
+		}
 		if err := s.replay(batch); err != nil {
 			s.discard(err)
+		} else if answered {
+			return nil
 		}
 	}
+	return in.answer(batch)
+}
+
+func (in *intake) answer(batch *wire.Changes) *wire.Ack {
 	return &wire.Ack{
 		Shard: batch.Shard, Stream: in.stream, Position: in.position,
 		Missed: batch.Probe && in.position < batch.Position, Discarded: in.discarded,

@@ -144,7 +144,7 @@ func (s *site) deliver(l letter) {
 	case l.ack != nil:
 		n.TakeAck(l.ack, n.now)
 	default:
-		if ack := n.TakeBatch(l.batch, n.now); ack != nil {
+		if ack := n.TakeBatch(l.batch, nil, n.now); ack != nil {
 			s.mail = append(s.mail, letter{from: n, to: l.from, ack: ack})
 		}
 	}

@@ -190,7 +190,7 @@ func TestABatchThatIsOutOfTurnLeavesTheCopyAsItWas(t *testing.T) {
 		batch *wire.Changes
 		has   int
 	}{{last, 0}, {first, 1}, {first, 1}, {abandoned, 1}, {last, 2}, {abandoned, 2}, {first, 2}} {
-		ack := to.TakeBatch(step.batch, to.now)
+		ack := to.TakeBatch(step.batch, nil, to.now)
 		if len(to.contents()) != step.has || (ack == nil) != (step.batch == abandoned) || ack != nil && int(ack.Position) != step.has {
 			t.Fatalf("step %d: the answer is %v, and the copy has %q", i, ack, to.contents())
 		}

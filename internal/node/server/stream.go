@@ -49,8 +49,8 @@ const mostUnsentToNode = 64 << 20
 func (s *Server) FlushAfterStep(conn *transport.Conn) { s.unwritten.add(conn) }
 
 // TakeBatch is owner.Owner.TakeBatch, for a handler of Poll.
-func (s *Server) TakeBatch(batch *wire.Changes) *wire.Ack {
-	return s.owner.TakeBatch(batch, clock.Now())
+func (s *Server) TakeBatch(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack {
+	return s.owner.TakeBatch(batch, early, clock.Now())
 }
 
 // TakeAck is owner.Owner.TakeAck, for a handler of Poll.

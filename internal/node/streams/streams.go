@@ -165,20 +165,31 @@ func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
 	pinging.Wait()
 }
 
-// Serve answers an owner's batches with what take returns, unless that is nil, until conn fails or falls silent, or ctx ends.
-func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(*wire.Changes) *wire.Ack) {
+// A batch of so many bytes takes longer to replay than an answer takes to write.
+const largeBatch = 512
+
+// Serve answers an owner's batches by take, which is owner.Owner.TakeBatch, until conn fails or falls silent, or ctx ends.
+func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	silence := time.AfterFunc(silentAfter, conn.Close)
 	defer silence.Stop()
+	answerNow := func(ack *wire.Ack) {
+		conn.Queue(ack)
+		conn.Flush()
+	}
 	_ = server.Poll(conn, func(message []byte) error { // the owner dials again
 		var batch wire.Changes
-		if err := batch.UnmarshalVT(message); err != nil {
+		if err := batch.UnmarshalVTUnsafe(message); err != nil {
 			return err
+		}
+		var early func(*wire.Ack)
+		if len(message) >= largeBatch {
+			early = answerNow
 		}
 		if batch.Stream == noStream {
 			silence.Reset(silentAfter)
 			conn.Queue(&wire.Ack{Stream: noStream})
-		} else if ack := take(&batch); ack != nil {
+		} else if ack := take(&batch, early); ack != nil {
 			conn.Queue(ack)
 		}
 		return nil

@@ -49,13 +49,18 @@ func (st *stream) takeBatch(b []byte) {
 		return
 	}
 	must(0, batch.UnmarshalVTUnsafe(b))
-	ack := n.Owner.TakeBatch(batch, n.Clock())
+	var ack *wire.Ack
+	answer := func(a *wire.Ack) {
+		ack = a
+		st.acks.write(must(a.MarshalVT()))
+	}
+	if last := n.Owner.TakeBatch(batch, answer, n.Clock()); last != nil {
+		answer(last)
+	}
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s  %s", n.Name, st.from.Name, showBatch(batch, ack))
 	}
-	if clear(b); ack != nil { // the owner only borrows it
-		st.acks.write(must(ack.MarshalVT()))
-	}
+	clear(b) // the owner only borrows it
 	st.stepMove(batch)
 }
 
