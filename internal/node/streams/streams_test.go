@@ -94,7 +94,9 @@ func (r *rig) dial(ctx context.Context, _ record.Owner) (*transport.Conn, error)
 		in := transport.NewIncoming(&end{Conn: there, rig: r, number: number})
 		if conn, err := in.Link(in); err == nil {
 			defer conn.Free()
-			Serve(context.Background(), r, conn, func(b *wire.Changes) *wire.Ack { return &wire.Ack{Stream: b.Stream, Position: b.Position} })
+			Serve(context.Background(), r, conn, func(b *wire.Changes, _ func(*wire.Ack)) *wire.Ack {
+				return &wire.Ack{Stream: b.Stream, Position: b.Position}
+			})
 		}
 	}()
 	return transport.Client(ctx, &end{Conn: here, rig: r, number: number}, nil)
