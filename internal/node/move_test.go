@@ -387,7 +387,7 @@ func TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster(t *testing.T) {
 
 // Some of the drained node's shards are frozen as the stall begins.
 func TestAStallOfEtcdDuringAMoveAbortsNobody(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	stallEtcdDuringADrain(t, 12*time.Second, 10*time.Second)
 }
 

@@ -128,7 +128,7 @@ func TestASettlementOutlivesItsOwnerBesideAnExternalEtcd(t *testing.T) {
 }
 
 func TestASettlementOutlivesItsOwnerJustAfterTheGrantorsHaveChanged(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+	suite.Long(t)
 	t.Parallel()
 	c, grantors, _ := startBesideAnEtcdThatCanStall(t, 4)
 	stopped := index(grantors[0].Name)

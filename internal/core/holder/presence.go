@@ -47,7 +47,7 @@ func (r *route) awayTooLong(now clock.Time) bool {
 
 // awaitsFailover is true of a mirrored transaction, which would have to start again if its call failed.
 func (br *branch) awaitsFailover(now clock.Time) bool {
-	return br.txn.Mirrored() && now.Sub(br.route.downSince) < wire.LongestDoubt
+	return br.txn.Mirrored() && now.Sub(max(br.route.downSince, br.route.kept)) < wire.LongestDoubt
 }
 
 // want has Tick tend r from now on.
@@ -97,7 +97,9 @@ func (h *Holder) tendRoute(r *route) (found bool) {
 	}
 	h.setAway(r, r.downSince != 0 && h.now.Sub(r.downSince) >= patience)
 	if r.link != nil && (r.inUse() || r.downSince != 0) {
-		h.reach(r.link)
+		if h.reach(r.link); r.state == sought {
+			h.askIfKept(r)
+		}
 		h.replayBacklogs(r)
 		h.shed(r.link)
 	}

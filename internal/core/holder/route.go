@@ -17,9 +17,10 @@ type route struct {
 	link    *Link    // the owner of that epoch, or nil
 	resumes []uint64 // the ids of the RESUMEs that are out
 
-	trusted, leased clock.Time // as they were when it was last open
-	swept           clock.Time // the end of patience for which checkLease last looked at its branches
-	left            bool       // its owner has said that it no longer serves it, and it has not been open since
+	trusted, leased   clock.Time // as they were when it was last open
+	swept             clock.Time // the end of patience for which checkLease last looked at its branches
+	kept, askedIfKept clock.Time // when a node last said that it keeps its locks between two epochs, and when its link was last asked
+	left              bool       // its owner has said that it no longer serves it, and it has not been open since
 
 	branches list[*branch]
 	dormant  list[*branch] // more of them: see backlog.go
@@ -80,6 +81,8 @@ func (h *Holder) announced(l *Link, reply *wire.Reply) {
 		}
 		if r := &h.routes[a.Shard]; a.ServedHere {
 			h.follow(r, l, a.Epoch)
+		} else if a.KeptHere {
+			r.kept = h.now
 		} else {
 			h.hearOf(r, a)
 		}

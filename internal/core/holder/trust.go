@@ -71,7 +71,20 @@ func (l *Link) renewAfter(now clock.Time) time.Duration {
 
 // longPatience is for locks that may well outlast the client's lease: a standby has them, or their shard has been frozen for a move.
 // Either way the next owner counts that lease only from when it opens the shard.
-func (h *Holder) longPatience() time.Duration { return max(h.config.Lease, wire.LongestDoubt) }
+// It begins anew whenever a node says that it keeps them, so it ends only for a client that is cut off, or if they are lost.
+func (h *Holder) longPatience(r *route) time.Duration {
+	sinceRenewed := max(r.kept.Sub(r.leasedUntil())+h.config.Lease, 0)
+	return max(h.config.Lease, sinceRenewed+wire.LongestDoubt)
+}
+
+// askIfKept is for a route that is shut. A lookup goes to each node in turn, which among hundreds is too seldom.
+func (h *Holder) askIfKept(r *route) {
+	if h.now.Sub(max(r.downSince, r.askedIfKept)) >= wire.LongestDoubt/4 && r.inUse() && h.knowsRoutes(r.link) {
+		m := h.message(wire.Op_LOOKUP)
+		m.Shards, r.askedIfKept = []uint32{r.shard}, h.now
+		h.write(r.link, m)
+	}
+}
 
 // patience returns how long the locks of br may be in doubt.
 func (h *Holder) patience(br *branch) time.Duration {
@@ -79,7 +92,7 @@ func (h *Holder) patience(br *branch) time.Duration {
 		return math.MaxInt64 / 2 // its locks outlast any lease
 	}
 	if br.copied || br.route.left || br.txn.prepared != nil {
-		return h.longPatience()
+		return h.longPatience(br.route)
 	}
 	return h.config.Lease
 }
@@ -90,7 +103,7 @@ func (h *Holder) givenUpAt(r *route, patience time.Duration) clock.Time {
 
 // checkLease aborts the transactions with locks in r once the client's patience with them has ended.
 func (h *Holder) checkLease(r *route) {
-	end := h.givenUpAt(r, h.longPatience())
+	end := h.givenUpAt(r, h.longPatience(r))
 	if h.now < end {
 		end = r.leasedUntil()
 	}

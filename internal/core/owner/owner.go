@@ -131,7 +131,7 @@ func (o *Owner) receive(ss *Session, r *wire.Request, now clock.Time) {
 	case wire.Op_PING:
 		o.pong(ss, r.Id)
 	case wire.Op_LOOKUP:
-		o.lookup(ss, r)
+		o.lookup(ss, r, now)
 	case wire.Op_RESUME, wire.Op_LOCK, wire.Op_UNDO, wire.Op_RELEASE, wire.Op_PROGRESS, wire.Op_MIRROR, wire.Op_PREPARE:
 		if !o.leased(now) {
 			o.refuse(ss, noLease)

@@ -3,6 +3,7 @@ package owner
 import (
 	"maps"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 )
 
@@ -88,14 +89,19 @@ func (o *Owner) servedRoutes() (routes []*wire.Route) {
 
 // lookup counts each question about a shard. A client was told all routes when it began, so it asks only about one that it cannot reach.
 // That replaces nobody: one rack that is cut off must not be able to end a settlement.
-func (o *Owner) lookup(ss *Session, r *wire.Request) {
+func (o *Owner) lookup(ss *Session, r *wire.Request, now clock.Time) {
+	reply, asked := &wire.Reply{Kind: wire.Kind_ROUTES, Id: r.Id}, r.Shards[:min(len(r.Shards), len(o.shards))]
+	for _, number := range asked {
+		if s := o.shard(int(number)); s != nil && o.leased(now) && s.keepsLocks() {
+			reply.Routes = append(reply.Routes, &wire.Route{Shard: number, KeptHere: true})
+		}
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	reply := &wire.Reply{Kind: wire.Kind_ROUTES, Id: r.Id}
 	if len(r.Shards) == 0 {
 		reply.Routes = o.allRoutes()
 	}
-	for _, number := range r.Shards[:min(len(r.Shards), len(o.routes))] {
+	for _, number := range asked {
 		if int(number) >= len(o.routes) {
 			continue
 		}
@@ -107,6 +113,12 @@ func (o *Owner) lookup(ss *Session, r *wire.Request) {
 		}
 	}
 	o.send(ss, reply)
+}
+
+// keepsLocks is true of a shard that is between two epochs, and so reaps nobody.
+func (s *shard) keepsLocks() (keeps bool) {
+	s.look(0, func() { keeps = s.state == frozen || s.state == copied || s.state == promoted })
+	return keeps
 }
 
 // UnreachableReports returns how often clients have told this node that they cannot reach a shard, by the address of its owner at the time.

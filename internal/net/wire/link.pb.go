@@ -1758,7 +1758,9 @@ type Route struct {
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Addr  string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
 	// The node that says so serves this epoch now.
-	ServedHere    bool `protobuf:"varint,4,opt,name=served_here,json=servedHere,proto3" json:"served_here,omitempty"`
+	ServedHere bool `protobuf:"varint,4,opt,name=served_here,json=servedHere,proto3" json:"served_here,omitempty"`
+	// It has the shard's locks, and keeps them until the next epoch can begin. Only an answer to LOOKUP says so.
+	KeptHere      bool `protobuf:"varint,5,opt,name=kept_here,json=keptHere,proto3" json:"kept_here,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1819,13 @@ func (x *Route) GetAddr() string {
 func (x *Route) GetServedHere() bool {
 	if x != nil {
 		return x.ServedHere
+	}
+	return false
+}
+
+func (x *Route) GetKeptHere() bool {
+	if x != nil {
+		return x.KeptHere
 	}
 	return false
 }
@@ -1973,13 +1982,14 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\tR\x06former\"h\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\"\x85\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x1f\n" +
 	"\vserved_here\x18\x04 \x01(\bR\n" +
-	"servedHere*\x8d\x01\n" +
+	"servedHere\x12\x1b\n" +
+	"\tkept_here\x18\x05 \x01(\bR\bkeptHere*\x8d\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\b\n" +
