@@ -144,8 +144,9 @@ func (s *site) deliver(l letter) {
 	case l.ack != nil:
 		n.TakeAck(l.ack, n.now)
 	default:
-		if ack := n.TakeBatch(l.batch, nil, n.now); ack != nil {
-			s.mail = append(s.mail, letter{from: n, to: l.from, ack: ack})
+		answer := func(ack *wire.Ack) { s.mail = append(s.mail, letter{from: n, to: l.from, ack: ack}) }
+		if ack := n.TakeBatch(l.batch, answer, n.now); ack != nil {
+			answer(ack)
 		}
 	}
 }

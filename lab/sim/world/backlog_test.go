@@ -12,7 +12,7 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// One client begins 1,000 transactions a second at a shard whose owner is lost.
+// One client begins 1,000 transactions a second at a shard whose owner is lost. The outage is long, so those that come after it pass the backlog.
 func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*bed, *Node){
@@ -26,8 +26,9 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 			node := d.Nodes[0]
 			table, lost := node.Owner.Stats(node.Clock()).Shards[0].Shard, d.Now
 			lose(d, node)
-			granted := make([]time.Duration, count)
+			began, granted := make([]time.Duration, count), make([]time.Duration, count)
 			for i := range granted {
+				began[i] = d.Now
 				txn := d.begin(d.Clients[0])
 				txn.lock(table, keyspace.Exclusive, i, func(err error) {
 					granted[i] = d.Now
@@ -38,13 +39,18 @@ func TestABacklogIsReplayedInOrderAndNotAllAtOnce(t *testing.T) {
 				})
 				d.run(time.Millisecond)
 			}
-			end := d.Now
 			d.run(10 * time.Millisecond)
 
-			if !slices.IsSorted(granted) || granted[0] < lost+2*time.Second || granted[count-1] < end-time.Millisecond {
-				t.Fatalf("the grants are missing or out of order: the first %v after the fault, the last %v", granted[0]-lost, granted[count-1]-lost)
+			piled, _ := slices.BinarySearch(began, granted[0])
+			if !slices.IsSorted(granted[:piled-2]) || granted[0] < lost+2*time.Second || slices.Contains(granted, 0) {
+				t.Fatalf("the grants are missing or out of order: the first %v after the fault", granted[0]-lost)
 			}
-			for i := 100; i < count; i++ {
+			for i := piled; i < count; i++ {
+				if took := granted[i] - began[i]; took > 2*time.Millisecond {
+					t.Fatalf("call %d came after the outage, and took %v", i, took)
+				}
+			}
+			for i := 100; i < piled-2; i++ {
 				if took := granted[i] - granted[i-100]; took < 20*time.Millisecond {
 					t.Fatalf("what came in 100 ms went in %v, up to call %d", took, i)
 				}
