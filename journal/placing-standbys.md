@@ -85,7 +85,7 @@ A candidate now also comes in the write that places its shard. With that, and wi
 
 - **A shard without a standby made the status `NOT READY`.** An audit hung on that: a transaction that fills its owner's memory fits no node of the same size as a copy. The manual's check between two restarts would have hung too. Only a copy under way counts now.
 - **A stop took two more rounds of the controller,** which is 2 s when etcd is flooded with settings. A hand-over now nominates the old standby by itself, and a node that has resigned is not failed over as well.
-- **Beside an external etcd, a new cluster could not fail over for 13 s,** which is [longer than a settlement waits](bugs/a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md).
+- **Beside an external etcd, a new cluster could not fail over for 13 s,** which was [longer than a settlement waited](bugs/a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md).
 
 ## Checking it
 

@@ -1,6 +1,6 @@
 # A stall of etcd that begins during a move aborts that shard's holders
 
-Ids: none (found later). State: fixed for stalls of up to 10 s, and open beyond.
+Ids: none (found later). State: fixed.
 
 **Found by** a tester of the running system.
 
@@ -10,12 +10,14 @@ Ids: none (found later). State: fixed for stalls of up to 10 s, and open beyond.
 
 **Fix.** A client that has been told that its shard has left now waits for 10 s, in doubt, whatever its lease. A frozen shard reaps nobody, so its locks are all there when etcd is back.
 
-**Still open.** A longer stall aborts those holders. While the swap's outcome is unknown, neither node may serve: that is the blocking of an atomic commit, and no timeout ends it safely.
-Clients could wait without any bound, but they would then wait as long for a cluster that is gone. Three designs that keep the shard trusted were worked through on paper, and none was built.
+A longer stall still aborted them. While the swap's outcome is unknown neither node may serve, and no timeout ends that safely. But clients that waited without any bound would wait as long for a cluster that is gone.
+So a node that has the frozen shard, and its own lease, now says so when a client looks the shard up, and the 10 s begin anew. That word gives no trust, so a wrong one costs only time.
+
+**Cost.** The shard does not serve during the stall, and its holders stay in doubt for as long. Three designs that keep the shard trusted were worked through on paper, and none was built.
 
 - *The old owner vouches until it knows the outcome,* as it does for a heavy shard until the receiver has answered. That is unsafe. etcd may have applied the swap and stalled only for the sender. The receiver then opens the shard at once, since an inherited lease waits for nothing. It reaps a client that it does not hear, while the old owner goes on renewing that client's trust. The key is held twice.
 - *The swap comes first, and the freeze after it.* The record would then name a receiver that does not have the state. It must wait for that, and be told to give up if the sender dies. Standbys make that possible, since the receiver could fall back on the mirrored branches.
   But coordinators refuse the old epoch once they see the swap. So an owner that did not hear of its own write would lose the lease of all its shards.
 - *The old owner vouches for as long as the receiver allows.* The receiver would promise, again and again, that it has not opened the shard, and will reap nobody until a stated time. This looks safe, and is the one to try. It is a new lease between two nodes, which needs a new version of the protocol, a proof, and a model in the simulator. A mistake in it grants a key twice, whereas this bug only aborts transactions, and tells them so.
 
-**Test.** `TestAStallOfEtcdDuringAMoveMayOutlastTheClientsLease`, and for a stall of 12 s `TestAStallOfEtcdDuringAMoveAbortsNobody`, in `internal/node/move_test.go`.
+**Test.** `TestAStallOfEtcdDuringAMoveMayOutlastTheClientsLease`, and for a stall of 12 s `TestAStallOfEtcdDuringAMoveAbortsNobody`, in `internal/node/move_test.go`. `TestHoldersWaitForAFrozenShardOnlyWhileANodeSaysThatItKeepsIt` simulates one of 30 s.
