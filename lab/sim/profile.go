@@ -148,6 +148,17 @@ func (p *profile) addTrouble(random *rand.Rand) {
 	}
 }
 
+const firstRichSeed = 1_000_000_000
+
+// enrich makes late cycles about five times as likely.
+func (p *profile) enrich(random *rand.Rand) {
+	p.crowd, p.hotKey, p.scans, p.surveys = 0, false, false, false
+	p.cluster.Standbys, p.anyLease, p.timeouts = true, random.IntN(4) > 0, random.IntN(5) == 0
+	p.durableOdds, p.think = oneOf(random, 1, 2, 2, 5), 30*ms
+	p.length = warmUp + oneOf(random, 900*ms, 1500*ms, 2000*ms)
+	p.orderAmbushes, p.standbyFaults, p.faults = oneOf(random, 1, 2, 4), oneOf(random, 0, 1, 1, 3), oneOf(random, 0, 1, 2, 4, 8)
+}
+
 func newTable(random *rand.Rand, place int) table {
 	t := table{id: keyspace.Table(place), keys: shortKeys[1 : 1+oneOf(random, 2, 6, 12, 40)]}
 	t.limits = held.Limits{Budget: 1 + random.IntN(5), KeepGaps: random.IntN(4) == 0}

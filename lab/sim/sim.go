@@ -15,6 +15,8 @@
 //	rowlock-lab sim --seeds 100000    names each seed that breaks one
 //	rowlock-lab sim --seed 42         prints every message and fault of that seed
 //
+// The seeds from 1,000,000,000 on are rich in faults that strike a cycle.
+//
 // An oracle that cannot fail proves nothing. So testdata/planted holds bugs, each with the promise that it must be seen to break.
 package sim
 
@@ -127,6 +129,9 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 		seed: seed, profile: newProfile(random),
 		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
 		toldLeft: map[*world.Client]uint64{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
+	}
+	if seed >= firstRichSeed {
+		r.enrich(random)
 	}
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
