@@ -72,6 +72,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [`Run` failed if an overload refused the wait after a yield](an-overload-ended-runs-wait-after-a-yield.md) |
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
+|  | [A client that failed between two frames hid its cycle](a-client-that-failed-between-two-frames-hid-its-cycle.md) |
 |  | [Hundreds of cycles through a replacement that keeps gaps cost their clients their leases](cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) |
 |  | [A failover drops a paused client's wait, as a move did, and hides its cycle for a long lease](a-move-hides-a-paused-clients-cycle.md) |
 |  | [Two kinds of cycle through prepared transactions stood for over 2 s](cycles-through-prepared-transactions-stood.md) |

@@ -16,3 +16,5 @@ A weight that never changes at all would make a large `LockAll` the victim of an
 **Cost.** One round trip, for a call that has shadows when it becomes firm.
 
 **Test.** `TestACallGainsWeightOnlyOnceNoOwnerHasItsEarlierWeight` in `internal/core/holder/lock_test.go`.
+
+A model-run review of the fix found one gap. A call does not wait for an UNDO to a shard that is away, so it could become firm while that shard kept its shadow. It now stays as it is until its next retreat (`TestACallGainsNoWeightWhileAnAbsentShardHasItsShadow`).

@@ -79,6 +79,7 @@ func (h *holding) dropReaches() {
 
 type table struct {
 	hadLongQueue bool // see wasInLongQueue
+	contention   contention
 
 	history.Limits
 	id       keyspace.Table

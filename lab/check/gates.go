@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -194,12 +195,43 @@ func (gs *gates) remove(v *visitor) {
 	delete(gs.visitors, v.id)
 }
 
+// contention says when each of a table's keys was last wanted by a call that may have waited. Only those can be a jam's.
+type contention struct {
+	keys map[keyspace.Key]clock.Time
+	all  clock.Time // by a range, or a call with many keys
+	kept int        // keys, when the old ones were last dropped
+}
+
+const contentionMemory, mostContended = longestStay + jamMemory, 64
+
+func (n *contention) note(ask *history.Event, now clock.Time) {
+	if len(ask.Keys) > mostContended || len(ask.Ranges) > 0 {
+		n.all = now
+		return
+	}
+	if n.keys == nil {
+		n.keys = map[keyspace.Key]clock.Time{}
+	} else if len(n.keys) > 2*n.kept {
+		maps.DeleteFunc(n.keys, func(_ keyspace.Key, at clock.Time) bool { return now.Sub(at) > contentionMemory+linger })
+		n.kept = len(n.keys)
+	}
+	for _, key := range ask.Keys {
+		n.keys[key] = now
+	}
+}
+
+func (k *call) wantsContended() bool {
+	n, since := &k.table.contention, max(k.asked.Add(-contentionMemory), 1)
+	return n.all >= since || slices.ContainsFunc(k.ask.Keys, func(key keyspace.Key) bool { return n.keys[key] >= since })
+}
+
 // mayBeKeptOut reports whether k is a call that can have waited outside its table, and that table has been crowded since.
-// Any call that precedes the first grant may be the first to reach an owner. A jam can also keep out a later one, if its transaction has used no other table.
+// Any call that precedes the first grant may be the first to reach an owner. A jam can also keep out a later one that wants a contended key,
+// if its transaction has used no other table.
 // A burst is let in in order, so it does not explain why later first calls have passed this one over.
 func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 	onlyHere := len(k.txn.holdings) == 1 && !k.table.id.IsSharded() && !k.concurrent
-	if !k.opening && !onlyHere || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
+	if !k.opening && !(onlyHere && k.wantsContended()) || !k.queues() || k.answer != nil && k.answer.Outcome == history.Conflict {
 		return false
 	}
 	since, stay := k.asked.Add(-jamMemory), longestStay

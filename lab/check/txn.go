@@ -178,6 +178,7 @@ func (k *call) mayWait(now clock.Time) bool {
 	}
 	if !k.waits {
 		k.waits, k.txn.waits = true, append(k.txn.waits, k)
+		k.table.contention.note(k.ask, now)
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -104,7 +105,7 @@ func (c *Checker) wasStuck(k *call, wait period) bool {
 		return away(k.txn) || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
 	}
 	if k.answer.Terms.ToQueue {
-		return slices.ContainsFunc(k.requests(), func(o *call) bool { return o.wasInLongQueue(named) })
+		return slices.ContainsFunc(k.requests(), func(o *call) bool { return c.wasInLongQueue(o, named) })
 	}
 	long := func(t *txn) bool {
 		return away(t) || wait.to.Sub(t.began) >= longAfter ||
@@ -115,16 +116,17 @@ func (c *Checker) wasStuck(k *call, wait period) bool {
 }
 
 // wasInLongQueue wants two others in the way of k, and the one that it names among them. Those who have yielded to a queue
-// go on making it long, and their calls do not show where they wait. So one other will do after such a yield in the table.
-func (k *call) wasInLongQueue(named history.TxnID) bool {
+// go on making it long, and their calls do not show where they wait. So one other will do after such a yield in the table, beside a retry.
+func (c *Checker) wasInLongQueue(k *call, named history.TxnID) bool {
 	others, isAmong := 0, false
 	for b := range k.blockers {
 		if others, isAmong = others+1, isAmong || b.txn.id == named; isAmong && others > 1 {
 			k.table.hadLongQueue = true
-			break
+			return true
 		}
 	}
-	return isAmong && k.table.hadLongQueue
+	isRetry := func(t *txn) bool { return t.terms.Yielded && t.gone >= k.asked.Add(-jamMemory) }
+	return isAmong && k.table.hadLongQueue && (slices.ContainsFunc(slices.Collect(maps.Values(c.txns)), isRetry) || slices.ContainsFunc(c.retired, isRetry))
 }
 
 // seekBehind returns such a transaction among those that some calls may have waited for, directly or not.

@@ -494,3 +494,16 @@ func TestAHerdIsLeftOutButHidesNoCycle(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatWhoseLastFrameNeverComesHidesNoCycle(t *testing.T) {
+	r := newRig(t, setup{shards: 2})
+	txns := r.holders(2)
+	shadow, firstFrame := write(1), write(1)
+	shadow.Manner, firstFrame.More = wire.Manner_SHADOW, true
+	r.lock(txns[0], 1, shadow)
+	r.part(txns[0], 1, firstFrame)
+	r.waitFor(txns[1], 0)
+	r.run(soon)
+	r.wantVictims(txns[1])
+	r.finish()
+}

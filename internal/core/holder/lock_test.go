@@ -91,6 +91,23 @@ func TestACallGainsWeightOnlyOnceNoOwnerHasItsEarlierWeight(t *testing.T) {
 	r.wantOutcome(c, nil)
 }
 
+func TestACallGainsNoWeightWhileAnAbsentShardHasItsShadow(t *testing.T) {
+	r := newRig(t)
+	c := r.lock(r.holding(3), 0, 1)
+	for _, try := range r.want("try 0", "try 1") {
+		r.answer(try, &wire.Reply{Status: conflict})
+	}
+	wait := r.want("wait 0")[0]
+	r.pass(wire.LongAfter, true)
+	r.want("shadow 1")
+	r.answer(wait, &wire.Reply{Fence: 1, Retreats: wire.RetreatsForRanges + 1})
+	r.want("undo 1")
+	r.pass(3*wire.LongAfter, false)
+	if c.weight != wait.Weight {
+		t.Errorf("its shadow weighs %d, and the call %d", wait.Weight, c.weight)
+	}
+}
+
 func TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce(t *testing.T) {
 	r := newRig(t)
 	txn := r.begin()

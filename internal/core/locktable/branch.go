@@ -87,11 +87,7 @@ func (s *Shard) Withdraw(b *Branch, h *held.Holding, first, last uint64, now clo
 }
 
 func (s *Shard) withdraw(h *holding, first, last uint64, withdrawn func(*Wait)) {
-	i, found := h.find(last)
-	if !found {
-		i--
-	}
-	for ; i >= 0 && h.waits[i].Call >= first; i-- {
+	for i := h.findLast(last); i >= 0 && h.waits[i].Call >= first; i-- {
 		w := h.waits[i]
 		if withdrawn != nil && w.place != staged {
 			withdrawn(w)
@@ -103,6 +99,20 @@ func (s *Shard) withdraw(h *holding, first, last uint64, withdrawn func(*Wait)) 
 // find returns where the wait of a call is among those of h, or would be.
 func (h *holding) find(call uint64) (int, bool) {
 	return slices.BinarySearchFunc(h.waits, call, func(w *Wait, call uint64) int { return cmp.Compare(w.Call, call) })
+}
+
+// findLast returns where the last wait is of a call or an earlier one, or -1. A call has two while frames are replacing its shadow.
+func (h *holding) findLast(call uint64) int {
+	i, _ := h.find(call)
+	for i < len(h.waits) && h.waits[i].Call == call {
+		i++
+	}
+	return i - 1
+}
+
+func (h *holding) hasOnlyShadow(call uint64) bool {
+	i := h.findLast(call)
+	return i >= 0 && h.waits[i].Call == call && h.waits[i].place == shadow
 }
 
 // Undo is held.Store.Undo, with the wake-ups that must follow.

@@ -115,7 +115,11 @@ func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
 	case w == nil:
 		return res
 	case r.More || r.Frame > 0:
-		if s.stage(w, r, &res) {
+		whole := s.stage(w, r, &res)
+		if res.Outcome != Staged || whole {
+			s.withdraw(w.holding, r.Call, r.Call, nil)
+		}
+		if whole {
 			s.try(w, &res)
 		}
 	case r.Shape == wire.Shape_PICK:
@@ -162,7 +166,7 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		res.refuse(status, 0)
 		return nil
 	}
-	if len(h.waits) > 0 {
+	if len(h.waits) > 0 && !(r.More && h.hasOnlyShadow(r.Call)) { // that stays until the last frame, which may never come
 		s.withdraw(h, r.Call, r.Call, nil)
 	}
 	w := s.arrival(h, r)
@@ -191,13 +195,13 @@ func (s *Shard) laterFrame(b *Branch, r *Request, res *Result) *Wait {
 		return nil
 	}
 	h := holdingOf(res.Holding)
-	i, found := h.find(r.Call)
-	if !found || h.waits[i].place != staged || h.waits[i].ID != r.ID {
+	i := h.findLast(r.Call)
+	if i < 0 || h.waits[i].Call != r.Call || h.waits[i].place != staged || h.waits[i].ID != r.ID {
 		return nil
 	}
 	w := h.waits[i]
 	if !r.valid() || r.Frame != w.frames {
-		s.cancel(w)
+		s.withdraw(h, r.Call, r.Call, nil)
 		res.refuse(held.Invalid, 0)
 		return nil
 	}

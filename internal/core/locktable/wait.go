@@ -245,8 +245,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 // enlist adds w to its holding's waits.
 func (w *Wait) enlist() {
 	h := w.holding
-	i, _ := h.find(w.Call)
-	h.waits = slices.Insert(h.waits, i, w)
+	h.waits = slices.Insert(h.waits, h.findLast(w.Call)+1, w)
 	h.branch.waits++
 }
 
@@ -254,6 +253,7 @@ func (w *Wait) enlist() {
 func (w *Wait) delist() {
 	h := w.holding
 	i, _ := h.find(w.Call)
+	i += slices.Index(h.waits[i:], w)
 	h.waits = fifo.Trim(fifo.Delete(h.waits, i))
 	h.branch.waits--
 }
