@@ -1,6 +1,6 @@
 # Writers under 10,000 readers' ranges cost their own client its lease
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed where the ranges share a span, otherwise open.
 
 **Found by** a tester of the running system.
 
@@ -13,3 +13,7 @@ Ids: none (found later). State: open.
 **Test.** `TestAWritersCallCostsNoMoreUnderThousandsOfReadersRanges` in `internal/core/locktable/convoy_test.go` shows the cost.
 
 **In the third core.** The call itself is quick: 5 µs under 15,000 ranges (`BenchmarkWriterAmongReaders`). But each wanted key then gets an edge to every range over it, so 1,000 writers of different keys under 10,000 ranges make 10M edges. A searcher has room for 4M, and drops the owner's feed, as it did in the simulated world. The owner then reports all of it again. On real processes and busy cores, other transactions' cycles through that owner took up to 1 s, where they take 10 ms. Its clients had long leases, so whether the default one lasts was not shown. It has no marked test. A fix would let ranges that cover the same keys share a vertex.
+
+**Covers.** Claims under 64 ranges or more now share one vertex for the ranges that cover a common span (`edges/cover.go`). Under equal ranges the 10M edges are 12,000 (`BenchmarkWritersUnderRanges`, `TestWritersUnderManyReadersRangesShareTheirEdges`). Each new key still asks every holder once, in slices, so that benchmark takes 2 s on a busy core.
+
+The span is guessed from the first 64 ranges. Those that do not cover it still have an edge for each key. So it stays open for ranges whose ends lie among the wanted keys, and for unequal ranges whose writers come in descending order.

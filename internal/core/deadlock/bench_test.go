@@ -177,3 +177,17 @@ func BenchmarkHerd(b *testing.B) {
 		r.run(time.Second)
 	}
 }
+
+func BenchmarkWritersUnderRanges(b *testing.B) {
+	for b.Loop() {
+		r := newRig(b, setup{shards: 1})
+		for range 10_000 {
+			r.lock(r.begin(), 0, span(keyspace.Shared, 0, 1000))
+		}
+		for k := range 1000 {
+			r.lock(r.begin(), 0, write(k))
+		}
+		r.run(time.Second)
+		b.ReportMetric(float64(r.searchers[0].Counts().Edges), "edges/op")
+	}
+}

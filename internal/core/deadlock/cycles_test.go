@@ -507,3 +507,31 @@ func TestARepeatWhoseLastFrameNeverComesHidesNoCycle(t *testing.T) {
 	r.wantVictims(txns[1])
 	r.finish()
 }
+
+func TestWritersUnderManyReadersRangesShareTheirEdges(t *testing.T) {
+	const readers, writers = 2000, 200
+	for name, spanOf := range map[string]func(i int) locktable.Request{
+		"equal":   func(int) locktable.Request { return span(keyspace.Shared, 0, writers) },
+		"sliding": func(i int) locktable.Request { return span(keyspace.Shared, i-readers, i+writers) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, setup{shards: 2})
+			for i := range readers {
+				r.lock(r.begin(), 0, spanOf(i))
+			}
+			for k := range writers {
+				writer := r.begin()
+				r.lock(writer, 1, write(k))
+				r.lock(writer, 0, write((k*77+100)%writers))
+			}
+			r.run(time.Second)
+			if n := r.searchers[0].Counts().Edges; n > 10*readers {
+				t.Errorf("there are %d edges", n)
+			}
+			r.lock(r.txns[readers/2], 1, write(writers-1))
+			r.run(soon)
+			r.wantVictims(r.txns[readers+writers-1])
+			r.finish()
+		})
+	}
+}

@@ -12,9 +12,10 @@ import (
 
 // A piece is one key, one range or a run of keys, in one mode.
 type piece struct {
-	span keyspace.Range
-	run  []keyspace.Key // if it is only these in its span
-	mode keyspace.Mode
+	span    keyspace.Range
+	run     []keyspace.Key // if it is only these in its span
+	mode    keyspace.Mode
+	isCover bool
 }
 
 func pieceOf(mode keyspace.Mode, keys []keyspace.Key) piece {
@@ -63,6 +64,7 @@ type claim struct {
 	// It has had a mirrored holder. Its waits go to all searchers at once, since the first may be lost together with this owner.
 	outlivesOwner bool
 
+	cover     *piece // or nil
 	number    uint64
 	table     keyspace.Table
 	needs     list.List[need]
@@ -78,14 +80,15 @@ type need struct {
 	claim   *claim
 	inClaim list.Link[need]
 	edge    *edge // nil until it is first published
+	cover   *need // if its claim has one
 }
 
 func (n *need) describe(m *wire.Edge) {
 	m.Kind, m.Wait, m.Claim = wire.Edge_NEEDS, n.wait.number, n.claim.number
 }
 
-// addNeed appends to the needs of w, which have room, and reports whether all that follows from it fits in memory.
-func (r *Reporter) addNeed(w *wait, p piece) bool {
+// addNeed makes n a need of w, and reports whether all that follows from it fits in memory.
+func (r *Reporter) addNeed(n *need, w *wait, p piece) bool {
 	table := w.Holding.Table.ID
 	x := r.claims[table]
 	if x == nil {
@@ -102,30 +105,36 @@ func (r *Reporter) addNeed(w *wait, p piece) bool {
 	if isNew {
 		p.run = slices.Clone(p.run)
 		c = &claim{piece: p, number: r.number(), table: table}
+		if !p.isCover {
+			c.cover = r.coverFor(x, w, &p)
+		}
 		r.claims[table] = x
 		x.insert(c)
 	}
 	fits := !isNew || r.findHolders(c, w, max(r.cfg.Slice/cap(w.needs), r.cfg.Slice/8))
-	w.needs = append(w.needs, need{wait: w, claim: c})
-	n := &w.needs[len(w.needs)-1]
-	c.needs.Push(n, &n.inClaim)
-	return fits
+	n.wait, n.claim = w, c
+	if c.needs.Push(n, &n.inClaim); !fits || c.cover == nil {
+		return fits
+	}
+	n.cover = new(need)
+	return r.addNeed(n.cover, w, *c.cover)
 }
 
 // findHolders gives a new claim its edges. One leads to the waiter itself if that is in the way, since others may come to share c.
 // A range can have 100,000 holders. If there are more than most, Work asks every holding of the table, which can be done in slices.
 func (r *Reporter) findHolders(c *claim, w *wait, most int) bool {
-	own, need, fits := w.Holding, c.asNeed(), true
+	own, need, fits, met := w.Holding, c.asNeed(), true, 0
+	crowded := func() bool { return c.holds.Len() > most || (c.isCover || c.cover != nil) && met > most }
 	add := func(_ *held.Claim, l held.Lock) bool {
-		fits = fits && r.addHold(c, l.Holding, w)
-		return fits && c.holds.Len() <= most
+		fits, met = fits && (!c.counts(l) || r.addHold(c, l.Holding, w)), met+1
+		return fits && !crowded()
 	}
 	manyThin := r.store.InflateInTheWay(own.Table, &need[0])
 	if !manyThin {
 		r.store.Conflicts(own, need, add)
 		own.InTheWay(need, add)
 	}
-	if manyThin || c.holds.Len() > most {
+	if manyThin || crowded() {
 		c.unseen = uncounted
 		r.crowded.Push(c, &c.inCrowded)
 	}
@@ -175,12 +184,15 @@ func (r *Reporter) askNextHolding(c *claim) {
 }
 
 func (c *claim) isBlockedBy(h *held.Holding) (is bool) {
-	h.InTheWay(c.asNeed(), func(*held.Claim, held.Lock) bool { is = true; return false })
+	h.InTheWay(c.asNeed(), func(_ *held.Claim, l held.Lock) bool { is = c.counts(l); return !is })
 	return is
 }
 
 // widen sees to it that an audience is told of n and of its claim's holders, if there have been any.
 func (r *Reporter) widen(n *need, to audience) {
+	if n.cover != nil && n.cover.claim != nil {
+		r.widen(n.cover, to)
+	}
 	c := n.claim
 	if r.widenHolds(c, to); !c.contended || n.edge != nil && n.edge.audience == to {
 		return
@@ -202,13 +214,14 @@ func (r *Reporter) widenHolds(c *claim, to audience) {
 
 func (r *Reporter) dropNeeds(needs []need) {
 	for i := range needs {
-		n := &needs[i]
-		if n.edge != nil {
-			r.retract(n.edge)
-		}
-		r.refund(needBytes)
-		if n.claim.needs.Remove(&n.inClaim); n.claim.needs.Len() == 0 {
-			r.dropClaim(n.claim)
+		for n := &needs[i]; n != nil && n.claim != nil; n = n.cover {
+			if n.edge != nil {
+				r.retract(n.edge)
+			}
+			r.refund(needBytes)
+			if n.claim.needs.Remove(&n.inClaim); n.claim.needs.Len() == 0 {
+				r.dropClaim(n.claim)
+			}
 		}
 	}
 }

@@ -5,7 +5,7 @@
 //	                      └─BEHIND─► the wait that it is parked behind
 //
 // A claim is a key or range that is wanted in one mode. All who want it share the vertex, so a hand-over changes one edge
-// however long the queue, and 1,000 writers who wait for 10,000 sharers make 12,000 edges.
+// however long the queue, and 1,000 writers who wait for 10,000 sharers make 12,000 edges. So do those under 10,000 ranges (cover.go).
 //
 // # Reports
 //

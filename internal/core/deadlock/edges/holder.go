@@ -98,7 +98,7 @@ func (r *Reporter) eachBlocked(x *index, mode keyspace.Mode, keys []keyspace.Key
 		at := keyspace.Range{Lo: k, Hi: k}
 		r.found = x.root.overlapping(r.found[:0], &at, nil, math.MaxInt)
 		for _, c := range r.found {
-			if c.mode.Conflicts(mode) && c.meets(at) {
+			if c.mode.Conflicts(mode) && c.meets(at) && c.counts(held.Lock{Keys: at}) {
 				visit(c)
 			}
 		}

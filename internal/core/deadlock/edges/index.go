@@ -2,6 +2,7 @@ package edges
 
 import (
 	"cmp"
+	"slices"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -11,16 +12,21 @@ type index struct {
 	root   *claim
 	points map[uint64]int // how many claims are of a single key, by its first word
 	wider  int            // and how many are not
+	covers []*claim
 }
 
 func (x *index) insert(c *claim) {
 	x.root = x.root.insert(c)
-	x.count(c, +1)
+	if x.count(c, +1); c.isCover {
+		x.covers = append(x.covers, c)
+	}
 }
 
 func (x *index) remove(c *claim) {
 	x.root = x.root.remove(c)
-	x.count(c, -1)
+	if x.count(c, -1); c.isCover {
+		x.covers = slices.DeleteFunc(x.covers, func(o *claim) bool { return o == c })
+	}
 }
 
 func (x *index) count(c *claim, n int) {
@@ -54,7 +60,14 @@ func (c *claim) comparePiece(p *piece) int {
 	if order := c.span.Lo.Compare(p.span.Lo); order != 0 {
 		return order
 	}
-	return cmp.Or(c.span.Hi.Compare(p.span.Hi), cmp.Compare(c.mode.Index(), p.mode.Index()), cmp.Compare(len(c.run), len(p.run)))
+	return cmp.Or(c.span.Hi.Compare(p.span.Hi), cmp.Compare(c.mode.Index(), p.mode.Index()), cmp.Compare(c.shape(), p.shape()))
+}
+
+func (p *piece) shape() int {
+	if p.isCover {
+		return -1
+	}
+	return len(p.run)
 }
 
 // above uses the number and not the key, which a client could choose so as to unbalance the tree.

@@ -118,7 +118,9 @@ func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
 	if p.standing, met = p.look(); p.standing == wire.Finding_LAPSED {
 		r.breakPin(p, p.standing)
 		for i := range w.needs { // rule 4
-			r.testHold(r.holds[holdKey{w.needs[i].claim, h}])
+			for n := &w.needs[i]; n != nil; n = n.cover {
+				r.testHold(r.holds[holdKey{n.claim, h}])
+			}
 		}
 		r.lookSoon(w)
 	}

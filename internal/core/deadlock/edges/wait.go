@@ -162,7 +162,9 @@ func (r *Reporter) report(w *wait, to audience) bool {
 	return true
 }
 
-func outlivesOwner(n need) bool { return n.claim.outlivesOwner }
+func outlivesOwner(n need) bool {
+	return n.claim.outlivesOwner || n.cover != nil && outlivesOwner(*n.cover)
+}
 
 // setNeeds takes up the new claims before it lets go of the earlier ones, so that those in both keep their holders.
 func (r *Reporter) setNeeds(w *wait, wanted []piece) bool {
@@ -172,7 +174,8 @@ func (r *Reporter) setNeeds(w *wait, wanted []piece) bool {
 	earlier, fits := w.needs, true
 	w.needs = make([]need, 0, len(wanted))
 	for _, p := range wanted {
-		if fits = r.addNeed(w, p); !fits {
+		w.needs = append(w.needs, need{})
+		if fits = r.addNeed(&w.needs[len(w.needs)-1], w, p); !fits {
 			break
 		}
 	}
