@@ -35,9 +35,9 @@ To announce each call to the transaction's other owners first would only move th
 
 For the parts of one `LockAll` the argument is weaker. A part that has been granted is not yet held, so an owner could take it back without aborting anybody. That [was built once, and left out](bugs/a-cycle-through-a-part-that-was-given-back-is-not-seen.md). The rule covers it by choice.
 
-The oracle forgets a wait at a failover only if no audit found it older than 3 ms and one message's delay, at an owner that had a searcher. It counts again as soon as its client is in touch. Audits are 50 ms apart, so a single seed can miss a report that is late by less than that.
+The oracle forgets a wait at a failover only if no audit found it older than 3 ms and one message's delay, at an owner that had a searcher, or once all the coordinators of that time have died. It counts again as soon as its client is in touch. Audits are 50 ms apart, so a single seed can miss a report that is late by less than that.
 
 ## Wrong guesses
 
 - That a wait could be forgotten once the next owner had its shadow. That shadow can then be refused for lock memory.
-- That a client's `RESUME` shows that it has asked again. It can fail in between, so it must be heard for another 100 ms and two trips.
+- That a client's `RESUME` shows that it has asked again. It can fail in between, so it must be heard for another second, or for 100 ms after an UNDO. 100 ms and two round trips were too little on a route that had just turned slow.

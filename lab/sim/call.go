@@ -46,8 +46,7 @@ type call struct {
 	candidates []keyspace.Key // of a LockAvailable, in its order
 	contended  claim          // of one that cannot wait: what others have held or awaited in its table since it began
 	recalls    []recall
-	blockers   []need  // those that an audit has found at an owner
-	reportable []need  // those of them that it could have told a searcher by then
+	blockers   []blocker
 	heldIn     uint64  // the shards where its transaction held locks when it last sent an UNDO
 	withdrawn  uint64  // the shards where an UNDO is the last that it has sent
 	wasGranted bool    // an owner has had a record of it

@@ -69,7 +69,7 @@ func (r *run) checkOpening(shard int, was *view) {
 	}
 	if !record.Inherit { // a standby that has missed a verdict may keep its victim
 		r.verdicts = slices.DeleteFunc(r.verdicts, func(given verdict) bool { return given.shard == shard })
-		r.forgetUnreported(shard)
+		r.loseBlockers(shard)
 	}
 	for _, given := range r.verdicts {
 		if given.shard == shard && v.has(given.txn) && !slices.Contains(v.doomed, given.txn) {

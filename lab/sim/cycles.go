@@ -66,7 +66,7 @@ func (r *run) auditCycles() {
 			since, shards = max(since, n.since), shards|1<<n.shard
 		}
 		_, lost := r.outageSince(since, shards, slices.ContainsFunc(needs, func(n timedNeed) bool { return n.holder.mayBeMirrored() }))
-		grown := r.growth(since, lost)
+		grown := r.growth(since, lost, shards)
 		switch age := r.Now - since; {
 		case r.awaitsPreparedClient(needs):
 		case age > cycleBound+grown:
@@ -96,15 +96,20 @@ func (r *run) diagnose(needs []timedNeed) string {
 	return "it has had no verdict"
 }
 
-// growth is rule 12.3, for a cycle that has lost so much time without an owner or a searcher.
-func (r *run) growth(since, lost time.Duration) time.Duration {
-	switch {
-	case r.oneFailoverSince(since):
+// growth is rule 12.3, for a cycle whose shards have lost so much time without an owner or a searcher.
+func (r *run) growth(since, lost time.Duration, shards uint64) time.Duration {
+	if r.oneFailoverSince(since) {
 		return 0
-	case slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.Kind == world.Failover && felt(f, since, world.Everyone) }):
-		return max(0, lost-oneFailover)
 	}
-	return max(0, lost-quickFailover)
+	failover := quickFailover
+	for shard := range r.views {
+		struck := func(f *world.Fault) bool { return f.Kind == world.Failover && felt(f, since, r.views[shard].owners) }
+		if shards&(1<<shard) != 0 && slices.ContainsFunc(r.Faults, struck) {
+			_, away := r.outageSince(since, 1<<shard, false)
+			failover = max(failover, min(away, oneFailover))
+		}
+	}
+	return max(0, lost-failover)
 }
 
 func (r *run) shown(n need) bool {
@@ -270,7 +275,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 			r.noteBlocker(n)
 		}
 		reaped := v.open && !v.has(q.txn) && !q.txn.dropped
-		if slices.Contains(q.blockers, n) && !reaped && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
+		if r.isKnown(n) && !reaped && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
 			yield(n)
 		}
 		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
@@ -282,36 +287,50 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 	}
 }
 
+// A blocker is a need that an audit has found at an owner.
+type blocker struct {
+	need
+	reported time.Duration // when that owner was last seen able to have told a searcher, or 0
+	lost     bool          // with that owner
+}
+
 func (r *run) noteBlocker(n need) {
 	c, v := n.call, &r.views[n.shard]
 	if c.withdrawn&(1<<n.shard) != 0 {
 		return
 	}
-	if !slices.Contains(c.blockers, n) {
-		c.blockers = append(c.blockers, n)
+	i := slices.IndexFunc(c.blockers, func(b blocker) bool { return b.need == n })
+	if i < 0 {
+		i, c.blockers = len(c.blockers), append(c.blockers, blocker{need: n})
 	}
 	old := func(e *edge) bool {
 		return e.call == c && e.holder == n.holder && r.Now-e.since > reportWithin+r.Latency+r.Jitter
 	}
-	if !slices.Contains(c.reportable, n) && slices.ContainsFunc(v.edges, old) && v.node.Searched(0) {
-		c.reportable = append(c.reportable, n)
+	if c.blockers[i].lost = false; slices.ContainsFunc(v.edges, old) && v.node.Searched(0) {
+		c.blockers[i].reported = r.Now
 	}
 }
 
-// forgetUnreported is rule 12.6, for a shard whose owner has been lost. Only their clients still know of those waits.
-func (r *run) forgetUnreported(shard int) {
+func (r *run) loseBlockers(shard int) {
 	for _, t := range r.open {
 		for _, c := range t.calls {
-			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == shard && !slices.Contains(c.reportable, n) })
+			for i := range c.blockers {
+				c.blockers[i].lost = c.blockers[i].lost || c.blockers[i].shard == shard
+			}
 		}
 	}
+}
+
+// isKnown is rule 12.6: it reports whether a process that has not failed could know of n, other than its client.
+func (r *run) isKnown(n need) bool {
+	return slices.ContainsFunc(n.call.blockers, func(b blocker) bool { return b.need == n && (!b.lost || r.HasSearcherFrom(b.reported)) })
 }
 
 // noteWithdrawn follows an UNDO, or an Attach. That may be the last that an owner hears of a call, which then waits there no more.
 func (r *run) noteWithdrawn(t *txn, shard int, first, last uint64) {
 	for _, c := range t.calls {
 		if c.Number() >= first && c.Number() <= last {
-			c.blockers = slices.DeleteFunc(c.blockers, func(n need) bool { return n.shard == shard })
+			c.blockers = slices.DeleteFunc(c.blockers, func(b blocker) bool { return b.shard == shard })
 			c.heldIn, c.withdrawn = r.shardsHeld(t), c.withdrawn|1<<shard
 		}
 	}

@@ -86,6 +86,12 @@ func (s *Shard) Withdraw(b *Branch, h *held.Holding, first, last uint64, now clo
 	}
 }
 
+// Cancel is Withdraw for just w. Frames that are replacing it stay.
+func (s *Shard) Cancel(w *Wait, now clock.Time) {
+	s.now = now
+	s.cancel(w)
+}
+
 func (s *Shard) withdraw(h *holding, first, last uint64, withdrawn func(*Wait)) {
 	for i := h.findLast(last); i >= 0 && h.waits[i].Call >= first; i-- {
 		w := h.waits[i]

@@ -224,9 +224,7 @@ func (s *shard) resumeAll(ss *Session, r *wire.Request) {
 		s.o.refuse(ss, "a RESUME lists too many transactions")
 		return
 	}
-	ss.mu.Lock()
-	ss.resumed = s.now
-	ss.mu.Unlock()
+	ss.expectRepeats(s.now, wire.LongestBreak)
 	var lost []uint64
 	for _, seq := range r.Txns {
 		b := s.branchFor(ss, seq)

@@ -129,7 +129,7 @@ func (s *shard) castCarried(b *branch) {
 // forgetAllButShadows is forgetRequests for a RESUME, whose client may fail before it has repeated its waits.
 // It will repeat or undo each of them, since none has been answered.
 func (s *shard) forgetAllButShadows(b *branch) {
-	if (b.session.lease > wire.DefaultLease || b.mirrored) && !b.isEnding() {
+	if !b.isEnding() {
 		s.carry(b, s.shadowsOf(b, batchBytes))
 	}
 	s.forgetRequests(b)

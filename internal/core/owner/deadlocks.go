@@ -200,7 +200,7 @@ func (s *shard) newReporter() *edges.Reporter {
 		Refuse: func(w *locktable.Wait) {
 			// The answer must not overtake the standby's news that the wait has ended.
 			b, reply := branchOf(w.Branch), clone(s.answerWait(w, locktable.Result{Outcome: locktable.Refused, Why: held.OverMemory, Retreats: w.Retreats()}))
-			s.locks.Withdraw(w.Branch, w.Holding, w.Call, w.Call, s.now, nil)
+			s.locks.Cancel(w, s.now)
 			s.tell(b, reply)
 		},
 	})

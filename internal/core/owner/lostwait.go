@@ -1,6 +1,9 @@
 package owner
 
 import (
+	"time"
+
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/net/wire"
 )
@@ -9,6 +12,15 @@ import (
 // been told of it, and ask the next owner whether that client has yet to come. If so, and if the wait closes a cycle, its transaction ends.
 // It gets no ErrDeadlock, since the owner before may have ended the wait at the last moment.
 const lostOnCycle = "it waited in a shard that changed its owner, did not ask again in time, and seems to be deadlocked"
+
+// repeats is when a session last began to send its unanswered requests again. They have all come if it is heard after until.
+type repeats struct{ from, until clock.Time }
+
+func (ss *Session) expectRepeats(now clock.Time, within time.Duration) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.repeats = repeats{now, now.Add(within)}
+}
 
 // judgeLost is edges.Config.JudgeLost.
 func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing {
@@ -21,8 +33,8 @@ func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing 
 		ss.mu.Lock()
 		defer ss.mu.Unlock()
 		switch {
-		case ss.resumed < s.openedAt:
-		case ss.heard.Sub(ss.resumed) >= wire.LongAfter+2*ss.distance: // its repeats have come
+		case ss.repeats.from < s.openedAt:
+		case ss.heard >= ss.repeats.until:
 			return wire.Finding_ENDED
 		case s.now.Sub(ss.heard) < wire.RenewEvery+wire.LongAfter:
 			return wire.Finding_LAPSED

@@ -55,7 +55,7 @@ type Session struct {
 	conn     Conn          // nil once closed
 	heard    clock.Time    // when its latest request was read
 	forgiven time.Duration // of an heir: how much of its client's silence heard leaves out, because the shard was away
-	resumed  clock.Time    // when its latest RESUME was read
+	repeats  repeats
 	theirs   clock.Time    // the least that the client's clock read then
 	echo     int64         // what that request said of it
 	distance time.Duration // likewise of its round trips

@@ -23,13 +23,14 @@ type coordinator struct {
 	revision int        // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
 	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
-	recovery *Fault                // or the restart that started it, if any
+	started  time.Duration
+	recovery *Fault // or the restart that started it, if any
 }
 
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
 func (e *etcd) startCoordinator(name string) *coordinator {
 	w := e.world
-	c := &coordinator{long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
+	c := &coordinator{started: w.Now, long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
 	c.Process = w.newProcess(name, Etcd, func() { c.workAt(&c.alarm, c.searcher.Due(), c.search) })
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
@@ -218,6 +219,14 @@ func (w *World) SetLease(d time.Duration) {
 
 // search is not metered, and nor is anything else that a searcher does: it has a goroutine of its own, and no request waits for it.
 func (c *coordinator) search(now clock.Time) { meter.Exempt(func() { c.searcher.Work(now) }) }
+
+// HasSearcherFrom reports whether a coordinator that ran before the given time still does.
+func (w *World) HasSearcherFrom(then time.Duration) bool {
+	return slices.ContainsFunc(w.etcd.coordinators, func(name string) bool {
+		c := w.etcd.coordinatorAt(name)
+		return c != nil && c.started < then
+	})
+}
 
 // lacksMajority reports whether most coordinators are dead or paused. A real etcd would then be away too.
 func (e *etcd) lacksMajority() bool {
