@@ -220,7 +220,9 @@ func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
 
 func (s *shard) answerWait(w *locktable.Wait, result locktable.Result) *wire.Reply {
 	b := branchOf(w.Branch)
-	b.lastCall = s.now
+	if w.Manner != wire.Manner_SHADOW { // one that has been carried here is no sign of its client
+		b.lastCall = s.now
+	}
 	s.noteWaited(w)
 	reply := s.answer(b, w.ID, w.Holding.Table.ID, w.Manner, &result)
 	reply.WaitedNs = int64(s.now.Sub(w.Since))
