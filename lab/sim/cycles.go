@@ -274,8 +274,10 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown {
 			r.noteBlocker(n)
 		}
-		reaped := v.open && !v.has(q.txn) && !q.txn.dropped
-		if r.isKnown(n) && !reaped && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
+		if reaped := v.open && !v.has(q.txn); reaped {
+			q.blockers = slices.DeleteFunc(q.blockers, func(b blocker) bool { return b.shard == shard && !b.lost })
+		}
+		if r.isKnown(n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
 			yield(n)
 		}
 		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
