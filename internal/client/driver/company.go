@@ -5,6 +5,7 @@ package driver
 // nobody waits for anything but goroutines that are ready to run.
 const (
 	leastCompany = 4  // fewer are not worth waiting for
+	chains       = 16 // enough for the cores that one driver can keep busy
 	mostGathered = 64 // with more, the owners would stand idle meanwhile
 )
 
@@ -31,22 +32,21 @@ func (d *Driver) gather(c *Call) (needsTurn bool) {
 }
 
 func (d *Driver) resumed(c *Call) {
+	if next := c.next; next != nil {
+		c.next = nil
+		next.done <- struct{}{}
+	}
 	last := c.company == awaited && d.waking.Add(-1) == 0
 	if c.company = alone; last && d.inbox.Load() != nil {
 		d.takeTurn()
 	}
 }
 
-// wake hands calls back, after the turn.
+// wake hands calls back, after the turn. Of a large company it wakes only the first few, and each of those wakes another when it resumes.
+// That one runs next on the same core. Hundreds at once would overflow into the scheduler's global queue, behind all the process's other work.
 func (d *Driver) wake(finished []*Call) {
 	if len(finished) > leastCompany { // one is the step that read the replies
-		var n int32
-		for _, c := range finished {
-			if c.company == sociable {
-				c.company, n = awaited, n+1
-			}
-		}
-		d.waking.Add(n)
+		finished = d.chain(finished)
 	}
 	for _, c := range finished {
 		if c.flight != nil {
@@ -55,4 +55,22 @@ func (d *Driver) wake(finished []*Call) {
 			c.done <- struct{}{}
 		}
 	}
+}
+
+// chain returns those of the calls that no other will wake.
+func (d *Driver) chain(finished []*Call) (heads []*Call) {
+	var tails [chains]*Call
+	heads, n := finished[:0], int32(0)
+	for _, c := range finished {
+		if c.company != sociable || n < chains {
+			heads = append(heads, c)
+		} else {
+			tails[n%chains].next = c
+		}
+		if c.company == sociable {
+			c.company, tails[n%chains], n = awaited, c, n+1
+		}
+	}
+	d.waking.Add(n)
+	return heads
 }

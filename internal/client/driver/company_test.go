@@ -11,6 +11,7 @@ func TestCallsBeginOnceTheirCompanyHasRunOrTheyAreMany(t *testing.T) {
 	for _, tc := range []struct{ woken, submitted, atOnce int }{
 		{leastCompany - 1, 5, 5},
 		{2 * leastCompany, 5, 0},
+		{3*chains + 1, 5, 0},
 		{2 * leastCompany, mostGathered + 5, mostGathered},
 	} {
 		d, begun := &Driver{holder: holder.New(holder.Config{}, nil)}, 0
@@ -29,6 +30,7 @@ func TestCallsBeginOnceTheirCompanyHasRunOrTheyAreMany(t *testing.T) {
 			if begun != tc.atOnce {
 				t.Fatalf("%+v: %d have begun while others have yet to run", tc, begun)
 			}
+			<-c.done
 			d.resumed(c)
 		}
 		if begun != tc.submitted {
