@@ -3,8 +3,6 @@ package rowlock
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"rowlock/internal/client/driver"
@@ -20,6 +18,7 @@ const (
 	admitted
 	begun // likewise, and its first call has a ticket
 	over
+	dropped // likewise, and the holder has not been told
 )
 
 // These are made once, since a surge can refuse half a million calls a second.
@@ -37,10 +36,6 @@ func (t *Txn) admit(ctx context.Context, shard int) error {
 	times := func() (clock.Time, time.Duration) { return clock.Now(), t.patience(ctx) }
 	if verdict := control.Admit(shard, times); verdict != admission.Admitted {
 		t.standing.CompareAndSwap(unadmitted, refused)
-		// A caller that tries again at once would keep its core from those who work off the pile. But each that yields lengthens the run queue.
-		if rand.N(8) == 0 {
-			runtime.Gosched()
-		}
 		return refusals[verdict]
 	}
 	t.firstShard.Store(int32(shard))
@@ -69,11 +64,7 @@ func (t *Txn) admitAlways() {
 
 // dropIfRefused reports whether it has released t. In a surge most transactions end so, and to wait for the driver would pile them up too.
 func (t *Txn) dropIfRefused() bool {
-	if t.standing.Load() != refused {
-		return false
-	}
-	t.state.Drop()
-	return t.standing.CompareAndSwap(refused, over) && !t.observed.Load()
+	return t.standing.Load() == refused && t.standing.CompareAndSwap(refused, dropped) && !t.observed.Load()
 }
 
 // admitCall is admit for a call that has been filled in. Unless it fails, call.Settle must follow.
@@ -100,7 +91,22 @@ func (t *Txn) leaveLobby() {
 
 // leave follows the end of t, or under Run that of its last attempt.
 func (t *Txn) leave() {
-	if was := t.standing.Swap(over); was == admitted || was == begun {
+	if t.giveUpPlace() == begun {
 		t.client.admission.Leave()
+	}
+}
+
+// giveUpPlace returns begun if t had a place under WithMaxOpen, and otherwise unadmitted.
+func (t *Txn) giveUpPlace() int32 {
+	for {
+		switch was := t.standing.Load(); {
+		case was >= over:
+			return unadmitted
+		case !t.standing.CompareAndSwap(was, over):
+		case was >= admitted:
+			return begun
+		default:
+			return unadmitted
+		}
 	}
 }

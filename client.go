@@ -79,9 +79,7 @@ func (c *Client) Begin(opts ...TxnOption) *Txn { return c.begin(false, opts) }
 
 func (c *Client) begin(underRun bool, opts []TxnOption) *Txn {
 	seq, now := c.lastSeq.Add(1), clock.Now()
-	t := &Txn{driver: c.drivers.Pick(seq, now), client: c}
-	t.state.MayYield, t.state.Persistent = underRun, underRun
-	t.state.Seq, t.state.Born, t.state.Data = seq, wallOffset+int64(now), t
+	t := &Txn{driver: c.drivers.Pick(seq, now), client: c, seq: seq, born: now, underRun: underRun}
 	for _, opt := range opts {
 		opt(t)
 	}

@@ -48,10 +48,10 @@ func (c *Client) Attach(ctx context.Context, name string, opts ...TxnOption) (*T
 	t := c.Begin(opts...)
 	t.admitAlways()
 	if err := t.do(ctx, call, 0); err != nil {
-		t.driver.With(func(h *holder.Holder, now clock.Time) { h.Leave(&t.state, err, now) })
+		t.driver.With(func(h *holder.Holder, now clock.Time) { h.Leave(t.state(), err, now) })
 		_ = t.release(ctx, releaseAfterFailure) // err says more
 		return nil, err
 	}
-	t.driver.With(func(*holder.Holder, clock.Time) { t.attached = new(t.state.PreparedID()) })
+	t.driver.With(func(*holder.Holder, clock.Time) { t.attached = new(t.state().PreparedID()) })
 	return t, nil
 }

@@ -50,7 +50,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 		}
 		earlier := t
 		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(earlier)))
-		t.standing.Store(earlier.standing.Swap(over))
+		t.standing.Store(earlier.giveUpPlace())
 		if ended := t.awaitTurn(ctx, pause); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
@@ -59,10 +59,10 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 
 // awaitTurn holds back a retry that has made no call: for up to pause, and until what the last attempt gave way to has gone.
 func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
-	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state.Awaits() {
+	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state().Awaits() {
 		return err
 	}
-	_, err := t.Lock(ctx, t.state.AwaitedTable(), Exclusive) // a call for no keys only waits
+	_, err := t.Lock(ctx, t.state().AwaitedTable(), Exclusive) // a call for no keys only waits
 	return err
 }
 

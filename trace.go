@@ -48,7 +48,7 @@ func (t *Txn) traced(ctx context.Context, call *driver.Call) error {
 	default:
 		return w.Err
 	}
-	w.Waiter, w.Label = t.ID(), t.state.Label
+	w.Waiter, w.Label = t.ID(), t.state().Label
 	t.client.tracer.Waited(ctx, w)
 	return w.Err
 }

@@ -23,6 +23,10 @@ import (
 type Txn struct {
 	driver      *driver.Driver
 	client      *Client
+	seq         uint64
+	born        clock.Time
+	underRun    bool
+	made        atomic.Pointer[holder.Txn]      // see state
 	standing    atomic.Int32                    // see admit
 	entry       atomic.Pointer[admission.Entry] // that of its first call, if it had to wait
 	firstShard  atomic.Int32
@@ -33,17 +37,28 @@ type Txn struct {
 	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 
 	// Touched only in the driver's steps.
-	state holder.Txn
 	done  chan struct{}
 	ended bool
 }
 
 func init() {
-	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, &txn.(*Txn).state }
+	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, txn.(*Txn).state() }
 	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(context.Background(), call, false) }
 	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
+}
+
+// state is made when it is first needed. In a surge most transactions are refused before that, and it would be a third of their garbage.
+func (t *Txn) state() *holder.Txn {
+	if t.made.Load() == nil {
+		t.made.CompareAndSwap(nil, &holder.Txn{Seq: t.seq, Born: wallOffset + int64(t.born), MayYield: t.underRun, Persistent: t.underRun, Data: t})
+	}
+	state := t.made.Load()
+	if t.standing.Load() == dropped {
+		state.Drop()
+	}
+	return state
 }
 
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.
@@ -51,7 +66,7 @@ func (t *Txn) ID() TxnID {
 	if t.attached != nil {
 		return *t.attached
 	}
-	return TxnID{Client: t.driver.ID(), Seq: t.state.Seq}
+	return TxnID{Client: t.driver.ID(), Seq: t.seq}
 }
 
 // Lock waits until it can have all the keys, and is granted all of them or none. They may come in any order and
@@ -59,6 +74,7 @@ func (t *Txn) ID() TxnID {
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	if !table.IsSharded() { // so that a refusal costs no packing
 		if err := t.admit(ctx, table.Shard(t.driver.Shards())); err != nil {
+			t.driver.Help()
 			return Grant{}, err
 		}
 	}
@@ -158,6 +174,7 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 		return invalid
 	}
 	if err := t.admitCall(ctx, call, true); err != nil {
+		t.driver.Help()
 		return err
 	}
 	defer call.Settle()
@@ -173,7 +190,7 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 		return err // nothing is sent for a caller that has already given up
 	}
 	call.SetDeadline(ctx)
-	err := t.driver.DoWithin(ctx, &t.state, call, t.lockTimeout)
+	err := t.driver.DoWithin(ctx, t.state(), call, t.lockTimeout)
 	if err != context.DeadlineExceeded {
 		return err
 	}
@@ -202,7 +219,7 @@ var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transacti
 func (t *Txn) Savepoint() Savepoint {
 	sp := Savepoint{txn: t}
 	t.leaveLobby()
-	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state.Savepoint() })
+	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state().Savepoint() })
 	return sp
 }
 
@@ -242,7 +259,7 @@ func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...
 func (t *Txn) Done() <-chan struct{} {
 	t.observed.Store(true)
 	t.driver.With(func(h *holder.Holder, now clock.Time) {
-		_ = h.Err(&t.state, now) // which ends it, if its lease has run out
+		_ = h.Err(t.state(), now) // which ends it, if its lease has run out
 		if t.done != nil {
 			return
 		}
@@ -250,7 +267,7 @@ func (t *Txn) Done() <-chan struct{} {
 		if t.ended {
 			close(t.done)
 		} else {
-			t.driver.Observe(&t.state)
+			t.driver.Observe(t.state())
 		}
 	})
 	return t.done
@@ -274,11 +291,11 @@ func ended(state *holder.Txn) {
 // If the doubt outlasts the client's lease, the transaction is aborted. Locks that a standby has, or whose shard is being moved,
 // get at least 10 s.
 func (t *Txn) Err() error {
-	if t.state.Safe(clock.Now()) {
+	if t.state().Safe(clock.Now()) {
 		return nil
 	}
 	var err error
-	t.driver.With(func(h *holder.Holder, now clock.Time) { err = h.Err(&t.state, now) })
+	t.driver.With(func(h *holder.Holder, now clock.Time) { err = h.Err(t.state(), now) })
 	return err
 }
 
@@ -292,7 +309,7 @@ func (t *Txn) HeldUntil() (time.Time, error) {
 	before := time.Now()
 	t.driver.With(func(h *holder.Holder, now clock.Time) {
 		var until clock.Time
-		until, err = h.HeldUntil(&t.state, now)
+		until, err = h.HeldUntil(t.state(), now)
 		left = until.Sub(now)
 	})
 	if err != nil {
@@ -336,5 +353,5 @@ func (t *Txn) release(ctx context.Context, timeout time.Duration) error {
 // do makes a call that is not for locks.
 func (t *Txn) do(ctx context.Context, call *driver.Call, timeout time.Duration) error {
 	t.leaveLobby()
-	return t.driver.DoWithin(ctx, &t.state, call, timeout)
+	return t.driver.DoWithin(ctx, t.state(), call, timeout)
 }

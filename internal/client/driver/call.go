@@ -25,7 +25,7 @@ type Call struct {
 	urgent  bool                             // see withUrgency
 	flight  *Flight                          // to land, instead of waking a caller
 	company company
-	next    *Call // in Driver.inbox or Driver.line
+	next    *Call // in Driver.inbox or Driver.line, and then whom its caller is to wake
 }
 
 var calls = sync.Pool{New: func() any {
@@ -74,6 +74,7 @@ func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout t
 		d.submitInCompany(c)
 	} else {
 		c.Entry.Join(d.newcomer(c, timeout))
+		d.Help()
 	}
 	if !c.await(ctx.Done(), timeout) {
 		d.withdraw(c)

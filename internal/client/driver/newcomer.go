@@ -2,6 +2,8 @@ package driver
 
 import (
 	"cmp"
+	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"rowlock/internal/clock"
@@ -33,4 +35,20 @@ func (n *newcomer) LetIn() {
 	if d := n.driver; d.gather(n.call) && !d.taken.Load() {
 		go d.takeTurn()
 	}
+}
+
+// Help is for a caller that has been refused or must wait. Such callers can fill the run queue, where the work on
+// the admitted ones would wait behind them at every step. So now and then one does that work.
+func (d *Driver) Help() {
+	const oneIn = 16
+	if rand.N(oneIn) > 0 {
+		return
+	}
+	if d.readers != nil {
+		d.readers.Help()
+	}
+	if d.inbox.Load() != nil {
+		d.takeTurn()
+	}
+	runtime.Gosched() // or one that tries again at once would keep its core from those whom it has woken
 }

@@ -26,7 +26,10 @@ type Group struct {
 	mu      sync.Mutex
 	members map[int32]*member // by file descriptor
 
-	ready []*member // belongs to the goroutine
+	reading   sync.Mutex // the goroutine has it, or one that helps
+	ready     []*member
+	handleAll func(clock.Time) // those
+	closed    bool
 }
 
 type member struct {
@@ -43,6 +46,11 @@ const perStep = 8
 // NewGroup returns a Group that handles messages only within calls of step.
 func NewGroup(step Step) *Group {
 	g := &Group{step: step, members: map[int32]*member{}}
+	g.handleAll = func(now clock.Time) {
+		for _, m := range g.ready {
+			m.handleAll(now)
+		}
+	}
 	var err error
 	if g.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return g
@@ -61,6 +69,9 @@ func NewGroup(step Step) *Group {
 // Close may be called once every Join has returned.
 func (g *Group) Close() {
 	if g.file != nil {
+		g.reading.Lock()
+		g.closed = true
+		g.reading.Unlock()
 		_ = g.file.Close()
 		g.running.Wait()
 	}
@@ -94,23 +105,40 @@ func (g *Group) Join(c *Conn, handle Handler) error {
 }
 
 func (g *Group) run() {
-	handleAll := func(now clock.Time) {
-		for _, m := range g.ready {
-			m.handleAll(now)
-		}
-	}
 	raw, _ := g.file.SyscallConn() // it fails only for a nil file
 	_ = raw.Read(func(uintptr) (done bool) {
-		for g.spinner.woke(); g.findReady() || g.spinner.spin(g.yieldAndFindReady); {
-			began := clock.Now()
-			for _, m := range g.ready {
-				m.read()
-			}
-			g.step(handleAll, clock.Now().Sub(began))
-			g.dismissFailed()
+		for g.spinner.woke(); g.read() || g.spinner.spin(g.yieldAndRead); {
 		}
 		return false // wait for more, until the file is closed
 	})
+}
+
+func (g *Group) read() (some bool) {
+	g.reading.Lock()
+	defer g.reading.Unlock()
+	return g.readReady()
+}
+
+// Help handles what has arrived, unless that is being done. In a process that is short of CPU,
+// the runtime looks at sockets only every 10 ms, and then puts their readers behind all other goroutines.
+func (g *Group) Help() {
+	if g.file != nil && g.reading.TryLock() {
+		defer g.reading.Unlock()
+		g.readReady()
+	}
+}
+
+func (g *Group) readReady() (some bool) {
+	if g.closed || !g.findReady() {
+		return false
+	}
+	began := clock.Now()
+	for _, m := range g.ready {
+		m.read()
+	}
+	g.step(g.handleAll, clock.Now().Sub(began))
+	g.dismissFailed()
+	return true
 }
 
 // findReady never blocks. The kernel lets the connections that stay ready take turns.
@@ -127,10 +155,10 @@ func (g *Group) findReady() (some bool) {
 	return n > 0
 }
 
-// yieldAndFindReady first lets the callers that have been woken run, on this thread, which is awake.
-func (g *Group) yieldAndFindReady() (some bool) {
+// yieldAndRead first lets the callers that have been woken run, on this thread, which is awake.
+func (g *Group) yieldAndRead() (some bool) {
 	runtime.Gosched()
-	return g.findReady()
+	return g.read()
 }
 
 // Spin has g look for more for up to so long before it sleeps.

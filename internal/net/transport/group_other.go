@@ -18,3 +18,6 @@ func (g *Group) Join(c *Conn, handle Handler) error { return c.InSteps(g.step, h
 
 // Spin does nothing here.
 func (g *Group) Spin(time.Duration) {}
+
+// Help does nothing here.
+func (*Group) Help() {}
