@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** A rollback beside such a call waits for it to fail or return, and takes at least one more round trip.
 
 **Test.** `TestARollbackLeavesNothingOfACallThatItOvertakes` in `internal/node/gateway/rollback_test.go`.
+
+**Now.** A call is checked and handed to the client's driver in one step, so a later rollback follows it there. One rollback is enough, and it waits for nothing.

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** Such an `Unlock` waits for a round trip to the owner.
 
 **Test.** `TestAnUnlockWaitsForACancelledCall` in `internal/node/gateway/rollback_test.go`. Also "unlock fails no call in another table, and no cancelled call fails unlock" in `examples/node/src/tests/client.test.ts`.
+
+**Now.** The `Unlock` does not wait for cancelled calls, but withdraws them itself.

@@ -53,16 +53,6 @@ func Launch(flights ...*Flight) {
 	}
 }
 
-// Await launches f alone, and returns once it has landed. It is withdrawn if ctx ends first.
-func (f *Flight) Await(ctx context.Context) {
-	f.Call.SetDeadline(ctx)
-	f.Landed = func() { f.Call.done <- struct{}{} }
-	if Launch(f); !f.Call.await(ctx.Done(), 0) {
-		f.Withdraw(ctx.Err())
-		<-f.Call.done
-	}
-}
-
 // Withdraw is what Driver.Do does when its context ends. It must follow Launch.
 func (f *Flight) Withdraw(why error) {
 	if f.stop(why, (*holder.Holder).Withdraw) {

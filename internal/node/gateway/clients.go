@@ -13,6 +13,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
 	"rowlock/internal/node/callers"
 )
 
@@ -70,7 +71,7 @@ type client struct {
 	asking          []int        // by shard, the requests of the calls that are under way
 	askingAll       int          // and those for sharded tables
 	footprint, paid int64
-	measured        time.Time
+	measured        clock.Time
 	charge          *callers.Charge // of what has been paid, or nil
 	borrowed        int64
 	loan            *callers.Charge // of that, or nil: see lend
@@ -153,15 +154,18 @@ func (cs *clients) closeIfIdle(c *client, after time.Duration) bool {
 
 // prepare connects c and has its caller pay for it, unless that has been done.
 func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
-	deadline := time.Now().Add(dialWithin) // it starts before the queue for the mutex, so that failures do not add up
+	arrived := arrivalOf(ctx)
+	if !c.connected.Load() { // the time starts before the queue for the mutex, so that failures do not add up
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dialWithin)
+		defer cancel()
+	}
 	c.preparing.Lock()
 	defer c.preparing.Unlock()
 	if cs.closed.Load() {
 		return connect.NewError(connect.CodeUnavailable, errClosing)
 	}
 	if c.Client == nil {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
 		if c.Client, err = rowlock.Dial(ctx, cs.config.Seeds, cs.config.Options...); err != nil {
 			return err
 		}
@@ -171,10 +175,10 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 		c.pending = driver.PendingOf(c.Client)
 		c.connected.Store(true)
 	}
-	if time.Since(c.measured) > measureEvery {
-		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(c.reached), time.Now()
+	if arrived.at.Sub(c.measured) > measureEvery {
+		c.footprint, c.measured = driver.UnwrapClient(c.Client).Footprint(c.reached), clock.Now()
 	}
-	request := arrivalOf(ctx).payer
+	request := arrived.payer
 	if c.charge != nil && c.charge.Caller() != request.Caller() {
 		cs.refund(c)
 	}

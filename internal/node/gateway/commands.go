@@ -197,7 +197,7 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 	if len(asked.Ints) > 0 {
 		in.addInts(&c.requests[0], asked.Ints)
 	}
-	more, err := c.admit(ctx, 0) // rollbacks need no numbers here
+	more, err := c.admit(ctx)
 	if err == nil && c.charge != nil {
 		err = exhausted(c.charge.Grow(more))
 	} else if err == nil {

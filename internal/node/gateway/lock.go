@@ -68,10 +68,10 @@ func (c *lockCall) requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
 
 // admit has the transaction pay for what the call may add to it. It returns what the call itself costs beyond its request:
 // twenty bytes can ask for a part in every shard, or for a grant with long ranges.
-func (c *lockCall) admit(ctx context.Context, rollbacks uint32) (cost int64, _ error) {
+func (c *lockCall) admit(ctx context.Context) (cost int64, _ error) {
 	s := c.session
 	parts := mostParts(c.requests, s.client.Shards())
-	if err := s.admitCall(rollbacks, c.requests, parts); err != nil {
+	if err := s.admitCall(parts); err != nil {
 		return 0, err
 	}
 	s.client.countAsking(c.requests, 1)

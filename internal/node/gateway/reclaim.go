@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
 	"rowlock/internal/node/callers"
 )
 
@@ -102,7 +103,7 @@ func (cs *clients) hangUpUnused(c *client) (links, open int, freed bool) {
 	}
 	pool := driver.UnwrapClient(c.Client)
 	links, open = pool.HangUpUnused(c.reached)
-	c.footprint, c.measured = pool.Footprint(c.reached), time.Now()
+	c.footprint, c.measured = pool.Footprint(c.reached), clock.Now()
 	less := c.paid - c.footprint
 	if less >= 0 {
 		cs.repay(c)

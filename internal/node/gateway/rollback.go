@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"rowlock"
 	"rowlock/internal/client/driver"
@@ -101,10 +100,13 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	case r.number <= all.done:
 		return nil
 	case r.unlocks:
-		s.awaitCancelled(r.table)
+		s.abandonCancelled()
 		err = s.undo(ctx, r)
 	default:
-		err = s.rollBackPast(ctx, r, s.overtake(r))
+		s.mu.Lock()
+		s.rollbacks.rolledBack = r.number // which shuts out the calls that it has overtaken
+		s.mu.Unlock()
+		err = s.undo(ctx, r)
 	}
 	if errors.Is(err, rowlock.ErrInvalid) {
 		return s.refuse(r, r.digest(), err)
@@ -141,36 +143,6 @@ func (s *session) undo(ctx context.Context, r rollback) error {
 		return err
 	}
 	return f.Driver.Do(ctx, f.Txn, f.Call)
-}
-
-// overtake shuts out the calls that a rollback comes after, and returns those since its savepoint that are in already.
-func (s *session) overtake(r rollback) (overtaken []*openCall) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.rollbacks.rolledBack = r.number
-	for c := range s.calls {
-		if c.savepoints >= int(r.savepoint) {
-			overtaken = append(overtaken, c)
-		}
-	}
-	return overtaken
-}
-
-// rollBackPast rolls back until the overtaken calls have returned, and once more. A rollback fails only the calls that have
-// begun in the client, and nothing tells whether one that has been admitted is that far.
-func (s *session) rollBackPast(ctx context.Context, r rollback, overtaken []*openCall) error {
-	for {
-		overtaken = slices.DeleteFunc(overtaken, (*openCall).hasReturned)
-		if err := s.undo(ctx, r); err != nil || len(overtaken) == 0 {
-			return err
-		}
-		select {
-		case <-overtaken[0].returned:
-		case <-time.After(10 * time.Millisecond):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }
 
 var errNoRoomForKeys = fmt.Errorf("%w for the keys of this unlock: raise its attempt, and unlock fewer at once, or later", callers.ErrFull)
@@ -231,58 +203,40 @@ func (s *session) noteBegun(r rollback, complete bool) {
 	all.unlocked[r.table] = r.number
 }
 
-// An openCall is a call for locks that has arrived and has not returned.
-type openCall struct {
-	cancelled  func() error
-	tables     []rowlock.Table
-	savepoints int // that came before it
-	returned   chan struct{}
-}
-
-func (c *openCall) hasReturned() bool {
-	select {
-	case <-c.returned:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *session) openCall(ctx context.Context, requests []rowlock.Request) *openCall {
-	c := &openCall{cancelled: ctx.Err, returned: make(chan struct{})}
-	for _, r := range requests {
-		c.tables = append(c.tables, r.Table)
-	}
+// launchInTurn launches a call that comes after so many rollbacks. A later one then either follows it in the driver, or has shut it out.
+// Unless it fails, forgetCall must follow.
+func (s *session) launchInTurn(ctx context.Context, c *lockCall, rollbacks uint32) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.calls == nil {
-		s.calls = map[*openCall]struct{}{}
+	if !s.rollbacks.admits(rollbacks, c.requests) {
+		return s.rollbacks.outOfTurn(rollbacks)
+	} else if err := c.pack(); err != nil {
+		return err
 	}
-	s.calls[c], c.savepoints = struct{}{}, len(s.savepoints)
-	return c
+	if s.calls == nil {
+		s.calls = map[*lockCall]context.Context{}
+	}
+	s.calls[c] = ctx
+	c.Call.SetDeadline(ctx)
+	driver.Launch(&c.Flight)
+	return nil
 }
 
-func (s *session) closeCall(c *openCall) {
+func (s *session) forgetCall(c *lockCall) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.calls, c); len(s.calls) == 0 {
 		s.calls = nil // an idle transaction has not paid for it
 	}
-	close(c.returned)
 }
 
-// awaitCancelled waits until the cancelled calls in a table have been withdrawn, which takes a bounded time.
-// For their caller they have returned already, so they must not make its Unlock fail.
-func (s *session) awaitCancelled(table rowlock.Table) {
-	var cancelled []*openCall
+// abandonCancelled comes before an unlock. For their caller those calls have returned already, so they must not make it fail.
+func (s *session) abandonCancelled() {
 	s.mu.Lock()
-	for c := range s.calls {
-		if c.cancelled() != nil && slices.Contains(c.tables, table) {
-			cancelled = append(cancelled, c)
+	defer s.mu.Unlock()
+	for c, ctx := range s.calls {
+		if ctx.Err() != nil {
+			c.Abandon(ctx.Err())
 		}
-	}
-	s.mu.Unlock()
-	for _, c := range cancelled {
-		<-c.returned
 	}
 }

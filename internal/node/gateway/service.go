@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/internal/notify"
 )
 
 const (
@@ -76,19 +77,22 @@ func (g service) lock(ctx context.Context, r lockRequest) (got granted, _ error)
 	if err := call.open(s, r); err != nil {
 		return got, status(err)
 	}
-	defer s.closeCall(s.openCall(ctx, call.requests)) // before it is admitted, so that a rollback either sees it or shuts it out
 	defer call.close()
-	cost, err := call.admit(ctx, r.GetRollbacks())
+	landed := notify.New()
+	call.Landed = landed.Send
+	cost, err := call.admit(ctx)
 	if err == nil {
 		err = cmp.Or(chargeCall(ctx, cost), ctx.Err())
 	}
 	if err == nil {
-		err = call.pack()
+		err = s.launchInTurn(ctx, call, r.GetRollbacks())
 	}
 	if err != nil {
 		return got, status(err)
 	}
-	call.Await(ctx)
+	defer s.forgetCall(call)
+	defer context.AfterFunc(ctx, func() { call.Withdraw(ctx.Err()) })()
+	<-landed
 	if got.grants, got.picked, err = call.outcome(nil); err == nil {
 		got.trustMs, err = s.promiseAll(arrivalOf(ctx).at, grantTrust)
 	}

@@ -56,7 +56,7 @@ type session struct {
 	named      namedTables
 	savepoints []holder.Savepoint
 	rollbacks  rollbacks
-	calls      map[*openCall]struct{}
+	calls      map[*lockCall]context.Context // the single requests that have been launched
 }
 
 // A place is where a session is in a stream. It is zero for one that has a handle instead.
@@ -321,14 +321,12 @@ func (s *session) explain(err error) error {
 	return err
 }
 
-// admitCall checks a call's place among the rollbacks, and pays for the shards that its parts may add.
-func (s *session) admitCall(rollbacks uint32, requests []rowlock.Request, parts int) error {
+// admitCall pays for the shards that a call's parts may add.
+func (s *session) admitCall(parts int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended != nil {
 		return s.ended
-	} else if !s.rollbacks.admits(rollbacks, requests) {
-		return s.rollbacks.outOfTurn(rollbacks)
 	}
 	shards := min(parts, s.client.Shards()-s.shards)
 	err := s.grow(int64(shards) * shardCost)
