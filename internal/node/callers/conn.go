@@ -45,7 +45,6 @@ type webConn struct {
 
 	backlog
 	spool   spool
-	line    line
 	pings   pings
 	writing sync.Mutex // the server and the pings share the stream
 	written writtenFrames

@@ -2,6 +2,7 @@ package callers
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -9,6 +10,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"rowlock/internal/clock"
 )
 
 const (
@@ -123,8 +126,10 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	}
 	if essential {
 		// Even one that fails at once must queue. And until it has, its connection is not read much further.
+		came := cmp.Or(clock.Time(c.spool.unreadSince.Load()), clock.Now())
 		charge.TakeTurn()
 		charge.EndTurn()
+		c.account.caller.line.noteTurn(came)
 	}
 	defer charge.EndTurn()
 	c.began(essential)

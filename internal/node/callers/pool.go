@@ -57,7 +57,8 @@ type pool struct {
 	size      int64
 	fileBytes int64 // the least that a connection is charged, so that the pool is full before its files run out
 	offenders *offenders
-	turns     *turns // only for HTTP
+	turns     *turns       // only for HTTP
+	spooled   atomic.Int64 // what all its connections pay for their spools
 
 	mu      sync.Mutex
 	used    int64
@@ -83,6 +84,7 @@ type caller struct {
 	keptRoom     []*Charge                        // of its links that have lately broken, oldest first
 	links        map[[wire.TokenLen]byte]*account // the latest of each of its clients, while that is open
 	pooled       pooledBacklog
+	line         line
 
 	queue queue           // guarded by the mutex of the pool's turns
 	share transport.Share // of the time in which links are read
@@ -404,6 +406,7 @@ func (a *account) closeLocked(why offence) {
 	for c := range a.charges {
 		c.set(0, revocable)
 	}
+	a.pool.spooled.Add(-a.spooled.bytes)
 	a.spooled.set(0, revocable)
 	a.charges, a.hangUp, a.conn = nil, nil, nil
 	delete(a.pool.unused, a)
@@ -481,7 +484,7 @@ func (c *caller) worstFirst(now clock.Time) []*account {
 	owed, renewals := map[*account]float64{}, map[*account]int64{}
 	for a := range c.accounts {
 		renewals[a] = a.renewals.Load()
-		leasesWait := renewals[a] > 0 && a.waitsForTurn()
+		leasesWait := renewals[a] > 0 && a.pool.turns.hasWaiting(&a.queue)
 		for charge := range a.charges {
 			if charge.kind != revocable && charge.kind != queued {
 				continue

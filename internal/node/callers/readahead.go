@@ -1,7 +1,6 @@
 package callers
 
 import (
-	"cmp"
 	"io"
 	"math"
 	"sync"
@@ -49,10 +48,6 @@ func (s *spool) readOr(socket io.Reader, b []byte) (n int, err error) {
 	}
 	s.unreadSince.CompareAndSwap(0, int64(clock.Now()))
 	return n, err
-}
-
-func (s *spool) unreadFor(now clock.Time) time.Duration {
-	return now.Sub(cmp.Or(clock.Time(s.unreadSince.Load()), now))
 }
 
 // read must not be called while s is empty.
@@ -107,6 +102,7 @@ func (a *account) chargeSpool(bytes int64) bool {
 		return false
 	}
 	a.spooled.set(a.spooled.bytes+bytes, calls)
+	p.spooled.Add(bytes)
 	return true
 }
 

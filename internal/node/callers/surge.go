@@ -4,46 +4,58 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
 )
 
-// Requests are read in order. If they come too fast, each that would finish a transaction lies behind many that begin one, and next to none
-// finishes. So while a connection is behind, new work waits in a line, and what has begun gets the time.
+// Requests are served in order. If they come too fast, each that would finish a transaction lies behind many that begin one, and next to none
+// finishes. So while the node is behind with a caller, its new work waits in a line, and what has begun gets the time.
 type line struct {
+	lateAt atomic.Int64 // the clock.Time at which the caller's latest request had its first turn, or 0 if that was prompt
+	served atomic.Int64 // requests, since the last was admitted
+
 	mu        sync.Mutex
 	waiting   []chan error // oldest first
 	since     clock.Time   // 0 unless admitInSpareTime is running
 	surgeEnds clock.Time   // unless another is refused; or 0
-	provenAt  int64        // webConn.proven, when the last was admitted
 }
 
 const (
-	// A connection is behind once it has not been read to its end for so long.
-	behindAfter = 10 * time.Millisecond
-	// A full line refuses nobody until it has stood for so long, and thousands of requests are unread. Anything less may be
+	// A request is late if it has waited so long, to be read and for a turn.
+	lateAfter = 10 * time.Millisecond
+	// A full line refuses nobody until it has stood for so long, and the node has thousands of requests unread. Anything less may be
 	// a burst, or a fixed number of callers. A surge is over once nobody has been refused for as long.
 	surgeAfter = time.Second
 	surgeBytes = 256 << 10
 	// In a surge a longer line would only add to each wait, and to the collector's work.
 	surgeRoom = 64
-	// One is admitted for so many requests that are answered, even if the connection never catches up.
+	// One is admitted for so many requests, even if the node never catches up.
 	admitEvery = 16
 )
 
 // ErrSurge is the refusal of new work.
 var ErrSurge = errors.New("requests come faster than this node serves them: begin fewer transactions at once, or use the stream")
 
+// noteTurn is told of each request's first, and since when the request may have waited for it.
+func (l *line) noteTurn(came clock.Time) {
+	now := clock.Now()
+	if l.served.Add(1); now.Sub(came) < lateAfter {
+		now = 0
+	}
+	l.lateAt.Store(int64(now))
+}
+
 // AwaitAdmission comes before a request that brings further ones. It fails with ErrSurge, or with the error of ctx.
+// In HTTP/1 nothing waits, since that would only make the caller open more connections.
 func (c *Charge) AwaitAdmission(ctx context.Context) error {
-	conn := c.account.open()
-	if conn == nil || !conn.isHTTP2() {
+	if !c.account.http2.Load() {
 		return nil
 	}
 	c.Heard() // it renews nothing
 	verdict := make(chan error, 1)
-	conn.lineUp(verdict)
+	c.account.lineUp(verdict)
 	select {
 	case err := <-verdict:
 		return err
@@ -52,42 +64,43 @@ func (c *Charge) AwaitAdmission(ctx context.Context) error {
 	}
 }
 
-// lineUp makes the line no longer unless the connection is behind. Whatever else it decides is for the oldest.
-func (c *webConn) lineUp(verdict chan error) {
-	l, now := &c.line, clock.Now()
+// lineUp makes the line no longer unless the node is behind. Whatever else it decides is for the oldest.
+func (a *account) lineUp(verdict chan error) {
+	l, now := &a.caller.line, clock.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = append(l.waiting, verdict)
 	surging := l.surgeEnds != 0 && now < l.surgeEnds
 	switch {
-	case c.spool.unreadFor(now) < behindAfter, c.proven.Load()-l.provenAt >= admitEvery:
-		c.admit()
-	case surging, c.account.mayLineUp():
-	case l.since == 0 || now.Sub(l.since) < surgeAfter || c.spool.bytes.Load() < surgeBytes:
-		c.admit()
+	case l.lateAt.Load() == 0, l.served.Load() >= admitEvery:
+		l.admit()
+	case surging, a.mayLineUp():
+	case l.since == 0 || now.Sub(l.since) < surgeAfter || a.pool.spooled.Load() < surgeBytes:
+		l.admit()
 	default:
 		surging = true
 	}
 	for i := 0; i < 2 && surging && len(l.waiting) > surgeRoom; i++ { // thousands that woke at once would hold up the node's lease
 		l.surgeEnds = now.Add(surgeAfter)
-		c.account.pool.offenders.note(c.account, refused)
+		a.pool.offenders.note(a, refused)
 		l.pop() <- ErrSurge
 	}
 	if len(l.waiting) > 0 && l.since == 0 {
 		l.since = now
-		go c.admitInSpareTime()
+		go a.admitInSpareTime()
 	}
 }
 
 // admitInSpareTime admits only a few at once, since it takes a round trip to see what they bring.
-func (c *webConn) admitInSpareTime() {
-	const few = 8
-	for l, more := &c.line, true; more; {
+func (a *account) admitInSpareTime() {
+	const few = 4
+	for l, more := &a.caller.line, true; more; {
 		time.Sleep(time.Millisecond)
-		spare := c.spool.unreadFor(clock.Now()) == 0 || c.drained() || c.err() != nil
+		lateAt := clock.Time(l.lateAt.Load())
+		spare := (lateAt == 0 || clock.Now().Sub(lateAt) > lateAfter) && !a.pool.turns.hasWaiting(&a.caller.queue)
 		l.mu.Lock()
 		for i := 0; spare && i < few && len(l.waiting) > 0; i++ {
-			c.admit()
+			l.admit()
 		}
 		if more = len(l.waiting) > 0; !more {
 			l.waiting, l.since = nil, 0
@@ -96,9 +109,9 @@ func (c *webConn) admitInSpareTime() {
 	}
 }
 
-func (c *webConn) admit() {
-	c.line.provenAt = c.proven.Load()
-	c.line.pop() <- nil
+func (l *line) admit() {
+	l.served.Store(0)
+	l.pop() <- nil
 }
 
 func (l *line) pop() (oldest chan error) {
@@ -111,5 +124,5 @@ func (a *account) mayLineUp() bool {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return a.caller.sums[calls] < (p.roomFor(calls)-p.sums[calls])/7
+	return a.caller.sums[calls] < (p.roomFor(calls)/2-p.sums[calls])/3
 }

@@ -13,13 +13,14 @@ import (
 // beginners come on a connection that is behind, at a node with room for 1,000 of them.
 type beginners struct {
 	conn              *webConn
+	waited            atomic.Int64 // the time.Duration before each has its turn
 	admitted, refused atomic.Int64
 }
 
 func newBeginners(t *testing.T) *beginners {
 	b := &beginners{conn: newBench(16_000*requestCost, 1<<20).connectHTTP2(t)}
-	b.conn.spool.unreadSince.Store(int64(clock.Now().Add(-behindAfter)))
-	b.conn.spool.bytes.Store(surgeBytes)
+	b.waited.Store(int64(lateAfter))
+	b.conn.account.pool.spooled.Store(surgeBytes)
 	return b
 }
 
@@ -28,7 +29,7 @@ func (b *beginners) come(t *testing.T, count int, gap time.Duration) {
 		go func() {
 			request := b.conn.account.request(requestCost)
 			defer request.Free()
-			defer b.conn.ended(true)
+			b.conn.account.caller.line.noteTurn(clock.Now() - clock.Time(b.waited.Load()))
 			if err := errors.Join(request.Reserve(), request.AwaitAdmission(t.Context())); err == nil {
 				b.admitted.Add(1)
 			} else if errors.Is(err, ErrSurge) {
@@ -40,14 +41,14 @@ func (b *beginners) come(t *testing.T, count int, gap time.Duration) {
 }
 
 func (b *beginners) catchUp() {
-	b.conn.spool.unreadSince.Store(0)
+	b.waited.Store(0)
 	time.Sleep(time.Second)
 }
 
 func TestABurstOfBeginsWaitsForItsConnectionAndNoneIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBeginners(t)
-		if b.come(t, 900, 100*time.Microsecond); b.admitted.Load() > 0 {
+		if b.come(t, 900, 100*time.Microsecond); b.admitted.Load() > 900/admitEvery {
 			t.Errorf("%d were admitted on a connection that is behind", b.admitted.Load())
 		}
 		b.come(t, 4100, 100*time.Microsecond)
@@ -60,7 +61,7 @@ func TestABurstOfBeginsWaitsForItsConnectionAndNoneIsRefused(t *testing.T) {
 func TestNoBeginIsRefusedOnAConnectionThatStaysALittleBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBeginners(t)
-		b.conn.spool.bytes.Store(surgeBytes / 2)
+		b.conn.account.pool.spooled.Store(surgeBytes / 2)
 		b.come(t, 5000, time.Millisecond)
 		if b.catchUp(); b.admitted.Load() != 5000 {
 			t.Errorf("%d of 5,000 were admitted", b.admitted.Load())

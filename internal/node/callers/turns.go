@@ -137,17 +137,8 @@ func (c *Charge) EndTurn() {
 	t.callers.next() <- now
 }
 
-func (a *account) waitsForTurn() bool {
-	t := a.pool.turns
+func (t *turns) hasWaiting(q *queue) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(a.queue.requests) > 0
-}
-
-// OthersWait reports whether any request waits for a turn.
-func (c *Charge) OthersWait() bool {
-	t := c.account.pool.turns
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return !t.callers.empty()
+	return !q.empty()
 }
