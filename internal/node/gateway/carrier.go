@@ -238,9 +238,7 @@ func (c *carrier) write(ctx context.Context) error {
 		if <-c.due; ctx.Err() != nil {
 			return nil
 		}
-		// On a busy node more answers gather meanwhile. The caller's next commands then come together too.
-		c.request.TakeTurn()
-		c.request.EndTurn()
+		c.request.GiveWay() // More answers gather meanwhile. The caller's next commands then come together too.
 	}
 	return err
 }
