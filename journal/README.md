@@ -153,6 +153,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [typescript-client](typescript-client.md) | over the public API; it found first grants held back by 0.4 s |
 | [gateway-lease](gateway-lease.md) | the public API's two times |
 | [one-stream-for-a-caller](one-stream-for-a-caller.md) | the public API in order and in batches, across broken connections |
+| [surges-of-single-requests](surges-of-single-requests.md) | what a node does when the public API's requests come too fast |
 | [looking-at-a-live-node](looking-at-a-live-node.md) | without stalling it |
 | [showing-jams-and-yields](showing-jams-and-yields.md) | when a closed gate is worth telling of, and whose word to take |
 | [tracing-waits](tracing-waits.md) | the owner names the blocker as a traced wait begins |
