@@ -4,7 +4,7 @@
 - **Options.** A stream that ends with its connection, or one that can be resumed. A goroutine for each call, or none. Callers that search for their node behind a balancer, or nodes that pass streams on.
 - **Choice.** A stream that is resumed at any node, with three goroutines however many calls are out.
 - **Deciding number.** One core serves 24,000 to 31,000 a second through four streams.
-- **Status.** It stands. The aim of a fifth of the Go client's rate is only just met with four streams, where one run in three fell short. It is **missed** with 200, which get an eighth.
+- **Status.** It stands. The aim of a fifth of the Go client's rate is **missed**: since owners became three times as fast, it is [about an eighth](#a-second-pass), unless thousands of calls share a few streams.
 
 *The code of what lost.* The TypeScript library and the benchmark's caller on single requests are in 91d448e9. The other options were judged on paper.
 
@@ -55,6 +55,32 @@ What each change gained, in single runs with 512 callers. The two columns of a r
 
 **10,000 TypeScript `run`s at once,** under the default lease, finished in 1.2, 1.7 and 1.8 s with no retry. Those three nodes shared one core. On 100 keys it was 2.5 s, and on one key 10.5 s.
 
+## A second pass
+
+Owners now need about 3 µs for a Go client's transaction, and no generator here keeps their core busy. So this compares CPU for a transaction, in µs. The three took turns, three times, with three cores for the generator.
+*Before* is 1df81512. The machine's other cores were so overloaded that like runs differ twofold.
+
+| clients, callers | Go client | stream, before | stream, after | the stream's share |
+| --- | --- | --- | --- | --- |
+| 4, 512 | 4.6, 4.2, 2.9 | 42, 37, 47 | 35, 53, 25 | 0.13, 0.08, 0.12 |
+| 4, 10,000 | 14, 30, 18 | 49, 117, 48 | 33, 28, 30 | 0.42, 1.1, 0.58 |
+| 200, 3,200 | 11, 13, 8.3 | 95, 106, 87 | 136, 103, 61 | 0.08, 0.13, 0.14 |
+| 200, 400 | 28, 37, 20 | 179, 199, 179 | 180, 177, 147 | 0.16, 0.21, 0.13 |
+
+With six cores for the generator, the second row's share was 0.15, 0.37 and 0.43.
+
+| change | what it gains by itself |
+| --- | --- |
+| 70814ff8: one turn of the driver for a round's grants or renewals, one buffer for answers, and no timer or map for a short transaction | It cost less in 13 of 16 pairs of runs, by about a seventh in the median. Its parts were not timed apart. |
+| answers wait for a turn while 16 others do | With 200 streams, 0.52 writes for a transaction in place of 0.68. On the earlier owner that was 57 to 60 µs against 88 to 90. On this one the noise hides it. |
+| not kept: [streams share the driver's write](figures/streams-share-a-launch.patch) | Nothing: 59 and 60 µs against 57. |
+| not kept: the writer yields to the scheduler, and takes no turn | Nothing: 88 against 90. |
+| not kept: [commands, charges and batches are recycled](figures/streams-recycle-commands.patch) | About a tenth, which is within the noise. A late `cancel` could then hit another's call. |
+
+**Why it is no more.** With four streams the owner has 12% of the profile, the node's client 22%, `net/http` with its system calls 24%, and the gateway with its garbage the rest. No function but the system call has 4%.
+With two callers a stream, each message costs two reads, a write and about six hand-overs between goroutines, and `net/http` has half of the profile.
+An HTTP/2 server of our own would save about a fifth of that profile, and was not built. Nor was a gateway that speaks to owners without a Go client, which would repeat the holder's logic.
+
 ## What failed
 
 - **The node started calls faster than owners served them.** With 10,000 callers, 8,600 were refused as overload in 3 s. It now waits while a pile of the caller's calls shrinks, and refuses none.
@@ -63,9 +89,10 @@ What each change gained, in single runs with 512 callers. The two columns of a r
 - **A batch was first decoded into a list,** which had to be charged at 24 times its length. On a small node whose room for calls was full, the longest message could then never be read, nor the release behind it. This was found by reading.
 - **A flood of 100 streams harms bystanders if all share two cores.** In one run of two, the node closed the connections of 2 of 548 of their transactions. Only the start of a call takes a turn, so a stream probably gets more than its share of time.
   Counting releases in the pile, and looking at it only during a turn, did not help: one run in ten failed, and the p99 was no better. That was not kept. On four cores 14 runs passed. The older floods together fail on those two cores too.
-- **TLS from Java** fails on Debian 12. Its Netty has no ALPN through the JDK, and does not load Debian's `tcnative`.
+- **gRPC's own TLS in Java** fails on Debian 12. Its Netty has no ALPN through the JDK, and does not load Debian's `tcnative`. So the library puts the JDK's engine beneath a channel that gRPC takes to be in clear.
 
 ## What it cost
 
-The gateway grew from 2,000 lines to 3,500, and `callers` lost none: single requests still need their numbered rollbacks, and the search for a `KeepAlive` behind a burst. Their two bugs of that kind stay open, as does the one of links.
+The gateway grew from 2,000 lines to 3,700, and `callers` has 2,700. Single requests still need their numbered rollbacks, the search for a `KeepAlive` behind a burst, and now [a line of `Begin`s](surges-of-single-requests.md).
+What has gone is the guessing about windows, and a rollback's repeats until the calls that it had overtaken returned.
 The TypeScript library went from 1,274 lines to about 960, where far fewer were hoped for. About 370 of them keep the stream connected.

@@ -25,10 +25,10 @@ A cheaper refusal would have to come before `net/http` decodes the headers, whic
 | each adds to the row above | completed in the surge's last second | open at its end | the pile has gone after | aborted |
 | --- | --- | --- | --- | --- |
 | the start | 53, 59 | 14,800, 11,600 | not in 18 s | 886, 942 |
-| no shared window | 1,298, 1,555 | 9,300, 11,000 | not in 3 s | 0 |
+| no shared window | 1,298, 1,555, 719 | 9,300, 11,000, 12,900 | not in 3 s | 0 |
 | a line for each connection | 1,600, 1,829, 2,167 | 175, 177, 142 | 0.08, 0.05, 0.09 s | 0 |
 
-These have a line for each caller, and are single runs of 5 s at twice the peak that each had just measured.
+A third run of the start did not end within 45 s. The next have a line for each caller, and are single runs of 5 s at twice the peak that each had just measured.
 
 | connections | share of the peak that completed | the pile has gone after |
 | --- | --- | --- |
