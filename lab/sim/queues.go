@@ -25,7 +25,7 @@ func (r *run) auditQueues() {
 			continue
 		}
 		for _, w := range v.withoutReason(func(w wait) claim { return w.need }) {
-			if r.lasts(Live, w.ask, 2*auditEvery) {
+			if r.lasts(Live, [2]any{w.ask, len(w.txn.waited)}, 2*auditEvery) { // a new edge shows a reason between two audits
 				r.fail(Live, "%s waits in shard %d for nobody", w.call, shard)
 			}
 		}

@@ -24,7 +24,7 @@ func (ss *Session) expectRepeats(now clock.Time, within time.Duration) {
 
 // judgeLost is edges.Config.JudgeLost.
 func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing {
-	if b := s.branches[id]; b != nil && (b.isEnding() || b.lastCall > s.openedAt || b.handle() != id) {
+	if b := s.branch(id); b != nil && (b.isEnding() || b.lastCall > s.openedAt || b.handle() != id) {
 		return wire.Finding_ENDED
 	} else if b != nil && b.waitsIn(call) {
 		return wire.Finding_LAPSED // its edges may yet find no lock memory
