@@ -16,8 +16,8 @@ import (
 //     wait. Those who only queue for a hot key do not count: that queue moves as fast as it can.
 //  2. While the gate has no permit. That a holder is blocked is known only a round trip or two after its grant, and a burst
 //     would be in by then. So each newcomer that is granted takes one permit, and brings back two when it finishes, as in
-//     TCP's slow start. A gate can save up mostPermits, but each holder that has to queue inside costs it a quarter of its savings,
-//     down to a few. So the more often a table's transactions meet, the smaller the burst that it lets in. A jammed one saves two.
+//     TCP's slow start. A gate can save up some, but each holder that has to queue inside costs it a part of its savings, down to a few.
+//     So the more often any two of a table's transactions meet, the smaller the burst that it lets in. A jammed one saves two.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.
 // A holder that becomes stuck returns its permit: at once, or if its wait is deep when it leaves. So a convoy closes the gate
@@ -91,9 +91,23 @@ func (g *gate) nearsJam() bool {
 }
 
 // earn neither saves up more than it may, nor takes away what the clock has given beyond that.
-func (g *gate) earn(n int) { g.permits = max(g.permits, min(g.permits+n, g.mostPermits)) }
+func (g *gate) earn(n int) { g.permits = max(g.permits, min(g.permits+n, g.mostSaved())) }
+
+// mostSaved grows with the holders that get on, because so does the burst that follows a hiccup.
+func (g *gate) mostSaved() int {
+	if g.sharded {
+		return g.mostPermits
+	}
+	return max(g.mostPermits, 4*g.holders[running])
+}
 
 func (g *gate) limitPermits(most int) { g.permits = min(g.permits, most) }
+
+// payForConflict takes a quarter of the savings. It takes less where many holders run, since more of them meet more often.
+func (g *gate) payForConflict() {
+	share := max(4, g.holders[running]/4)
+	g.limitPermits(max(g.permits*(share-1)/share, 2*g.few))
+}
 
 func (g *gate) admits() bool { return g.permits > 0 && !g.jammed() }
 

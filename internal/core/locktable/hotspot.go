@@ -40,10 +40,15 @@ func (spot *hotspot) has(k keyspace.Key) bool {
 	return *at == print
 }
 
+// isHot reports whether any of these keys has a part in a jam.
+func (tb *table) isHot(keys []keyspace.Key) bool {
+	return tb.hotspot != nil && slices.ContainsFunc(keys, tb.hotspot.has)
+}
+
 // joinGate gives a new holding its gate, by the keys that it asks for.
 func (h *holding) joinGate(keys []keyspace.Key) {
 	h.gate = h.table.gate
-	if spot := h.table.hotspot; spot != nil && slices.ContainsFunc(keys, spot.has) {
+	if spot := h.table.hotspot; h.table.isHot(keys) {
 		h.gate = &spot.gate
 		spot.users++
 	}

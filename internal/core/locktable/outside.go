@@ -97,7 +97,7 @@ func (s *Shard) noteParked(w *Wait, o *obstacle) {
 		return
 	}
 	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {
-		g.limitPermits(max(g.permits*3/4, 2*g.few))
+		g.payForConflict()
 	}
 }
 

@@ -21,7 +21,7 @@ func (s *Shard) LockThin(id keyspace.Table, a *held.ThinAsk, isNewcomer bool, no
 	}
 	tb := s.tableOf(entered, isNew)
 	at := seat{table: tb, gate: tb.gate, counted: running}
-	if tb.hotspot == nil && tb.gate.keptOut == 0 && !(isNewcomer && at.isShutOut()) && !s.concernsWaits(tb, a) {
+	if !tb.isHot(a.Keys) && tb.gate.keptOut == 0 && !(isNewcomer && at.isShutOut()) && !s.concernsWaits(tb, a) {
 		t = s.store.GrantThin(entered, a)
 	}
 	if t == nil {

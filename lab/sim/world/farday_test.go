@@ -3,6 +3,7 @@
 package world
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ type day struct {
 	tables, leastTables, mostTables int
 	tableSkew, keySkew              float64
 	hold                            time.Duration
-	atOnce                          bool
+	atOnce, mayYield                bool
 
 	open, failed int
 	waits        map[int64][]time.Duration // by the rank of the transaction's hottest key in table 0
@@ -68,10 +69,21 @@ func (d *day) draw() (calls []holder.Request, ranks []int64) {
 }
 
 func (d *day) transact(then func()) {
-	t, began := d.begin(d.anyClient()), d.Now
 	calls, ranks := d.draw()
 	d.open++
+	d.attempt(d.begin(d.anyClient()), calls, ranks, d.Now, then)
+}
+
+func (d *day) attempt(t *txn, calls []holder.Request, ranks []int64, began time.Duration, then func()) {
+	t.MayYield = d.mayYield
 	d.lock(t, calls, func(err error) {
+		if errors.Is(err, holder.ErrYield) {
+			retry := d.begin(t.client)
+			retry.Retry(&t.Txn)
+			t.release()
+			d.attempt(retry, calls, ranks, began, then)
+			return
+		}
 		if d.open--; err != nil {
 			d.failed++
 		} else {
