@@ -34,6 +34,7 @@ type queuing struct {
 	progress wire.Progress // RUNNING until its owner has said more
 	stuckOn  *Blocker
 	inQueue  bool // what is long is the queue for that key
+	isNext   bool // so it has asked early for its other parts
 	stance   stance
 }
 
@@ -176,8 +177,11 @@ func (h *Holder) queued(reply *wire.Reply) {
 		return
 	}
 	c := q.call
-	if c.inQueue && c.stance == aside && !reply.Aside {
-		h.takeBackParts(c, q.part)
+	if reply.Early && !c.isNext && !reply.Aside && c.stance != recalled {
+		h.askEarly(c, q.part)
+	}
+	if c.isNext = reply.Early; c.isNext && c.progress == wire.Progress_RUNNING && !reply.Long && !reply.Aside && !reply.Deep && !c.Traced {
+		return // it is about to run, and to tell its other shards would only cost messages
 	}
 	c.progress, c.stuckOn, c.inQueue = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply), reply.LongQueue
 	if reply.Aside && c.stance == keeping {
@@ -186,14 +190,24 @@ func (h *Holder) queued(reply *wire.Reply) {
 	h.step(c)
 }
 
-// takeBackParts is for a call that has come to the front of a long queue. Asked for only after its grant, they would cost that key a round trip.
-func (h *Holder) takeBackParts(c *Call, waiting *part) {
+// mostEarlyParts is for wide calls, of whose later parts one would nearly always be refused or recalled.
+const mostEarlyParts = 8
+
+// askEarly is for a call that is next at the key where it waits. Asked for only after that grant, its other parts would cost the key a round trip.
+// A firm call keeps to the order, since its parts can cost a victim.
+func (h *Holder) askEarly(c *Call, waiting *part) {
 	c.stance = keeping
+	anyOrder := c.retreats <= wire.RetreatsForRanges && len(c.parts) <= mostEarlyParts
 	for i := 0; c.state == asking && i < len(c.parts); i++ {
-		if p := &c.parts[i]; p.isIdle() && p.before(waiting) && !p.coarsens {
+		if p := &c.parts[i]; p.isIdle() && !p.coarsens && (anyOrder || p.before(waiting)) {
 			h.ask(c, p, wire.Manner_TRY)
 		}
 	}
+}
+
+// isEarly reports whether c waits for a part that comes before p.
+func (c *Call) isEarly(p *part) bool {
+	return c.count[waiting] > 0 && len(c.parts) <= mostEarlyParts && c.waitingPart().before(p)
 }
 
 // recalled handles RECALL. The waiting part keeps its place. A call that is trying just now heeds it too, since it is sent only once.
@@ -203,6 +217,12 @@ func (h *Holder) recalled(reply *wire.Reply) {
 		return
 	}
 	for c := range t.locking.all {
+		if c.number == reply.Call && reply.Early {
+			if c.state == asking && h.giveBackHeld(c, c.isEarly) {
+				h.step(c)
+			}
+			return
+		}
 		if c.number == reply.Call {
 			if c.stance == keeping {
 				c.stance = recalled

@@ -95,8 +95,9 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	m.ExactOnly, m.Displaced = len(c.parts) > 1 && !p.coarsens, c.displaced
 	// A call's own parts do not make it go first, or calls that span shards would not be served in the order of their ages.
 	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
-	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1
+	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1 || q.manner == wire.Manner_WAIT && c.count[trying] > 0
 	m.EmptyHanded = m.Holder && !goesFirst
+	m.HasParts, m.Early = q.manner == wire.Manner_WAIT && len(c.parts) > 1, q.manner == wire.Manner_TRY && c.isEarly(p)
 	m.OnlyHere = goesFirst && len(t.branches) == 1 && t.locking.len == 1
 	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
 		m.Total, m.Room = uint32(p.ask.total), p.ask.within

@@ -18,10 +18,10 @@ type Block struct {
 	Queued          bool           // the blocker holds nothing in its way, but has a call ahead of it, or stops one
 }
 
-// A Queuing is what a waiting call's client needs to know of it. The first five are as in wire.Reply.
+// A Queuing is what a waiting call's client needs to know of it. The first six are as in wire.Reply.
 type Queuing struct {
-	Deep, Long, Moving, Aside, LongQueue bool
-	Outside                              bool // a gate keeps it out
+	Deep, Long, Moving, Aside, LongQueue, Early bool
+	Outside                                     bool // a gate keeps it out
 }
 
 // Queuing describes w as of its last look.
@@ -31,7 +31,7 @@ func (w *Wait) Queuing() Queuing {
 		return Queuing{Deep: w.deep, Long: long, Moving: long, Aside: long, LongQueue: long}
 	}
 	aside := w.scope.extent != everywhere && w.place != outside
-	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Outside: w.place == outside}
+	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Early: w.parts == askedEarly, Outside: w.place == outside}
 }
 
 func (w *Wait) blockByLock(in *held.Claim, l *held.Lock) Block {

@@ -27,6 +27,8 @@ type Branch struct {
 	serial uint64
 	doomed bool
 
+	earlyCall uint64 // the latest that has asked early: see early.go
+
 	waits    int       // in any manner, and staged
 	shown    [idle]int // its waits with manner WAIT, by what they show of it
 	newcomer *Wait     // one of them that does not go first, and would if there were another call

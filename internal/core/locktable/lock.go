@@ -30,6 +30,7 @@ type Request struct {
 	Deadline               clock.Time    // its caller's, or 0
 	QueuedBefore           time.Duration // by the earlier calls of its transaction
 	Holder, EmptyHanded    bool
+	HasParts, Early        bool
 	OnlyHere               bool
 	ExactOnly, Passes      bool
 	Retreats               int
@@ -168,6 +169,9 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 	}
 	if len(h.waits) > 0 && !(r.More && h.hasOnlyShadow(r.Call)) { // that stays until the last frame, which may never come
 		s.withdraw(h, r.Call, r.Call, nil)
+	}
+	if r.Early {
+		b.earlyCall = r.Call
 	}
 	w := s.arrival(h, r)
 	w.ask.Displaced, w.ask.Room, w.ask.Writing = r.Displaced, r.Room, r.Writing

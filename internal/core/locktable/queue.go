@@ -41,7 +41,7 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 		}
 		return true
 	}
-	behind := w.behindSerial
+	behind, standing := w.behindSerial, w.standing
 	changed, room := s.want(w, s.plan.Need)
 	switch {
 	case !room:
@@ -52,7 +52,7 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 	default:
 		s.park(w, &o, changed)
 	}
-	if changed || w.behindSerial != behind {
+	if changed || w.behindSerial != behind || w.standing != standing {
 		s.config.Observer.WaitChanged(w)
 	}
 	if w.Queuing() != w.told {
@@ -94,6 +94,7 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	}
 	s.setTimer(w, s.nextLook(w, o))
 	s.show(w, w.activity())
+	s.noteNext(w)
 }
 
 func (w *Wait) activity() activity {
@@ -123,7 +124,7 @@ func (s *Shard) stand(w *Wait, o *obstacle, newCause bool) {
 	}
 	h := holdingOf(o.lock.Holding)
 	w.place, w.behind, w.behindSerial, h.lastAwaited = onHolder, nil, 0, max(h.lastAwaited, o.lock.Call)
-	switch {
+	switch s.recallEarly(h.branch, o.lock.Call); {
 	case o.lock.Form == held.Coarsened:
 		w.join(&h.behindRange)
 	case w.Manner == wire.Manner_AWAIT:

@@ -136,6 +136,7 @@ func (s *Shard) standInTail(w *Wait, o *obstacle) {
 	s.standAside(w)
 	w.place, w.key, w.mode, w.deep = inTail, o.at.Lo, o.in.Mode, !w.queue.long && o.deep()
 	w.wasStuck = false // or every later call would go before it: see ranksBefore
+	w.parts = min(w.parts, toBeAsked)
 	s.setEntries(w, 0)
 	s.show(w, w.activity())
 }

@@ -25,12 +25,14 @@ type Wait struct {
 	Weight  int64
 	Began   clock.Time // its call
 	Since   clock.Time // this request
+	Early   clock.Time // when it ceased to be a newcomer by asking early, or 0
 
 	holding   *holding
 	serial    uint64
 	ask       held.Ask
 	claim     [1]held.Claim // the room for an ask of one frame
 	standing  standing
+	parts     partsState
 	exactOnly bool
 	onlyHere  bool
 	passes    bool // it ignores reservations
@@ -234,7 +236,10 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
 	w.deadline, w.queuedBefore, w.forTurn = r.Deadline, r.QueuedBefore, r.AwaitsTurn
-	w.onlyHere = r.OnlyHere && !r.More
+	w.onlyHere, w.parts, w.Early = r.OnlyHere && !r.More, onlyPart, 0
+	if r.HasParts {
+		w.parts = toBeAsked
+	}
 	w.ask.Call, w.ask.Floor, w.ask.Savepoint, w.ask.Total = r.Call, r.Floor, r.Savepoint, r.Total
 	if w.awaits = (cause{}); r.Awaits != nil {
 		w.awaits = cause{branch: r.Awaits, serial: r.Awaits.serial}

@@ -73,7 +73,7 @@ func (s *shard) create() {
 			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.streamChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
-		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, Silent: s.silent,
+		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, RecallEarly: s.recallEarly, Silent: s.silent,
 		Inflated: s.inflated, Observer: s.reporter,
 	})
 	s.reporter.Follow(s.locks)

@@ -133,7 +133,7 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
 		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-claimed(r.AgeNs)),
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
-		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced, Room: r.Room, Writing: r.Writing,
+		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced, Room: r.Room, Writing: r.Writing, HasParts: r.HasParts, Early: r.Early,
 		OnlyHere: r.OnlyHere, QueuedBefore: claimed(r.QueuedNs), AwaitsTurn: r.Manner == wire.Manner_AWAIT && r.Blocker == nil,
 	}
 	if r.PatienceNs > 0 {
@@ -177,7 +177,7 @@ func (s *shard) beganToWait(b *branch, result *locktable.Result, r *wire.Request
 	if s.idleLimit(w.Holding.Table.ID) > 0 {
 		s.watchIdle()
 	}
-	if r.Holder || r.Traced {
+	if w.Holder() || r.Traced {
 		// A traced call is told now, and not with its answer: one that times out or loses its owner gets none, and those waits matter most.
 		s.tell(b, s.queued(w, r.Traced))
 	}
@@ -204,7 +204,7 @@ func (s *shard) queuingChanged(w *locktable.Wait) {
 func (s *shard) queued(w *locktable.Wait, traced bool) *wire.Reply {
 	q, reply := w.Queuing(), s.newNotice(wire.Kind_QUEUED, branchOf(w.Branch))
 	reply.Id, reply.Deep, reply.Long, reply.Moving, reply.Aside = w.ID, q.Deep, q.Long, q.Moving, q.Aside
-	reply.LongQueue, reply.Retreats, reply.Passes = q.LongQueue, uint32(w.Retreats()), w.Passes()
+	reply.LongQueue, reply.Early, reply.Retreats, reply.Passes = q.LongQueue, q.Early, uint32(w.Retreats()), w.Passes()
 	if q.Long || traced {
 		reply.Blocker = s.blockerOf(w)
 	}

@@ -24,7 +24,7 @@ const mostThinBytes = 4 << 10
 func isPlainLock(r *wire.Request) bool {
 	takes := r.Manner == wire.Manner_WAIT || r.Manner == wire.Manner_NO_WAIT || r.Manner == wire.Manner_TRY
 	return r.Op == wire.Op_LOCK && takes && r.Shape == wire.Shape_KEYS && len(r.Keys) <= mostThinBytes && r.Frame == 0 && !r.More &&
-		r.Call != 0 && !r.Mirror && !r.IsPrepared && r.Room == wire.Room_NOT_KEPT && r.Retreats == 0 && !r.Passes
+		r.Call != 0 && !r.Mirror && !r.IsPrepared && r.Room == wire.Room_NOT_KEPT && r.Retreats == 0 && !r.Passes && !r.Early
 }
 
 // lockThin answers a plain LOCK with a thin grant, or changes nothing and reports false.

@@ -66,3 +66,10 @@ func (s *shard) noteYield(b *branch, obstacle *wire.Blocker) {
 	s.o.history.addYield(Yield{At: s.now, HeldUp: *b.wanted.heldUp, Shard: int(obstacle.GetShard()), Stuck: stuck})
 	b.wanted.heldUp = nil
 }
+
+// recallEarly is locktable.Config.RecallEarly.
+func (s *shard) recallEarly(holder *locktable.Branch, call uint64) {
+	reply := s.newNotice(wire.Kind_RECALL, branchOf(holder))
+	reply.Call, reply.Early = call, true
+	s.tell(branchOf(holder), reply)
+}

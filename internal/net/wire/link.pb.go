@@ -630,6 +630,10 @@ type Request struct {
 	QueuedNs int64 `protobuf:"varint,71,opt,name=queued_ns,json=queuedNs,proto3" json:"queued_ns,omitempty"`
 	// With holder: it has asked no other shard, and has no other call out. So this owner can tell whether it holds anyone up.
 	OnlyHere bool `protobuf:"varint,72,opt,name=only_here,json=onlyHere,proto3" json:"only_here,omitempty"`
+	// WAIT: the call has other parts, so a QUEUED is to say when it is next. It counts as empty_handed from then on.
+	HasParts bool `protobuf:"varint,73,opt,name=has_parts,json=hasParts,proto3" json:"has_parts,omitempty"`
+	// TRY: the call still waits for an earlier part. This one is to be recalled as soon as anyone waits for it.
+	Early bool `protobuf:"varint,74,opt,name=early,proto3" json:"early,omitempty"`
 	// LOCK: it is a MIRROR too.
 	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// The transaction is prepared. A LOCK then begins no branch, and a RELEASE leaves a prepared one for another client.
@@ -935,6 +939,20 @@ func (x *Request) GetOnlyHere() bool {
 	return false
 }
 
+func (x *Request) GetHasParts() bool {
+	if x != nil {
+		return x.HasParts
+	}
+	return false
+}
+
+func (x *Request) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
 func (x *Request) GetMirror() bool {
 	if x != nil {
 		return x.Mirror
@@ -1159,6 +1177,8 @@ type Reply struct {
 	Moving bool `protobuf:"varint,34,opt,name=moving,proto3" json:"moving,omitempty"`
 	// With long and moving: it is the queue that is long, and no holder. A transaction that yields to it keeps its turn.
 	LongQueue bool `protobuf:"varint,70,opt,name=long_queue,json=longQueue,proto3" json:"long_queue,omitempty"`
+	// QUEUED: the call is next, so it is time to ask early for the parts that it lacks. RECALL: only its early parts are to be given back.
+	Early bool `protobuf:"varint,71,opt,name=early,proto3" json:"early,omitempty"`
 	// Who is in the way. It comes with CONFLICT for NO_WAIT, with a QUEUED that is long or traced, and with the answer to an UNDO
 	// that has withdrawn a wait. With WANTED it is the other's wait for this transaction.
 	Blocker *Blocker `protobuf:"bytes,28,opt,name=blocker,proto3" json:"blocker,omitempty"`
@@ -1447,6 +1467,13 @@ func (x *Reply) GetMoving() bool {
 func (x *Reply) GetLongQueue() bool {
 	if x != nil {
 		return x.LongQueue
+	}
+	return false
+}
+
+func (x *Reply) GetEarly() bool {
+	if x != nil {
+		return x.Early
 	}
 	return false
 }
@@ -1834,8 +1861,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xda\n" +
-	"\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\x8d\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1875,7 +1901,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vpatience_ns\x18F \x01(\x03R\n" +
 	"patienceNs\x12\x1b\n" +
 	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x1b\n" +
-	"\tonly_here\x18H \x01(\bR\bonlyHere\x12\x16\n" +
+	"\tonly_here\x18H \x01(\bR\bonlyHere\x12\x1b\n" +
+	"\thas_parts\x18I \x01(\bR\bhasParts\x12\x14\n" +
+	"\x05early\x18J \x01(\bR\x05early\x12\x16\n" +
 	"\x06mirror\x182 \x01(\bR\x06mirror\x12\x1f\n" +
 	"\vis_prepared\x184 \x01(\bR\n" +
 	"isPrepared\x122\n" +
@@ -1902,7 +1930,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"wantRoutes\x12\x1d\n" +
 	"\n" +
 	"pool_token\x18\n" +
-	" \x01(\fR\tpoolToken\"\xce\t\n" +
+	" \x01(\fR\tpoolToken\"\xe4\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1944,7 +1972,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05aside\x18\x1b \x01(\bR\x05aside\x12\x16\n" +
 	"\x06moving\x18\" \x01(\bR\x06moving\x12\x1d\n" +
 	"\n" +
-	"long_queue\x18F \x01(\bR\tlongQueue\x12/\n" +
+	"long_queue\x18F \x01(\bR\tlongQueue\x12\x14\n" +
+	"\x05early\x18G \x01(\bR\x05early\x12/\n" +
 	"\ablocker\x18\x1c \x01(\v2\x15.rowlock.wire.BlockerR\ablocker\x12\x12\n" +
 	"\x04call\x18\x1d \x01(\x04R\x04call\x12\"\n" +
 	"\ridle_limit_ns\x18\x1e \x01(\x03R\vidleLimitNs\x12\x1f\n" +

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"testing"
 	"time"
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A day is the workload of that name in rowlock bench. A key is its own rank, from 1.
@@ -22,8 +25,7 @@ type day struct {
 
 	open, failed int
 	waits        map[int64][]time.Duration // by the rank of the transaction's hottest key in table 0
-	heldFor      map[int64]time.Duration   // by rank in table 0, as clients see it
-	uses         map[int64]int
+	uses         map[int64]int             // by rank in table 0
 }
 
 func newDay(tables int, roundTrip time.Duration) *day {
@@ -34,7 +36,7 @@ func newDay(tables int, roundTrip time.Duration) *day {
 }
 
 func (d *day) forget() {
-	d.failed, d.waits, d.heldFor, d.uses = 0, map[int64][]time.Duration{}, map[int64]time.Duration{}, map[int64]int{}
+	d.failed, d.waits, d.uses = 0, map[int64][]time.Duration{}, map[int64]int{}
 }
 
 // rank draws one of n, with a weight of about rank^-skew.
@@ -129,4 +131,108 @@ func (d *day) served(from, to int64) (waits []time.Duration) {
 	}
 	slices.Sort(waits)
 	return waits
+}
+
+// steal takes a quarter of the time of a table's owner away, in stalls of about this length.
+func (d *day) steal(table int, mean time.Duration) {
+	stall := time.Duration(d.Rand.ExpFloat64() * float64(mean))
+	d.Pause(&d.etcd.shards[table].owner.node.Process, stall)
+	d.After(stall+time.Duration(d.Rand.ExpFloat64()*3*float64(mean)), func() { d.steal(table, mean) })
+}
+
+// The six hottest keys are wanted 33 to 98 times a second, and can change hands 22 times.
+func TestKeysThatAreWantedTooOftenFromFarAwayNeverStandIdle(t *testing.T) {
+	t.Parallel()
+	const seconds = 3
+	d := newDay(1, 32*time.Millisecond)
+	d.arrive(10_000)
+	d.run(time.Second)
+	d.forget()
+	d.run(seconds * time.Second)
+	others := d.served(101, math.MaxInt64)
+	median, p99 := others[len(others)/2], others[len(others)*99/100]
+	if d.failed > 0 || p99 > 5*median/2 {
+		t.Errorf("%d failed; those who want no hot key have a median of %v, and a p99 of %v", d.failed, median, p99)
+	}
+	var busy time.Duration
+	for rank := range int64(6) {
+		busy += time.Duration(d.uses[1+rank]) * (median + d.hold) / 6
+	}
+	if share := busy.Seconds() / seconds; share < 0.96 {
+		t.Errorf("the hottest keys were in use for %.0f%% of the time", 100*share)
+	}
+}
+
+// A stall is followed by a burst of hundreds. Every call that a gate keeps out costs its owner a wait.
+func TestTheBurstsOfAStallingOwnerDoNotCloseTheGateOfASkewedTable(t *testing.T) {
+	t.Parallel()
+	d := newDay(1, 24*time.Millisecond)
+	d.slowFailovers()
+	d.steal(0, 20*time.Millisecond)
+	d.arrive(10_000)
+	d.run(time.Second)
+	d.locks, d.bed.waits = 0, 0
+	if d.run(2 * time.Second); d.bed.waits > d.locks/5 {
+		t.Errorf("%d of %d calls waited, and only one in eight meets another", d.bed.waits, d.locks)
+	}
+}
+
+// The second table's hottest key is overloaded too, and those who queue for it hold keys of the first.
+func TestOnTwoOverloadedTablesOnlyTheHotKeysUsersWait(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for name, atOnce := range map[string]bool{"through Run": false, "with LockAll": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDay(2, 6400*time.Microsecond)
+			d.atOnce, d.mayYield = atOnce, !atOnce
+			d.arrive(40_000)
+			d.run(time.Second)
+			d.forget()
+			d.run(2 * time.Second)
+			if warm := d.served(101, 1000); d.failed > 0 || warm[len(warm)*98/100] > 50*time.Millisecond {
+				t.Errorf("%d failed, and those who want only warm keys have a p98 of %v", d.failed, warm[len(warm)*98/100])
+			}
+		})
+	}
+}
+
+// Each call wants the hot key, and one of its own in a later table.
+func TestAHotKeyOfCallsThatSpanTablesChangesHandsInOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	d, done := newBed(1, time.Millisecond), 0
+	calls := &day{bed: d, atOnce: true}
+	for range 500 {
+		txn := d.begin(d.anyClient())
+		calls.lock(txn, []holder.Request{fee(0), writes(1, 1, d.Rand.Int64)}, func(err error) {
+			done += must(1, err)
+			txn.release()
+		})
+	}
+	if d.run(400 * time.Millisecond); done < 360 {
+		t.Errorf("%d were served in 400 round trips", done)
+	}
+}
+
+// Here all want one key in the later table too, so the next often takes what the holder of the first still lacks.
+func TestAnEarlyPartIsRecalledWithoutASearch(t *testing.T) {
+	t.Parallel()
+	d, done := newDay(2, 100*time.Microsecond), 0
+	d.atOnce, d.OnOrder = true, func(*Node, *wire.Order) { t.Fatal("a searcher has found a cycle") }
+	var again func([]holder.Request)
+	again = func(call []holder.Request) {
+		txn := d.begin(d.anyClient())
+		d.lock(txn, call, func(err error) {
+			done += must(len(call)-1, err)
+			txn.release()
+			d.After(d.Between(0, 500*time.Microsecond), func() { again(call) })
+		})
+	}
+	again([]holder.Request{fee(1)})
+	for range 8 {
+		again([]holder.Request{fee(0), fee(1)})
+	}
+	if d.run(300 * time.Millisecond); done < 800 {
+		t.Errorf("only %d were served", done)
+	}
 }

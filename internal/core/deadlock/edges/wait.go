@@ -101,7 +101,7 @@ func (w *wait) reportAt() clock.Time {
 	case w.Holder() && w.Upgrades():
 		return w.Began // two that upgrade one key are deadlocked, and on a hot key more readers join them with every millisecond
 	case w.Holder():
-		return w.Since.Add(ReportAfter) // by its call's age, every wait at a node that is behind would be reported at once
+		return max(w.Since, w.Early).Add(ReportAfter) // by its call's age, every wait at a node that is behind would be reported at once
 	}
 	return w.Began.Add(SpreadAfter)
 }
