@@ -83,7 +83,7 @@
 //
 // So take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
-// rule 3, which stops it five times and then once at each key, or under rule 8, which ends unless coarsened ranges follow one another.
+// rule 3, which stops it 32 times and then once at each key, or under rule 8, which ends unless coarsened ranges follow one another.
 // Once it reserves all that it needs and binds everyone, it only waits for the present holders.
 // A call outside is let in when the jam ends, or after 64 others have been granted past it, or by the clock if nobody is.
 // Those that take its keys count under rule 5, so it is overdue in the end however often it is sent back out.

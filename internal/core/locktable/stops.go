@@ -14,7 +14,7 @@ const (
 	// crowd is how many waiting calls make a table or a queue crowded. So few can keep the strict order of arrival at little cost.
 	crowd = 32
 	// After freeMoves a call keeps each key that stops it, so that it is stopped at most once more by each.
-	freeMoves = 4
+	freeMoves = 32
 )
 
 // A keyMask has a bit for each key of a need, in order.
@@ -44,7 +44,7 @@ func (m keyMask) len() int { return bits.OnesCount64(uint64(m)) }
 
 // noteMove must come before w is parked on o.
 func (w *Wait) noteMove(o *obstacle) {
-	if w.place >= inTail && w.key != o.at.Lo && w.moves <= freeMoves {
+	if w.place >= inTail && w.key != o.at.Lo && w.moves < freeMoves {
 		w.moves++
 	}
 }
@@ -64,7 +64,7 @@ func (w *Wait) dueKeys(o *obstacle) keyMask {
 		return stop
 	case w.goesFirst(w.need):
 		return allKeys
-	case w.moves > freeMoves:
+	case w.moves == freeMoves:
 		return w.indexed | stop
 	default:
 		return stop

@@ -263,7 +263,8 @@ func TestAPileDrainsAtThePaceOfItsHottestKeyAndOthersDoNotNotice(t *testing.T) {
 	busy := inOneTable()
 	busy.addCallers(100)
 	busy.run(time.Second)
-	peak, _ := busy.measure(2 * time.Second)
+	busy.hotUses = 0
+	busy.run(2 * time.Second)
 
 	l := inOneTable()
 	others := &ledger{bed: l.bed, draw: func() []statement { return []statement{{mode: keyspace.Exclusive, keys: l.ownRows().Keys}} }}
@@ -276,11 +277,12 @@ func TestAPileDrainsAtThePaceOfItsHottestKeyAndOthersDoNotNotice(t *testing.T) {
 	others.arrive(1000)
 	_, calm := others.measure(3 * time.Second)
 	settlement.release()
-	l.done = 0
+	l.hotUses = 0
 	if rate, p99 := others.measure(2 * time.Second); p99 > 2*calm || rate < 900 {
 		t.Errorf("%.0f of 1,000 others a second were served; their p99 was %v, and is %v", rate, calm, p99)
 	}
-	if rate := float64(l.done) / 2; rate < 0.85*peak {
-		t.Errorf("the pile was served at %.0f a second, and 100 callers get %.0f", rate, peak)
+	// Transactions cannot be compared, since those in the pile have more of the hot keys.
+	if l.hotUses < busy.hotUses*85/100 {
+		t.Errorf("the hottest keys were used %d times by the pile, and %d times by 100 callers", l.hotUses, busy.hotUses)
 	}
 }

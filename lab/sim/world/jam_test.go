@@ -29,6 +29,7 @@ type ledger struct {
 	zipf             *rand.Zipf
 
 	done, failed int
+	hotUses      int             // by those done, of the three hottest keys
 	waits        []time.Duration // of those done, until they had their locks
 }
 
@@ -133,6 +134,11 @@ func (l *ledger) transact(then func()) {
 			return
 		}
 		l.done, l.waits = l.done+1, append(l.waits, l.Now-began)
+		for _, hot := range consecutive(0, 3) {
+			if slices.ContainsFunc(statements, func(s statement) bool { return slices.Contains(s.keys, hot) }) {
+				l.hotUses++
+			}
+		}
 		l.After(4*time.Millisecond, end)
 	})
 }
