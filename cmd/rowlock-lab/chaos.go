@@ -56,7 +56,7 @@ func init() {
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
 	f.BoolVar(&cfg.Retry, "run", false, runUsage)
 	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
-	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand(), zoneCommand())
+	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand(), zoneCommand(), stopwatchCommand())
 	root.AddCommand(cmd)
 }
 

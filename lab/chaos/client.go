@@ -170,7 +170,7 @@ func (r *run) dial(ctx context.Context) (recordedClient, error) {
 }
 
 // probe locks and releases a key of a shard that no other transaction wants, and returns how long the lock took.
-func (c recordedClient) probe(ctx context.Context, shard int) (time.Duration, error) {
+func probe(ctx context.Context, c workload.Client, shard int) (time.Duration, error) {
 	txn, start := c.Begin(workload.Options{}), time.Now()
 	_, err := txn.Lock(ctx, keyspace.Table(shard), keyspace.Exclusive, []keyspace.Key{keyspace.Int(math.MinInt64)})
 	return time.Since(start), errors.Join(err, txn.Release(ctx))

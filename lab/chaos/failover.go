@@ -103,7 +103,7 @@ func (c recordedClient) awaitShards(ctx context.Context, shards []int) (time.Dur
 	errs := make([]error, len(shards))
 	var probes sync.WaitGroup
 	for i, shard := range shards {
-		probes.Go(func() { _, errs[i] = c.probe(ctx, shard) })
+		probes.Go(func() { _, errs[i] = probe(ctx, c, shard) })
 	}
 	probes.Wait()
 	return time.Since(start), errors.Join(errs...)

@@ -77,7 +77,7 @@ func (d Rolling) startTraffic(ctx, done context.Context, s stage, r *RollingResu
 	for shard := range s.client.shards {
 		traffic.Go(func() {
 			for ; done.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				took, err := s.client.probe(ctx, shard)
+				took, err := probe(ctx, s.client, shard)
 				r.count(err)
 				r.mu.Lock()
 				r.LongestPause = max(r.LongestPause, took)
