@@ -49,6 +49,7 @@ func (n *node) discover(ctx context.Context) error {
 		began := time.Now()
 		hellos, refusal := n.greeter.Greet(ctx, n.greeter.Known())
 		if n.id() != "" {
+			n.spareNewEtcd(hellos, 2*pause)
 			break
 		}
 		pause = max(pause, time.Since(began)) // seeds that are slow have many such callers
@@ -64,6 +65,16 @@ func (n *node) discover(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// spareNewEtcd keeps a node off etcd for a while if the coordinators have just said that they are still starting it.
+// Each try would cost one of them a handshake, and all the nodes that have waited for "rowlock init" hear of it together.
+func (n *node) spareNewEtcd(hellos []api.Hello, d time.Duration) {
+	list := n.supervisor.Disk().Coordinators
+	mayServe := func(h api.Hello) bool { return h.Serves() || !list.Has(h.Node.Addr) }
+	if len(hellos) > 0 && !slices.ContainsFunc(hellos, mayServe) && !list.Has(n.self.Addr) {
+		n.store.Rest(d)
+	}
 }
 
 // lookInEtcd takes the cluster that an external etcd holds, if it answers and holds one.

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/feeds"
@@ -25,7 +26,15 @@ type detector struct {
 }
 
 func (n *node) newDetector() *detector {
-	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Peers: n.feedPeers, Dial: n.dialFeed, Client: n.network.peers}), relayed: make(chan struct{}, maxRelayed)}
+	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Peers: n.feedPeers, Dial: n.dialFeed, Client: n.network.peers, LeaseHeard: n.lastAskedBy}),
+		reporter: feeds.Reporter{LeaseHeard: n.lease.Heard}, relayed: make(chan struct{}, maxRelayed)}
+}
+
+func (n *node) lastAskedBy(owner string) clock.Time {
+	if s := n.service(); s != nil {
+		return s.Heard(owner)
+	}
+	return 0
 }
 
 // mountCore adds the routes by which the cores of two nodes speak.

@@ -4,6 +4,8 @@
 //  2. The coordinator dials each node, at the port that clients use. So a node that clients cannot reach gets no lease (link.go).
 //  3. The Watch is the only judge of which nodes are silent. A node is ended only if a majority of the coordinators
 //     find it overdue at one time, just after etcd has shown that it takes writes (overdue.go).
+//  4. A change of a shard's record is announced at once to the nodes that it names. The others are told at a bounded pace,
+//     or in a large cluster only by the reply to their next renewal (announce.go).
 //
 // For example, a node is killed. Each coordinator's connection to it ends, and the next dial is refused, so each finds it overdue at
 // once. The controller asks for a [Service.Verdict], which polls the others, and gives the node's shards away while its lease runs out.
@@ -51,21 +53,27 @@ type Service struct {
 	watch      lease.Watch
 	current    *placement.Map // as the grantor has followed it; nil before the first read through a quorum
 	memberList placement.MemberList
-	confirmed  clock.Time         // when the latest read of that began
-	members    map[string]*member // by ID
+	confirmed  clock.Time            // when the latest read of that began
+	members    map[string]*member    // by ID
+	heard      map[string]clock.Time // by address: when each last asked for a lease
+	announced  struct {              // to all of them
+		version int64
+		at      clock.Time
+	}
 }
 
 // A member is what the Service knows of an incarnation, besides what the Watch does.
 type member struct {
 	record.Member
 	hangUp context.CancelFunc
+	news   notify.Signal
 	quorum bool
 	loads  map[uint32]float64
 }
 
 // New returns a Service that promises nothing until it is run. Retire and Supersede must be able to reach it from before then.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, suspicion: notify.New(), members: map[string]*member{}}
+	s := &Service{cfg: cfg, suspicion: notify.New(), members: map[string]*member{}, heard: map[string]clock.Time{}}
 	s.ctx, s.stop = context.WithCancel(cfg.In.Context())
 	return s
 }
@@ -144,6 +152,7 @@ func (s *Service) tick() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follow()
+	s.broadcast(clock.Now())
 	s.grantor.Vouch(list, vouched)
 	s.watch.Tick(inTouch, clock.Now())
 	if len(s.watch.Overdue()) > 0 {
@@ -161,6 +170,9 @@ func (s *Service) follow() {
 		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr || m.Chosen.Unsettled, Unnamed: m.External()}
 	for _, shard := range m.Shards {
 		p.Epochs = append(p.Epochs, shard.Epoch)
+	}
+	if s.current != nil {
+		s.tellConcerned(s.current, m)
 	}
 	s.current = m
 	s.grantor.Follow(p, clock.Now())
@@ -198,7 +210,7 @@ func (s *Service) connectAll() {
 		listed[m.ID] = true
 		if s.members[m.ID] == nil {
 			ctx, hangUp := context.WithCancel(s.ctx)
-			known := &member{Member: m, hangUp: hangUp}
+			known := &member{Member: m, hangUp: hangUp, news: notify.New()}
 			s.members[m.ID] = known
 			s.links.Go(func() { s.stayConnected(ctx, known) })
 		}
@@ -208,6 +220,7 @@ func (s *Service) connectAll() {
 			m.hangUp()
 			s.watch.Forget(id)
 			delete(s.members, id)
+			delete(s.heard, m.Addr)
 		}
 	}
 }
@@ -228,6 +241,13 @@ func (s *Service) Fit(id string) bool {
 
 func (s *Service) fit(m *member) bool {
 	return m != nil && m.quorum && s.watch.Punctual(m.ID, clock.Now())
+}
+
+// Heard returns when the node at addr last asked for its lease, or 0.
+func (s *Service) Heard(addr string) clock.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heard[addr]
 }
 
 // Load returns the calls a second that an incarnation last reported for a shard.

@@ -82,27 +82,13 @@ func (s *Service) serve(ctx context.Context, m *member, link *api.LeaseLink) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go s.announce(ctx, send)
+	go s.announce(ctx, m, send)
 	for {
 		var r wire.LeaseRequest
 		if link.Receive(&r) != nil || send(s.answer(m, &r)) != nil {
 			return
 		}
 		silent.Reset(silentLimit)
-	}
-}
-
-// announce tells a member of each new version of the map. Every grantor does, so the records come only when it asks for them.
-func (s *Service) announce(ctx context.Context, send func(*wire.LeaseReply) error) {
-	for ctx.Err() == nil {
-		m, changed := s.cfg.In.View.Map()
-		if send(&wire.LeaseReply{News: &wire.MapNews{Version: m.Version}}) != nil {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
 	}
 }
 
@@ -116,7 +102,7 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	defer s.mu.Unlock()
 	s.follow()
 	now := clock.Now()
-	m.quorum, m.loads = r.Quorum, r.Loads
+	m.quorum, m.loads, s.heard[m.Addr] = r.Quorum, r.Loads, now
 	if !s.stranded(m, r) {
 		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
 	}

@@ -12,9 +12,9 @@ import (
 
 const (
 	// keptBytes of changes hold every record of the most shards several times over.
-	keptBytes = 1 << 20
-	// newsBytes is the most in one message, which the next renewal on that link waits behind.
-	newsBytes = 256 << 10
+	keptBytes = 4 << 20
+	// newsBytes is the most in one message, which the next renewal on that link waits behind. One step may have every shard.
+	newsBytes = 768 << 10
 )
 
 // A step is the records that took a view from one version to the next that it had. A refresh leaves out those that were

@@ -32,7 +32,8 @@ type Map struct {
 	Chosen       record.Coordinators // with an external etcd, the nodes that grant leases
 	Placed       bool                // with an external etcd: every shard has been placed, so a record that is missing was deleted
 
-	records int // how many it has been made from, but for the tally
+	owners  []string // see OwnerAddrs
+	records int      // how many it has been made from, but for the tally
 	tally   tally
 }
 
@@ -76,9 +77,11 @@ func (m *Map) Owned(id string) (shards []int) {
 	return shards
 }
 
-// OwnerAddrs lists the addresses of the nodes that have shards, sorted.
-func (m *Map) OwnerAddrs() (addrs []string) {
-	for _, s := range m.Shards {
+// OwnerAddrs lists the addresses of the nodes that have shards, sorted. The caller must not change them.
+func (m *Map) OwnerAddrs() []string { return slices.Clip(m.owners) }
+
+func ownersOf(shards []record.Shard) (addrs []string) {
+	for _, s := range shards {
 		if s.Owner.Addr != "" {
 			addrs = append(addrs, s.Owner.Addr)
 		}
@@ -111,8 +114,33 @@ func (v *View) Map() (*Map, <-chan struct{}) {
 	return v.current, v.changed
 }
 
+// To find the changes, etcd reads every record of the map. So a view of more than manyRecords first waits a little for its watch or
+// its grantors to bring them: the longer the more records there are, and at most for half of a call.
+const manyRecords, waitPerRecord = 256, 300 * time.Microsecond
+
 // Refresh returns a map with every change that was made before the call.
 func (v *View) Refresh(ctx context.Context) (*Map, error) {
+	m, changed := v.Map()
+	if m.records <= manyRecords || m.External() { // only a read shows that somebody else has deleted a record
+		return v.read(ctx)
+	}
+	resp, err := v.store.Do(ctx, clientv3.OpGet(versionKey))
+	if err != nil {
+		return m, err
+	}
+	for patience := time.After(min(time.Duration(m.records)*waitPerRecord, CallLimit/2)); m.Version < modified(resp, 0); m, changed = v.Map() {
+		select {
+		case <-changed:
+		case <-patience:
+			return v.read(ctx)
+		case <-ctx.Done():
+			return v.read(ctx) // which says why
+		}
+	}
+	return m, nil
+}
+
+func (v *View) read(ctx context.Context) (*Map, error) {
 	m, _ := v.Map()
 	// Keys of the map are never deleted, so those written since are all that is missing.
 	resp, err := v.store.Txn(ctx, []clientv3.Cmp{unchanged(versionKey, m.Version)}, nil,
@@ -129,7 +157,7 @@ func (v *View) Refresh(ctx context.Context) (*Map, error) {
 	}
 	if err != nil {
 		v.store.Distrust(err)
-		return v.Refresh(ctx) // which now fails as any call to a silent etcd does
+		return v.read(ctx) // which now fails as any call to a silent etcd does
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -172,7 +200,7 @@ func (v *View) follow(ctx context.Context, addr string) {
 		cancel()
 		try, done := context.WithTimeout(ctx, CallLimit)
 		if errors.Is(err, store.ErrCompacted) {
-			v.Refresh(try)
+			v.read(try)
 		} else {
 			v.store.Do(try, clientv3.OpGet(versionKey)) // finds a member that answers
 		}
@@ -219,7 +247,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old, m := v.current, *v.current
-	cloned, tables := false, map[string]tableRecord{}
+	cloned, reowned, tables := false, false, map[string]tableRecord{}
 	for _, kv := range kvs {
 		if kv.ModRevision <= old.Version {
 			continue // the watch and a refresh can both bring a change
@@ -231,6 +259,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 					m.Shards, cloned = slices.Clone(m.Shards), true
 				}
 				m.Shards[i], err = decode(kv, record.Shard{Revision: kv.ModRevision}, record.Shard.Check)
+				reowned = reowned || m.Shards[i].Owner != old.Shards[i].Owner
 			}
 		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
 			tables[table], err = decode(kv, tableRecord{Made: record.Point{Group: v.store.Group(), Revision: kv.ModRevision}}, nil)
@@ -262,6 +291,9 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 		}
 	}
 	m.records += createdIn(kvs, old.Version, m.Version)
+	if reowned {
+		m.owners = ownersOf(m.Shards)
+	}
 	if len(tables) > 0 {
 		m.Tables, m.Changes = record.Tables{}, record.Changes{}
 		maps.Copy(m.Tables, old.Tables)

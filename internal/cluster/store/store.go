@@ -71,7 +71,8 @@ type member struct {
 func New(creds credentials.TransportCredentials) *Store {
 	p := &pool{options: []grpc.DialOption{grpc.WithTransportCredentials(creds)}, readyWithin: connectWithin, switched: make(chan struct{})}
 	if creds.Info().SecurityProtocol == "tls" {
-		p.readyWithin = handshakeWithin
+		// The first call waits for a handshake. To hedge that soon would have each new node shake hands with every member.
+		p.readyWithin, p.latency = handshakeWithin, maxHedgeDelay/4
 	}
 	return &Store{pool: p}
 }

@@ -14,8 +14,11 @@ import (
 const (
 	// A node asks this many times in the cluster's lease, so that several requests in a row can be late.
 	asksPerLease = 5
-	// slowest is how often a node asks that owns nothing, and only shows that it is alive.
-	slowest = 300 * time.Millisecond
+	// Slowest is how often a node asks that owns nothing, and only shows that it is alive.
+	Slowest = 300 * time.Millisecond
+	// askGap is the least mean time between two owners' requests at a coordinator. Hundreds of owners ask less often than asksPerLease,
+	// and for as much longer. So they ride out the same delays, and a failover takes up to 0.2 s more.
+	askGap = 300 * time.Microsecond
 	// A node that has been held up for as long as lies between two requests is starved, of CPU or of network.
 	// For starvedFor it asks for Long, and if it is held up again meanwhile, for so many times that delay.
 	// One delay alone is as a rule a pause, and a failover after it should not take three seconds.
@@ -28,6 +31,7 @@ type Grantee struct {
 	list         List
 	coordinators []coordinator
 	setting      time.Duration
+	owners       int // in the cluster
 
 	claims     []*claim   // by shard, ascending
 	contact    promises   // of nothing: they show only that a majority answers
@@ -101,6 +105,9 @@ func (g *Grantee) Follow(list List, coordinators []string, setting time.Duration
 	}
 }
 
+// SetOwners says how many nodes have shards.
+func (g *Grantee) SetOwners(count int) { g.owners = count }
+
 func (g *Grantee) find(shard int) (int, bool) {
 	return slices.BinarySearchFunc(g.claims, shard, func(c *claim, shard int) int { return cmp.Compare(c.shard, shard) })
 }
@@ -133,7 +140,7 @@ func (g *Grantee) Until() clock.Time { return g.until }
 
 // InTouch reports whether a majority of the coordinators have answered one of its last few requests.
 func (g *Grantee) InTouch(now clock.Time) bool {
-	return now.Sub(g.answered()) < 2*slowest
+	return now.Sub(g.answered()) < 2*Slowest
 }
 
 // Unanimous returns a time after which every coordinator has still granted under the list, or 0.
@@ -156,7 +163,11 @@ func (g *Grantee) answered() clock.Time {
 // Due returns when Ask should next be called.
 func (g *Grantee) Due() clock.Time { return g.due }
 
-func (g *Grantee) interval() time.Duration { return min(g.setting/asksPerLease, slowest) }
+func (g *Grantee) interval() time.Duration { return g.intervalAmong(g.owners) }
+
+func (g *Grantee) intervalAmong(owners int) time.Duration {
+	return min(max(g.setting/asksPerLease, time.Duration(owners)*askGap), Slowest)
+}
 
 // Ask returns the next request, for all coordinators. With long, it is for Long at least.
 func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
@@ -174,6 +185,7 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	if long || awaits || len(g.claims) == 0 {
 		length = max(length, Long)
 	}
+	length += g.interval() - g.intervalAmong(1)
 	if now < g.starvedUntil {
 		length = max(length, g.starved)
 	}
@@ -186,7 +198,7 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	for _, c := range g.claims {
 		r.Claims = append(r.Claims, &wire.Claim{Shard: uint32(c.shard), Epoch: c.epoch, First: c.first})
 	}
-	g.due = now.Add(slowest)
+	g.due = now.Add(Slowest)
 	if len(g.claims) > 0 {
 		g.due = now.Add(g.interval())
 	}

@@ -84,5 +84,5 @@ func (w *Watch) Overdue() (ids []string) {
 // stops being punctual before that owner is overdue at the default lease.
 func (w *Watch) Punctual(id string, now clock.Time) bool {
 	n := w.nodes[id]
-	return n != nil && !n.gone && n.heard != 0 && now.Sub(n.heard) < 2*slowest
+	return n != nil && !n.gone && n.heard != 0 && now.Sub(n.heard) < 2*Slowest
 }

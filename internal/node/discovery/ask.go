@@ -43,7 +43,7 @@ func (g *Greeter) askWithin(ctx context.Context, within time.Duration, addrs []s
 		addrs, began := slices.Compact(slices.Sorted(slices.Values(addrs))), time.Now()
 		answers := make(chan Answer, len(addrs))
 		for _, addr := range addrs {
-			go func() { answers <- g.greet(ctx, addr, greeting) }()
+			go func() { answers <- g.greet(ctx, max(within, abandonAfter), addr, greeting) }()
 		}
 		for len(addrs) > 0 {
 			limit := within
@@ -67,8 +67,8 @@ func (g *Greeter) askWithin(ctx context.Context, within time.Duration, addrs []s
 	}
 }
 
-func (g *Greeter) greet(ctx context.Context, addr string, greeting api.Greeting) Answer {
-	ctx, cancel := context.WithTimeout(ctx, abandonAfter)
+func (g *Greeter) greet(ctx context.Context, within time.Duration, addr string, greeting api.Greeting) Answer {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	a := Answer{Addr: addr}
 	if addr == g.Self.Addr {

@@ -42,6 +42,9 @@ const listenFor = 2 * (coordinator.CallAfter + greetWithin)
 // Nor would it do to leave the calls to a few nodes, since the seed may be cut off from just those.
 func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grantors func() map[string]uint64) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, coordinator.CallAfter) {
+		if g.Supervisor.Disk().Cluster.ID == "" && !g.External() {
+			continue // it greets them all as often, to find its cluster
+		}
 		links, calledAnyway := grantors(), []string{g.Self.Addr}
 		if !hasQuorum() {
 			calledAnyway = append(calledAnyway, g.coordinators()...) // by rule 3
@@ -64,6 +67,9 @@ func AwaitCallers(ctx context.Context, hellos []api.Hello) (waited bool) {
 	return longest > 0
 }
 
+// reachEach is how much longer a round of Reach may take for each node in it. That is a TLS handshake on a slow and busy machine.
+const reachEach = 15 * time.Millisecond
+
 // Reach asks this node and those at addrs, then the nodes that they know of, and so on. It is for founding a cluster,
 // so it goes no further than a node that has one. It believes no answer.
 func (g *Greeter) Reach(ctx context.Context, addrs []string) (answers []Answer) {
@@ -74,7 +80,7 @@ func (g *Greeter) Reach(ctx context.Context, addrs []string) (answers []Answer) 
 			asked[addr] = true
 		}
 		next = nil
-		for a := range g.ask(ctx, round, api.Greeting{Founding: true}) {
+		for a := range g.askWithin(ctx, greetWithin+time.Duration(len(round))*reachEach, round, api.Greeting{Founding: true}) {
 			answers = append(answers, a)
 			if a.Err != nil || a.Name != g.Cluster {
 				continue

@@ -18,40 +18,50 @@ const (
 )
 
 // connect is rule 3. It returns nil if ctx ends first.
-func (s *Searcher) connect(ctx context.Context, owner string) Link {
-	for ctx.Err() == nil {
+func (s *Searcher) connect(ctx context.Context, owner string) (_ Link, via string) {
+	for began := clock.Now(); ctx.Err() == nil; {
 		_, searchers, _ := s.cfg.Peers()
 		routes := append([]string{""}, slices.DeleteFunc(slices.Clone(searchers), func(addr string) bool { return addr == owner })...)
-		if link := s.race(ctx, owner, routes); link != nil {
-			return link
+		// Each relay costs handshakes. A thousand owners that are new, or twenty that have just died, would all be tried by every route.
+		fresh := clock.Now().Sub(began) < vouchesFor
+		directWillDo := func() bool {
+			return fresh && s.cfg.LeaseHeard != nil && clock.Now().Sub(s.cfg.LeaseHeard(owner)) < vouchesFor
+		}
+		if link, via := s.race(ctx, owner, routes, directWillDo); link != nil {
+			return link, via
 		}
 		_ = clock.Sleep(ctx, redialAfter)
 	}
-	return nil
+	return nil, ""
 }
 
-// race returns the first link that is made by any of the routes, or nil.
-func (s *Searcher) race(ctx context.Context, owner string, routes []string) (won Link) {
+// race returns the first link that is made by any of the routes, or nil. It tries only the first for as long as that will do.
+func (s *Searcher) race(ctx context.Context, owner string, routes []string, firstWillDo func() bool) (won Link, route string) {
 	ctx, cancel := s.cfg.Client.DialWithin(ctx, dialLimit)
 	defer cancel()
 	var dials sync.WaitGroup
 	var first sync.Once
 	for i, via := range routes {
 		dials.Go(func() {
+			for i > 0 && firstWillDo() && clock.Sleep(ctx, redialAfter) == nil {
+			}
 			if s.cfg.Client.Await(ctx, time.Duration(i)*redialAfter) != nil {
 				return
 			}
 			link, err := s.cfg.Dial(ctx, owner, via)
 			if err != nil {
+				if i == 0 && firstWillDo() {
+					cancel()
+				}
 				return
 			}
-			if first.Do(func() { won = link; cancel() }); won != link {
+			if first.Do(func() { won, route = link, via; cancel() }); won != link {
 				link.Close()
 			}
 		})
 	}
 	dials.Wait()
-	return won
+	return won, route
 }
 
 // Relay passes messages between two links, until one fails or ctx ends. It closes both.

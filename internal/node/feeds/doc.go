@@ -11,9 +11,14 @@
 //  3. A searcher that hears no ping dials again: directly, and soon through each of the other searchers. So a cycle is found
 //     although no one of them has a route to all its owners.
 //  4. A feed that ends takes its edges with it, and the next one begins with all that stand.
+//  5. Where there are several searchers, a feed with nothing to report pings only now and then. The lease link between the same
+//     two nodes shows meanwhile that their route is sound, and rule 3 applies as soon as that falls silent.
 package feeds
 
-import "rowlock/internal/net/wire"
+import (
+	"rowlock/internal/core/lease"
+	"rowlock/internal/net/wire"
+)
 
 const (
 	// pingEvery costs an idle node about half of what its lease does.
@@ -22,6 +27,13 @@ const (
 	lateAfter = pingEvery / 2
 	// silentAfter is when a feed is dialled again.
 	silentAfter = 2*pingEvery + lateAfter
+
+	// idlePingEvery takes the place of pingEvery under rule 5. It finds a connection that has died alone, which hides nothing from the other searchers.
+	idlePingEvery = 15 * pingEvery
+	// severalSearchers is how many rule 5 takes.
+	severalSearchers = 3
+	// vouchesFor is how long after its last message a lease link spares an owner its pings.
+	vouchesFor = lease.Slowest + lateAfter
 )
 
 // A Link is a connection that carries messages. One goroutine may send while another receives.

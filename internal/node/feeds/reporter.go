@@ -21,6 +21,9 @@ type Owner interface {
 
 // A Reporter is an owner's end of all its feeds. The zero value is ready.
 type Reporter struct {
+	// LeaseHeard returns when a searcher last spoke on its lease link. It may be nil.
+	LeaseHeard func(searcher string) clock.Time
+
 	mu    sync.Mutex
 	feeds []*outgoing // by the searcher's address
 	first *outgoing
@@ -33,6 +36,7 @@ type outgoing struct {
 	link     Link
 	wake     notify.Signal
 	ping     atomic.Bool // one is to be sent
+	reported atomic.Bool // something since the last ping
 	pong     notify.Signal
 	late     bool // under the Reporter's mutex
 }
@@ -79,12 +83,15 @@ func (r *Reporter) watch(ctx context.Context, f *outgoing) {
 	tick, late := time.NewTimer(pingEvery), time.NewTimer(time.Hour)
 	defer tick.Stop()
 	defer late.Stop()
-	for {
+	for pinged := clock.Now(); ; {
 		select {
 		case <-tick.C:
-			f.ping.Store(true)
-			f.wake.Send()
-			late.Reset(lateAfter)
+			if now := clock.Now(); f.reported.Swap(false) || now.Sub(pinged) >= idlePingEvery || !r.mayIdle(f, now) {
+				pinged = now
+				f.ping.Store(true)
+				f.wake.Send()
+				late.Reset(lateAfter)
+			}
 			tick.Reset(clock.ToBeat(pingEvery))
 		case <-late.C:
 			r.change(func() { f.late = true })
@@ -95,6 +102,16 @@ func (r *Reporter) watch(ctx context.Context, f *outgoing) {
 			return
 		}
 	}
+}
+
+// mayIdle is the owner's half of rule 5.
+func (r *Reporter) mayIdle(f *outgoing, now clock.Time) bool {
+	if r.LeaseHeard == nil || now.Sub(r.LeaseHeard(f.searcher)) > vouchesFor {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.feeds) >= severalSearchers && !f.late
 }
 
 func (f *outgoing) read() {
@@ -129,5 +146,9 @@ func (f *outgoing) next() *wire.Report {
 	if f.ping.Swap(false) {
 		return &wire.Report{Ping: true}
 	}
-	return f.feed.Next(clock.Now())
+	report := f.feed.Next(clock.Now())
+	if report != nil {
+		f.reported.Store(true)
+	}
+	return report
 }

@@ -24,13 +24,15 @@ const (
 
 // Config is what a Searcher needs from its node.
 type Config struct {
-	// Peers returns the addresses of the owners and of the other searchers, and a channel that is closed when the map changes.
+	// Peers returns the addresses of the owners, sorted, and of the other searchers, and a channel that is closed when the map changes.
 	// It returns no owners while the node is no searcher.
 	Peers func() (owners, searchers []string, changed <-chan struct{})
 	// Dial connects to an owner, through a searcher unless via is empty. The link outlives ctx.
 	Dial func(ctx context.Context, owner, via string) (Link, error)
 	// Client is the one that Dial uses. Nobody is blamed for the time that its handshakes take.
 	Client api.Client
+	// LeaseHeard returns when an owner last asked this node for its lease. It may be nil.
+	LeaseHeard func(owner string) clock.Time
 }
 
 // A Searcher runs a search.Searcher over feeds from all owners.
@@ -56,7 +58,7 @@ func (s *Searcher) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		owners, _, changed := s.cfg.Peers()
 		for addr, stop := range followed {
-			if !slices.Contains(owners, addr) {
+			if _, owns := slices.BinarySearch(owners, addr); !owns {
 				stop()
 				delete(followed, addr)
 			}
@@ -112,39 +114,49 @@ func (s *Searcher) follow(ctx context.Context, addr string) {
 	var feeds sync.WaitGroup
 	defer feeds.Wait()
 	hangUp := func() {}
-	for link := s.connect(ctx, addr); link != nil; link = s.connect(ctx, addr) {
+	for link, via := s.connect(ctx, addr); link != nil; link, via = s.connect(ctx, addr) {
 		hangUp()
-		f := &incoming{link: link, wake: notify.New()}
+		f := &incoming{link: link, relayed: via != "", wake: notify.New()}
 		f.heard.Store(int64(clock.Now()))
 		f.ctx, f.hangUp = context.WithCancel(ctx)
 		hangUp = f.hangUp
 		feeds.Go(func() { s.read(f) })
 		_ = clock.Sleep(ctx, redialAfter) // however soon it fails
-		f.awaitTrouble(s.cfg.Client)
+		s.awaitTrouble(f, addr)
 	}
 }
 
 // An incoming is one connection from an owner.
 type incoming struct {
-	ctx    context.Context
-	hangUp context.CancelFunc
-	link   Link
-	heard  atomic.Int64 // a clock.Time
-	wake   notify.Signal
+	ctx     context.Context
+	hangUp  context.CancelFunc
+	link    Link
+	relayed bool
+	heard   atomic.Int64 // a clock.Time
+	wake    notify.Signal
 
 	mu     sync.Mutex
 	unsent []*wire.Order
 }
 
 // awaitTrouble returns when f has ended or is silent. It looks twice, since it may be this process that was paused.
-func (f *incoming) awaitTrouble(c api.Client) {
+func (s *Searcher) awaitTrouble(f *incoming, owner string) {
 	for looks := 0; looks < 2 && f.ctx.Err() == nil; {
-		left := clock.Time(f.heard.Load()).Add(silentAfter).Sub(clock.Now())
+		left := s.lastSign(f, owner).Add(silentAfter).Sub(clock.Now())
 		if looks++; left > 0 {
 			looks = 0
 		}
-		_ = c.Await(f.ctx, max(left, wire.Tick))
+		_ = s.cfg.Client.Await(f.ctx, max(left, wire.Tick))
 	}
+}
+
+// lastSign is the searcher's half of rule 5. It returns when f was last known to be sound.
+func (s *Searcher) lastSign(f *incoming, owner string) clock.Time {
+	heard := clock.Time(f.heard.Load())
+	if _, others, _ := s.cfg.Peers(); s.cfg.LeaseHeard == nil || f.relayed || 1+len(others) < severalSearchers {
+		return heard
+	}
+	return max(heard, min(s.cfg.LeaseHeard(owner), heard.Add(idlePingEvery+pingEvery)))
 }
 
 func (s *Searcher) read(f *incoming) {

@@ -109,10 +109,18 @@ const heardWithin = time.Second
 
 // Hears reports whether the coordinator at addr has just spoken on its link.
 func (r *Renewer) Hears(addr string) bool {
+	heard := r.Heard(addr)
+	return heard != 0 && clock.Now().Sub(heard) < heardWithin
+}
+
+// Heard returns when it last did, or 0 if it has no link.
+func (r *Renewer) Heard(addr string) clock.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	l := r.links[addr]
-	return l != nil && clock.Now().Sub(l.heard) < heardWithin
+	if l := r.links[addr]; l != nil {
+		return l.heard
+	}
+	return 0
 }
 
 // sendAll is called under the mutex, and never waits.

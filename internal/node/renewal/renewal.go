@@ -69,7 +69,10 @@ func (r *Renewer) with(f func(*lease.Grantee)) {
 
 // Follow takes from m who grants leases, and for how long.
 func (r *Renewer) Follow(in *placement.Incarnation, m *placement.Map) {
-	r.with(func(g *lease.Grantee) { g.Follow(in.List(m), record.Addrs(m.Grantors().Nodes), m.Tables.Lease()) })
+	r.with(func(g *lease.Grantee) {
+		g.Follow(in.List(m), record.Addrs(m.Grantors().Nodes), m.Tables.Lease())
+		g.SetOwners(len(m.OwnerAddrs()))
+	})
 }
 
 // Claim asks for a shard's lease from now on. It returns nil if the lease covers the shard, or else a channel that is closed when it may.
