@@ -62,7 +62,8 @@ func (n *node) getBackup(r *http.Request) (record.Backup, error) {
 	if err != nil {
 		return record.Backup{}, err
 	}
-	return record.Backup{Shards: len(m.Shards), Epoch: max(m.HighestEpoch(), in.Cluster().Floor), Tables: m.Tables}, nil
+	tables, err := m.Tables.Unpacked()
+	return record.Backup{Shards: len(m.Shards), Epoch: max(m.HighestEpoch(), in.Cluster().Floor), Tables: tables}, err
 }
 
 func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, error) {
@@ -87,19 +88,24 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 		if *s = c.Apply(*s); *s == (record.Settings{}) {
 			return nil
 		}
-		return api.Invalid(cmp.Or(s.Check(), known.Tables.CheckRoom(c.Table)))
+		return cmp.Or(api.Invalid(s.Check()), known.Tables.CheckRoom(c.Table))
 	})
-	if err != nil {
+	if errors.Is(err, record.ErrNoRoom) {
+		return nil, api.Invalid(err)
+	} else if err != nil {
 		return nil, err
 	}
 	m, err := in.View.Refresh(ctx)
 	if err == nil {
 		err = in.Tally(ctx)
 	}
+	if err == nil {
+		err = n.greeter.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
+	}
 	if err != nil {
 		return nil, err
 	}
-	return m.Tables, n.greeter.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
+	return m.Tables.Unpacked()
 }
 
 func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error) {

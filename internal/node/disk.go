@@ -47,6 +47,12 @@ func readDisk(cfg Config) (savedDisk, error) {
 		return d, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
 	}
 	d.Checkpoint = migrate.Keepers(d.Checkpoint)
+	if !cfg.external() { // that etcd has the settings, and no folder starts it
+		d.Checkpoint = d.Packed()
+		for i := range d.Earlier {
+			d.Earlier[i] = d.Earlier[i].Packed()
+		}
+	}
 	listed := d.Coordinators.All()
 	switch self := cfg.self(); {
 	case d.Cluster.ID == "":
@@ -189,6 +195,7 @@ func Restore(dir string, b record.Backup) error {
 	if _, err := folder.Read(filepath.Join(dir, diskFile), &saved); err != nil || saved.Cluster.ID != "" {
 		return fmt.Errorf("%s already belongs to a cluster: restore into an empty folder", dir)
 	}
+	b.Tables = b.Tables.Packed()
 	if old, err := readBackup(dir, record.Cluster{}); err != nil || old != nil && !b.Origin().Covers(*old) {
 		return fmt.Errorf("%s already holds another backup, or a higher epoch: restore into an empty folder", dir)
 	}
@@ -197,8 +204,12 @@ func Restore(dir string, b record.Backup) error {
 
 // readBackup returns what Restore left, or nil if it left nothing or the folder's cluster has used that.
 func readBackup(dir string, cluster record.Cluster) (b *record.Backup, _ error) {
-	if _, err := folder.Read(filepath.Join(dir, restoreFile), &b); err != nil || b == nil || cluster.ID == "" {
+	if _, err := folder.Read(filepath.Join(dir, restoreFile), &b); err != nil || b == nil {
 		return b, err
+	}
+	if cluster.ID == "" {
+		b.Tables = b.Tables.Packed() // an earlier release may have restored it
+		return b, nil
 	}
 	if err := checkUsed(dir, *b, cluster); err != nil {
 		return nil, err

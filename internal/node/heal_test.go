@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,8 +15,10 @@ import (
 
 	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/folder"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node"
 	"rowlock/internal/node/api"
@@ -614,7 +617,6 @@ func TestAClusterWithManySettingsStartsAgainAfterAFullStop(t *testing.T) {
 
 // Release 0.1.0 had no limit, so its clusters and its backups may have this many.
 func TestAClusterFarOverTheLimitOfSettingsStarts(t *testing.T) {
-	suite.KnownIssueByTiming(t)
 	suite.Long(t)
 	dir, b := t.TempDir(), record.Backup{Shards: 3, Tables: record.Tables{}}
 	for table := range 30 * record.MaxTables {
@@ -628,4 +630,39 @@ func TestAClusterFarOverTheLimitOfSettingsStarts(t *testing.T) {
 	c.kill(0, 1, 2)
 	c.start(0, 1, 2)
 	wantKept()
+
+	c.setBudget("8", 0)
+	b.Tables["7"] = record.Settings{Budget: 70}
+	delete(b.Tables, "8")
+	c.kill(0, 1, 2)
+	for i := range 3 {
+		unpackFolder(t, filepath.Join(dir, "n"+itoa(i)))
+	}
+	c.start(0, 1, 2)
+	wantKept()
+	if got, err := c.admin.Tables(t.Context(), c.addr(1)); err != nil || !maps.Equal(got, b.Tables) {
+		t.Errorf("the settings of %d tables are not those of the backup's %d: %v", len(got), len(b.Tables), err)
+	}
+	keys := make([]rowlock.Key, 15_000) // more than the default budget, and less than the tables' own
+	for i := range keys {
+		keys[i] = rowlock.Int(int64(i))
+	}
+	for table, coarsens := range map[rowlock.Table]bool{8: true, 299_999: false, 300_000: true} {
+		if g, err := c.dial().Begin().Lock(t.Context(), table, rowlock.Exclusive, keys...); err != nil || coarsens != (len(g.Ranges) > 0) {
+			t.Errorf("table %v: got the ranges %v: %v", table, g.Ranges, err)
+		}
+	}
+}
+
+// unpackFolder gives a folder its settings as release 0.1.0 wrote them.
+func unpackFolder(t *testing.T, dir string) {
+	var d membership.Disk
+	path := filepath.Join(dir, "node.json")
+	_, err := folder.Read(path, &d)
+	if err == nil {
+		d.Tables, err = d.Tables.Unpacked()
+	}
+	if err = errors.Join(err, folder.Write(path, d)); err != nil {
+		t.Fatal(err)
+	}
 }

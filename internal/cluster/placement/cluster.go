@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,8 +30,13 @@ const batchesInWrite = 10
 // NewFounding writes nothing yet.
 func NewFounding(c record.Checkpoint) *Founding {
 	var writes, batches []clientv3.Op
-	for table := range c.Tables {
-		writes = append(writes, inherit(c, table))
+	var packs [][]clientv3.Op
+	for table, s := range c.Tables {
+		if s.Packed != "" {
+			packs = append(packs, []clientv3.Op{inherit(c, table)}) // one may be half of that limit
+		} else {
+			writes = append(writes, inherit(c, table))
+		}
 	}
 	for table := range c.Changes {
 		if _, set := c.Tables[table]; !set {
@@ -43,7 +49,7 @@ func NewFounding(c record.Checkpoint) *Founding {
 	// The cluster's own record comes last, so nobody joins before the tables are there.
 	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
 		put(coordinatorsKey, c.Coordinators), put(seatingKey, c.Seating), put(keepersKey, c.Keepers), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
-	return &Founding{append(slices.Collect(slices.Chunk(batches, batchesInWrite)), last)}
+	return &Founding{append(slices.AppendSeq(packs, slices.Chunk(batches, batchesInWrite)), last)}
 }
 
 // Continue returns nil once etcd holds a cluster, or a condition has failed. Every try must go to the same raft group.
@@ -124,29 +130,53 @@ func changeFrom(ctx context.Context, s *store.Store, old clientv3.Op, writes ...
 
 // ChangeTable applies change, which must be harmless to repeat, to one table's settings.
 func ChangeTable(ctx context.Context, s *store.Store, table string, change func(*record.Settings) error) error {
-	key := tablePrefix + table
+	key, packKey := tablePrefix+table, tablePrefix+record.PackOf(table)
 	for {
-		resp, err := s.Do(ctx, clientv3.OpGet(key))
+		resp, err := s.Do(ctx, clientv3.OpGet(key), clientv3.OpGet(packKey))
 		if err != nil {
 			return err
 		}
-		var settings record.Settings
-		var revision int64
-		for _, kv := range found(resp, 0) {
-			revision = kv.ModRevision
-			if err := json.Unmarshal(kv.Value, &settings); err != nil {
-				return err
+		var own, pack record.Settings
+		for op, into := range []*record.Settings{&own, &pack} {
+			for _, kv := range found(resp, op) {
+				if err := json.Unmarshal(kv.Value, into); err != nil {
+					return err
+				}
 			}
 		}
-		if err := change(&settings); err != nil {
+		writes, err := rewriteTable(table, own, pack, change)
+		if err != nil {
 			return err
 		}
-		// It is written even if it is the same, or BringBack could replace what has just been confirmed.
-		resp, err = s.Txn(ctx, []clientv3.Cmp{unchanged(key, revision)}, []clientv3.Op{put(key, settings), clientv3.OpPut(versionKey, "")})
-		if err != nil || resp.Succeeded {
+		same := []clientv3.Cmp{unchanged(key, modified(resp, 0)), unchanged(packKey, modified(resp, 1))}
+		if resp, err = s.Txn(ctx, same, append(writes, clientv3.OpPut(versionKey, ""))); err != nil || resp.Succeeded {
 			return err
 		}
 	}
+}
+
+// rewriteTable takes a table out of its pack, so that its change has a history of its own. It stays if change finds no room for that.
+// The settings are written even if they are the same, or BringBack could replace what has just been confirmed.
+func rewriteTable(table string, own, pack record.Settings, change func(*record.Settings) error) (writes []clientv3.Op, _ error) {
+	inside, err := pack.Unpack()
+	if err != nil {
+		return nil, err
+	}
+	packed, isPacked := inside[table]
+	settings := cmp.Or(own, packed)
+	switch err := change(&settings); {
+	case errors.Is(err, record.ErrNoRoom) && isPacked && own == record.Settings{}:
+		inside[table] = settings
+	case err != nil:
+		return nil, err
+	default:
+		delete(inside, table)
+		writes = append(writes, put(tablePrefix+table, settings))
+	}
+	if isPacked {
+		writes = append(writes, put(tablePrefix+record.PackOf(table), inside.Pack()))
+	}
+	return writes, nil
 }
 
 // A tableRecord is a table's record in etcd. ChangeTable writes only the settings: those were made by that very write.

@@ -262,7 +262,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 				reowned = reowned || m.Shards[i].Owner != old.Shards[i].Owner
 			}
 		} else if table, ok := strings.CutPrefix(key, tablePrefix); ok {
-			tables[table], err = decode(kv, tableRecord{Made: record.Point{Group: v.store.Group(), Revision: kv.ModRevision}}, nil)
+			tables[table], err = decode(kv, tableRecord{Made: record.Point{Group: v.store.Group(), Revision: kv.ModRevision}}, tableRecord.CheckPack)
 		} else if key == coordinatorsKey {
 			m.Coordinators, err = decode(kv, record.Coordinators{}, nil)
 		} else if key == seatingKey {

@@ -37,6 +37,8 @@ type Settings struct {
 	// that only works long between two calls. Turn it on once you know the longest such pause (journal/a-stuck-holder.md).
 	IdleLimitMs int64 `json:"idle_limit_ms,omitempty"`
 	LeaseMs     int64 `json:"lease_ms,omitempty"` // the cluster's, so only under Default
+	// Packed makes this entry a pack of many tables' settings, and none of one table: see pack.go.
+	Packed string `json:"packed,omitempty"`
 }
 
 const longestIdleLimit = 366 * 24 * time.Hour
@@ -61,6 +63,8 @@ func (s Settings) Check() error {
 		return fmt.Errorf("the policy is %s or %s, not %q", SingleRange, KeepGaps, s.Policy)
 	case s.LeaseMs != 0 && (s.LeaseMs < lease.Min.Milliseconds() || s.LeaseMs > lease.Max.Milliseconds()):
 		return fmt.Errorf("the lease is from %v to %v, not %d ms", lease.Min, lease.Max, s.LeaseMs)
+	case s.Packed != "":
+		return errors.New("a table's own settings cannot be packed")
 	case len(s.Name) > 128:
 		return errors.New("a table's name has at most 128 bytes")
 	}
@@ -83,12 +87,17 @@ func (ts Tables) CheckRoom(table string) error {
 	if _, has := ts[table]; has || table == Default || tables < MaxTables {
 		return nil
 	}
-	return fmt.Errorf("at most %d tables can have settings: clear another's, or change the default", MaxTables)
+	return ErrNoRoom
 }
 
-// Of returns the settings in force for a table, with every gap filled.
-func (ts Tables) Of(table string) Settings {
-	s, d := ts[table], ts[Default]
+// ErrNoRoom is the error of CheckRoom.
+var ErrNoRoom = fmt.Errorf("at most %d tables can have settings: clear another's, or change the default", MaxTables)
+
+// Of returns the settings in force for a table that is in no pack.
+func (ts Tables) Of(table string) Settings { return ts[table].Over(ts[Default]) }
+
+// Over returns s with every gap filled, from the cluster's settings d if they have it.
+func (s Settings) Over(d Settings) Settings {
 	s.Budget = cmp.Or(max(s.Budget, 0), max(d.Budget, 0), keyspace.DefaultBudget)
 	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
 	s.MaxQueue = cmp.Or(max(s.MaxQueue, 0), max(d.MaxQueue, 0))

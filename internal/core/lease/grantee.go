@@ -163,7 +163,8 @@ func (g *Grantee) answered() clock.Time {
 // Due returns when Ask should next be called.
 func (g *Grantee) Due() clock.Time { return g.due }
 
-func (g *Grantee) interval() time.Duration { return g.intervalAmong(g.owners) }
+// Interval is the time between two requests of a node that has shards.
+func (g *Grantee) Interval() time.Duration { return g.intervalAmong(g.owners) }
 
 func (g *Grantee) intervalAmong(owners int) time.Duration {
 	return min(max(g.setting/asksPerLease, time.Duration(owners)*askGap), Slowest)
@@ -177,7 +178,7 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	}
 	// Waiting for the late answer itself would put the longer lease off by a round trip, just when those are long.
 	// But only that answer justifies more than Long: the node may be deaf, and its successor must wait for what it is promised.
-	awaits := len(g.unanswered) > 0 && now.Sub(g.unanswered[0]) > g.interval()
+	awaits := len(g.unanswered) > 0 && now.Sub(g.unanswered[0]) > g.Interval()
 	if g.answered() != 0 && len(g.unanswered) < asksPerLease {
 		g.unanswered = append(g.unanswered, now)
 	}
@@ -185,7 +186,7 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	if long || awaits || len(g.claims) == 0 {
 		length = max(length, Long)
 	}
-	length += g.interval() - g.intervalAmong(1)
+	length += g.Interval() - g.intervalAmong(1)
 	if now < g.starvedUntil {
 		length = max(length, g.starved)
 	}
@@ -200,14 +201,14 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	}
 	g.due = now.Add(Slowest)
 	if len(g.claims) > 0 {
-		g.due = now.Add(g.interval())
+		g.due = now.Add(g.Interval())
 	}
 	return r
 }
 
 func (g *Grantee) noteDelay(began, now clock.Time) {
 	switch delay := now.Sub(began); {
-	case delay <= g.interval():
+	case delay <= g.Interval():
 		return
 	case now >= g.starvedUntil:
 		g.starved, g.starvedSince = Long, now
@@ -284,7 +285,7 @@ func (g *Grantee) noteLapse(now clock.Time) {
 }
 
 func (g *Grantee) whyLapsed(now clock.Time) string {
-	if late := now.Sub(g.due); g.due != 0 && late > g.interval() {
+	if late := now.Sub(g.due); g.due != 0 && late > g.Interval() {
 		return fmt.Sprintf("this node stood still, and was %v late in asking", late.Round(time.Millisecond))
 	}
 	if now < g.contact.until {

@@ -37,7 +37,7 @@ func (r *Renewer) Serve(in *placement.Incarnation, from string, conn *api.LeaseL
 
 	for reply := new(wire.LeaseReply); l.Receive(reply) == nil; reply = new(wire.LeaseReply) {
 		if reply.News != nil {
-			r.hear(in, l, reply.News)
+			r.hear(in, l, reply.News, reply.Sent != 0)
 		}
 		if reply.Sent == 0 {
 			continue
@@ -50,26 +50,35 @@ func (r *Renewer) Serve(in *placement.Incarnation, from string, conn *api.LeaseL
 	}
 }
 
-// pullWithin is how long a grantor has to send the changes, before the next one that tells of them is asked too.
+// pullWithin is how long a grantor has to send changes that were announced, before the next one that announces them is asked too.
 const pullWithin = 100 * time.Millisecond
 
-// A pull is the latest request for changes of the map, while it is unanswered.
+// A pull is the latest request for changes of the map.
 type pull struct {
-	link *link
+	link *link // nil once it has been answered
 	sent clock.Time
 }
 
 // hear asks for the changes that a grantor has and the node lacks, unless another is about to send them.
-func (r *Renewer) hear(in *placement.Incarnation, l *link, news *wire.MapNews) {
+// Those that it only learns of by a renewal can wait: they are asked for once in each, and again only after a few.
+func (r *Renewer) hear(in *placement.Incarnation, l *link, news *wire.MapNews, byRenewal bool) {
 	has := in.Hear(news)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l.heard = clock.Now()
-	answered := news.After != 0 && has > news.After
-	if answered && r.pull.link == l {
-		r.pull = pull{}
+	if answered := news.After != 0 && has > news.After; answered && r.pull.link == l {
+		r.pull.link = nil
 	}
-	if has < news.Version && (r.pull.link == nil || l.heard.Sub(r.pull.sent) > pullWithin) {
+	var gap time.Duration
+	switch unanswered := r.pull.link != nil; {
+	case byRenewal && unanswered:
+		gap = 3 * r.grantee.Interval()
+	case byRenewal:
+		gap = r.grantee.Interval() / 2
+	case unanswered:
+		gap = pullWithin
+	}
+	if has < news.Version && l.heard.Sub(r.pull.sent) >= gap {
 		r.pull = pull{l, l.heard}
 		l.pull.Send()
 	}

@@ -10,8 +10,6 @@ import (
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/core/held"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/renewal"
 	"rowlock/internal/node/server"
@@ -51,6 +49,7 @@ type Agent struct {
 
 	publishing sync.Mutex
 	published  *placement.Map
+	packs      openPacks
 }
 
 // New passes the present map's routes and settings on to the lock server, and opens nothing yet.
@@ -105,7 +104,8 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 	}
 	a.Lease.Follow(a.In, m)
 	if old.Version == 0 || !maps.Equal(m.Tables, old.Tables) {
-		a.Server.SetLimits(limits(m.Tables))
+		a.packs = a.packs.follow(m.Tables)
+		a.Server.SetLimits(limits(m.Tables, a.packs))
 	}
 	a.sender.Reach(a.receivers(m))
 	var routes []server.Route
@@ -119,25 +119,6 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 	}
 	a.published = m
 	return m, changed
-}
-
-func limits(tables record.Tables) func(keyspace.Table) held.Limits {
-	of := func(table string) held.Limits {
-		s := tables.Of(table)
-		return held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps, MaxQueue: s.MaxQueue, IdleLimit: s.IdleLimit()}
-	}
-	fallback, special := of(record.Default), map[keyspace.Table]held.Limits{}
-	for name := range tables {
-		if table, err := keyspace.ParseTable(name); err == nil {
-			special[table] = of(name)
-		}
-	}
-	return func(table keyspace.Table) held.Limits {
-		if l, ok := special[table]; ok {
-			return l
-		}
-		return fallback
-	}
 }
 
 // An epochLimit is the highest epoch that an incarnation may open: one that no later raft group can use again.
