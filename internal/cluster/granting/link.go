@@ -108,6 +108,9 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	}
 	reply := s.grantor.Answer(r, now)
 	reply.News = &wire.MapNews{Version: s.current.Version, Confirmed: r.Sent - int64(now.Sub(s.confirmed))}
+	if list := s.current.Grantors().Nodes; len(list) > 0 && list[0].Addr == s.cfg.Addr && m.Addr != s.cfg.Addr {
+		reply.PhaseNs = int64(clock.Phase(now))
+	}
 	return reply
 }
 

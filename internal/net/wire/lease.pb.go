@@ -203,7 +203,9 @@ type LeaseReply struct {
 	// Unless 0, some first lease must wait for older promises, which last this much longer.
 	RetryNs int64 `protobuf:"varint,7,opt,name=retry_ns,json=retryNs,proto3" json:"retry_ns,omitempty"`
 	// Every reply has this. One whose "sent" is 0 has nothing else: it tells of a change, or answers "changes_after".
-	News          *MapNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
+	News *MapNews `protobuf:"bytes,8,opt,name=news,proto3" json:"news,omitempty"`
+	// Unless 0, how long after this coordinator's beat the request came. Only the first on the list says so, and the node takes up its beat.
+	PhaseNs       int64 `protobuf:"varint,9,opt,name=phase_ns,json=phaseNs,proto3" json:"phase_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +294,13 @@ func (x *LeaseReply) GetNews() *MapNews {
 		return x.News
 	}
 	return nil
+}
+
+func (x *LeaseReply) GetPhaseNs() int64 {
+	if x != nil {
+		return x.PhaseNs
+	}
+	return 0
 }
 
 // What a grantor knows from etcd.
@@ -457,7 +466,7 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\x02\n" +
 	"\n" +
 	"LeaseReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
@@ -467,7 +476,8 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\arefused\x18\x05 \x01(\bR\arefused\x12/\n" +
 	"\bpromised\x18\x06 \x03(\v2\x13.rowlock.wire.ClaimR\bpromised\x12\x19\n" +
 	"\bretry_ns\x18\a \x01(\x03R\aretryNs\x12)\n" +
-	"\x04news\x18\b \x01(\v2\x15.rowlock.wire.MapNewsR\x04news\"\x8a\x01\n" +
+	"\x04news\x18\b \x01(\v2\x15.rowlock.wire.MapNewsR\x04news\x12\x19\n" +
+	"\bphase_ns\x18\t \x01(\x03R\aphaseNs\"\x8a\x01\n" +
 	"\aMapNews\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\x10R\tconfirmed\x12\x14\n" +

@@ -203,6 +203,11 @@ func (m *LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PhaseNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PhaseNs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.News != nil {
 		size, err := m.News.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -480,6 +485,9 @@ func (m *LeaseReply) SizeVT() (n int) {
 	if m.News != nil {
 		l = m.News.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PhaseNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PhaseNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1157,6 +1165,25 @@ func (m *LeaseReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PhaseNs", wireType)
+			}
+			m.PhaseNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PhaseNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2100,6 +2127,25 @@ func (m *LeaseReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PhaseNs", wireType)
+			}
+			m.PhaseNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PhaseNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

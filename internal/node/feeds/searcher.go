@@ -40,6 +40,7 @@ type Searcher struct {
 	cfg    Config
 	search *search.Searcher // work alone touches it
 	steps  chan func()
+	others atomic.Int32 // how many other searchers there are
 }
 
 // NewSearcher starts nothing.
@@ -56,7 +57,8 @@ func (s *Searcher) Run(ctx context.Context) {
 	defer tasks.Wait()
 	followed := map[string]context.CancelFunc{}
 	for ctx.Err() == nil {
-		owners, _, changed := s.cfg.Peers()
+		owners, others, changed := s.cfg.Peers()
+		s.others.Store(int32(len(others)))
 		for addr, stop := range followed {
 			if _, owns := slices.BinarySearch(owners, addr); !owns {
 				stop()
@@ -153,7 +155,7 @@ func (s *Searcher) awaitTrouble(f *incoming, owner string) {
 // lastSign is the searcher's half of rule 5. It returns when f was last known to be sound.
 func (s *Searcher) lastSign(f *incoming, owner string) clock.Time {
 	heard := clock.Time(f.heard.Load())
-	if _, others, _ := s.cfg.Peers(); s.cfg.LeaseHeard == nil || f.relayed || 1+len(others) < severalSearchers {
+	if s.cfg.LeaseHeard == nil || f.relayed || 1+s.others.Load() < severalSearchers {
 		return heard
 	}
 	return max(heard, min(s.cfg.LeaseHeard(owner), heard.Add(idlePingEvery+pingEvery)))

@@ -47,6 +47,9 @@ func (r *Renewer) Serve(in *placement.Incarnation, from string, conn *api.LeaseL
 		default:
 		}
 		r.receive(in, from, reply)
+		if reply.PhaseNs != 0 {
+			clock.FollowBeat(clock.Time(reply.Sent), time.Duration(reply.PhaseNs))
+		}
 	}
 }
 
