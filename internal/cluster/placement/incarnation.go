@@ -77,7 +77,12 @@ func Join(ctx context.Context, cfg Config) (*Incarnation, error) {
 		in := &Incarnation{ID: idPrefix(cfg.Self()) + rand.Text()[:12], View: NewView(cfg.Store, cfg.Cluster.Shards), cfg: cfg,
 			hurry: notify.New(), checked: make(chan struct{})}
 		in.ctx, in.end = context.WithCancelCause(ctx)
-		if err := in.register(); err != nil {
+		err := in.register()
+		// A record that a slow etcd has taken would be dialled, found overdue and ended, and each end makes all who are joining try again.
+		for errors.Is(err, store.ErrNoQuorum) && ctx.Err() == nil && !cfg.Store.Distrusts() {
+			err = in.register()
+		}
+		if err != nil {
 			in.end(err)
 			continue
 		}

@@ -27,6 +27,9 @@ func (s *Store) Group() string { return s.group }
 // A Store that In returns later is not affected.
 func (s *Store) Distrust(why error) { s.damage.CompareAndSwap(nil, &why) }
 
+// Distrusts reports whether Distrust has been called.
+func (s *Store) Distrusts() bool { return s.damage.Load() != nil }
+
 var errMalformed = errors.New("etcd's answer does not fit the request")
 
 // checkShape lets callers index the answer to a transaction as they built the request.

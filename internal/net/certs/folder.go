@@ -1,13 +1,11 @@
 package certs
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -187,10 +185,4 @@ func (f *Folder) Dialling() *tls.Config {
 		// Unlike Certificates, this presents it to a node that asks for another CA, which then says what is wrong.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil },
 	}
-}
-
-// Dial connects to a node, and fits http.Transport.DialTLSContext.
-func (f *Folder) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	// The transport lets a dial outlive its request.
-	return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: 10 * time.Second}, Config: f.Dialling()}).DialContext(ctx, network, addr)
 }
