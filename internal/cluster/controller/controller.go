@@ -141,9 +141,16 @@ func (c *controller) isFounded(r round) bool {
 }
 
 // inStep reports whether the map has every change that the member list has, and can name no member that the list does not.
-// Only shards name members. To want the same version would stop all moves for as long as settings keep changing.
+// Only shards name members. To want the same version would stop all moves for as long as settings keep changing,
+// or a thousand owners are naming their standbys.
 func inStep(m *placement.Map, memberList placement.MemberList) bool {
-	later := func(s record.Shard) bool { return s.Revision > memberList.Version }
+	unlisted := func(o record.Owner) bool {
+		_, listed := slices.BinarySearchFunc(memberList.Members, o.ID, func(m record.Member, id string) int { return cmp.Compare(m.ID, id) })
+		return o.ID != "" && !listed
+	}
+	later := func(s record.Shard) bool {
+		return s.Revision > memberList.Version && (unlisted(s.Owner) || unlisted(s.Standby) || unlisted(s.Incoming()))
+	}
 	return m.Version >= memberList.Version && !slices.ContainsFunc(m.Shards, later)
 }
 

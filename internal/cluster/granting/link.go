@@ -25,7 +25,7 @@ const (
 // so that an owner whom clients cannot reach gets no lease and is replaced.
 func (s *Service) stayConnected(ctx context.Context, m *member) {
 	expect := sync.OnceFunc(func() { s.expect(m) })
-	for within := dialWithin; ctx.Err() == nil; {
+	for within, refusals := dialWithin, 0; ctx.Err() == nil; {
 		dial, cancel := s.cfg.Peers.DialWithin(ctx, within)
 		link, err := s.cfg.Peers.DialLease(dial, s.cfg.Addr, m.Member)
 		timedOut := dial.Err() != nil
@@ -34,15 +34,17 @@ func (s *Service) stayConnected(ctx context.Context, m *member) {
 		switch {
 		case err == nil:
 			s.serve(ctx, m, link)
-			within = dialWithin
+			within, refusals = dialWithin, 0
 			clock.Sleep(ctx, 5*time.Millisecond) // a process that is ending closes its connections and its port in any order
 		case timedOut:
 			within = min(2*within, silentLimit)
 		default:
 			if isGone(err) {
 				s.noteGone(m)
+			} else if errors.As(err, new(*api.Error)) {
+				refusals++ // it is still joining, perhaps among a thousand
 			}
-			clock.Sleep(ctx, 40*time.Millisecond)
+			clock.Sleep(ctx, 40*time.Millisecond<<min(refusals/2, 3))
 		}
 	}
 }

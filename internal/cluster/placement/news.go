@@ -12,9 +12,11 @@ import (
 
 const (
 	// keptBytes of changes hold every record of the most shards several times over.
-	keptBytes = 4 << 20
-	// newsBytes is the most in one message, which the next renewal on that link waits behind. One step may have every shard.
-	newsBytes = 768 << 10
+	keptBytes = 1 << 20
+	// newsBytes is the most in one message, which the next renewal on that link waits behind.
+	newsBytes = 256 << 10
+	// stepBytes is the most of a single step, which may have every shard. Every node would read a larger one from etcd.
+	stepBytes = 768 << 10
 )
 
 // A step is the records that took a view from one version to the next that it had. A refresh leaves out those that were
@@ -50,7 +52,7 @@ func (v *View) Changes(after int64) (records []*wire.MapRecord) {
 	first, _ := slices.BinarySearchFunc(v.steps.all, after+1, func(s step, version int64) int { return cmp.Compare(s.version, version) })
 	bytes := 0
 	for _, s := range v.steps.all[first:] {
-		if bytes += s.bytes; bytes > newsBytes || s.after > after {
+		if bytes += s.bytes; bytes > newsBytes && len(records) > 0 || bytes > stepBytes || s.after > after {
 			break
 		}
 		records, after = append(records, s.records...), s.version

@@ -5,26 +5,19 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
-	"time"
 )
 
 // dialTurns has a token for each handshake that is using a core. A coordinator dials a thousand nodes at once,
 // and if all those were runnable, its heartbeats and its leases would wait a second behind them.
 var dialTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-// Dial connects to a node, and fits http.Transport.DialTLSContext.
-func (f *Folder) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second) // the transport lets a dial outlive its request
-	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, network, addr)
-	if err != nil {
-		return nil, err
-	}
+// Secure shakes hands on a new connection to the node at addr. It closes that if this fails.
+func (f *Folder) Secure(ctx context.Context, raw net.Conn, addr string) (net.Conn, error) {
 	config, inTurns := f.Dialling(), &handshaking{Conn: raw}
 	config.ServerName, _, _ = net.SplitHostPort(addr) // it has been dialled
 	conn := tls.Client(inTurns, config)
 	dialTurns <- struct{}{}
-	err = conn.HandshakeContext(ctx)
+	err := conn.HandshakeContext(ctx)
 	<-dialTurns
 	if inTurns.done = true; err != nil {
 		raw.Close()

@@ -182,6 +182,7 @@ func (f *Folder) Dialling() *tls.Config {
 	c := f.contents()
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: c.roots, VerifyConnection: require(Node),
+		DynamicRecordSizingDisabled: true, // each record is a packet, and half a message is of no use
 		// Unlike Certificates, this presents it to a node that asks for another CA, which then says what is wrong.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.pair, nil },
 	}

@@ -17,13 +17,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/wire"
 )
@@ -60,14 +58,8 @@ func NewClient(dir string) (Client, error) {
 func Over(t *http.Transport, folder *certs.Folder) Client {
 	c := Client{HTTP: &http.Client{Transport: t}, certs: folder}
 	if folder != nil {
-		c.handshaken = new(atomic.Int64)
-		t.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := folder.Dial(ctx, network, addr)
-			if err == nil {
-				c.handshaken.Store(int64(clock.Now()))
-			}
-			return conn, err
-		}
+		dialer := &tlsDialer{folder: folder}
+		c.handshaken, t.DialTLSContext = &dialer.handshaken, dialer.dial
 	}
 	return c
 }
@@ -129,7 +121,7 @@ func (c Client) newRequest(ctx context.Context, method, addr, path string, body 
 	if c.handshaken != nil {
 		scheme = "https://"
 	}
-	req, err := http.NewRequestWithContext(ctx, method, scheme+addr+path, body)
+	req, err := http.NewRequestWithContext(context.WithValue(ctx, wantedKey{}, ctx), method, scheme+addr+path, body)
 	// An admin can name an address to a node, and must not choose what the node then asks with its own certificate.
 	if err != nil || strings.ContainsAny(addr, "/?#@") {
 		return nil, fmt.Errorf("bad address %q", addr)

@@ -93,7 +93,8 @@ func (l *Link) Send(m interface{ MarshalVT() ([]byte, error) }) error {
 func (l *Link) Queue(m interface{ MarshalVT() ([]byte, error) }) error {
 	body, err := m.MarshalVT()
 	if err == nil {
-		_, err = l.w.Write(append(binary.AppendUvarint(nil, uint64(len(body))), body...))
+		_, _ = l.w.Write(binary.AppendUvarint(l.w.AvailableBuffer(), uint64(len(body)))) // the next write has its error
+		_, err = l.w.Write(body)
 	}
 	return err
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// redialAfter is the least time between two attempts by one route, and the head start of each route over the next.
 	redialAfter = wire.Patience / 4
+	// directFor is how long after its owner last asked for a lease a feed is dialled only directly. It has passed once a feed is silent.
+	directFor = silentAfter - lateAfter
 	// dialLimit is for a handshake with a starved owner. The other routes do not wait for it.
 	dialLimit = time.Second
 )
@@ -23,9 +25,9 @@ func (s *Searcher) connect(ctx context.Context, owner string) (_ Link, via strin
 		_, searchers, _ := s.cfg.Peers()
 		routes := append([]string{""}, slices.DeleteFunc(slices.Clone(searchers), func(addr string) bool { return addr == owner })...)
 		// Each relay costs handshakes. A thousand owners that are new, or twenty that have just died, would all be tried by every route.
-		fresh := clock.Now().Sub(began) < vouchesFor
+		fresh := clock.Now().Sub(began) < directFor
 		directWillDo := func() bool {
-			return fresh && s.cfg.LeaseHeard != nil && clock.Now().Sub(s.cfg.LeaseHeard(owner)) < vouchesFor
+			return fresh && s.cfg.LeaseHeard != nil && clock.Now().Sub(s.cfg.LeaseHeard(owner)) < directFor
 		}
 		if link, via := s.race(ctx, owner, routes, directWillDo); link != nil {
 			return link, via
@@ -45,7 +47,7 @@ func (s *Searcher) race(ctx context.Context, owner string, routes []string, firs
 		dials.Go(func() {
 			for i > 0 && firstWillDo() && clock.Sleep(ctx, redialAfter) == nil {
 			}
-			if s.cfg.Client.Await(ctx, time.Duration(i)*redialAfter) != nil {
+			if s.cfg.Client.Await(ctx, time.Duration(i)*redialAfter) != nil || i > 0 && !s.relays.Allow() {
 				return
 			}
 			link, err := s.cfg.Dial(ctx, owner, via)

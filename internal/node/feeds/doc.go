@@ -33,7 +33,11 @@ const (
 	// severalSearchers is how many rule 5 takes.
 	severalSearchers = 3
 	// vouchesFor is how long after its last message a lease link spares an owner its pings.
-	vouchesFor = lease.Slowest + lateAfter
+	vouchesFor = 2*lease.Slowest + lateAfter
+
+	// A searcher may give up so many silent feeds at once, and so many a second. The same goes for dials through the others.
+	// If far more are silent, it is the searcher that is slow, and their handshakes would keep it so.
+	doubtsAtOnce, doubtsPerSecond = 64, 32
 )
 
 // A Link is a connection that carries messages. One goroutine may send while another receives.

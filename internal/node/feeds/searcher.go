@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock/search"
 	"rowlock/internal/net/transport"
@@ -37,15 +39,17 @@ type Config struct {
 
 // A Searcher runs a search.Searcher over feeds from all owners.
 type Searcher struct {
-	cfg    Config
-	search *search.Searcher // work alone touches it
-	steps  chan func()
-	others atomic.Int32 // how many other searchers there are
+	cfg             Config
+	search          *search.Searcher // work alone touches it
+	steps           chan func()
+	redials, relays *rate.Limiter
+	others          atomic.Int32 // how many other searchers there are
 }
 
 // NewSearcher starts nothing.
 func NewSearcher(cfg Config) *Searcher {
-	return &Searcher{cfg: cfg, search: search.New(search.Config{}), steps: make(chan func(), maxUnread)}
+	return &Searcher{cfg: cfg, search: search.New(search.Config{}), steps: make(chan func(), maxUnread),
+		redials: rate.NewLimiter(doubtsPerSecond, doubtsAtOnce), relays: rate.NewLimiter(doubtsPerSecond, doubtsAtOnce)}
 }
 
 // Run searches whenever there are owners, until ctx ends. It is called once.
@@ -143,12 +147,12 @@ type incoming struct {
 
 // awaitTrouble returns when f has ended or is silent. It looks twice, since it may be this process that was paused.
 func (s *Searcher) awaitTrouble(f *incoming, owner string) {
-	for looks := 0; looks < 2 && f.ctx.Err() == nil; {
+	for looks := 0; f.ctx.Err() == nil && (looks < 2 || !s.redials.Allow()); {
 		left := s.lastSign(f, owner).Add(silentAfter).Sub(clock.Now())
 		if looks++; left > 0 {
 			looks = 0
 		}
-		_ = s.cfg.Client.Await(f.ctx, max(left, wire.Tick))
+		_ = s.cfg.Client.Await(f.ctx, max(left, time.Duration(min(max(looks-1, 1), 10))*wire.Tick))
 	}
 }
 
