@@ -13,13 +13,14 @@ const mostPatience = 10 * time.Second
 // Await sleeps until d has passed in which this Client has finished no handshake. While it does, another dial may only be waiting its turn
 // for this process's CPU, and to repeat that would make the queue longer.
 func (c Client) Await(ctx context.Context, d time.Duration) error {
-	for end, left := clock.Now().Add(mostPatience), d; ; {
+	for began, left := clock.Now(), d; ; {
 		if err := clock.Sleep(ctx, left); err != nil || c.handshaken == nil {
 			return err
 		}
-		if left = min(clock.Time(c.handshaken.Load()).Add(d), end).Sub(clock.Now()); left <= 0 {
+		if left = min(clock.Time(c.handshaken.Load()).Add(d), began.Add(mostPatience)).Sub(clock.Now()); left <= 0 {
 			return nil
 		}
+		left = max(left, clock.Now().Sub(began)/4) // thousands may be waiting
 	}
 }
 

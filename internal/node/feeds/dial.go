@@ -45,7 +45,7 @@ func (s *Searcher) race(ctx context.Context, owner string, routes []string, firs
 	var first sync.Once
 	for i, via := range routes {
 		dials.Go(func() {
-			for i > 0 && firstWillDo() && clock.Sleep(ctx, redialAfter) == nil {
+			for i > 0 && firstWillDo() && s.cfg.Client.Await(ctx, redialAfter) == nil {
 			}
 			if s.cfg.Client.Await(ctx, time.Duration(i)*redialAfter) != nil || i > 0 && !s.relays.Allow() {
 				return

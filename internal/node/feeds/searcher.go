@@ -76,9 +76,13 @@ func (s *Searcher) Run(ctx context.Context) {
 				tasks.Go(func() { s.follow(ctx, addr) })
 			}
 		}
+		again := lateAfter
+		if len(owners) == 0 && changed != nil {
+			again = time.Second // most nodes never search
+		}
 		select {
 		case <-changed:
-		case <-time.After(clock.ToBeat(lateAfter)): // the node may have joined again, with another map
+		case <-time.After(clock.ToBeat(again)): // the node may have joined again, with another map
 		case <-ctx.Done():
 		}
 	}
