@@ -102,17 +102,14 @@ func HandOver(shard int, old record.Shard, to record.Owner) Change {
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.
 // When it returns nil, the view shows what happened.
 func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {
-	for batch := range slices.Chunk(changes, batchSize) {
-		ops := []clientv3.Op{clientv3.OpPut(versionKey, "")}
-		if slices.ContainsFunc(batch, Change.endsMembers) {
-			ops = append(ops, clientv3.OpPut(memberListKey, ""))
+	for _, c := range changes {
+		if c.err != nil {
+			return c.err
 		}
-		for _, c := range batch {
-			if c.err != nil {
-				return c.err
-			}
-			ops = append(ops, clientv3.OpTxn(c.when, c.then, nil))
-		}
+	}
+	for len(changes) > 0 {
+		var ops []clientv3.Op
+		ops, changes = nextWrite(changes)
 		resp, err := in.cfg.Store.Txn(ctx, []clientv3.Cmp{exists(in.key())}, ops)
 		if err != nil {
 			return err
@@ -123,6 +120,27 @@ func (in *Incarnation) Apply(ctx context.Context, changes ...Change) error {
 	}
 	_, err := in.View.Refresh(ctx)
 	return err
+}
+
+// nextWrite takes as many changes as one write has room for, which as a rule is every shard. Each write sets all its owners to work,
+// and in a large cluster the next would wait behind that.
+func nextWrite(changes []Change) (ops []clientv3.Op, rest []Change) {
+	var txns []clientv3.Op
+	for bytes := 0; len(txns) < min(len(changes), batchesInWrite*batchSize) && bytes < stepBytes/2; {
+		c := changes[len(txns)]
+		txns = append(txns, clientv3.OpTxn(c.when, c.then, nil))
+		for _, op := range c.then {
+			bytes += len(op.ValueBytes())
+		}
+	}
+	ops = []clientv3.Op{clientv3.OpPut(versionKey, "")}
+	if slices.ContainsFunc(changes[:len(txns)], Change.endsMembers) {
+		ops = append(ops, clientv3.OpPut(memberListKey, ""))
+	}
+	for batch := range slices.Chunk(txns, batchSize) {
+		ops = append(ops, clientv3.OpTxn(nil, batch, nil))
+	}
+	return ops, changes[len(txns):]
 }
 
 func (c Change) endsMembers() bool { return len(c.then) > 0 && c.then[0].IsDelete() }

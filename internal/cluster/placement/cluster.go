@@ -25,7 +25,7 @@ type Founding struct{ left [][]clientv3.Op }
 
 // batchesInWrite and batchSize add up to less than etcd's 128 operations, which is how it counts transactions within a transaction.
 // With the longest names the write is about half of etcd's limit of 1.5 MiB.
-const batchesInWrite = 10
+const batchesInWrite = 11
 
 // NewFounding writes nothing yet.
 func NewFounding(c record.Checkpoint) *Founding {

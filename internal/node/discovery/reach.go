@@ -42,7 +42,7 @@ const listenFor = 2 * (coordinator.CallAfter + greetWithin)
 // Nor would it do to leave the calls to a few nodes, since the seed may be cut off from just those.
 func (g *Greeter) CallSeeds(ctx context.Context, hasQuorum func() bool, grantors func() map[string]uint64) {
 	for ; ctx.Err() == nil; clock.Sleep(ctx, coordinator.CallAfter) {
-		if g.Supervisor.Disk().Cluster.ID == "" && !g.External() {
+		if len(g.coordinators()) == 0 && !g.External() {
 			continue // it greets them all as often, to find its cluster
 		}
 		links, calledAnyway := grantors(), []string{g.Self.Addr}
