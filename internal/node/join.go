@@ -101,7 +101,7 @@ const seldom = 5
 // With an external etcd that has been emptied, it is how a new node hears that the cluster lives, and must not be founded again.
 // Every node does so at once, so each asks only two others, and seldom.
 func (n *node) rediscover(ctx context.Context) {
-	for clock.Sleep(ctx, 3*searchEvery) == nil {
+	for clock.Sleep(ctx, n.stretch(3*searchEvery)) == nil {
 		if !n.hasQuorum() && (!n.greeter.HearsCoordinator() || rand.N(seldom) == 0) {
 			n.greetTwo(ctx)
 		}
@@ -120,6 +120,21 @@ func (n *node) greetTwo(ctx context.Context) {
 		addrs = append(addrs, members[rand.N(len(members))])
 	}
 	n.greeter.Greet(ctx, addrs)
+}
+
+// stretch is placement.Map.Stretch.
+func (n *node) stretch(d time.Duration) time.Duration {
+	_, m := n.lastMap()
+	return m.Stretch(d)
+}
+
+// heardWithin is three of the rarest renewals, and still leaves a coordinator that has restarted the time to be called.
+const heardWithin = time.Second
+
+// hears reports whether the coordinator at addr has just spoken on its lease link, and that is still open.
+func (n *node) hears(addr string) bool {
+	heard := n.lease.Heard(addr)
+	return heard != 0 && clock.Now().Sub(heard) < n.stretch(heardWithin)
 }
 
 // hasQuorum reports whether the node has an incarnation that etcd has lately answered.
@@ -272,7 +287,7 @@ func (n *node) member() record.Member {
 
 // endOnNewGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
 func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
-	for clock.Sleep(ctx, searchEvery) == nil {
+	for clock.Sleep(ctx, n.stretch(searchEvery)) == nil {
 		if cluster, m := n.lastMap(); m != nil && cluster.Group == joined.Group {
 			if disk := n.supervisor.Known(); disk.Cluster.Group != joined.Group && disk.Disowns(m.Checkpoint(cluster)) {
 				end(errOutranked)

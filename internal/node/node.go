@@ -155,7 +155,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	defer n.store.Close()
 	n.setEtcdMembers(disk)
 	n.greeter = &discovery.Greeter{Self: n.self, Cluster: cfg.clusterName(), Pinned: cfg.pinned(), Seeds: cfg.Join, ExternalEtcd: cfg.Etcd,
-		Peers: n.network.peers, Started: clock.Now(), Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store, HasQuorum: n.hasQuorum, Linked: n.lease.Hears}
+		Peers: n.network.peers, Started: clock.Now(), Draining: n.draining, Backup: backup, Map: n.lastMap, Etcd: n.store, HasQuorum: n.hasQuorum, Linked: n.hears}
 	n.supervisor = coordinator.New(coordinator.Config{Dir: filepath.Join(cfg.Dir, etcdFolder), Self: n.self, Certs: n.network.certs,
 		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved, Promised: n.stopGranting,
 		Survey: n.greeter.Survey, Ask: n.network.peers.Take, Canvass: n.greeter.Canvass, Scratch: cfg.Scratch, Seeds: cfg.Join, Log: n.log})

@@ -99,18 +99,19 @@ func TestADrainedNodeIsOfferedOnlyAStoppingNodesShardThatNoOtherCouldTake(t *tes
 }
 
 func TestOnlyALaterShardOrAMapThatIsBehindHoldsMovesBack(t *testing.T) {
-	list := placement.MemberList{Version: 10}
+	list := placement.MemberList{Version: 10, Members: []record.Member{{ID: "listed"}}}
 	for _, c := range []struct {
-		what           string
+		what, standby  string
 		version, shard int64
 		want           bool
 	}{
-		{"the same version", 10, 10, true},
-		{"a later setting", 11, 10, true},
-		{"a later shard", 11, 11, false},
-		{"a map that is behind", 9, 9, false},
+		{"the same version", "new", 10, 10, true},
+		{"a later setting", "new", 11, 10, true},
+		{"a later shard that names only listed members", "listed", 11, 11, true},
+		{"a later shard", "new", 11, 11, false},
+		{"a map that is behind", "listed", 9, 9, false},
 	} {
-		m := &placement.Map{Version: c.version, Shards: []record.Shard{{Revision: c.shard}}}
+		m := &placement.Map{Version: c.version, Shards: []record.Shard{{Revision: c.shard, Standby: record.Owner{ID: c.standby}}}}
 		if got := inStep(m, list); got != c.want {
 			t.Errorf("with %s, inStep is %v", c.what, got)
 		}

@@ -74,7 +74,7 @@ func (s *Service) serve(ctx context.Context, m *member, link *api.LeaseLink) {
 	hangUp := func() { link.Close() }
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
-	silent := time.AfterFunc(silentLimit, hangUp)
+	silent := time.NewTimer(silentLimit)
 	defer silent.Stop()
 	var sending sync.Mutex
 	send := func(reply *wire.LeaseReply) error {
@@ -85,12 +85,27 @@ func (s *Service) serve(ctx context.Context, m *member, link *api.LeaseLink) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.announce(ctx, m, send)
+	go func() { s.awaitSilence(ctx, m, silent); hangUp() }()
 	for {
 		var r wire.LeaseRequest
 		if link.Receive(&r) != nil || send(s.answer(m, &r)) != nil {
 			return
 		}
 		silent.Reset(silentLimit)
+	}
+}
+
+// awaitSilence is patient while this coordinator has a queue of handshakes. To hang up on a thousand nodes then would only add as many.
+func (s *Service) awaitSilence(ctx context.Context, m *member, silent *time.Timer) {
+	for linked := clock.Now(); ; silent.Reset(silentLimit) {
+		select {
+		case <-silent.C:
+		case <-ctx.Done():
+			return
+		}
+		if !s.cfg.Peers.MayBeBehind(max(linked, s.Heard(m.Addr))) {
+			return
+		}
 	}
 }
 

@@ -169,7 +169,7 @@ func (in *Incarnation) mayRelyOnGrantors() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := clock.Now()
-	return self == in.last.self && !m.Coordinators.Has(self.Addr) && now.Sub(in.told) < QuorumLasts/2 && now.Sub(in.last.sent) < recheckEvery
+	return self == in.last.self && !m.Coordinators.Has(self.Addr) && now.Sub(in.told) < m.Stretch(QuorumLasts/2) && now.Sub(in.last.sent) < recheckEvery
 }
 
 // check learns whether the incarnation still lives and the view is current, and writes the record if the node has changed it.

@@ -20,8 +20,16 @@ func (c Client) Await(ctx context.Context, d time.Duration) error {
 		if left = min(clock.Time(c.handshaken.Load()).Add(d), began.Add(mostPatience)).Sub(clock.Now()); left <= 0 {
 			return nil
 		}
-		left = max(left, clock.Now().Sub(began)/4) // thousands may be waiting
+		waited := clock.Now().Sub(began)
+		left = min(max(left, waited/4), mostPatience-waited) // thousands may be waiting
 	}
+}
+
+// MayBeBehind reports whether a silence that began at since may be this process's own fault, because it is busy with handshakes.
+func (c Client) MayBeBehind(since clock.Time) bool {
+	const lately = 250 * time.Millisecond
+	now := clock.Now()
+	return c.handshaken != nil && now.Sub(clock.Time(c.handshaken.Load())) < lately && now.Sub(since) < mostPatience
 }
 
 // DialWithin returns a context that ends when Await would.

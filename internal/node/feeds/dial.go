@@ -21,7 +21,7 @@ const (
 
 // connect is rule 3. It returns nil if ctx ends first.
 func (s *Searcher) connect(ctx context.Context, owner string) (_ Link, via string) {
-	for began := clock.Now(); ctx.Err() == nil; {
+	for began := clock.Now(); s.dials.Wait(ctx) == nil; {
 		_, searchers, _ := s.cfg.Peers()
 		routes := append([]string{""}, slices.DeleteFunc(slices.Clone(searchers), func(addr string) bool { return addr == owner })...)
 		// Each relay costs handshakes. A thousand owners that are new, or twenty that have just died, would all be tried by every route.

@@ -38,6 +38,8 @@ const (
 	// A searcher may give up so many silent feeds at once, and so many a second. The same goes for dials through the others.
 	// If far more are silent, it is the searcher that is slow, and their handshakes would keep it so.
 	doubtsAtOnce, doubtsPerSecond = 64, 32
+	// It dials so many directly. In a new cluster of a thousand owners that takes six seconds, and leaves it time to grant their leases.
+	dialsAtOnce, dialsPerSecond = 256, 128
 )
 
 // A Link is a connection that carries messages. One goroutine may send while another receives.

@@ -39,16 +39,17 @@ type Config struct {
 
 // A Searcher runs a search.Searcher over feeds from all owners.
 type Searcher struct {
-	cfg             Config
-	search          *search.Searcher // work alone touches it
-	steps           chan func()
-	redials, relays *rate.Limiter
-	others          atomic.Int32 // how many other searchers there are
+	cfg                    Config
+	search                 *search.Searcher // work alone touches it
+	steps                  chan func()
+	dials, redials, relays *rate.Limiter
+	others                 atomic.Int32 // how many other searchers there are
 }
 
 // NewSearcher starts nothing.
 func NewSearcher(cfg Config) *Searcher {
 	return &Searcher{cfg: cfg, search: search.New(search.Config{}), steps: make(chan func(), maxUnread),
+		dials:   rate.NewLimiter(dialsPerSecond, dialsAtOnce),
 		redials: rate.NewLimiter(doubtsPerSecond, doubtsAtOnce), relays: rate.NewLimiter(doubtsPerSecond, doubtsAtOnce)}
 }
 

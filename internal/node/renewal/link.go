@@ -116,16 +116,7 @@ func (r *Renewer) Links() map[string]uint64 {
 	return numbers
 }
 
-// heardWithin is three of the rarest renewals, and still leaves a coordinator that has restarted the time to be called.
-const heardWithin = time.Second
-
-// Hears reports whether the coordinator at addr has just spoken on its link.
-func (r *Renewer) Hears(addr string) bool {
-	heard := r.Heard(addr)
-	return heard != 0 && clock.Now().Sub(heard) < heardWithin
-}
-
-// Heard returns when it last did, or 0 if it has no link.
+// Heard returns when the coordinator at addr last spoke, or 0 if it has no link.
 func (r *Renewer) Heard(addr string) clock.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
