@@ -17,7 +17,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
 |  | [A burst that a stalled node has no room for hides the KeepAlives behind it](a-burst-beyond-the-nodes-room-hides-a-keepalive.md) |
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
-|  | [A cluster or a backup that is far over the limit of table settings does not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [A client that is short of CPU stays slow after a stall](a-busy-client-stays-slow-after-a-stall.md) |
 |  | [A surge of single requests to the public API outlasts its cause](a-surge-of-single-requests-outlasts-its-cause.md) |
@@ -412,6 +411,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A client was taken for silent where it had just been heard, and a call hid its wait in the credit queue](seeds-that-fail-and-were-not-traced.md) |
 |  | [Settings did not reach an owner that was cut off from etcd](settings-did-not-reach-an-owner-that-was-cut-off-from-etcd.md) |
 |  | [Settings that kept changing could keep a node from joining or resigning, and the grantors from being replaced](settings-kept-a-node-from-joining.md) |
+|  | [A cluster or a backup that was far over the limit of table settings did not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [Several clients with long leases that stopped hearing delayed one another's cycles](several-clients-that-stop-hearing-delay-each-others-cycles.md) |
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |
 |  | [Some keys of a big call did not count when a deadlock's victim was chosen](some-keys-of-a-big-call-added-no-weight.md) |
