@@ -196,7 +196,7 @@ func notYet(err error) bool { return err != nil && strings.HasPrefix(err.Error()
 // reportFounded waits until the new cluster has a quorum.
 func reportFounded(ctx context.Context, cmd *cobra.Command, t target, addr string, f api.Founded) error {
 	for problem := "no answer"; ; {
-		s, err := t.Status(ctx, addr)
+		s, err := t.Quorum(ctx, addr)
 		if err == nil && s.Cluster == f.Cluster && s.Quorum {
 			// The ID does not tell two recoveries apart, and the later can halt the earlier's group before that has served.
 			if f.Coordinators != nil && !slices.Equal(record.Addrs(s.Coordinators.Nodes), record.Addrs(f.Coordinators)) {

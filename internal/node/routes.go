@@ -43,7 +43,12 @@ func (n *node) routes(inspector *inspect.Inspector) *http.ServeMux {
 	mux.Handle("GET /v1/owner", answer(n.getOwner))
 	mux.Handle("GET /v1/tables", answer(n.getTables))
 	mux.Handle("GET /v1/backup", answer(n.getBackup))
-	mux.Handle("GET /v1/status", answer(func(r *http.Request) (api.Status, error) { return inspector.Status(r.Context()), nil }))
+	mux.Handle("GET /v1/status", answer(func(r *http.Request) (api.Status, error) {
+		if r.URL.Query().Has("quorum") {
+			return inspector.Quorum(r.Context()), nil
+		}
+		return inspector.Status(r.Context()), nil
+	}))
 	mux.Handle("GET /v1/overview", answer(func(r *http.Request) (api.Overview, error) { return inspector.Overview(r.Context()), nil }))
 	mux.Handle("GET /v1/locks", query(inspector.Locks))
 	mux.Handle("GET /v1/waits", query(inspector.Waits))

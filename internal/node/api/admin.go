@@ -69,6 +69,11 @@ func (c Client) Status(ctx context.Context, addr string) (Status, error) {
 	return get[Status](ctx, c, addr, "/v1/status")
 }
 
+// Quorum is Status for one who waits for a quorum. The node asks no others, so it counts none as serving.
+func (c Client) Quorum(ctx context.Context, addr string) (Status, error) {
+	return get[Status](ctx, c, addr, "/v1/status?quorum")
+}
+
 // Owner says where a whole table lives.
 type Owner struct {
 	Shard   int    `json:"shard"`

@@ -23,7 +23,14 @@ const (
 )
 
 // Status describes the cluster's nodes and shards, and says what keeps it from being ready.
-func (in *Inspector) Status(ctx context.Context) api.Status {
+func (in *Inspector) Status(ctx context.Context) api.Status { return in.status(ctx, in.addStats) }
+
+// Quorum is Status without a question to any other node.
+func (in *Inspector) Quorum(ctx context.Context) api.Status {
+	return in.status(ctx, func(context.Context, *api.Status) {})
+}
+
+func (in *Inspector) status(ctx context.Context, addStats func(context.Context, *api.Status)) api.Status {
 	disk := in.config.Checkpoint()
 	refusal := make(chan error, 1)
 	go func() {
@@ -38,7 +45,7 @@ func (in *Inspector) Status(ctx context.Context) api.Status {
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
 		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
 	s.LowestFence = lowestFence(m)
-	in.addStats(ctx, &s)
+	addStats(ctx, &s)
 	problems := judge(&s, m, memberList)
 	if err != nil {
 		problems = []string{err.Error(), in.config.WhyNoQuorum(ctx)}
