@@ -54,7 +54,8 @@ func (r *Renewer) Serve(in *placement.Incarnation, from string, conn *api.LeaseL
 }
 
 // pullWithin is how long a grantor has to send changes that were announced, before the next one that announces them is asked too.
-const pullWithin = 100 * time.Millisecond
+// The changes may be every shard's, so that is longer where there are many.
+const pullWithin, pullPerShard = 100 * time.Millisecond, time.Millisecond
 
 // A pull is the latest request for changes of the map.
 type pull struct {
@@ -63,7 +64,7 @@ type pull struct {
 }
 
 // hear asks for the changes that a grantor has and the node lacks, unless another is about to send them.
-// Those that it only learns of by a renewal can wait: they are asked for once in each, and again only after a few.
+// Those that it only learns of by a renewal can wait, so they are asked for once in each.
 func (r *Renewer) hear(in *placement.Incarnation, l *link, news *wire.MapNews, byRenewal bool) {
 	has := in.Hear(news)
 	r.mu.Lock()
@@ -73,13 +74,10 @@ func (r *Renewer) hear(in *placement.Incarnation, l *link, news *wire.MapNews, b
 		r.pull.link = nil
 	}
 	var gap time.Duration
-	switch unanswered := r.pull.link != nil; {
-	case byRenewal && unanswered:
-		gap = 3 * r.grantee.Interval()
-	case byRenewal:
+	if r.pull.link != nil {
+		gap = max(pullWithin, time.Duration(in.Cluster().Shards)*pullPerShard)
+	} else if byRenewal {
 		gap = r.grantee.Interval() / 2
-	case unanswered:
-		gap = pullWithin
 	}
 	if has < news.Version && l.heard.Sub(r.pull.sent) >= gap {
 		r.pull = pull{l, l.heard}
@@ -102,6 +100,9 @@ func (r *Renewer) remove(from string, l *link) {
 	defer r.mu.Unlock()
 	if r.links[from] == l {
 		delete(r.links, from)
+	}
+	if r.pull.link == l {
+		r.pull.link = nil
 	}
 }
 
