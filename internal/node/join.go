@@ -49,8 +49,7 @@ func (n *node) discover(ctx context.Context) error {
 		began := time.Now()
 		hellos, refusal := n.greeter.Greet(ctx, n.greeter.Known())
 		if n.id() != "" {
-			n.spareNewEtcd(hellos, 2*pause)
-			break
+			return n.awaitTurnToJoin(ctx)
 		}
 		pause = max(pause, time.Since(began)) // seeds that are slow have many such callers
 		if refusal != nil && len(hellos) == 0 && !errors.Is(refusal, discovery.ErrOtherCluster) {
@@ -67,14 +66,17 @@ func (n *node) discover(ctx context.Context) error {
 	return nil
 }
 
-// spareNewEtcd keeps a node off etcd for a while if the coordinators have just said that they are still starting it.
-// Each try would cost one of them a handshake, and all the nodes that have waited for "rowlock init" hear of it together.
-func (n *node) spareNewEtcd(hellos []api.Hello, d time.Duration) {
-	list := n.supervisor.Disk().Coordinators
-	mayServe := func(h api.Hello) bool { return h.Serves() || !list.Has(h.Node.Addr) }
-	if len(hellos) > 0 && !slices.ContainsFunc(hellos, mayServe) && !list.Has(n.self.Addr) {
-		n.store.Rest(d)
+// joinGap is about what one node's handshakes and calls cost a small coordinator. Up to joinAtOnce need no gaps.
+const joinGap, joinAtOnce = 10 * time.Millisecond, 100
+
+// awaitTurnToJoin spreads out the nodes that a new cluster expects, for they all hear of it within a second.
+// If they came together, their calls would time out and be repeated, and the last would have joined later.
+func (n *node) awaitTurnToJoin(ctx context.Context) error {
+	c := n.supervisor.Disk()
+	if c.Epoch > c.Cluster.Floor || c.Cluster.Expect <= joinAtOnce || c.Coordinators.Has(n.self.Addr) {
+		return nil
 	}
+	return clock.Sleep(ctx, rand.N(time.Duration(c.Cluster.Expect-joinAtOnce)*joinGap))
 }
 
 // lookInEtcd takes the cluster that an external etcd holds, if it answers and holds one.

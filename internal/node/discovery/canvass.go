@@ -107,8 +107,8 @@ func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 	defer calls.Wait()
 	var called sync.Map // the addresses that are being called, or have just answered
 	var spared sync.Map // by address: until when, since it has answered late
-	rests := rests{etcd: g.Etcd, next: clock.Now().Add(restAfter)}
-	for clock.Sleep(ctx, coordinator.CallEvery) == nil {
+	rests := rests{etcd: g.Etcd}
+	for rests.putOff(); clock.Sleep(ctx, coordinator.CallEvery) == nil; {
 		if hasQuorum() {
 			rests.putOff()
 			continue
