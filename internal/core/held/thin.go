@@ -87,6 +87,11 @@ func (t *Thin) Weight() int64 { return int64(t.weight) }
 // Opens reports whether t is its transaction's first grant in its table.
 func (t *Thin) Opens() bool { return t.entries == t.count }
 
+// IsOnly reports whether t, a first grant, is that of a call in a table, and has none after it.
+func (t *Thin) IsOnly(table keyspace.Table, call uint64) bool {
+	return t.Next == nil && t.Table.ID == table && t.call == call
+}
+
 // RoomAfter returns what Holding.Room would, if t is the latest grant in its table.
 func (s *Store) RoomAfter(t *Thin) int { return s.config.Limits(t.Table.ID).roomBeside(int(t.sharing)) }
 

@@ -183,13 +183,17 @@ func (s *Shard) recount(h *holding) {
 func (s *Shard) returnPermits(b *Branch) {
 	for _, locks := range b.Held.Holdings() {
 		if h := holdingOf(locks); h.permit == taken {
-			h.count(-1)
-			h.permit = noPermit
-			h.count(+1)
-			h.gate.earn(1)
+			h.returnPermit()
 			s.letIn(h.gate)
 		}
 	}
+}
+
+func (h *seat) returnPermit() {
+	h.count(-1)
+	h.permit = noPermit
+	h.count(+1)
+	h.gate.earn(1)
 }
 
 // uncount must come before h is freed.

@@ -72,6 +72,15 @@ func (s *Shard) ReleaseThin(first *held.Thin, now clock.Time) {
 	s.store.ReleaseThin(first)
 }
 
+// UndoThin is ReleaseThin for a transaction that has one grant, and has not finished. So it brings back only the permit that it took.
+func (s *Shard) UndoThin(only *held.Thin, now clock.Time) {
+	if at := seatOf(only); at.permit == taken {
+		at.returnPermit()
+		only.Mark = uint8(at.permit)
+	}
+	s.ReleaseThin(only, now)
+}
+
 // inflated is held.Config.Inflated. It can come in the middle of any look at a wait, so it wakes nothing and changes no gate.
 func (s *Shard) inflated(locks *held.Branch, first *held.Thin) {
 	b := s.attach(locks)

@@ -53,6 +53,8 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 		s.tell(b, s.answer(b, r.Id, req.Table, r.Manner, &result))
 		if hasNoRoom {
 			s.release(b) // as if there had been no room to begin it, or refusals would use up what is left
+		} else if first && r.Manner == wire.Manner_TRY && result.Outcome == locktable.Conflict && !b.waits() && !b.mirrored {
+			s.release(b) // so that its next try can be thin: see endThin
 		}
 	}
 }

@@ -181,7 +181,7 @@ func (s *shard) answerPrepare(ss *Session, b *branch, id uint64, trusted time.Du
 		reply.Prepared, reply.Weight = s.describePrepared(b), b.weight()
 		reply.Prepared.TrustedNs, reply.Prepared.Bare = int64(max(trusted, 0)), !s.isAtStandby(b) && !s.isAlone()
 		for _, h := range b.holdings() {
-			reply.Retained = appendRetained(reply.Retained, h)
+			reply.Retained = appendRetained(reply.Retained, h.Table.ID, h.Retained())
 		}
 		s.o.send(ss, reply)
 		return false

@@ -20,7 +20,8 @@ type Run struct {
 
 	shard   *shard // unless nil, the run has its mutex and the session's
 	answers []wire.Brief
-	begun   int // thin transactions, less those that have ended, since it took the session's mutex
+	served  int // requests, since it took the session's mutex
+	begun   int // thin transactions, less those that have ended, likewise
 
 	// Scratch space. A shard has its own, but this stays in the cache.
 	ask   held.ThinAsk
@@ -54,11 +55,12 @@ func (run *Run) Receive(r *wire.Request) (thin bool) {
 		return false
 	}
 	run.o.renewLocked(run.ss, r, run.now)
+	run.served++
 	switch s := run.shard; {
 	case s.workAt <= s.now || s.locks.Due() < s.workAt: // neither edges nor streams know of thin grants
 		run.leaveSession()
 		s.unlock()
-	case len(run.answers) == mostInARun:
+	case run.served == mostInARun:
 		run.letGo()
 	}
 	return true
@@ -66,16 +68,16 @@ func (run *Run) Receive(r *wire.Request) (thin bool) {
 
 func (run *Run) serveThinly(r *wire.Request) bool {
 	o, s := run.o, run.o.shard(int(r.Shard))
-	if r.Op != wire.Op_RELEASE && !isPlainLock(r) || s == nil || !o.leased(run.now) || o.config.Memory.Crowded() {
+	if r.Op != wire.Op_RELEASE && !isPlainLock(r) && !givesPartBack(r) || s == nil || !o.leased(run.now) || o.config.Memory.Crowded() {
 		return false
 	}
 	switch run.enter(s); {
 	case !s.serves(run.ss, r):
 		return false
-	case r.Op == wire.Op_RELEASE:
-		return run.releaseThin(r)
+	case r.Op == wire.Op_LOCK:
+		return run.lockThin(r)
 	}
-	return run.lockThin(r)
+	return run.endThin(r)
 }
 
 // enter takes the mutexes. A shard's comes before a session's, so while it has that it can only try.
@@ -103,14 +105,20 @@ func (run *Run) letGo() {
 // leaveSession leaves the shard's mutex to its caller.
 func (run *Run) leaveSession() {
 	ss := run.ss
-	if len(run.answers) > 0 {
+	if run.sendAnswers(); run.begun != 0 {
 		ss.thin += run.begun
 		ss.client.branches.Add(int64(run.begun))
-		run.o.stamp(ss, &run.stamp)
-		ss.conn.SendBriefs(&run.stamp, run.answers)
 	}
-	run.shard, run.answers, run.begun = nil, run.answers[:0], 0
+	run.shard, run.served, run.begun = nil, 0, 0
 	ss.mu.Unlock()
+}
+
+func (run *Run) sendAnswers() {
+	if len(run.answers) > 0 {
+		run.o.stamp(run.ss, &run.stamp)
+		run.ss.conn.SendBriefs(&run.stamp, run.answers)
+		run.answers = run.answers[:0]
+	}
 }
 
 // End must follow the last request.

@@ -27,6 +27,11 @@ func isPlainLock(r *wire.Request) bool {
 		r.Call != 0 && !r.Mirror && !r.IsPrepared && r.Room == wire.Room_NOT_KEPT && r.Retreats == 0 && !r.Passes && !r.Early
 }
 
+// givesPartBack reports whether r undoes what an open call has in one table.
+func givesPartBack(r *wire.Request) bool {
+	return r.Op == wire.Op_UNDO && r.InTable && r.Call == r.LastCall && len(r.Keys) == 0 && !r.OnlyWaits
+}
+
 // lockThin answers a plain LOCK with a thin grant, or changes nothing and reports false.
 func (run *Run) lockThin(r *wire.Request) bool {
 	s, id := run.shard, deadlock.TxnID{Client: run.ss.client.id, Seq: r.Txn}
@@ -67,16 +72,27 @@ func (run *Run) mayBegin(id deadlock.TxnID) bool {
 
 func sessionOf(first *held.Thin) *Session { return first.Data.(*Session) }
 
-// releaseThin is lockThin for a RELEASE.
-func (run *Run) releaseThin(r *wire.Request) bool {
+// endThin is lockThin for a RELEASE, or for a part that is given back and is all that its transaction has here.
+// That leaves no empty branch. Its client relies on nothing in the shard, and so does not mind if RESUME finds none.
+func (run *Run) endThin(r *wire.Request) bool {
 	s := run.shard
 	first := s.locks.Store().FindThin(deadlock.TxnID{Client: run.ss.client.id, Seq: r.Txn})
-	if first == nil || sessionOf(first) != run.ss {
+	switch table := keyspace.Table(r.Table); {
+	case first == nil || sessionOf(first) != run.ss:
+		return false
+	case r.Op == wire.Op_RELEASE:
+		s.locks.ReleaseThin(first, s.now)
+		run.answer(r)
+	case first.IsOnly(table, r.Call):
+		s.locks.UndoThin(first, s.now)
+		reply := s.newAnswer(r.Id, wire.Status_OK)
+		reply.Retained = appendRetained(nil, table, 0)
+		run.sendAnswers()
+		s.o.sendLocked(run.ss, reply)
+	default:
 		return false
 	}
-	s.locks.ReleaseThin(first, s.now)
 	run.begun--
-	run.answer(r)
 	return true
 }
 

@@ -21,7 +21,7 @@ func (r *rig) wantThin(want int) {
 	}
 }
 
-// A twin takes the same steps as another. One of the two gives each transaction a branch before it locks, so nothing is thin there.
+// A twin takes the same steps as another. The calls of one may pass queues. There are none, but it keeps every grant from being thin.
 type twin struct {
 	*rig
 	peers     []*peer
@@ -69,10 +69,18 @@ func (w *twin) lock(p *peer, txn uint64, calls *uint64) {
 		r.Shape, keys = wire.Shape_RANGE, []keyspace.Key{keys[0], keys[len(keys)-1]}
 	}
 	r.Keys = keyspace.Pack(nil, keys)
-	if s := w.shards[0]; w.neverThin && s.branch(p.id(txn)) == nil {
-		s.look(w.now, func() { s.beginFor(p.session, p.id(txn), r) })
-	}
+	r.Passes = w.neverThin
 	p.send(r)
+}
+
+// undo gives back a call or a part. If nothing is left it releases too, unseen, since only one twin may have kept an empty branch.
+func (w *twin) undo(p *peer, txn, call uint64) {
+	table := oneOf(w, 0, 0, keyspace.Sharded(2))
+	reply := p.ok(&wire.Request{Op: wire.Op_UNDO, Txn: txn, Call: call, LastCall: call, InTable: oneOf(w, false, true), Table: uint64(table)})
+	if reply.Weight == 0 {
+		p.send(releaseOf(txn))
+		p.replies = []*wire.Reply{reply}
+	}
 }
 
 // step returns all that a client or a checker can see of it.
@@ -83,18 +91,18 @@ func (w *twin) step() (seen []string) {
 	switch n := w.random.IntN(100); {
 	case n < 55:
 		w.lock(p, txn, calls)
-	case n < 93:
+	case n < 88:
 		p.send(releaseOf(txn))
 		*calls = 0
 	case n < 96:
-		p.send(&wire.Request{Op: wire.Op_UNDO, Txn: txn, Call: *calls, LastCall: *calls})
+		w.undo(p, txn, *calls)
 	case n < 97:
 		w.peers[number] = p.reconnect()
 	default:
 		w.pass(oneOf(w, ms, 30*ms), w.peers...)
 	}
 	for _, r := range p.all(wire.Kind_ANSWER) {
-		r.Blocker = nil // any holder may be named
+		r.Passes, r.Blocker = false, nil // any holder may be named
 		seen = append(seen, r.String())
 	}
 	w.Txns(0, func(b *locktable.Branch) {

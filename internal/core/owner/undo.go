@@ -38,7 +38,7 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 		if !r.OnlyWaits {
 			s.locks.Undo(h, r.Call, r.LastCall, keys, s.now)
 		}
-		retained = appendRetained(retained, h) // changed or not: this may be a repeat
+		retained = appendRetained(retained, h.Table.ID, h.Retained()) // changed or not: this may be a repeat
 	}
 	reply := s.newAnswer(r.Id, wire.Status_OK)
 	reply.Weight, reply.Retained = b.weight(), retained
@@ -47,11 +47,11 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 	s.tell(b, reply)
 }
 
-func appendRetained(retained []*wire.Retained, h *held.Holding) []*wire.Retained {
-	if !h.Table.ID.IsSharded() {
+func appendRetained(retained []*wire.Retained, table keyspace.Table, entries int) []*wire.Retained {
+	if !table.IsSharded() {
 		return retained
 	}
-	return append(retained, &wire.Retained{Table: uint64(h.Table.ID), Entries: uint64(h.Retained())})
+	return append(retained, &wire.Retained{Table: uint64(table), Entries: uint64(entries)})
 }
 
 // A withdrawal is what the client is told of the first wait that an UNDO has ended.
