@@ -137,6 +137,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
+| [thin-grants](thin-grants.md) | an uncontended short transaction is one slot, and becomes a branch only when something must look at it |
 | [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [spinning](spinning.md) | nodes and clients can spin, which halves the median and leaves the p99 |

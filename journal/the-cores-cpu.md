@@ -37,7 +37,7 @@ In the generator, the client takes about 55%. The check of exclusion takes 22%, 
 The wrong guess was that a fifth off the benchmark would show on a node. In eight pairs of runs it did not, so the assembly went again.
 
 What could reach the aim is another structure, like PostgreSQL's fast-path locks: an uncontended branch would be one small object, which becomes a full one when anybody meets it.
-Gates count every holder, and ranges, moves, surveys and the reaper visit them, so each would have to know both forms. It was not built.
+Gates count every holder, and ranges, moves, surveys and the reaper visit them, so each would have to know both forms. It was built later, and they did not: see [thin grants](thin-grants.md).
 
 ## Features
 

@@ -9,6 +9,8 @@
 //	a run, of many keys      the table's tree of runs      the same
 //	a few keys               the shard's hash table        the table's logs, and then the holding's own tree
 //
+// An uncontended short transaction has none of these, only [Thin] grants, which thin.go explains.
+//
 // # Rules
 //
 //  1. A call is [Store.Prepare], then [Store.Plan] and [Store.Conflicts] until nothing is in its way, and then [Store.Grant].

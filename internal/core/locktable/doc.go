@@ -10,6 +10,8 @@
 // Read lock.go first, then obstacle.go (whether a call must wait) and queue.go (how it waits). Then order.go (who goes first),
 // long.go and progress.go (waits that will last), gate.go (who is let in) and tail.go (long queues for one key).
 //
+// A call that meets nobody takes a short cut past all of those (thin.go).
+//
 // Steps are short. A release wakes whole lines of waits, and no more. [Shard.Work] looks at them a slice at a time, with other
 // requests served in between. Those that waited for something large are let go at a pace (wakequeue.go).
 //

@@ -8,8 +8,9 @@
 //	  ├── client ── Session (one connection: its lease, its credit) ──┐ is bound to
 //	  └── shard (epoch, fence, lock table) ── branch ─────────────────┘
 //
-// To follow a lock, read owner.go ([Owner.Receive]), lock.go, session.go (the trust on the reply) and branch.go. Then, as you need them:
+// To follow a lock, read owner.go, lock.go, session.go (the trust on the reply) and branch.go. Then, as you need them:
 //
+//	uncontended calls    run.go, thin.go
 //	shards and epochs    lease.go, contact.go, epoch.go, routes.go
 //	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, copy.go, carry.go
 //	load and memory      credit.go, ration.go, agenda.go

@@ -8,7 +8,7 @@ import (
 // The generated code looks at every one of some fifty fields to write a message, and takes an unpredictable jump for each that it reads.
 // These deal with the fields of a short transaction, in the order in which they are written, and leave the rest to it. The bytes are the same.
 
-// A tag is the one byte in front of a field whose number is below 16.
+// These are the low bits of the tag in front of a field.
 const (
 	varintTag = 0
 	fixedTag  = 1
