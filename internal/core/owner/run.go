@@ -54,7 +54,6 @@ func (run *Run) Receive(r *wire.Request) (thin bool) {
 		run.o.receive(run.ss, r, run.now)
 		return false
 	}
-	run.o.renewLocked(run.ss, r, run.now)
 	run.served++
 	switch s := run.shard; {
 	case s.workAt <= s.now || s.locks.Due() < s.workAt: // neither edges nor streams know of thin grants

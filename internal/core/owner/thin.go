@@ -87,6 +87,7 @@ func (run *Run) endThin(r *wire.Request) bool {
 		s.locks.UndoThin(first, s.now)
 		reply := s.newAnswer(r.Id, wire.Status_OK)
 		reply.Retained = appendRetained(nil, table, 0)
+		s.o.renewLocked(run.ss, r, run.now)
 		run.sendAnswers()
 		s.o.sendLocked(run.ss, reply)
 	default:
@@ -96,7 +97,9 @@ func (run *Run) endThin(r *wire.Request) bool {
 	return true
 }
 
+// answer renews the session, and returns the answer to r.
 func (run *Run) answer(r *wire.Request) *wire.Brief {
+	run.o.renewLocked(run.ss, r, run.now)
 	run.answers = append(run.answers, wire.Brief{})
 	answer := &run.answers[len(run.answers)-1]
 	answer.ID = r.Id

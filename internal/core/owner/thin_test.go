@@ -87,7 +87,7 @@ func (w *twin) undo(p *peer, txn, call uint64) {
 func (w *twin) step() (seen []string) {
 	number, txn := w.random.IntN(len(w.peers)), w.random.Uint64N(6)
 	p, calls := w.peers[number], &w.calls[number][txn]
-	p.replies = nil
+	p.replies, w.now = nil, w.now+1000
 	switch n := w.random.IntN(100); {
 	case n < 55:
 		w.lock(p, txn, calls)
