@@ -32,7 +32,7 @@
 //  6. No step takes time in proportion to the branches of a shard or a session. Such work goes in slices.
 //  7. A client's word decides only what becomes of its own transactions. What it makes the node keep is bounded, or charged to lock memory.
 //
-// The mutexes are taken in this order: a shard's, the Owner's, a session's, and any other. No step holds those of two shards.
+// The mutexes are taken in this order: a shard's, the Owner's or the history's, a session's, and any other. No step holds those of two shards.
 //
 // # An example
 //
