@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -24,18 +22,10 @@ type picking struct {
 	round      int            // how many of the first are out
 	seenFree   int            // how many of the first a peek has found free
 	seenHeld   int            // how many the last peek looked at, if none was free
-	racing     bool
-	lost       int       // rounds that found a key taken
-	taken      []*branch // where earlier rounds have taken keys; none if those have been given back
+	lost       int            // rounds that found a key taken
+	taken      []*branch      // where earlier rounds have taken keys; none if those have been given back
+	racer
 }
-
-// A race says in which table the calls of this client have lately lost keys that they had seen free.
-type race struct {
-	table keyspace.Table
-	until clock.Time
-}
-
-const raceRemembered = time.Second
 
 // A peek costs a request and a release in each shard that it touches. So in a race it goes further only while it finds nothing free.
 const leastPeek, peekGrowth, lossesPerPeek = 14, 8, 16
@@ -106,7 +96,7 @@ func (c *Call) planRound(shards int, peek bool) {
 	}
 }
 
-// nextPick begins another round if the present one is over. It reports whether that is a peek, which has been sent.
+// nextPick begins another round if the present one is over. It reports whether c waits already, as for a peek.
 // A part that has been granted keeps no room for the keys that it skipped. So a round guesses anew whenever it is about to ask.
 func (h *Holder) nextPick(c *Call) (peeks bool) {
 	switch peeked := len(c.parts) > 0 && c.parts[0].keys == 0; {
@@ -117,6 +107,9 @@ func (h *Holder) nextPick(c *Call) (peeks bool) {
 		peeks = h.beginRound(c, c.endPeek())
 	case len(c.parts) > 0 && int(c.count[held]) == len(c.parts):
 		peeks = h.beginRound(c, c.endRound())
+	}
+	if len(c.parts) == 0 && h.awaitBids(c) {
+		return c.busy() || h.nextPick(c)
 	}
 	if !peeks && c.asks[0].basis == guessed {
 		c.guess()
@@ -144,11 +137,11 @@ func (c *Call) takeAsPeek(p *part, free []uint32) {
 
 func (h *Holder) beginRound(c *Call, peek bool) (peeks bool) {
 	c.unreserve()
-	if c.lost > 1 { // it had not peeked before the first
-		h.race = race{c.asks[0].table, h.now.Add(raceRemembered)}
-	}
-	c.racing = h.race.table == c.asks[0].table && h.now < h.race.until
+	h.joinRace(c)
 	c.planRound(len(h.routes), peek)
+	if c.racing && !peek && c.round > 0 {
+		c.bid = h.race.newBid(c.candidates[:c.round], h.now)
+	}
 	h.placeParts(c)
 	for i := 0; peek && i < len(c.parts); i++ {
 		h.ask(c, &c.parts[i], wire.Manner_PEEK)
@@ -192,6 +185,9 @@ func (c *Call) endPeek() (peekAgain bool) {
 }
 
 func (c *Call) endRound() (peek bool) {
+	if c.bid != nil {
+		c.bid.answered = true
+	}
 	for i := range c.parts {
 		if p := &c.parts[i]; len(p.picked) > 0 && !c.hasTaken(p.branch) {
 			c.taken = append(c.taken, p.branch)
@@ -230,6 +226,7 @@ func (h *Holder) giveBackRounds(c *Call) {
 // startOver makes the keys that c had picked its first candidates again.
 func (h *Holder) startOver(c *Call) {
 	h.giveBackHeld(c, func(*part) bool { return true })
+	c.leaveRace()
 	c.candidates = c.all[len(c.all)-len(c.candidates)-len(c.Picked):]
 	copy(c.candidates, c.Picked)
 	c.Picked, c.seenFree, c.number, c.asks[0].Grant = nil, 0, c.first, Grant{}

@@ -161,3 +161,42 @@ func TestWorkersThatRaceForJobsDoNotEachAskEveryShardAgain(t *testing.T) {
 		t.Errorf("%d jobs took %d requests", done, d.locks)
 	}
 }
+
+// Two calls of one client race for the same keys. The second passes over the key that the first has asked for.
+func TestLockAvailablePassesOverAKeyOnlyIfAnotherCallHasHadItsAnswerForIt(t *testing.T) {
+	t.Parallel()
+	for _, withdrawn := range []bool{false, true} {
+		d := newBed(1, time.Millisecond)
+		client, shards := d.Clients[0], d.apart(4)
+		jobs := []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[2], 0), keyIn(shards[3], 0)}
+		pick := func() (*txn, *holder.Call) {
+			worker, call := d.begin(client), new(holder.Call)
+			worker.start(call, call.SetAvailable(64, spread, keyspace.Exclusive, 1, jobs), ignore)
+			return worker, call
+		}
+		for range jobs { // so that the client knows of a race
+			worker, _ := pick()
+			d.After(20*time.Millisecond, worker.release)
+		}
+		d.run(30 * time.Millisecond)
+		pick()
+		d.run(10 * time.Millisecond)
+
+		_, first := pick()
+		_, second := pick()
+		want := jobs[2:3]
+		if d.locks = 0; withdrawn {
+			want = jobs[1:2]
+			client.After(2200*time.Microsecond, func() { client.Holder.Withdraw(first, client.Clock()) })
+		}
+		if d.run(50 * time.Millisecond); second.Err != nil || !slices.Equal(second.Picked, want) {
+			t.Errorf("with the first withdrawn: %t, the second returned %v and %v, and not %v", withdrawn, second.Picked, second.Err, want)
+		}
+		if least := 2 * (1 + 3 + 1); !withdrawn && d.locks != least {
+			t.Errorf("they made %d requests, and each needs only a try, a peek at three shards, and a try", d.locks)
+		}
+		if withdrawn && !d.canTake(spread, jobs[2]) {
+			t.Error("the second still holds the key that it had taken at first")
+		}
+	}
+}
