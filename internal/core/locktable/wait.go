@@ -31,12 +31,12 @@ type Wait struct {
 	serial    uint64
 	ask       held.Ask
 	claim     [1]held.Claim // the room for an ask of one frame
+	retreats  int
 	standing  standing
 	parts     partsState
 	exactOnly bool
 	onlyHere  bool
-	passes    bool // it ignores reservations
-	retreats  int
+	passes    bool  // it ignores reservations
 	passed    uint8 // see countPasses
 	place     place
 	forTurn   bool  // with AWAIT,
@@ -76,20 +76,20 @@ type queued struct {
 	behindSerial uint64
 	key          keyspace.Key // where it is stopped
 	cause        cause
-	mode         keyspace.Mode
-	deep         bool
-	shows        activity
 	scope        scope
 	band         class
 	indexed      keyMask // the keys that have entries
+	mode         keyspace.Mode
+	deep         bool
+	shows        activity
 
-	retreatedAt   clock.Time
-	passedBy      uint64 // the last grant that was counted in passed
-	passedOutside uint8  // see countPassOutside
-	passedAside   uint8  // see countPassesByRange
+	passedOutside uint8 // see countPassOutside
+	passedAside   uint8 // see countPassesByRange
 	wasStuck      bool
 	isBlocked     bool
 	inquiry       uint64 // see isBlockedBy
+	retreatedAt   clock.Time
+	passedBy      uint64 // the last grant that was counted in passed
 
 	timer     int // its position in Shard.timers, plus one
 	timerEnds clock.Time
