@@ -274,7 +274,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown {
 			r.noteBlocker(n)
 		}
-		if reaped := v.open && !v.has(q.txn); reaped {
+		if reaped := !v.has(q.txn); v.open && (reaped || r.refusedUntold(q, v)) {
 			q.blockers = slices.DeleteFunc(q.blockers, func(b blocker) bool { return b.shard == shard && !b.lost })
 		}
 		if r.isKnown(n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
@@ -287,6 +287,12 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
 		}
 	}
+}
+
+// refusedUntold is noteRefused for a call whose client has no connection to get that answer.
+func (r *run) refusedUntold(q *request, v *view) bool {
+	return len(q.blockers) > 0 && !slices.ContainsFunc(v.waits, func(w wait) bool { return w.call == q.call }) &&
+		r.mayBeOver(q) && v.node.Owner.Stats(v.node.Clock()).Refused > 0
 }
 
 // A blocker is a need that an audit has found at an owner.
@@ -338,9 +344,9 @@ func (r *run) noteWithdrawn(t *txn, shard int, first, last uint64) {
 	}
 }
 
-// noteRefused follows an answer. A call that an owner has refused for lock memory waits for nobody, whether or not its client hears that.
+// noteRefused follows an answer. A call that an owner has refused for a limit waits for nobody, whether or not its client hears that.
 func (r *run) noteRefused(c *world.Client, m *wire.Reply) {
-	if m.Status != wire.Status_OVER_MEMORY {
+	if m.Status != wire.Status_OVER_MEMORY && m.Status != wire.Status_OVER_LIMIT {
 		return
 	}
 	for _, t := range r.open {

@@ -11,7 +11,7 @@ import (
 // A wait that no copy has (carry.go) is lost with its epoch, and only its client can ask again. The searchers keep what they had
 // been told of it, and ask the next owner whether that client has yet to come. If so, and if the wait closes a cycle, its transaction ends.
 // It gets no ErrDeadlock, since the owner before may have ended the wait at the last moment.
-const lostOnCycle = "it waited in a shard that changed its owner, did not ask again in time, and seems to be deadlocked"
+const lostOnCycle = "it seems to be deadlocked through a wait whose shard changed its owner, and whose client did not ask again in time"
 
 // repeats is when a session last began to send its unanswered requests again. They have all come if it is heard after until.
 type repeats struct{ from, until clock.Time }

@@ -18,6 +18,7 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 		s.o.send(ss, s.newAnswer(r.Id, wire.Status_OK))
 		return
 	}
+	b.lastCall = s.now
 	var only *held.Holding
 	holdings := b.locks.Held.Holdings()
 	if r.InTable {
@@ -77,6 +78,5 @@ func (s *shard) withdraw(b *branch, only *held.Holding, r *wire.Request) withdra
 	if first == nil {
 		return withdrawal{}
 	}
-	b.lastCall = s.now
 	return *first
 }
