@@ -213,6 +213,7 @@ func (n *node) runIncarnation(ctx context.Context, srv *server.Server, cluster r
 	n.tasks.Go(func() { n.lease.Run(in) })
 	n.tasks.Go(func() { n.grantLeases(in) })
 	n.tasks.Go(func() { n.saveCheckpoints(in) })
+	n.tasks.Go(func() { n.keepRelays(in, srv) })
 	unfinished := make(chan []record.Checkpoint, 1)
 	n.tasks.Go(func() { unfinished <- n.bringBackSettings(in, n.earlier) })
 	agent.Run()

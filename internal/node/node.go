@@ -79,6 +79,8 @@ type node struct {
 	epochs   epochMemory
 	earlier  []record.Checkpoint // what it had before it joined, until bringBackSettings has seen to them
 	moves    shards.MoveStats
+
+	trunks, relayedLinks atomic.Int64 // as a relay, and as an owner
 }
 
 // Run runs a node until ctx ends, and then hands over what it can before it returns.

@@ -83,6 +83,7 @@ func (n *node) routes(inspector *inspect.Inspector) *http.ServeMux {
 	mux.Handle("POST /v1/plan", acceptUpTo(maxPeerRequest, commands.Take))
 	mux.Handle("POST /v1/node/offer", accept(n.considerOffer))
 	mux.HandleFunc("POST /v1/node/streams", n.serveStreams)
+	mux.HandleFunc("POST /v1/node/trunk", n.serveTrunk)
 	n.mountCore(mux)
 	mux.Handle("GET /v1/node/prepared", query(inspector.PreparedHere))
 	mux.Handle("POST /v1/node/lacking", acceptUpTo(maxPeerRequest, inspector.Lacking))

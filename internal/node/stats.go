@@ -118,6 +118,7 @@ func (n *node) metrics() metrics.Node {
 	out.Offenders = n.callers.Offenders()
 	out.HTTPMemory, out.HTTPMemoryLimit = n.callers.HTTPMemory()
 	out.Moves, _ = n.moves.Read()
+	out.Trunks, out.RelayedLinks = n.trunks.Load(), n.relayedLinks.Load()
 	if in := n.incarnation(); in != nil {
 		m, _ := in.View.Map()
 		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(in.ID)), len(m.Coordinators.Nodes)

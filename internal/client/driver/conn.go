@@ -18,6 +18,8 @@ const linger = time.Millisecond
 type conn struct {
 	driver  *Driver
 	stream  *transport.Conn
+	addr    string // its node's
+	relayed bool   // so the stream ends at another
 	link    *holder.Link
 	closing atomic.Bool
 	paced   atomic.Bool // its node is full of packets
@@ -79,7 +81,9 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 			}
 			c.echo = echo
 		}
-		d.holder.Receive(c.link, c, reply, now)
+		if d.holder.Receive(c.link, c, reply, now); reply.Kind == wire.Kind_RELAY {
+			d.follow(c, reply, now)
+		}
 	}
 	c.noteLosses(now)
 	c.paced.Store(reply.PaceNs > 0)

@@ -55,6 +55,9 @@ type target struct {
 	latest   *conn      // the connection in use, if any
 	open     int        // connections
 	trialEnd clock.Time // until when rule 2 spares the latest of those
+
+	invited    clock.Time // see follow
+	relayPause time.Duration
 }
 
 // idle reports whether t is as good as new.
@@ -101,7 +104,7 @@ func (a *attempts) maySave(addr string, lease time.Duration, now clock.Time) boo
 	if c == nil || c.echo == 0 || c.closing.Load() {
 		return true
 	}
-	if path, known := c.stream.Path(); known {
+	if path, known := c.stream.Path(); known && !c.relayed {
 		return !c.sound(path) || a.mayHelp(addr, c, now)
 	}
 	// A shorter lease would be over before the longest break.
@@ -169,31 +172,37 @@ func (d *Driver) connect(addr string) {
 	defer d.answer.Send()
 	began := time.Now()
 	stream, err := d.attempt(addr)
-	if err == errNeedless {
-		return
+	if err == nil {
+		c := &conn{driver: d, stream: stream, addr: addr}
+		d.use(c, began, func(h *holder.Holder, now clock.Time) *holder.Link {
+			return h.Connected(addr, c, time.Since(began), now)
+		})
+	} else if err != errNeedless {
+		d.withUrgency(func(h *holder.Holder, _ clock.Time) { h.DialFailed(addr, err) })
 	}
-	c := &conn{driver: d, stream: stream}
+}
+
+// use offers c to the holder, and if that wants it, reads it until it ends.
+func (d *Driver) use(c *conn, began time.Time, offer func(*holder.Holder, clock.Time) *holder.Link) {
 	d.withUrgency(func(h *holder.Holder, now clock.Time) {
-		if err != nil {
-			h.DialFailed(addr, err)
-		} else if d.ctx.Err() == nil {
-			c.link = h.Connected(addr, c, time.Since(began), now)
+		if d.ctx.Err() == nil {
+			c.link = offer(h, now)
 		}
 	})
-	if c.link != nil {
-		trial := min(patiencePerHandshake*time.Since(began), handshakeTimeout)
-		d.attempts.with(addr, func(t *target) { t.latest, t.open, t.trialEnd = c, t.open+1, clock.Now().Add(trial) })
-		err = c.read()
-		d.attempts.with(addr, func(t *target) {
-			t.open--
-			if t.latest == c {
-				t.latest = nil
-			}
-		})
-		d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
-	} else if err == nil {
-		stream.Close()
+	if c.link == nil {
+		c.stream.Close()
+		return
 	}
+	trial := min(patiencePerHandshake*time.Since(began), handshakeTimeout)
+	d.attempts.with(c.addr, func(t *target) { t.latest, t.open, t.trialEnd = c, t.open+1, clock.Now().Add(trial) })
+	err := c.read()
+	d.attempts.with(c.addr, func(t *target) {
+		t.open--
+		if t.latest == c {
+			t.latest = nil
+		}
+	})
+	d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 }
 
 // attempt is open under rule 3.

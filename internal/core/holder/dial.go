@@ -36,6 +36,9 @@ type dialling struct {
 // needsDial is also true of a link that has been silent for long. It keeps its connection until a new one has proved better.
 // A node that is working through old requests, as after a stall, is left to get on with that.
 func (l *Link) needsDial(now clock.Time) bool {
+	if l.relayed { // the silence may be the relay's
+		return l.silent(now)
+	}
 	patience := dialAfter
 	if l.overloaded {
 		patience = dialOverloadedAfter
@@ -89,14 +92,30 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	if !l.needsDial(now) || h.isSuperseded(l) {
 		return nil
 	}
+	l.roundTrip = max(l.roundTrip, took/2) // until the welcome shows better: connecting takes two
+	// A dial that sat out the node's pause says nothing about the distance.
+	h.greet(l, conn, min(took, silentAfter), 0)
+	return l
+}
+
+// Relayed is Connected for a connection to the relay that a RELAY on old has named. To change over is a break of no length.
+func (h *Holder) Relayed(l *Link, old, conn Conn, ticket uint64, now clock.Time) *Link {
+	if h.now = now; l.conn != old {
+		return nil
+	}
+	h.greet(l, conn, l.slowness, ticket)
+	return l
+}
+
+func (h *Holder) greet(l *Link, conn Conn, slowness time.Duration, ticket uint64) {
 	h.hangup(l)
 	h.generation++
-	// A dial that sat out the node's pause says nothing about the distance.
-	l.session = session{conn: conn, generation: h.generation, slowness: min(took, silentAfter), resuming: map[uint64]*route{}}
-	l.roundTrip, l.stirred = max(l.roundTrip, took/2), 0 // until the welcome shows better: connecting takes two
+	l.session = session{conn: conn, generation: h.generation, relayed: ticket != 0, slowness: slowness, resuming: map[uint64]*route{}}
+	l.stirred = 0
 	m := h.message(wire.Op_HELLO)
 	m.Hello = &wire.Hello{
 		Token: h.config.Token, PoolToken: h.config.Pool, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.routes) == 0,
+		Ticket: ticket,
 	}
 	h.write(l, m)
 	for _, r := range h.wanted {
@@ -104,7 +123,6 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 			h.resume(r) // without waiting for the welcome, since the lease is running
 		}
 	}
-	return l
 }
 
 // isSuperseded reports whether l has broken, and nothing is wanted of it any more. Its node may have been reached by another address

@@ -40,6 +40,7 @@ type session struct {
 	conn       Conn // nil between connections
 	generation uint64
 	welcomed   bool
+	relayed    bool
 	slowness   time.Duration     // how long connecting took
 	quickest   time.Duration     // of its round trips
 	owedSince  clock.Time        // 0 unless an answer is due and nothing has come

@@ -55,3 +55,13 @@ func (p *pacer) note(late time.Duration, now clock.Time) {
 	}
 	p.pace.Store(int64(pace))
 }
+
+// Crowded reports whether the node is full of packets just now.
+func (o *Owner) Crowded(now clock.Time) bool {
+	return o.pacer.pace.Load() > 0 && now.Sub(clock.Time(o.pacer.period.Load())) < 3*pacePeriod
+}
+
+// Invite asks the client of ss to reach this node through a relay.
+func (o *Owner) Invite(ss *Session, relay string, ticket uint64) {
+	o.send(ss, &wire.Reply{Kind: wire.Kind_RELAY, Text: relay, Ticket: ticket})
+}

@@ -38,6 +38,7 @@ type Session struct {
 	// These are set before its first request.
 	Caller     string // whose certificate it has shown
 	Footprint  int64  // the lock memory that its connection takes
+	Relayed    bool   // its packets are another node's
 	MostCredit int    // unless 0, its window never has more bytes; the simulator narrows it
 
 	// These are set when it opens.
@@ -90,7 +91,7 @@ func (o *Owner) renewLocked(ss *Session, r *wire.Request, now clock.Time) {
 	sent, thin := clock.Time(r.Sent), now.Sub(ss.heard) >= thinAfter
 	ss.heard, ss.distance = max(ss.heard, now), min(max(time.Duration(r.DistanceNs), 0), wire.MaxTrust)
 	ss.echo, ss.theirs = r.Sent, sent.Add(ss.itsClock.Note(sent, ss.heard))
-	if thin {
+	if thin && !ss.Relayed {
 		o.pacer.note(ss.theirs.Sub(sent), now)
 	}
 	if overloaded := ss.credit.spend(r.Cost(), ss.waited, now); overloaded {
@@ -120,6 +121,9 @@ func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
 func (o *Owner) stamp(ss *Session, r *wire.Reply) {
 	r.Echo, r.Credit, r.Trust = ss.echo, ss.credit.tell(ss.heard), 0
 	r.Overloaded, r.PaceNs = ss.heard < ss.credit.overloadedUntil, o.pacer.pace.Load()
+	if ss.Relayed {
+		r.PaceNs = 0
+	}
 	if r.LateNs = int64(ss.theirs) - ss.echo; r.LateNs < int64(wire.Tick/4) {
 		r.LateNs = 0
 	}

@@ -377,6 +377,8 @@ const (
 	Kind_TAKEN Kind = 12
 	// The transaction is on a cycle of prepared ones. Its waiting calls are to fail, and it keeps its locks.
 	Kind_CYCLE Kind = 13
+	// The node has too many packets, and asks the client to reach it through the relay whose address is in text.
+	Kind_RELAY Kind = 20
 )
 
 // Enum value maps for Kind.
@@ -396,6 +398,7 @@ var (
 		11: "MIRRORED",
 		12: "TAKEN",
 		13: "CYCLE",
+		20: "RELAY",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -412,6 +415,7 @@ var (
 		"MIRRORED":         11,
 		"TAKEN":            12,
 		"CYCLE":            13,
+		"RELAY":            20,
 	}
 )
 
@@ -1047,7 +1051,9 @@ type Hello struct {
 	// WELCOME is to have every shard's route, and not only those that the node serves.
 	WantRoutes bool `protobuf:"varint,4,opt,name=want_routes,json=wantRoutes,proto3" json:"want_routes,omitempty"`
 	// The token of the first client of this one's pool, unless it is that itself. A pool has one ration of lock memory.
-	PoolToken     []byte `protobuf:"bytes,10,opt,name=pool_token,json=poolToken,proto3" json:"pool_token,omitempty"`
+	PoolToken []byte `protobuf:"bytes,10,opt,name=pool_token,json=poolToken,proto3" json:"pool_token,omitempty"`
+	// Unless 0, the link is to be relayed to the owner that has sent this in a RELAY.
+	Ticket        uint64 `protobuf:"fixed64,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1121,13 @@ func (x *Hello) GetPoolToken() []byte {
 		return x.PoolToken
 	}
 	return nil
+}
+
+func (x *Hello) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 type Reply struct {
@@ -1191,7 +1204,9 @@ type Reply struct {
 	Deadline int64  `protobuf:"fixed64,32,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Cycle    *Cycle `protobuf:"bytes,33,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// PREPARE, with weight and retained.
-	Prepared      *Prepared `protobuf:"bytes,52,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Prepared *Prepared `protobuf:"bytes,52,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// RELAY.
+	Ticket        uint64 `protobuf:"fixed64,120,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1540,13 @@ func (x *Reply) GetPrepared() *Prepared {
 		return x.Prepared
 	}
 	return nil
+}
+
+func (x *Reply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
 }
 
 // What a prepared branch has beside its locks.
@@ -1919,7 +1941,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vshort_trust\x18& \x01(\bR\n" +
 	"shortTrust\x12\x1f\n" +
 	"\vdistance_ns\x183 \x01(\x03R\n" +
-	"distanceNs\"\x98\x01\n" +
+	"distanceNs\"\xb0\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -1930,7 +1952,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"wantRoutes\x12\x1d\n" +
 	"\n" +
 	"pool_token\x18\n" +
-	" \x01(\fR\tpoolToken\"\xe4\t\n" +
+	" \x01(\fR\tpoolToken\x12\x16\n" +
+	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xfc\t\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1981,7 +2004,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"blockingNs\x12\x1a\n" +
 	"\bdeadline\x18  \x01(\x10R\bdeadline\x12)\n" +
 	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x122\n" +
-	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\"\xa1\x03\n" +
+	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\x12\x16\n" +
+	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xa1\x03\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x03txn\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x03txn\x12\x1e\n" +
@@ -2059,7 +2083,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STUCK_DEEP\x10\x05\x12\v\n" +
-	"\aYIELDED\x10\x06*\xb6\x01\n" +
+	"\aYIELDED\x10\x06*\xc1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -2081,7 +2105,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x12\f\n" +
 	"\bMIRRORED\x10\v\x12\t\n" +
 	"\x05TAKEN\x10\f\x12\t\n" +
-	"\x05CYCLE\x10\r*y\n" +
+	"\x05CYCLE\x10\r\x12\t\n" +
+	"\x05RELAY\x10\x14*y\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x11\n" +

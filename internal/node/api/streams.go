@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -14,11 +15,21 @@ import (
 
 // A connection for streams begins as HTTP, which decides who may have one. Then it is read and written as a client's link is,
 // since a mirrored call waits for it. So it cannot come from an http.Client, which would hide its socket.
-const streamsProtocol = "rowlock-streams"
+// A trunk is made likewise.
+const streamsProtocol, trunkProtocol = "rowlock-streams", "rowlock-trunk"
 
 // DialStreams connects an owner to an incarnation that keeps copies of its shards.
 func (c Client) DialStreams(ctx context.Context, to record.Owner) (*transport.Conn, error) {
-	req, err := c.newUpgrade(ctx, to.Addr, "/v1/node/streams?to="+url.QueryEscape(to.ID), streamsProtocol)
+	return c.dialConn(ctx, to, "/v1/node/streams?", streamsProtocol)
+}
+
+// DialTrunk asks an incarnation to relay, to this node, the links that have the ticket.
+func (c Client) DialTrunk(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error) {
+	return c.dialConn(ctx, to, fmt.Sprintf("/v1/node/trunk?ticket=%d&", ticket), trunkProtocol)
+}
+
+func (c Client) dialConn(ctx context.Context, to record.Owner, path, protocol string) (*transport.Conn, error) {
+	req, err := c.newUpgrade(ctx, to.Addr, path+"to="+url.QueryEscape(to.ID), protocol)
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +56,19 @@ func (c Client) DialStreams(ctx context.Context, to record.Owner) (*transport.Co
 
 // AcceptStreams is the other end of DialStreams, behind package callers. It closes the connection when serve returns.
 func AcceptStreams(w http.ResponseWriter, serve func(*transport.Conn)) {
+	acceptConn(w, streamsProtocol, serve)
+}
+
+// AcceptTrunk is likewise the other end of DialTrunk.
+func AcceptTrunk(w http.ResponseWriter, serve func(*transport.Conn)) {
+	acceptConn(w, trunkProtocol, serve)
+}
+
+func acceptConn(w http.ResponseWriter, protocol string, serve func(*transport.Conn)) {
 	type linker interface {
 		LinkUpTo(limit int) (*transport.Conn, error)
 	}
-	hijacked, _, err := switchTo(w, streamsProtocol)
+	hijacked, _, err := switchTo(w, protocol)
 	if err != nil {
 		return
 	}

@@ -42,6 +42,8 @@ type Node struct {
 	Standbys      map[int]string // by each shard of this node's: its standby's name, or nothing
 	Zone          string
 	Moves         uint64
+	Trunks        int64     // on which it relays
+	RelayedLinks  int64     // that reach it through others
 	HighestEpoch  uint64    // of any shard in the cluster
 	CertExpires   time.Time // zero without TLS
 
@@ -115,6 +117,8 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge("owned_shards", "The shards that this node should serve.", float64(n.Owned))
 	out.gauge("lock_memory_limit_bytes", "The most memory that the node spends on locks.", float64(n.LockMemory))
 	out.counter("moves_total", "Shards that the node has handed over with their locks.", n.Moves)
+	out.gauge("relayed_links", "Clients that reach the node through relays, because it had too many packets.", float64(n.RelayedLinks))
+	out.gauge("trunks", "Owners for which the node is a relay.", float64(n.Trunks))
 	out.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires; 0 without TLS.", float64(max(0, n.CertExpires.Unix())))
 	out.standbys(n)
 	out.callers(n)

@@ -144,7 +144,11 @@ func (s *Server) Serve(caller *callers.Link) {
 	var err error = refusal("the node is stopping")
 	if s.join(l) {
 		defer s.leave(l)
-		err = l.read()
+		if _ = l.request.Decode(caller.Hello); l.request.Hello.GetTicket() != 0 { // read refuses what is malformed
+			err = l.relay(l.request.Hello.Ticket)
+		} else {
+			err = l.read()
+		}
 	}
 	if errors.As(err, new(refusal)) || errors.Is(err, transport.ErrTooBig) {
 		s.config.Log.Debug("closing a link", "from", l.conn.Stream().RemoteAddr(), "error", err)
@@ -191,14 +195,21 @@ func (l *link) read() error {
 	return err
 }
 
-// takeTurn handles one message, and those that arrived with it for as long as there is time. Then it writes the replies.
-func (l *link) takeTurn(message []byte) error {
-	defer endOnPanic()
-	s, began := l.server, clock.Now()
-	for ; s.owner.Stalled(began); began = clock.Now() {
+// beginTurn returns the time, once the owner can take requests.
+func (s *Server) beginTurn() clock.Time {
+	now := clock.Now()
+	for ; s.owner.Stalled(now); now = clock.Now() {
 		s.unwritten.write()
 		time.Sleep(rest)
 	}
+	return now
+}
+
+// takeTurn handles one message, and those that arrived with it for as long as there is time. Then it writes the replies.
+func (l *link) takeTurn(message []byte) error {
+	defer endOnPanic()
+	s := l.server
+	began := s.beginTurn()
 	l.heard.Store(int64(began))
 	waited := l.conn.Waited(began)
 	l.session.NoteWait(waited)

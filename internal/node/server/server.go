@@ -71,6 +71,7 @@ type Server struct {
 
 	surveying chan struct{} // one at a time
 	unwritten unwritten
+	relays    sync.Map // by their tickets
 	timing    timing
 	yielded   atomic.Int64 // a clock.Time: see between
 

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/api"
+	"rowlock/internal/node/relays"
+	"rowlock/internal/node/server"
+)
+
+// isSpare reports whether a member may be a relay. Package relays has the rules.
+func isSpare(member record.Member, m *placement.Map) bool {
+	owns := slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Owner.ID == member.ID })
+	return !owns && !member.Draining && !m.Grantors().Has(member.Addr)
+}
+
+func (n *node) keepRelays(in *placement.Incarnation, srv *server.Server) {
+	var list placement.MemberList
+	spares := func(ctx context.Context) (found []record.Owner, _ error) {
+		latest, err := list.Refresh(ctx, in.Store())
+		if err != nil {
+			return nil, err
+		}
+		list = latest
+		m, _ := in.View.Map()
+		own := in.Self().Place
+		for _, member := range list.Members {
+			if member.Zone == own.Zone && member.Machine != own.Machine && isSpare(member, m) {
+				found = append(found, member.Owner())
+			}
+		}
+		return found, nil
+	}
+	relays.Run(in.Context(), relays.Config{Server: srv, Crowded: srv.Crowded, Spares: spares, Dial: n.network.peers.DialTrunk, Links: &n.relayedLinks, Log: n.log})
+}
+
+// serveTrunk relays for an owner, for as long as this node is spare.
+func (n *node) serveTrunk(w http.ResponseWriter, r *http.Request) {
+	a, err := n.agentOf(r.FormValue("to"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusGone)
+		return
+	}
+	ticket, err := strconv.ParseUint(r.FormValue("ticket"), 10, 64)
+	if err != nil {
+		http.Error(w, "the ticket is no number", http.StatusBadRequest)
+		return
+	}
+	spare := func() bool {
+		m, _ := a.In.View.Map()
+		return isSpare(a.In.Self(), m)
+	}
+	defer n.trunks.Add(-1)
+	if n.trunks.Add(1) > int64(2*runtime.NumCPU()) || !spare() {
+		http.Error(w, "the node has other work", http.StatusConflict)
+		return
+	}
+	api.AcceptTrunk(w, func(conn *transport.Conn) {
+		ctx, cancel := context.WithCancel(a.In.Context())
+		defer cancel()
+		go func() {
+			for clock.Sleep(ctx, wire.RenewEvery) == nil && spare() {
+			}
+			conn.Close()
+		}()
+		n.server.Load().Relay(conn, ticket)
+	})
+}

@@ -1,0 +1,20 @@
+// Package relays has idle nodes take over the packets of an owner that has too many.
+//
+//	client ─┐
+//	client ─┼─► relay ══ trunk: one batch in 4 ms ══► owner
+//	client ─┘
+//
+// With hundreds of clients hardly any two requests share a packet, and a small machine is full of packets long before its lock table is.
+// Every lock is then held for tens of milliseconds, which hot keys cannot bear. journal/the-brief-on-its-machines.md has the figures.
+//
+// # Rules
+//
+//  1. An owner that has been crowded for half a second opens trunks to eight spare nodes. Those own no shard, grant no lease and are not draining.
+//     They are in its zone, so that another zone's loss breaks none of its links, and on other machines.
+//  2. It invites its clients to move there. A client connects to the relay before it gives up its link, so one that cannot reach it loses nothing.
+//  3. A relay has no state but its connections, and decides nothing. When a trunk ends or falls silent, that is a break like any other,
+//     and its clients dial the owner itself.
+//  4. A relay takes two trunks for each core, and ends them once it is no longer spare.
+//  5. Nothing tells an owner that it could do without relays but to try. So after a term it gives them up one by one.
+//     If that crowds it, it takes all back for a longer term.
+package relays

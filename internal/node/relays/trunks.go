@@ -1,0 +1,131 @@
+package relays
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/server"
+)
+
+const (
+	giveUpAfter = 2 * wire.LongestBreak // of silence, the dial's included
+	askAgain    = 10 * time.Second      // for the list of spare nodes, once all have been tried
+)
+
+// Config is what an owner needs from its node.
+type Config struct {
+	Server  *server.Server
+	Crowded func() bool
+	Spares  func(context.Context) ([]record.Owner, error)
+	Dial    func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error)
+	Links   *atomic.Int64 // is told how many are relayed
+	Log     *slog.Logger
+}
+
+// Run keeps the trunks that an owner needs, until ctx ends.
+func Run(ctx context.Context, cfg Config) {
+	k := &keeper{Config: cfg, trunks: map[string]*trunk{}}
+	defer cfg.Links.Store(0)
+	defer k.running.Wait()
+	need := need{calm: clock.Now()}
+	for clock.Sleep(ctx, lookEvery) == nil {
+		had := need.trunks
+		if need.update(cfg.Crowded(), clock.Now()); need.trunks+had > 0 {
+			k.adjust(ctx, need.trunks)
+			k.invite()
+		}
+	}
+}
+
+type keeper struct {
+	Config
+	running sync.WaitGroup
+	trunks  map[string]*trunk // by their relays' incarnations
+	untried []record.Owner
+	asked   clock.Time
+}
+
+type trunk struct {
+	ctx    context.Context
+	hangUp context.CancelFunc
+	began  clock.Time
+	open   atomic.Pointer[server.Trunk] // nil while it is being dialled
+}
+
+func (t *trunk) heard() clock.Time {
+	if open := t.open.Load(); open != nil {
+		return open.Heard()
+	}
+	return 0
+}
+
+func (k *keeper) adjust(ctx context.Context, wanted int) {
+	now := clock.Now()
+	maps.DeleteFunc(k.trunks, func(_ string, t *trunk) bool {
+		if now.Sub(max(t.began, t.heard())) > giveUpAfter || len(k.trunks) > wanted {
+			t.hangUp()
+		}
+		return t.ctx.Err() != nil
+	})
+	if len(k.trunks) < wanted && (k.asked == 0 || now.Sub(k.asked) >= askAgain) {
+		k.askForSpares(ctx)
+	}
+	for ; len(k.trunks) < wanted && len(k.untried) > 0; k.untried = k.untried[1:] {
+		if to := k.untried[0]; k.trunks[to.ID] == nil {
+			t := &trunk{began: now}
+			t.ctx, t.hangUp = context.WithCancel(ctx)
+			k.trunks[to.ID] = t
+			k.running.Go(func() { k.serve(t, to) })
+		}
+	}
+}
+
+// askForSpares holds up the pings, so it gives up well before the trunks would seem silent.
+func (k *keeper) askForSpares(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter/2)
+	defer cancel()
+	if spares, err := k.Spares(ctx); err == nil {
+		rand.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
+		k.untried, k.asked = spares, clock.Now()
+	}
+}
+
+func (k *keeper) serve(t *trunk, to record.Owner) {
+	defer t.hangUp()
+	ticket := rand.Uint64() | 1
+	conn, err := k.Dial(t.ctx, to, ticket)
+	if err != nil {
+		k.Log.Debug("a node does not relay", "addr", to.Addr, "error", err)
+		return
+	}
+	defer context.AfterFunc(t.ctx, conn.Close)()
+	k.Log.Info("too many packets: moving clients to a relay", "addr", to.Addr)
+	open := k.Server.NewTrunk(conn, to.Addr, ticket)
+	t.open.Store(open)
+	open.Serve()
+}
+
+// invite uses the trunks that have answered the last ping or the one before, and sends the next.
+func (k *keeper) invite() {
+	var live []*server.Trunk
+	links, now := 0, clock.Now()
+	for _, t := range k.trunks {
+		if open := t.open.Load(); open != nil {
+			if open.Ping(); open.Heard() != 0 && now.Sub(open.Heard()) < 2*lookEvery {
+				live = append(live, open)
+			}
+			links += open.Links()
+		}
+	}
+	k.Links.Store(int64(links))
+	k.Server.Invite(live)
+}

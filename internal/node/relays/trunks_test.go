@@ -1,0 +1,235 @@
+package relays
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"rowlock"
+	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+	"rowlock/internal/node/callers/callerstest"
+	"rowlock/internal/node/server"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const clients, spares = 8, 4
+
+// A rig is a crowded owner with its spare nodes. Client i holds key i, and waits in another transaction for the next client's.
+type rig struct {
+	*testing.T
+	owner   *server.Server
+	links   atomic.Int64
+	mayDial atomic.Bool
+	paused  sync.RWMutex // while it is locked, the relays hear nothing from the owner
+	trunks  sync.Map     // of net.Conn
+	clients []*rowlock.Client
+	holders []*rowlock.Txn
+	granted chan error
+	direct  atomic.Int64 // the clients' dials to the owner
+	detours atomic.Int64 // and to others
+}
+
+func (r *rig) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.Helper()
+	for end := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(end) {
+			r.Fatalf("%s: %d links are relayed", what, r.links.Load())
+		}
+	}
+}
+
+func (r *rig) listen() net.Listener {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	r.Cleanup(func() { l.Close() })
+	return l
+}
+
+func (r *rig) startServer() (*server.Server, string) {
+	const memory = 64 << 20
+	s, l := server.New(server.Config{Shards: 1, LockMemory: memory}), r.listen()
+	r.Cleanup(s.Close)
+	callerstest.ServeLinks(r.T, l, memory, s.Serve)
+	return s, l.Addr().String()
+}
+
+type pausable struct {
+	net.Conn
+	paused *sync.RWMutex
+}
+
+func (p pausable) Read(b []byte) (int, error) {
+	n, err := p.Conn.Read(b)
+	p.paused.RLock()
+	defer p.paused.RUnlock()
+	return n, err
+}
+
+func newRig(t *testing.T, relaysInReach bool) *rig {
+	r := &rig{T: t, granted: make(chan error, clients)}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var addr string
+	r.owner, addr = r.startServer()
+	r.owner.SetLease(clock.Now().Add(time.Hour))
+	r.must(r.owner.Open(0, 1, false))
+	dial := func(ctx context.Context, to string) (net.Conn, error) {
+		if to == addr {
+			r.direct.Add(1)
+		} else if r.detours.Add(1); !relaysInReach {
+			return nil, errors.New("no route")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", to)
+	}
+	for i := range int64(clients) {
+		c, err := rowlock.Dial(t.Context(), []string{addr}, rowlock.WithDialer(dial), rowlock.WithLease(time.Minute))
+		r.must(err)
+		t.Cleanup(func() { c.Close() })
+		r.clients, r.holders = append(r.clients, c), append(r.holders, c.Begin())
+		_, err = r.holders[i].Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(i))
+		r.must(err)
+	}
+	for i, c := range r.clients {
+		running.Go(func() {
+			_, err := c.Begin().Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(int64(i+1)%clients))
+			r.granted <- err
+		})
+		running.Go(func() { r.keepBusy(c) })
+	}
+	r.mayDial.Store(true)
+	cfg := r.config(&running)
+	running.Go(func() { Run(t.Context(), cfg) })
+	return r
+}
+
+func (r *rig) keepBusy(c *rowlock.Client) {
+	for ctx := r.Context(); clock.Sleep(ctx, 5*time.Millisecond) == nil; {
+		txn := c.Begin()
+		_, err := txn.Lock(ctx, 1, rowlock.Shared, rowlock.Int(0))
+		if err = errors.Join(err, txn.Release(ctx)); err != nil && ctx.Err() == nil {
+			r.Error(err)
+		}
+	}
+}
+
+func (r *rig) config(running *sync.WaitGroup) Config {
+	var list []record.Owner
+	servers, ports := map[string]*server.Server{}, map[string]net.Listener{}
+	for i := range spares {
+		s, addr := r.startServer()
+		list, servers[addr], ports[addr] = append(list, record.Owner{ID: strconv.Itoa(i), Addr: addr}), s, r.listen()
+	}
+	accept := func(addr string, ticket uint64) {
+		if socket, err := ports[addr].Accept(); err == nil {
+			defer socket.Close()
+			r.trunks.Store(socket, nil)
+			in := transport.NewIncoming(pausable{socket, &r.paused})
+			if conn, err := in.LinkUpTo(in, wire.MaxReply); err == nil {
+				servers[addr].Relay(conn, ticket)
+			}
+		}
+	}
+	return Config{
+		Server: r.owner, Crowded: func() bool { return true }, Links: &r.links, Log: slog.New(slog.DiscardHandler),
+		Spares: func(context.Context) ([]record.Owner, error) { return list, nil },
+		Dial: func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error) {
+			if !r.mayDial.Load() {
+				return nil, errors.New("it has other work")
+			}
+			running.Go(func() { accept(to.Addr, ticket) })
+			socket, err := net.Dial("tcp", ports[to.Addr].Addr().String())
+			if err != nil {
+				return nil, err
+			}
+			return transport.Client(ctx, socket, nil)
+		},
+	}
+}
+
+func (r *rig) awaitRelayed() {
+	r.await("not all have moved", func() bool { return r.links.Load() == clients })
+}
+
+// wantNothingLost checks that every lock is still held, and that every wait ends just when its lock is released.
+func (r *rig) wantNothingLost() {
+	for _, txn := range r.holders {
+		if r.must(txn.Validate(r.Context())); len(r.granted) > 0 {
+			r.Fatalf("a call for a held key has returned: %v", <-r.granted)
+		}
+		r.must(txn.Release(r.Context()))
+		r.must(<-r.granted)
+	}
+}
+
+func TestClientsMoveToRelaysWithTheirLocksAndWaits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, true)
+	r.awaitRelayed()
+	r.wantNothingLost()
+}
+
+func TestALargeCallPassesThroughARelay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, true)
+	r.awaitRelayed()
+	keys := make([]rowlock.Key, 300_000)
+	for i := range keys {
+		keys[i] = rowlock.Int(int64(i))
+	}
+	_, err := r.clients[0].Begin().Lock(t.Context(), 2, rowlock.Exclusive, keys...)
+	r.must(err)
+	if _, err := r.clients[1].Begin().TryLock(t.Context(), 2, rowlock.Shared, keys[len(keys)-1]); !errors.Is(err, rowlock.ErrConflict) {
+		t.Errorf("its last key is not held: %v", err)
+	}
+}
+
+func TestClientsThatCannotReachARelayKeepTheirLinks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, false)
+	r.await("they have not tried twice", func() bool { return r.detours.Load() >= 2*clients })
+	if r.wantNothingLost(); r.links.Load() != 0 {
+		t.Errorf("%d links are relayed", r.links.Load())
+	}
+}
+
+func TestClientsReturnToTheOwnerWhenTheirTrunksBreak(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, true)
+	r.awaitRelayed()
+	r.mayDial.Store(false)
+	for socket := range r.trunks.Range {
+		socket.(net.Conn).Close()
+	}
+	r.await("the trunks have not ended", func() bool { return r.links.Load() == 0 })
+	r.wantNothingLost()
+}
+
+func TestClientsReturnToTheOwnerWhenTheirRelaysFallSilent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, true)
+	r.awaitRelayed()
+	before := r.direct.Load()
+	r.paused.Lock()
+	defer r.paused.Unlock()
+	r.await("not all have dialled the owner", func() bool { return r.direct.Load() >= before+clients })
+	r.wantNothingLost()
+}

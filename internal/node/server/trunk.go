@@ -1,0 +1,190 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/owner"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+)
+
+// A trunk's turn is that of dozens of links, whose replies are to share one packet.
+const longestTrunkTurn = 5 * longestTurn
+
+// A Trunk is an owner's end of its connection to a relay.
+type Trunk struct {
+	server *Server
+	conn   *transport.Conn
+	addr   string
+	ticket uint64
+	inTurn atomic.Bool
+	heard  atomic.Int64 // a clock.Time
+	count  atomic.Int64 // of its links
+
+	// These belong to whoever has the turn.
+	links   map[uint64]*relayedLink
+	request wire.Request
+}
+
+// NewTrunk is for a connection to the relay at addr, whose [Server.Relay] has the same ticket.
+func (s *Server) NewTrunk(conn *transport.Conn, addr string, ticket uint64) *Trunk {
+	return &Trunk{server: s, conn: conn, addr: addr, ticket: ticket, links: map[uint64]*relayedLink{}}
+}
+
+// Serve returns once the connection has ended. To each of its links that is an ordinary break.
+func (t *Trunk) Serve() {
+	defer t.conn.Free()
+	s, own := t.server, &link{conn: t.conn}
+	if !s.join(own) {
+		return
+	}
+	defer s.leave(own)
+	t.Ping()
+	_ = s.poller.Each(t.conn, new(transport.Share), t.takeTurn)
+	for _, l := range t.links {
+		s.owner.Disconnect(l.session)
+	}
+	s.unwritten.write()
+}
+
+// Ping asks the relay for a sign of life.
+func (t *Trunk) Ping() {
+	t.conn.Queue(&wire.Relayed{})
+	t.conn.Flush()
+}
+
+// Heard returns when the relay last sent anything, or 0 if it has yet to.
+func (t *Trunk) Heard() clock.Time { return clock.Time(t.heard.Load()) }
+
+// Links returns how many it carries.
+func (t *Trunk) Links() int { return int(t.count.Load()) }
+
+func (t *Trunk) takeTurn(frame []byte) (err error) {
+	defer endOnPanic()
+	s, handled := t.server, 0
+	began := s.beginTurn()
+	t.heard.Store(int64(began))
+	t.inTurn.Store(true)
+	for more := true; more; frame, more = t.conn.Next() {
+		var m wire.Relayed
+		if err = m.UnmarshalVTUnsafe(frame); err != nil {
+			break
+		}
+		if t.handle(&m, began) {
+			handled++
+		}
+		if clock.Now().Sub(began) > longestTrunkTurn {
+			break
+		}
+	}
+	t.inTurn.Store(false)
+	t.count.Store(int64(len(t.links)))
+	s.unwritten.write()
+	t.Flush()
+	s.timing.note(clock.Now().Sub(began), handled)
+	return err
+}
+
+// handle reports whether m had a request.
+func (t *Trunk) handle(m *wire.Relayed, now clock.Time) bool {
+	o, l := t.server.owner, t.links[m.Link]
+	if l == nil && m.From != "" {
+		l = &relayedLink{trunk: t, from: strings.Clone(m.From)}
+		l.frame.Link, l.session, t.links[m.Link] = m.Link, owner.NewSession(l), l
+		l.session.Caller, l.session.Footprint, l.session.Relayed = strings.Clone(m.Caller), int64(transport.Footprint(false)), true
+	}
+	switch {
+	case l == nil:
+		return false
+	case m.Closed || t.request.Decode(m.Message) != nil:
+		o.Disconnect(l.session)
+		delete(t.links, m.Link)
+		return false
+	}
+	l.session.NoteWait(t.conn.Waited(now))
+	o.Receive(l.session, &t.request, now)
+	return true
+}
+
+// Flush writes what is queued. It gives up a relay that reads none of it.
+func (t *Trunk) Flush() {
+	if t.conn.Flush(); t.conn.Unsent() > 2*wire.MaxReply {
+		t.conn.Close()
+	}
+}
+
+// A relayedLink is the owner.Conn of a client behind a relay.
+type relayedLink struct {
+	trunk   *Trunk
+	from    string
+	session *owner.Session
+	frame   wire.Relayed // its space is used again
+}
+
+func (l *relayedLink) Send(r *wire.Reply) {
+	size := r.SizeVT()
+	b := slices.Grow(l.frame.Message, size)[:size]
+	_, _ = r.MarshalToSizedBufferVT(b) // generated code fails only for a wrong size
+	l.queue(b)
+}
+
+func (l *relayedLink) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	for i := range answers {
+		l.queue(answers[i].Append(l.frame.Message, stamp))
+	}
+}
+
+func (l *relayedLink) Close() {
+	l.frame.Closed = true
+	l.queue(nil)
+}
+
+func (l *relayedLink) queue(reply []byte) {
+	t := l.trunk
+	if l.frame.Message = reply; t.conn.Queue(&l.frame) && !t.inTurn.Load() {
+		t.server.unwritten.add(t)
+	}
+	if l.frame.Message = reply[:0]; cap(reply) > wire.MaxRequest {
+		l.frame.Message = nil
+	}
+}
+
+func (l *relayedLink) String() string { return l.from }
+
+// Crowded is owner.Owner.Crowded.
+func (s *Server) Crowded() bool { return s.owner.Crowded(clock.Now()) }
+
+// Invite asks the clients that are at work on links of their own to move to these trunks.
+// None gets over a quarter of all, or its relay would be nearly as full as the owner was.
+func (s *Server) Invite(trunks []*Trunk) {
+	direct, loads := s.linksHeardSince(clock.Now().Add(-wire.LongAfter)), map[*Trunk]int{}
+	all := len(direct)
+	for _, t := range trunks {
+		loads[t] = t.Links()
+		all += loads[t]
+	}
+	for i := 0; i < len(direct) && len(trunks) > 0; i++ {
+		t := slices.MinFunc(trunks, func(a, b *Trunk) int { return cmp.Compare(loads[a], loads[b]) })
+		if 4*loads[t] >= all {
+			break
+		}
+		loads[t]++
+		s.owner.Invite(direct[i].session, t.addr, t.ticket)
+	}
+	s.unwritten.write()
+}
+
+func (s *Server) linksHeardSince(since clock.Time) (links []*link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for l := range s.links {
+		if l.session != nil && l.session.Open() && clock.Time(l.heard.Load()) > since {
+			links = append(links, l)
+		}
+	}
+	return links
+}
