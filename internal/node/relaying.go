@@ -40,7 +40,7 @@ func (n *node) keepRelays(in *placement.Incarnation, srv *server.Server) {
 		}
 		return found, nil
 	}
-	relays.Run(in.Context(), relays.Config{Server: srv, Crowded: srv.Crowded, Spares: spares, Dial: n.network.peers.DialTrunk, Links: &n.relayedLinks, Log: n.log})
+	relays.Run(in.Context(), relays.Config{Server: srv, Crowd: srv.Crowd, Spares: spares, Dial: n.network.peers.DialTrunk, Links: &n.relayedLinks, Log: n.log})
 }
 
 // serveTrunk relays for an owner, for as long as this node is spare.

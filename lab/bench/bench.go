@@ -99,8 +99,15 @@ func (r runner) traffic(ctx context.Context) (*Result, error) {
 		}
 	}
 	warmEnd := start.Add(-50 * time.Millisecond)
-	r.drive(ctx, r.warmUp(), &workload.Env{Clients: r.clients, Seed: ^r.Seed, Start: max(clock.Now(), warmEnd.Add(-r.Warmup)), End: warmEnd})
-	if r.StartAt.IsZero() {
+	// With a fixed start the run does not wait for the warm-up's last transactions, or it would begin with a burst of all that had come due.
+	var warming sync.WaitGroup
+	defer warming.Wait()
+	first := r
+	warming.Go(func() {
+		first.drive(ctx, first.warmUp(), &workload.Env{Clients: first.clients, Seed: ^first.Seed, Start: max(clock.Now(), warmEnd.Add(-first.Warmup)), End: warmEnd})
+	})
+	if _ = clock.Sleep(ctx, warmEnd.Sub(clock.Now())); r.StartAt.IsZero() {
+		warming.Wait()
 		start = max(start, clock.Now().Add(50*time.Millisecond)) // an overloaded warm-up ends late
 	}
 

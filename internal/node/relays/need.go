@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/node/server"
 )
 
 const (
 	mostTrunks = 8
+	leastCrowd = 2 * mostTrunks * int(time.Second/server.BatchEvery) // packets a second: trunks would not halve fewer
 	lookEvery  = 250 * time.Millisecond
 
 	crowdedFor               = 2 * lookEvery // longer than the trace of a stall

@@ -23,12 +23,12 @@ const (
 
 // Config is what an owner needs from its node.
 type Config struct {
-	Server  *server.Server
-	Crowded func() bool
-	Spares  func(context.Context) ([]record.Owner, error)
-	Dial    func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error)
-	Links   *atomic.Int64 // is told how many are relayed
-	Log     *slog.Logger
+	Server *server.Server
+	Crowd  func() int // as the server has it
+	Spares func(context.Context) ([]record.Owner, error)
+	Dial   func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error)
+	Links  *atomic.Int64 // is told how many are relayed
+	Log    *slog.Logger
 }
 
 // Run keeps the trunks that an owner needs, until ctx ends.
@@ -39,7 +39,7 @@ func Run(ctx context.Context, cfg Config) {
 	need := need{calm: clock.Now()}
 	for clock.Sleep(ctx, lookEvery) == nil {
 		had := need.trunks
-		if need.update(cfg.Crowded(), clock.Now()); need.trunks+had > 0 {
+		if need.update(cfg.Crowd() >= leastCrowd, clock.Now()); need.trunks+had > 0 {
 			k.adjust(ctx, need.trunks)
 			k.invite()
 		}

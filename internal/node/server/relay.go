@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// batchEvery is how far apart a relay's writes to its owner are. Eight trunks then leave the smallest machine half idle.
-	batchEvery = 4 * time.Millisecond
+	// BatchEvery is how far apart a relay's writes to its owner are. Eight trunks then leave the smallest machine half idle.
+	BatchEvery = 4 * time.Millisecond
 	// An owner pings several times a second.
 	trunkSilence = 2 * wire.CycleBound
 )
@@ -81,7 +81,7 @@ func (r *relay) passReply(m *wire.Relayed) {
 // queue needs the mutex.
 func (r *relay) queue(m *wire.Relayed) {
 	if r.conn.Queue(m) {
-		r.timer.Reset(r.flushed.Add(batchEvery).Sub(clock.Now()))
+		r.timer.Reset(r.flushed.Add(BatchEvery).Sub(clock.Now()))
 	}
 }
 

@@ -155,8 +155,8 @@ func (l *relayedLink) queue(reply []byte) {
 
 func (l *relayedLink) String() string { return l.from }
 
-// Crowded is owner.Owner.Crowded.
-func (s *Server) Crowded() bool { return s.owner.Crowded(clock.Now()) }
+// Crowd is owner.Owner.Crowd.
+func (s *Server) Crowd() int { return s.owner.Crowd(clock.Now()) }
 
 // Invite asks the clients that are at work on links of their own to move to these trunks.
 // None gets over a quarter of all, or its relay would be nearly as full as the owner was.
