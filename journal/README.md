@@ -139,6 +139,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [thin-grants](thin-grants.md) | an uncontended short transaction is one slot, and becomes a branch only when something must look at it |
 | [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
+| [the-brief-on-its-machines](the-brief-on-its-machines.md) | relays, and the brief's load on 200 one-core machines |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [spinning](spinning.md) | nodes and clients can spin, which halves the median and leaves the p99 |
 | [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"runtime"
 	"slices"
@@ -24,23 +25,34 @@ func isSpare(member record.Member, m *placement.Map) bool {
 }
 
 func (n *node) keepRelays(in *placement.Incarnation, srv *server.Server) {
-	var list placement.MemberList
-	spares := func(ctx context.Context) (found []record.Owner, _ error) {
-		latest, err := list.Refresh(ctx, in.Store())
-		if err != nil {
-			return nil, err
-		}
-		list = latest
+	spares := func(ctx context.Context) ([]record.Owner, error) {
 		m, _ := in.View.Map()
-		own := in.Self().Place
-		for _, member := range list.Members {
-			if member.Zone == own.Zone && member.Machine != own.Machine && isSpare(member, m) {
-				found = append(found, member.Owner())
-			}
+		grantors := m.Grantors().Nodes
+		if len(grantors) == 0 {
+			return nil, nil
 		}
-		return found, nil
+		ctx, cancel := context.WithTimeout(ctx, 2*placement.CallLimit)
+		defer cancel()
+		return n.network.peers.Spares(ctx, grantors[rand.N(len(grantors))].Addr, in.Self().Place)
 	}
 	relays.Run(in.Context(), relays.Config{Server: srv, Crowd: srv.Crowd, Spares: spares, Dial: n.network.peers.DialTrunk, Links: &n.relayedLinks, Log: n.log})
+}
+
+// findSpares draws some of the nodes that could relay for an owner at that place. It is too busy to read the list of all members itself.
+func (n *node) findSpares(ctx context.Context, at record.Place) (found []record.Owner, _ error) {
+	const most = 24
+	in := n.incarnation()
+	if in == nil {
+		return nil, api.ErrNotJoined
+	}
+	list, err := placement.ReadMemberList(ctx, in.Store())
+	m, _ := in.View.Map()
+	for _, i := range rand.Perm(len(list.Members)) {
+		if member := list.Members[i]; len(found) < most && member.Zone == at.Zone && member.Machine != at.Machine && isSpare(member, m) {
+			found = append(found, member.Owner())
+		}
+	}
+	return found, err
 }
 
 // serveTrunk relays for an owner, for as long as this node is spare.

@@ -61,6 +61,11 @@ type Offer struct {
 	Epoch uint64 `json:"epoch"` // that the next owner would open
 }
 
+// Spares returns some nodes that could relay for an owner at that place.
+func (c Client) Spares(ctx context.Context, addr string, at record.Place) ([]record.Owner, error) {
+	return post[[]record.Owner](ctx, c, addr, "/v1/node/spares", at)
+}
+
 // Offer returns nil if the node at addr agrees.
 func (c Client) Offer(ctx context.Context, addr string, o Offer) error {
 	_, err := post[struct{}](ctx, c, addr, "/v1/node/offer", o)

@@ -1,7 +1,7 @@
 // Package relays has idle nodes take over the packets of an owner that has too many.
 //
 //	client ─┐
-//	client ─┼─► relay ══ trunk: one batch in 4 ms ══► owner
+//	client ─┼─► relay ══ trunk: a batch every 4 ms or less ══► owner
 //	client ─┘
 //
 // With hundreds of clients hardly any two requests share a packet, and a small machine is full of packets long before its lock table is.
@@ -15,6 +15,5 @@
 //  3. A relay has no state but its connections, and decides nothing. When a trunk ends or falls silent, that is a break like any other,
 //     and its clients dial the owner itself.
 //  4. A relay takes two trunks for each core, and ends them once it is no longer spare.
-//  5. Nothing tells an owner that it could do without relays but to try. So after a term it gives them up one by one.
-//     If that crowds it, it takes all back for a longer term.
+//  5. An owner gives up its relays once its load has been half of what crowded it for 30 s.
 package relays

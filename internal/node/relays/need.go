@@ -9,36 +9,31 @@ import (
 
 const (
 	mostTrunks = 8
-	leastCrowd = 2 * mostTrunks * int(time.Second/server.BatchEvery) // packets a second: trunks would not halve fewer
+	leastCrowd = 2 * mostTrunks * int(time.Second/server.LongestBatch) // packets a second: trunks would not halve fewer
 	lookEvery  = 250 * time.Millisecond
 
-	crowdedFor               = 2 * lookEvery // longer than the trace of a stall
-	firstTerm, longestTerm   = time.Minute, 16 * time.Minute
-	termGrowth, trialPerStep = 4, 3 * time.Second
+	crowdedFor = 2 * lookEvery    // longer than the trace of a stall
+	quietFor   = 30 * time.Second // longer than a failover or a stall holds up the load
 )
 
-// A need is how many trunks an owner should have, by rules 1 and 5.
+// A need says whether an owner should have trunks, by rules 1 and 5.
 type need struct {
-	trunks int
-	calm   clock.Time // when it was last not crowded
-	term   time.Duration
-	next   clock.Time // when a trunk is given up, or with none left, when the trial has succeeded
+	crowd int        // the packets a second that were too many, or 0 if it needs none
+	right clock.Time // when that last seemed so
 }
 
-func (n *need) update(crowded bool, now clock.Time) {
-	onTrial := n.trunks < mostTrunks && (n.trunks > 0 || now < n.next)
-	switch {
-	case !crowded:
-		if n.calm = now; n.trunks > 0 && now >= n.next {
-			n.trunks, n.next = n.trunks-1, now.Add(trialPerStep)
-		}
-	case onTrial:
-		n.begin(min(n.term*termGrowth, longestTerm), now)
-	case n.trunks == 0 && now.Sub(n.calm) >= crowdedFor:
-		n.begin(firstTerm, now)
+// trunks takes the crowd that the owner has now, and its requests a second.
+func (n *need) trunks(crowd, rate int, now clock.Time) int {
+	switch since := now.Sub(n.right); {
+	case n.crowd == 0 && crowd < leastCrowd, n.crowd > 0 && rate > n.crowd/2:
+		n.right = now
+	case n.crowd == 0 && since >= crowdedFor:
+		*n = need{crowd, now}
+	case since >= quietFor:
+		*n = need{0, now}
 	}
-}
-
-func (n *need) begin(term time.Duration, now clock.Time) {
-	n.trunks, n.term, n.next = mostTrunks, term, now.Add(term)
+	if n.crowd == 0 {
+		return 0
+	}
+	return mostTrunks
 }

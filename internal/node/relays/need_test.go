@@ -1,45 +1,39 @@
 package relays
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"rowlock/internal/clock"
 )
 
-// live returns the times at which the owner was crowded, and the trunks that it has in the end.
-func live(d time.Duration, crowded func(at time.Duration, trunks int) bool) (spells []time.Duration, trunks int) {
-	const start = clock.Time(time.Hour)
-	n := need{calm: start}
-	for at := lookEvery; at <= d; at += lookEvery {
-		is := crowded(at, n.trunks)
-		if n.update(is, start.Add(at)); is {
-			spells = append(spells, at.Truncate(time.Minute))
+func TestAnOwnerHasTrunksFromALastingCrowdUntilItsLoadHasHalved(t *testing.T) {
+	const many = 2 * leastCrowd
+	now := clock.Time(time.Hour)
+	n := need{right: now}
+	for _, spell := range []struct {
+		name        string
+		lasts       time.Duration
+		crowd, rate int
+		want        int
+	}{
+		{"a load that it carries", time.Minute, 0, 100 * many, 0},
+		{"a stall", lookEvery, many, many, 0},
+		{"a few late packets", time.Minute, leastCrowd - 1, many, 0},
+		{"a crowd", time.Second, many, many, mostTrunks},
+		{"the same load through relays", time.Hour, 0, many, mostTrunks},
+		{"a gap in the load", 10 * time.Second, 0, 0, mostTrunks},
+		{"a little less load", time.Hour, 0, many * 2 / 3, mostTrunks},
+		{"half the load", time.Minute, 0, many / 2, 0},
+		{"another crowd", time.Second, many, many, mostTrunks},
+	} {
+		var trunks int
+		for range spell.lasts / lookEvery {
+			now = now.Add(lookEvery)
+			trunks = n.trunks(spell.crowd, spell.rate, now)
 		}
-	}
-	return spells, n.trunks
-}
-
-func TestAShortStallCallsNoRelay(t *testing.T) {
-	if _, trunks := live(10*time.Second, func(at time.Duration, _ int) bool { return at%time.Second == 0 }); trunks != 0 {
-		t.Errorf("it has %d trunks", trunks)
-	}
-}
-
-func TestAnOwnerThatNeedsRelaysTriesEverMoreRarelyToDoWithout(t *testing.T) {
-	for _, needed := range []int{1, 5, mostTrunks} {
-		spells, trunks := live(50*time.Minute, func(_ time.Duration, trunks int) bool { return trunks < needed })
-		if len(spells) != 6 || !slices.Equal(spells[:4], []time.Duration{0, 0, time.Minute, 5 * time.Minute}) || trunks != mostTrunks {
-			t.Errorf("needing %d trunks, it was crowded at %v, and has %d", needed, spells, trunks)
-		}
-	}
-}
-
-func TestAnOwnerGivesUpItsRelaysOnceTheCrowdHasGone(t *testing.T) {
-	for lasts, within := range map[time.Duration]time.Duration{time.Second: 2 * firstTerm, time.Hour: longestTerm + time.Minute} {
-		if _, trunks := live(lasts+within, func(at time.Duration, trunks int) bool { return at < lasts && trunks < 5 }); trunks != 0 {
-			t.Errorf("%v after a crowd of %v it has %d trunks", within, lasts, trunks)
+		if trunks != spell.want {
+			t.Errorf("after %s it has %d trunks, want %d", spell.name, trunks, spell.want)
 		}
 	}
 }

@@ -18,14 +18,14 @@ import (
 
 const (
 	giveUpAfter = 2 * wire.LongestBreak // of silence, the dial's included
-	askAgain    = 10 * time.Second      // for the list of spare nodes, once all have been tried
+	askAgain    = 10 * time.Second      // for the list of spare nodes
 )
 
 // Config is what an owner needs from its node.
 type Config struct {
 	Server *server.Server
-	Crowd  func() int // as the server has it
-	Spares func(context.Context) ([]record.Owner, error)
+	Crowd  func() int                                    // as the server has it
+	Spares func(context.Context) ([]record.Owner, error) // in the order in which to try them
 	Dial   func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error)
 	Links  *atomic.Int64 // is told how many are relayed
 	Log    *slog.Logger
@@ -36,11 +36,13 @@ func Run(ctx context.Context, cfg Config) {
 	k := &keeper{Config: cfg, trunks: map[string]*trunk{}}
 	defer cfg.Links.Store(0)
 	defer k.running.Wait()
-	need := need{calm: clock.Now()}
+	need, looked, requests := need{right: clock.Now()}, clock.Now(), cfg.Server.Requests()
 	for clock.Sleep(ctx, lookEvery) == nil {
-		had := need.trunks
-		if need.update(cfg.Crowd() >= leastCrowd, clock.Now()); need.trunks+had > 0 {
-			k.adjust(ctx, need.trunks)
+		now, total := clock.Now(), cfg.Server.Requests()
+		rate := float64(total-requests) / now.Sub(looked).Seconds()
+		looked, requests = now, total
+		if wanted := need.trunks(cfg.Crowd(), int(rate), now); wanted+len(k.trunks) > 0 {
+			k.adjust(ctx, wanted)
 			k.invite()
 		}
 	}
@@ -51,6 +53,7 @@ type keeper struct {
 	running sync.WaitGroup
 	trunks  map[string]*trunk // by their relays' incarnations
 	untried []record.Owner
+	answer  chan []record.Owner // nil unless one is awaited
 	asked   clock.Time
 }
 
@@ -89,13 +92,24 @@ func (k *keeper) adjust(ctx context.Context, wanted int) {
 	}
 }
 
-// askForSpares holds up the pings, so it gives up well before the trunks would seem silent.
+// askForSpares waits a little for the answer. On a crowded node that can take seconds, for which the pings cannot wait.
 func (k *keeper) askForSpares(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter/2)
-	defer cancel()
-	if spares, err := k.Spares(ctx); err == nil {
-		rand.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
-		k.untried, k.asked = spares, clock.Now()
+	if k.answer == nil {
+		answer := make(chan []record.Owner, 1)
+		k.answer = answer
+		k.running.Go(func() {
+			defer close(answer)
+			if spares, err := k.Spares(ctx); err == nil {
+				answer <- spares
+			}
+		})
+	}
+	select {
+	case spares, answered := <-k.answer:
+		if k.answer = nil; answered {
+			k.untried, k.asked = spares, clock.Now()
+		}
+	case <-time.After(lookEvery / 2):
 	}
 }
 

@@ -10,12 +10,8 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-const (
-	// BatchEvery is how far apart a relay's writes to its owner are. Eight trunks then leave the smallest machine half idle.
-	BatchEvery = 4 * time.Millisecond
-	// An owner pings several times a second.
-	trunkSilence = 2 * wire.CycleBound
-)
+// An owner pings several times a second.
+const trunkSilence = 2 * wire.CycleBound
 
 // A relay is the end of a trunk at which clients connect. It passes their messages on unread.
 type relay struct {
@@ -26,6 +22,7 @@ type relay struct {
 	links   map[uint64]*link // nil once the trunk has ended
 	last    uint64
 	flushed clock.Time
+	every   time.Duration // as its owner has said
 }
 
 // Relay carries the links whose HELLO has this ticket to the owner at the other end of conn, until that fails. Then it closes them.
@@ -69,7 +66,9 @@ func (r *relay) passReply(m *wire.Relayed) {
 	defer r.mu.Unlock()
 	switch l := r.links[m.Link]; {
 	case m.Link == 0:
-		r.queue(&wire.Relayed{})
+		r.every = time.Duration(m.BatchNs)
+		r.conn.Queue(m)
+		r.timer.Reset(0)
 	case l == nil || l.closing.Load():
 	case m.Closed:
 		l.Close()
@@ -81,7 +80,7 @@ func (r *relay) passReply(m *wire.Relayed) {
 // queue needs the mutex.
 func (r *relay) queue(m *wire.Relayed) {
 	if r.conn.Queue(m) {
-		r.timer.Reset(r.flushed.Add(BatchEvery).Sub(clock.Now()))
+		r.timer.Reset(r.flushed.Add(r.every).Sub(clock.Now()))
 	}
 }
 

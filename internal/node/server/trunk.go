@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
@@ -12,8 +13,14 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A trunk's turn is that of dozens of links, whose replies are to share one packet.
-const longestTrunkTurn = 5 * longestTurn
+const (
+	// A trunk's turn is that of dozens of links, whose replies are to share one packet.
+	longestTrunkTurn = 5 * longestTurn
+	// LongestBatch is how far apart a relay's writes can be. Eight trunks then leave the smallest machine half idle.
+	LongestBatch = 4 * time.Millisecond
+	// On a quick network, an owner that has time to spare again thus loses only a fraction of a millisecond.
+	roundTripsPerBatch = 4
+)
 
 // A Trunk is an owner's end of its connection to a relay.
 type Trunk struct {
@@ -24,6 +31,7 @@ type Trunk struct {
 	inTurn atomic.Bool
 	heard  atomic.Int64 // a clock.Time
 	count  atomic.Int64 // of its links
+	every  atomic.Int64 // how far apart batches are to be
 
 	// These belong to whoever has the turn.
 	links   map[uint64]*relayedLink
@@ -32,7 +40,9 @@ type Trunk struct {
 
 // NewTrunk is for a connection to the relay at addr, whose [Server.Relay] has the same ticket.
 func (s *Server) NewTrunk(conn *transport.Conn, addr string, ticket uint64) *Trunk {
-	return &Trunk{server: s, conn: conn, addr: addr, ticket: ticket, links: map[uint64]*relayedLink{}}
+	t := &Trunk{server: s, conn: conn, addr: addr, ticket: ticket, links: map[uint64]*relayedLink{}}
+	t.every.Store(int64(LongestBatch))
+	return t
 }
 
 // Serve returns once the connection has ended. To each of its links that is an ordinary break.
@@ -53,7 +63,7 @@ func (t *Trunk) Serve() {
 
 // Ping asks the relay for a sign of life.
 func (t *Trunk) Ping() {
-	t.conn.Queue(&wire.Relayed{})
+	t.conn.Queue(&wire.Relayed{Sent: int64(clock.Now()), BatchNs: min(t.every.Load(), int64(LongestBatch))})
 	t.conn.Flush()
 }
 
@@ -98,6 +108,9 @@ func (t *Trunk) handle(m *wire.Relayed, now clock.Time) bool {
 		l.session.Caller, l.session.Footprint, l.session.Relayed = strings.Clone(m.Caller), int64(transport.Footprint(false)), true
 	}
 	switch {
+	case m.Link == 0:
+		t.every.Store((3*t.every.Load() + roundTripsPerBatch*(int64(now)-m.Sent)) / 4)
+		return false
 	case l == nil:
 		return false
 	case m.Closed || t.request.Decode(m.Message) != nil:
@@ -157,6 +170,14 @@ func (l *relayedLink) String() string { return l.from }
 
 // Crowd is owner.Owner.Crowd.
 func (s *Server) Crowd() int { return s.owner.Crowd(clock.Now()) }
+
+// Requests returns how many the node has handled.
+func (s *Server) Requests() (n int64) {
+	for i := range s.timing {
+		n += s.timing[i].Load()
+	}
+	return n
+}
 
 // Invite asks the clients that are at work on links of their own to move to these trunks.
 // None gets over a quarter of all, or its relay would be nearly as full as the owner was.
