@@ -15,15 +15,17 @@ import (
 // journal/pacing-a-pile.md has the figures.
 //
 //  1. The speed follows the client's strain, so a replay takes what the owners and the client have to spare.
-//  2. Later newcomers line up behind those in the backlog, and under strain so do holders. So a slow replay relieves the new owner
-//     of its ordinary work too, and a queue there ends. But all pass the backlogs of a long outage, which get only what they leave.
-//  3. Holders have a backlog of their own, which goes faster. They pass every gate, so a thousand at once would jam the table.
+//  2. Later newcomers line up behind those in the backlog. So a slow replay relieves the new owner of its ordinary work too,
+//     and a queue there ends. But they pass the backlog of a long outage, which gets only what they leave.
+//  3. Holders have a backlog of their own, which they join only while the shard is away. They pass every gate, so a thousand at once
+//     would jam the table. But they go faster, since the locks that they hold make everyone's calls meet.
 //  4. For a holder there, the shard is still away. So it yields if it holds anyone up, and one that may not yield does not stay.
 //  5. A branch that has done nothing but join a backlog is dormant. No new session or owner concerns it, so none costs a visit to each.
 const (
 	mostSpeedup = 3
 	// Whatever the strain, a replay nears this speed, and has half of it after so long. An owner that cannot bear that is for credit to deal with.
-	leastSpeedup, relief = 1.25, 1500 * time.Millisecond
+	leastSpeedup, relief  = 1.25, 1500 * time.Millisecond
+	leastSpeedupOfHolders = 0.75
 
 	longOutage = DefaultLease       // more than a failover
 	longestGap = wire.LongAfter / 2 // or a few calls, far apart, would wait for nothing
@@ -99,7 +101,7 @@ func (h *Holder) holdBack(br *branch) bool {
 		return false
 	case br.isNewcomer():
 		r.backlogs.ofNewcomers.join(br)
-	case (r.away || r.backlogs.back != 0 && h.strain.headroom() < 1) && br.state <= asked && q.isAllThatAYieldingHolderDoes():
+	case r.away && br.state <= asked && q.isAllThatAYieldingHolderDoes():
 		r.backlogs.ofHolders.join(br)
 		h.mindAbsence(q)
 		h.watch(br.txn)
@@ -145,7 +147,7 @@ func (h *Holder) replayBacklogs(r *route) {
 		b.startReplays(h.now)
 	}
 	headroom := h.strain.headroom()
-	h.replay(&b.ofHolders, b.speedup(2*headroom, h.now)*max(float64(b.outage)/float64(longOutage), 1))
+	h.replay(&b.ofHolders, max(b.speedup(2*headroom, h.now), leastSpeedupOfHolders)*max(float64(b.outage)/float64(longOutage), 1))
 	if speedup := b.speedup(headroom, h.now); b.outage <= longOutage {
 		h.replay(&b.ofNewcomers, speedup)
 	} else {
