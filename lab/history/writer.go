@@ -19,6 +19,7 @@ type Writer struct {
 	reference *Reference
 	now       func() clock.Time
 	stop      chan struct{}
+	left      chan *leftEvent
 	ticking   sync.WaitGroup
 
 	mu    sync.Mutex
@@ -34,7 +35,7 @@ func Create(path string, s Settings, reference *Reference) (*Writer, error) {
 }
 
 func create(path string, s Settings, reference *Reference, now func() clock.Time) (*Writer, error) {
-	w := &Writer{reference: reference, now: now, stop: make(chan struct{})}
+	w := &Writer{reference: reference, now: now, stop: make(chan struct{}), left: make(chan *leftEvent)}
 	w.codec.offset = offset{at: now(), least: -1 << 62, most: 1 << 62}
 	var err error
 	for try, measured := 0, 0; measured < 10; try++ {
@@ -54,6 +55,7 @@ func create(path string, s Settings, reference *Reference, now func() clock.Time
 	}
 	w.Add(&Event{Kind: Tick})
 	w.ticking.Go(w.tick)
+	w.ticking.Go(w.writeLeft)
 	return w, nil
 }
 
@@ -62,8 +64,45 @@ func (w *Writer) Add(e *Event) { w.AddSince(e, 0) }
 
 // AddSince also sets how long ago the call or the scene that e describes began, by clock.Now.
 func (w *Writer) AddSince(e *Event, called clock.Time) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	const tries = 1000 // about as long as two events take
+	for range tries {
+		if w.mu.TryLock() {
+			w.write(e, called)
+			w.mu.Unlock()
+			return
+		}
+	}
+	left := &leftEvent{*e, called, make(chan struct{})}
+	select {
+	case w.left <- left:
+		<-left.written
+	case <-w.stop:
+	}
+}
+
+// A leftEvent has found the mutex taken. Once thousands queue on that, each hand-over waits for the scheduler,
+// and a Writer gets through fewer events than a busy client makes. So they leave theirs to one goroutine.
+type leftEvent struct {
+	Event
+	called  clock.Time
+	written chan struct{}
+}
+
+func (w *Writer) writeLeft() {
+	for {
+		select {
+		case <-w.stop:
+			return
+		case e := <-w.left:
+			w.mu.Lock()
+			w.write(&e.Event, e.called)
+			w.mu.Unlock()
+			close(e.written)
+		}
+	}
+}
+
+func (w *Writer) write(e *Event, called clock.Time) {
 	if w.err != nil {
 		return
 	}
