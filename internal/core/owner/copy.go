@@ -39,7 +39,7 @@ func (s *shard) standsBy() bool { return s.state == copying && !s.intake.whole }
 // TakeBatch replays a batch, which it only borrows, in one short step. What it returns, unless nil, is for the sender's TakeAck, and may be lost.
 //
 // early, unless nil, may get that answer instead, before the replay and under the shard's mutex. So no promotion comes between the two.
-// A replay that fails then discards the copy, as a standby may at any time. A move's receiver may not, so it answers afterwards.
+// A replay that fails discards the copy. So a move's receiver answers afterwards, as does a standby that may have no room, or Prepare would rely on it.
 func (o *Owner) TakeBatch(batch *wire.Changes, early func(*wire.Ack), now clock.Time) *wire.Ack {
 	s := o.shard(int(batch.Shard))
 	if s == nil {
@@ -64,7 +64,7 @@ func (s *shard) takeBatch(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack 
 	}
 	if s.state == copying && !batch.Probe && batch.Position == in.position {
 		s.epoch, in.position, in.whole, in.revision = batch.Epoch, in.position+1, batch.Whole, batch.Revision
-		answered := early != nil && !batch.Whole
+		answered := early != nil && !batch.Whole && !s.o.config.Memory.Crowded()
 		if answered {
 			early(in.answer(batch))
 		}

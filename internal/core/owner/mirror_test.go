@@ -254,6 +254,21 @@ func TestAFullStandbyHoldsUpNobodyEvenWithoutEtcd(t *testing.T) {
 	s.wantNothingLeft(p)
 }
 
+func TestAPrepareIsNotConfirmedByAStandbyThatHasNoRoomForIt(t *testing.T) {
+	memory := held.NewMemory(256 << 10)
+	s := newSite(t, Config{Shards: 2}, Config{Shards: 2, Memory: memory})
+	s.nodes[0].Drop(1, s.nodes[0].now) // or it would expect no standby
+	s.name(s.nodes[1])
+	p := s.nodes[0].connect(1)
+	s.ok(p, lockOf(1, 1, span(0, 1000)...))
+	memory.Reserve(memory.Limit() - memory.Used())
+	id := p.send(&wire.Request{Op: wire.Op_PREPARE, Txn: 1, Prepared: &wire.Prepared{Step: wire.Prepared_NAME, Name: "a", Txn: p.id(1).Wire()}})
+	s.settle()
+	if reply := p.answer(id); !reply.Prepared.GetBare() {
+		t.Errorf("the standby has %q, and the answer is %v", s.nodes[1].contents(), reply)
+	}
+}
+
 func TestANodeDiscardsACopyBeforeItRefusesALock(t *testing.T) {
 	s := newSite(t, Config{}, Config{Shards: 2, Memory: held.NewMemory(4 << 20)})
 	a, b := s.nodes[0], s.nodes[1]
