@@ -274,7 +274,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown {
 			r.noteBlocker(n)
 		}
-		if reaped := !v.has(q.txn); v.open && (reaped || r.refusedUntold(q, v)) {
+		if reaped := !v.has(q.txn); v.open && (reaped || r.endedUntold(q, v)) {
 			q.blockers = slices.DeleteFunc(q.blockers, func(b blocker) bool { return b.shard == shard && !b.lost })
 		}
 		if r.isKnown(n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
@@ -289,10 +289,14 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 	}
 }
 
-// refusedUntold is noteRefused for a call whose client has no connection to get that answer.
-func (r *run) refusedUntold(q *request, v *view) bool {
-	return len(q.blockers) > 0 && !slices.ContainsFunc(v.waits, func(w wait) bool { return w.call == q.call }) &&
-		r.mayBeOver(q) && v.node.Owner.Stats(v.node.Clock()).Refused > 0
+// endedUntold reports whether an owner has rightly ended a wait without a word to its client, which has no connection:
+// it has refused it, or the lease of a prepared transaction has run out.
+func (r *run) endedUntold(q *request, v *view) bool {
+	if len(q.blockers) == 0 || slices.ContainsFunc(v.waits, func(w wait) bool { return w.call == q.call }) {
+		return false
+	}
+	c := q.txn.client
+	return r.mayBeOver(q) && v.node.Owner.Stats(v.node.Clock()).Refused > 0 || q.txn.stage != unprepared && r.outlasted(q.began, c.Host|v.node.Host, c.Lease)
 }
 
 // A blocker is a need that an audit has found at an owner.

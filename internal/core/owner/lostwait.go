@@ -36,7 +36,7 @@ func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing 
 		case ss.repeats.from < s.openedAt:
 		case ss.heard >= ss.repeats.until:
 			return wire.Finding_ENDED
-		case s.now.Sub(ss.repeats.from) < wire.RenewEvery+wire.LongAfter+ss.distance: // one that is heard may yet be deaf
+		case s.now.Sub(ss.heard) < wire.RenewEvery+wire.LongAfter: // it may have nothing to repeat
 			return wire.Finding_LAPSED
 		}
 	}

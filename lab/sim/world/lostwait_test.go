@@ -17,6 +17,7 @@ type lostWait struct {
 	*bed
 	waiter, holder *txn
 	held, awaited  int // the waiter's tables
+	call           *holder.Call
 }
 
 func newLostWait(keys int) lostWait {
@@ -24,17 +25,21 @@ func newLostWait(keys int) lostWait {
 	waiter := d.begin(d.AddClient(time.Minute))
 	d.nameStandbys()
 	tables := d.apart(2)
-	s := lostWait{d, waiter, d.begin(d.Clients[0]), tables[0], tables[1]}
+	s := lostWait{d, waiter, d.begin(d.Clients[0]), tables[0], tables[1], new(holder.Call)}
 	s.holder.Durable, s.holder.Priority = true, -1
 	d.take(waiter, s.held, 1)
 	d.take(s.holder, s.awaited, 1)
-	c := new(holder.Call)
-	waiter.start(c, c.SetLockAll(64, []holder.Request{exclusively(keyspace.Table(s.awaited), consecutive(1, keys))}), ignore)
+	waiter.start(s.call, s.call.SetLockAll(64, []holder.Request{exclusively(keyspace.Table(s.awaited), consecutive(1, keys))}), ignore)
 	d.run(20 * time.Millisecond)
 	return s
 }
 
 func (s lostWait) failOver() { s.Crash(&s.etcd.shards[s.awaited].owner.node.Process, true) }
+
+func (s lostWait) withdraw() {
+	c := s.waiter.client
+	c.After(0, func() { c.Holder.Withdraw(s.call, c.Clock()) })
+}
 
 func TestACycleThroughALostWaitEndsInTimeAndCostsOnlyItsOwnTransaction(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -121,4 +126,18 @@ func TestAPreparedTransactionsCallThatWaitsForAnAbsentShardHidesNoCycle(t *testi
 	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, true)
 	prepared.lock(tables[2], keyspace.Exclusive, 1, ignore)
 	d.wantCycleEnded(t, other, tables[0], 1)
+}
+
+// The owner is cut off from the coordinators, and still answers its clients until its lease ends.
+func TestAWaitThatEndedAtAnIsolatedOwnerClosesNoCycle(t *testing.T) {
+	s := newLostWait(1)
+	owner := s.etcd.shards[s.awaited].owner.node
+	s.Partition(owner.Host, ^(owner.Host | s.waiter.client.Host), time.Minute)
+	s.withdraw()
+	s.run(50 * time.Millisecond)
+	s.failOver()
+	s.holder.lock(s.held, keyspace.Exclusive, 1, ignore)
+	if s.run(5 * time.Second); s.call.Err == nil || s.waiter.Cause() != nil || s.holder.Cause() != nil {
+		t.Errorf("the call has returned %v, the waiter has ended with %v, and the holder with %v", s.call.Err, s.waiter.Cause(), s.holder.Cause())
+	}
 }
