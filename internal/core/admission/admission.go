@@ -8,7 +8,7 @@
 //
 //  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
 //     so one that is slow or away cannot crowd out the others.
-//  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], until nothing has been refused for 2 s.
+//  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], and it grows back in the 2 s after the last refusal.
 //  3. A caller with a near deadline has less, as much as it would be sure to be served in. If that overflows, rule 2 applies too.
 //     But a fixed number of callers, who begin again as soon as they are refused, would be refused for ever and take all the CPU.
 //     So once refusals far outnumber admissions, deadlines count for nothing until the pile has gone.
@@ -129,12 +129,12 @@ func (c *Control) overflows(calls int64, times Times) bool {
 	}
 	now, patience := times()
 	switch {
-	case calls >= BurstRoom || c.flood.lasts(now):
+	case calls >= c.flood.leaves(BurstRoom, now):
 		c.flood.extend(now)
 		return true
 	case c.spin.lasts(now) || c.excess.Load() >= mostExcess:
 		c.spin.extend(now)
-	case calls >= roomFor(patience) || c.surge.lasts(now) && patience < fullPatience:
+	case patience < fullPatience && calls >= c.surge.leaves(roomFor(patience), now):
 		c.surge.extend(now)
 		c.excess.Add(1)
 		return true
@@ -154,6 +154,12 @@ func roomFor(patience time.Duration) int64 {
 type spell struct{ until atomic.Int64 }
 
 func (s *spell) lasts(now clock.Time) bool { return now < clock.Time(s.until.Load()) }
+
+// leaves returns what there is of a room, which grows back during the spell. If it stayed small, each collection would overflow it again.
+func (s *spell) leaves(room int64, now clock.Time) int64 {
+	left := min(max(clock.Time(s.until.Load()).Sub(now), 0), spellLasts)
+	return room - (room-SurgeRoom)*int64(left)/int64(spellLasts)
+}
 
 func (s *spell) extend(now clock.Time) {
 	// Not at every refusal, or the cores would pass this word around half a million times a second.

@@ -58,7 +58,7 @@ func TestTheRoomIsSmallUntilASurgeIsOver(t *testing.T) {
 	for _, step := range []struct {
 		pause time.Duration
 		room  int
-	}{{0, BurstRoom}, {spellLasts - 1, SurgeRoom}, {spellLasts - 1, SurgeRoom}, {spellLasts, BurstRoom}} {
+	}{{0, BurstRoom}, {0, SurgeRoom}, {spellLasts / 2, (SurgeRoom + BurstRoom) / 2}, {0, SurgeRoom}, {spellLasts, BurstRoom}} {
 		c.now = c.now.Add(step.pause)
 		tickets := c.begin(2*BurstRoom, 10)
 		if c.end(tickets, (*Ticket).Served); len(tickets) != step.room {

@@ -108,7 +108,7 @@ func (h *Holder) holdBack(br *branch) bool {
 	default:
 		return false
 	}
-	if br.hasOnlyBegun() {
+	if br.stepAside(); br.hasOnlyBegun() {
 		br.route.dormant.push(&br.inRoute, br)
 	}
 	return true

@@ -87,8 +87,8 @@ func (h *Holder) offerAgain(br *branch) {
 }
 
 func (h *Holder) queueUp(br *branch) {
-	if c := br.unsent.oldest().call; c != nil && br.route.link.overloaded {
-		c.Ticket.StepAside() // so the whole pile comes to stand here, where shed sees whether it grows
+	if br.route.link.overloaded {
+		br.stepAside() // so the whole pile comes to stand here, where shed sees whether it grows
 	}
 	switch l := br.route.link; {
 	case br.unsent.len == 1 && br.unsent.oldest().manner == wire.Manner_SHADOW:
@@ -99,6 +99,13 @@ func (h *Holder) queueUp(br *branch) {
 		l.repeats.push(&br.inLine, br)
 	default:
 		l.newcomers.push(&br.inLine, br)
+	}
+}
+
+// stepAside lets another call into admission's window, in place of the one that br has yet to send.
+func (br *branch) stepAside() {
+	if c := br.unsent.oldest().call; c != nil {
+		c.Ticket.StepAside()
 	}
 }
 
