@@ -26,6 +26,10 @@ const (
 	leastWindow = wire.CallCost // any window lets one request go, however large
 	targetWait  = wire.Tick     // far below a lease, and below what makes a wait long
 
+	// A longer queue of short calls gains a node nothing, and with 10,000 transactions open each costs it five times as much.
+	// So one that has waited for over busyWait takes half its cost off the window, down to busyWindow.
+	busyWait, busyWindow, shortCall = 2 * time.Millisecond, 64 * wire.CallCost, 2 * wire.CallCost
+
 	// A link is overloaded once its requests have kept being late for longer than a stall or a burst explains.
 	overloadedAfter    = 250 * time.Millisecond
 	overloadRemembered = time.Second
@@ -62,7 +66,11 @@ func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overl
 		c.period, c.spentThen, c.proven = now, c.spent, (c.spent-c.spentThen)/uint64(since/provenPeriod)
 	}
 	if waited <= targetWait || cost == 0 {
-		c.window = min(c.window+cost, max(c.proven, usualWindow), c.most)
+		if waited > busyWait && cost < shortCall && c.window > busyWindow {
+			c.window -= cost / 2
+		} else {
+			c.window = min(c.window+cost, max(c.proven, usualWindow), c.most)
+		}
 		return false
 	}
 	// A narrower window takes about one wait to show. But the wait of a socket that is never empty just goes on growing, so half must do.

@@ -51,8 +51,11 @@ func TestWindowsKeepTheQueueShortAndTheNodeBusy(t *testing.T) {
 				}
 			}
 		}
-		least := min(targetWait/2, time.Duration(c.links)*usualWindow/wire.CallCost*perCall)
-		if most := max(3*targetWait, time.Duration(c.links)*perCall); round < least || round > most || overloaded != c.overloaded {
+		least, most := targetWait/2, max(3*targetWait, time.Duration(c.links)*perCall)
+		if !c.overloaded {
+			least, most = busyWait/2, 2*busyWait
+		}
+		if round < least || round > most || overloaded != c.overloaded {
 			t.Errorf("with %d links a request waits for %v; overloaded: %v", c.links, round, overloaded)
 		}
 	}
