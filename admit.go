@@ -91,12 +91,12 @@ func (t *Txn) leaveLobby() {
 
 // leave follows the end of t, or under Run that of its last attempt.
 func (t *Txn) leave() {
-	if t.giveUpPlace() == begun {
+	if t.giveUpPlace() == admitted {
 		t.client.admission.Leave()
 	}
 }
 
-// giveUpPlace returns begun if t had a place under WithMaxOpen, and otherwise unadmitted.
+// giveUpPlace returns admitted if t had a place under WithMaxOpen, and otherwise unadmitted.
 func (t *Txn) giveUpPlace() int32 {
 	for {
 		switch was := t.standing.Load(); {
@@ -104,7 +104,7 @@ func (t *Txn) giveUpPlace() int32 {
 			return unadmitted
 		case !t.standing.CompareAndSwap(was, over):
 		case was >= admitted:
-			return begun
+			return admitted
 		default:
 			return unadmitted
 		}

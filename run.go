@@ -50,7 +50,9 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 		}
 		earlier := t
 		t = c.begin(true, append(slices.Clip(opts), WithRetryOf(earlier)))
-		t.standing.Store(earlier.giveUpPlace())
+		if t.standing.Store(earlier.giveUpPlace()); errors.Is(err, ErrYield) {
+			t.standing.CompareAndSwap(admitted, begun) // it keeps its turn, so it waits in no lobby
+		}
 		if ended := t.awaitTurn(ctx, pause); ended != nil {
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}

@@ -87,8 +87,9 @@ func (h *Holder) offerAgain(br *branch) {
 }
 
 func (h *Holder) queueUp(br *branch) {
-	if br.route.link.overloaded {
-		br.stepAside() // so the whole pile comes to stand here, where shed sees whether it grows
+	// The whole pile is to stand here, where shed sees whether it grows. But to refuse those who will try again would only let in more of them.
+	if br.route.link.overloaded && !br.txn.Persistent {
+		br.stepAside()
 	}
 	switch l := br.route.link; {
 	case br.unsent.len == 1 && br.unsent.oldest().manner == wire.Manner_SHADOW:
