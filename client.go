@@ -29,7 +29,7 @@ type Client struct {
 // are from the first that answers. It fails with ErrUnavailable once all have failed. From then on it follows only nodes
 // with that cluster's id, or with a new id that "rowlock recover" has given it, unless WithCluster pins the id.
 func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) {
-	o := options{lease: holder.DefaultLease, maxOpen: admission.DefaultMaxOpen}
+	o := options{lease: holder.DefaultLease, maxOpen: admission.DefaultMaxOpen, spin: true}
 	for _, opt := range opts {
 		opt(&o)
 	}

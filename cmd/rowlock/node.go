@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/owner"
 	"rowlock/internal/logqueue"
+	"rowlock/internal/net/transport"
 	"rowlock/internal/node"
 	"rowlock/internal/node/gctune"
 )
@@ -101,9 +102,7 @@ func networkFlags(cmd *cobra.Command, cfg *node.Config) {
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without TLS: whoever can connect is an admin")
 	f.StringSliceVar(&cfg.HTTPNames, "http-names", nil, "host names for HTTP to answer to, besides IP addresses, this machine's, and those advertised or certified")
 	f.IntVar(&cfg.MaxTxns, "max-txns", owner.DefaultMaxTxns, "the most transactions of one client, each counted once for each of its shards here")
-	// --spin halved a night's median together with the clients' WithSpin, and gained little alone. It is off because it fills a core.
-	// Turn it on if the clients spin, and the node has cores to itself (journal/spinning.md).
-	f.DurationVar(&cfg.Spin, "spin", 0, "while busy, look for requests this long before sleeping, such as 200us; it fills a core")
+	f.DurationVar(&cfg.Spin, "spin", transport.DefaultSpin, "while busy, look for requests this long before sleeping, on a core that nobody else wants; 0 for never")
 	f.StringVar(&cfg.Listen.HTTP, "http", "", "where it serves HTTP (default: the port after --listen)")
 	f.StringVar(&cfg.Listen.Etcd, "etcd-listen", "", "where it serves etcd's clients, as a coordinator (default: two ports after)")
 	f.StringVar(&cfg.Listen.Peer, "peer-listen", "", "where it speaks raft, as a coordinator (default: three ports after)")

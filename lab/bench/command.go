@@ -117,8 +117,8 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Consoles, "consoles", 0, "make the requests of this many open consoles, each at another node")
 	f.DurationVar(&c.RoundTrip, "round-trip", 0, "reach the nodes through a proxy that adds this to a round trip, and up to as much again")
 	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
-	f.DurationVar(&c.Spin, "spin", 0, "the --spin of each node that it starts")
-	f.DurationVar(&c.ClientSpin, "client-spin", 0, "the WithSpin of each client")
+	f.BoolVar(&c.NoSpin, "no-spin", false, "start nodes with --spin 0")
+	f.BoolVar(&c.NoClientSpin, "no-client-spin", false, "dial clients WithoutSpinning")
 	f.StringVar(&c.ServerCores, "server-cores", "", "pin the nodes to these `cores`: 0-3 to share them, 0-1/2-3 to deal them out")
 	f.StringVar(&c.GeneratorCores, "generator-cores", "", "pin this process to these `cores`")
 	// --keep-awake took the p99 of the generator's lateness from 512-1,587 µs to 98-240 µs. It is off because it burns the cores, and

@@ -30,8 +30,8 @@ type Config struct {
 	Consoles       int      `json:"consoles,omitempty"`
 	KeepAwake      bool     `json:"keep_awake"`
 
-	Spin       time.Duration `json:"spin_ns,omitempty"`
-	ClientSpin time.Duration `json:"client_spin_ns,omitempty"`
+	NoSpin       bool `json:"no_spin,omitempty"`
+	NoClientSpin bool `json:"no_client_spin,omitempty"`
 
 	Seed      uint64        `json:"seed"`
 	Duration  time.Duration `json:"duration_ns"`

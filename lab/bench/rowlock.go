@@ -22,7 +22,7 @@ func Rowlock(binary string) Starter {
 		sys, seeds := &System{Name: "rowlock", Stop: func() {}, Cluster: &Cluster{}}, c.Addr
 		if len(seeds) == 0 {
 			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
-				LockMemory: c.LockMemory, TLS: c.TLS, Env: []string{"ROWLOCK_SPIN=" + c.Spin.String()}})
+				LockMemory: c.LockMemory, TLS: c.TLS, Env: c.nodeEnv()})
 			if err != nil {
 				return nil, err
 			}
@@ -40,7 +40,7 @@ func Rowlock(binary string) Starter {
 				stop()
 			}
 		}
-		sys.Connect = sys.Cluster.dial(sys.Cluster.network, rowlock.WithSpin(c.ClientSpin))
+		sys.Connect = sys.Cluster.dial(sys.Cluster.network, c.clientOptions()...)
 		if c.SingleRequests {
 			sys.Connect = dialPublic(seeds, c.Certs, sendSingleRequests)
 		} else if c.PublicAPI {
@@ -52,6 +52,20 @@ func Rowlock(binary string) Starter {
 		}
 		return sys, nil
 	}
+}
+
+func (c Config) nodeEnv() []string {
+	if c.NoSpin {
+		return []string{"ROWLOCK_SPIN=0"}
+	}
+	return nil
+}
+
+func (c Config) clientOptions() []rowlock.Option {
+	if c.NoClientSpin {
+		return []rowlock.Option{rowlock.WithoutSpinning()}
+	}
+	return nil
 }
 
 // A Cluster is what it takes to cause faults in rowlock.

@@ -36,7 +36,7 @@ type Config struct {
 	Seeds   []string
 	Cluster string // as in holder.Config
 	Lease   time.Duration
-	Spin    time.Duration                                            // see transport.Group.Spin
+	Spin    bool                                                     // see transport.Group.Spin
 	TLS     func() *tls.Config                                       // nil for none
 	Dial    func(ctx context.Context, addr string) (net.Conn, error) // nil for TCP
 	Ended   func(*holder.Txn)                                        // called during a step
@@ -82,7 +82,9 @@ func newDriver(config Config) *Driver {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	if config.Dial == nil {
 		d.readers = transport.NewGroup(d.receive)
-		d.readers.Spin(config.Spin)
+		if config.Spin {
+			d.readers.Spin()
+		}
 	}
 	_, _ = rand.Read(d.token[:]) // it never fails
 	seeds := slices.Clone(config.Seeds)

@@ -32,6 +32,9 @@ const (
 	keptBuffer = 512 << 10 // a write buffer that has grown past this is left to the collector; a call of a thousand long keys fits
 )
 
+// DefaultSpin is how long a busy node looks for requests before it sleeps: a few times what a wake-up takes on a virtual machine.
+const DefaultSpin = 200 * time.Microsecond
+
 // A connection has a write buffer only while it has something to write. So an idle one takes less memory, a large
 // message makes no garbage, and a core writes to memory that is in its cache.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}

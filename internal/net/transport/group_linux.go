@@ -2,13 +2,14 @@ package transport
 
 import (
 	"os"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/notify"
 )
 
 // A Group reads the connections of one client on a single goroutine, which waits for an epoll of its own as others wait for a socket.
@@ -19,9 +20,12 @@ import (
 type Group struct {
 	step    Step
 	epoll   int
-	file    *os.File // the same, in the runtime's hands; nil if the system could not provide one
+	bell    int      // an epoll of that one, through which the runtime hears of it unless lookouts are watching
+	file    *os.File // the bell, in the runtime's hands; nil if the system could not provide one
 	running sync.WaitGroup
-	spinner spinner
+	spins   atomic.Bool
+	arrived notify.Signal // from a lookout
+	closed  atomic.Bool
 
 	mu      sync.Mutex
 	members map[int32]*member // by file descriptor
@@ -29,7 +33,6 @@ type Group struct {
 	reading   sync.Mutex // the goroutine has it, or one that helps
 	ready     []*member
 	handleAll func(clock.Time) // those
-	closed    bool
 }
 
 type member struct {
@@ -45,36 +48,51 @@ const perStep = 8
 
 // NewGroup returns a Group that handles messages only within calls of step.
 func NewGroup(step Step) *Group {
-	g := &Group{step: step, members: map[int32]*member{}}
+	g := &Group{step: step, arrived: notify.New(), members: map[int32]*member{}}
 	g.handleAll = func(now clock.Time) {
 		for _, m := range g.ready {
 			m.handleAll(now)
 		}
 	}
+	if g.open() {
+		g.running.Go(g.run)
+	}
+	return g
+}
+
+func (g *Group) open() (ok bool) {
 	var err error
 	if g.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-		return g
+		return false
 	}
-	_ = unix.SetNonblock(g.epoll, true) // or the runtime will not watch it
-	file := os.NewFile(uintptr(g.epoll), "links")
-	if file.SetDeadline(time.Time{}) != nil { // that is how to ask whether it does
+	if g.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+		_ = unix.SetNonblock(g.bell, true) // or the runtime will not watch it
+		file := os.NewFile(uintptr(g.bell), "links")
+		if file.SetDeadline(time.Time{}) == nil && g.setBell(unix.EPOLL_CTL_ADD, unix.EPOLLIN) == nil { // the first asks whether it does
+			g.file = file
+			return true
+		}
 		_ = file.Close()
-		return g
 	}
-	g.file = file
-	g.running.Go(g.run)
-	return g
+	_ = unix.Close(g.epoll)
+	return false
+}
+
+func (g *Group) setBell(op int, events uint32) error {
+	return unix.EpollCtl(g.bell, op, g.epoll, &unix.EpollEvent{Events: events})
 }
 
 // Close may be called once every Join has returned.
 func (g *Group) Close() {
-	if g.file != nil {
-		g.reading.Lock()
-		g.closed = true
-		g.reading.Unlock()
-		_ = g.file.Close()
-		g.running.Wait()
+	if g.file == nil || g.closed.Swap(true) {
+		return
 	}
+	g.arrived.Send()
+	_ = g.file.Close()
+	g.running.Wait()
+	g.reading.Lock()
+	defer g.reading.Unlock()
+	_ = unix.Close(g.epoll)
 }
 
 // Join has handle called with each message that arrives on c, until that or the connection fails. Then it frees c.
@@ -107,10 +125,34 @@ func (g *Group) Join(c *Conn, handle Handler) error {
 func (g *Group) run() {
 	raw, _ := g.file.SyscallConn() // it fails only for a nil file
 	_ = raw.Read(func(uintptr) (done bool) {
-		for g.spinner.woke(); g.read() || g.spinner.spin(g.yieldAndRead); {
+		g.readAll()
+		if w := lookouts.present.Load(); w != nil && g.spins.Load() {
+			g.readDuring(w)
 		}
 		return false // wait for more, until the file is closed
 	})
+}
+
+// readDuring silences the bell meanwhile, or every reply would wake a thread of the runtime's as well.
+func (g *Group) readDuring(w *watch) {
+	if !w.join(g.epoll, g.arrived) {
+		return
+	}
+	_ = g.setBell(unix.EPOLL_CTL_MOD, 0) // a change cannot fail
+	for !g.closed.Load() && !w.ended.Load() {
+		<-g.arrived
+		g.readAll()
+	}
+	_ = g.setBell(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+	g.readAll() // the bell may not ring for what came before
+}
+
+func (g *Group) readAll() {
+	for g.read() {
+		if g.spins.Load() {
+			lookouts.noteRead()
+		}
+	}
 }
 
 func (g *Group) read() (some bool) {
@@ -129,7 +171,7 @@ func (g *Group) Help() {
 }
 
 func (g *Group) readReady() (some bool) {
-	if g.closed || !g.findReady() {
+	if g.closed.Load() || !g.findReady() {
 		return false
 	}
 	began := clock.Now()
@@ -155,14 +197,8 @@ func (g *Group) findReady() (some bool) {
 	return n > 0
 }
 
-// yieldAndRead first lets the callers that have been woken run, on this thread, which is awake.
-func (g *Group) yieldAndRead() (some bool) {
-	runtime.Gosched()
-	return g.read()
-}
-
-// Spin has g look for more for up to so long before it sleeps.
-func (g *Group) Spin(most time.Duration) { g.spinner.most.Store(int64(most)) }
+// Spin lets g have lookouts while the process is busy.
+func (g *Group) Spin() { g.spins.Store(true) }
 
 // read makes the one system call for this step, and makes it before the step, which others may be waiting for.
 func (m *member) read() {

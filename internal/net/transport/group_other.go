@@ -2,8 +2,6 @@
 
 package transport
 
-import "time"
-
 // A Group has each connection read by its own goroutine on this system.
 type Group struct{ step Step }
 
@@ -17,7 +15,7 @@ func (*Group) Close() {}
 func (g *Group) Join(c *Conn, handle Handler) error { return c.InSteps(g.step, handle) }
 
 // Spin does nothing here.
-func (g *Group) Spin(time.Duration) {}
+func (g *Group) Spin() {}
 
 // Help does nothing here.
 func (*Group) Help() {}

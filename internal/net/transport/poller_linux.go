@@ -228,20 +228,19 @@ func (p *Poller) endTurn(r *reader, took time.Duration, err error) {
 
 // Spin has p look for more for up to so long before it sleeps.
 func (p *Poller) Spin(most time.Duration) {
-	if p != nil && p.parker == nil { // the only core has other work
-		p.spinner.most.Store(int64(most))
+	if p != nil {
+		p.spinner.allow(most)
 	}
 }
 
 func (p *Poller) wait(events *events) (n int) {
+	defer p.spinner.endWait()
 	if p.spinner.spin(func() bool {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // to a thread that the last reply has woken on this core
 		n = p.poll(events)
 		return n > 0
 	}) {
 		return n
 	}
-	defer p.spinner.woke()
 	if n = p.parker.park(events); n == 0 {
 		n, _ = unix.EpollWait(p.epoll, events[:], -1) // it fails only when a signal interrupts it
 	}

@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/notify"
+)
+
+// Go wakes idle threads one after another, and lets each sleep again the moment that it has nothing to run. So in a busy process
+// they are always too few, and every reply waits for one: first to be noticed, and then for its caller to run. See journal/spinning.md.
+//
+// A lookout is a goroutine that keeps a thread awake instead. It looks for replies to all the process's Groups, and when it finds some,
+// it leaves its thread to their reader and their callers. It goes on with the next thread that runs out of work.
+//
+// There are lookouts only while replies come so often that sleeping costs much of a core too, the process has cores to spare,
+// and nobody else wants those (crowding). That is decided anew for each shift.
+const (
+	shift = 50 * time.Millisecond
+	// It takes so many reads a second to have one lookout, and twice as many more for each further one.
+	readsForLookout = 10_000
+	mostLookouts    = 3 // five gained nothing more
+	// A thread that has a lookout to run never asks the runtime about the process's other sockets. So some must still run out of work.
+	mostOfCores = 0.7
+)
+
+// lookouts are, like the scheduler, the whole process's.
+var lookouts roster
+
+type roster struct {
+	reads   atomic.Int64 // since the latest review
+	present atomic.Pointer[watch]
+
+	mu       sync.Mutex // held for as long as a watch lasts
+	reviewed clock.Time
+	cpu      time.Duration // that the process had used by then
+	cores    [mostLookouts]crowding
+}
+
+// noteRead begins a watch if it is time for one.
+func (r *roster) noteRead() {
+	const perShift = int64(readsForLookout * shift / time.Second)
+	if r.reads.Add(1)%perShift == 0 && r.mu.TryLock() {
+		go func() {
+			defer r.mu.Unlock()
+			if n := r.review(0); n > 0 {
+				r.keepWatch(n)
+			}
+		}()
+	}
+}
+
+// review returns how many lookouts the next shift is to have.
+func (r *roster) review(had int) int {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for a wrong argument
+	now, cpu := clock.Now(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
+	seconds := max(now.Sub(r.reviewed), 1).Seconds()
+	reads, busy := float64(r.reads.Swap(0))/seconds, (cpu-r.cpu).Seconds()/seconds
+	r.reviewed, r.cpu = now, cpu
+	for i := range r.cores {
+		if r.cores[i].isCrowded(now) {
+			return 0
+		}
+	}
+	if n := lookoutsFor(reads, busy-float64(had), runtime.GOMAXPROCS(0)); n > 0 && idleCores.areEnough(now) {
+		return n
+	}
+	return 0
+}
+
+// lookoutsFor returns all that are needed, or none. Too few are seldom looking, and are slower than the runtime.
+func lookoutsFor(readsPerSecond, busyCores float64, cores int) int {
+	n := int(min((readsPerSecond/readsForLookout+1)/2, mostLookouts))
+	if n*coresPerSpinner > cores || busyCores+float64(n) > mostOfCores*float64(cores) {
+		return 0
+	}
+	return n
+}
+
+func (r *roster) keepWatch(n int) {
+	w, err := newWatch()
+	if err != nil {
+		return // the runtime goes on watching
+	}
+	defer w.close()
+	r.present.Store(w)
+	defer r.present.Store(nil)
+	for ; n > 0; n = r.review(n) {
+		w.standShift(r.cores[:n])
+	}
+}
+
+// A watch is one unbroken run of shifts. A Group joins it when it next reads.
+type watch struct {
+	epoll   int      // of the Groups' own
+	readers sync.Map // a notify.Signal for each of those
+	ended   atomic.Bool
+	closing sync.Mutex
+}
+
+func newWatch() (*watch, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &watch{epoll: epoll}, err
+}
+
+func (w *watch) close() {
+	w.closing.Lock()
+	defer w.closing.Unlock()
+	w.ended.Store(true)
+	for _, arrived := range w.readers.Range {
+		arrived.(notify.Signal).Send()
+	}
+	_ = unix.Close(w.epoll)
+}
+
+// join reports whether arrived will be sent whenever something arrives at a Group's epoll, and when w ends.
+func (w *watch) join(epoll int, arrived notify.Signal) bool {
+	w.closing.Lock()
+	defer w.closing.Unlock()
+	if w.ended.Load() {
+		return false
+	}
+	w.readers.Store(int32(epoll), arrived)
+	return unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(epoll)}) == nil
+}
+
+// standShift has one lookout for each of cores. The first stays until the others have gone, so that somebody is always looking.
+func (w *watch) standShift(cores []crowding) {
+	var over atomic.Bool
+	var left atomic.Int32
+	end := clock.Now().Add(shift)
+	stand := func(core *crowding) {
+		for now := clock.Now(); !over.Load(); {
+			if now = w.look(core, now); now >= end || core.isCrowded(now) {
+				over.Store(true)
+			}
+		}
+		left.Add(1)
+	}
+	for i := 1; i < len(cores); i++ {
+		go stand(&cores[i])
+	}
+	for stand(&cores[0]); int(left.Load()) < len(cores); {
+		w.look(&cores[0], clock.Now())
+	}
+}
+
+func (w *watch) look(core *crowding, began clock.Time) (now clock.Time) {
+	var events events // many, since its next look may be behind a long run queue
+	n := pollNow(w.epoll, events[:])
+	if n == 0 {
+		return core.giveWay(began)
+	}
+	for _, e := range events[:n] {
+		arrived, _ := w.readers.Load(e.Fd)
+		arrived.(notify.Signal).Send()
+	}
+	runtime.Gosched()
+	return clock.Now()
+}

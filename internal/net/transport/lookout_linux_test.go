@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+func TestAProcessHasLookoutsOnlyIfItIsBusyAndHasCoresToSpare(t *testing.T) {
+	for name, c := range map[string]struct {
+		reads, busy float64
+		cores, want int
+	}{
+		"quiet":         {5_000, 1, 32, 0},
+		"busy":          {15_000, 1, 4, 1},
+		"very busy":     {500_000, 10, 32, mostLookouts},
+		"few cores":     {15_000, 0.5, 3, 0},
+		"too few would": {60_000, 1, 8, 0},
+		"cores in use":  {15_000, 22, 32, 0},
+	} {
+		if n := lookoutsFor(c.reads, c.busy, c.cores); n != c.want {
+			t.Errorf("%s: %d lookouts, want %d", name, n, c.want)
+		}
+	}
+}
+
+// beginWatch keeps the roster from beginning one of its own until end is called.
+func beginWatch(t *testing.T) (w *watch, end func()) {
+	w, err := newWatch()
+	if err != nil {
+		t.Fatal(err)
+	}
+	lookouts.mu.Lock()
+	lookouts.present.Store(w)
+	return w, func() {
+		lookouts.present.Store(nil)
+		w.close()
+		lookouts.mu.Unlock()
+	}
+}
+
+// converse has a Group read one message after another until stop is called. Each is sent only once the last has been handled,
+// so one that went unnoticed would end the count for good.
+func converse(t *testing.T, g *Group) (count *atomic.Int64, stop func()) {
+	client, server := pair(t)
+	var stopped atomic.Bool
+	var joined sync.WaitGroup
+	count = new(atomic.Int64)
+	send := func() {
+		server.Queue(&wire.Reply{})
+		server.Flush()
+	}
+	g.Spin()
+	send()
+	joined.Go(func() {
+		_ = g.Join(client, func([]byte, clock.Time) error {
+			if count.Add(1); stopped.Load() {
+				return errors.New("enough")
+			}
+			time.AfterFunc(20*time.Microsecond, send)
+			return nil
+		})
+	})
+	return count, func() {
+		stopped.Store(true)
+		joined.Wait()
+	}
+}
+
+func (w *watch) has(g *Group) bool {
+	_, has := w.readers.Load(int32(g.epoll))
+	return has
+}
+
+func TestNoReplyGoesUnnoticedAsLookoutsComeAndGo(t *testing.T) {
+	setIdleCores(t, false)
+	counts := map[*Group]*atomic.Int64{}
+	for range 5 {
+		g := newGroup(t)
+		count, stop := converse(t, g)
+		defer stop()
+		counts[g] = count
+	}
+	for round := range 9 {
+		w, end := beginWatch(t)
+		before := map[*Group]int64{}
+		for g, count := range counts {
+			for !w.has(g) {
+				time.Sleep(time.Millisecond)
+			}
+			before[g] = count.Load()
+		}
+		// In some rounds nobody looks, so that a reply is unread when the watch ends.
+		for g, count := range counts {
+			for round%3 > 0 && count.Load() < before[g]+3 {
+				w.standShift(make([]crowding, round%3))
+			}
+		}
+		end()
+	}
+}
+
+func TestAGroupClosesDuringAWatch(t *testing.T) {
+	w, end := beginWatch(t)
+	defer end()
+	var closed atomic.Bool
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	looking.Go(func() {
+		for !closed.Load() {
+			w.standShift(make([]crowding, 1))
+		}
+	})
+	g := newGroup(t)
+	_, stop := converse(t, g)
+	for !w.has(g) {
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	defer time.AfterFunc(time.Minute, func() { panic("Close waits for the watch to end") }).Stop()
+	g.Close()
+	closed.Store(true)
+}
