@@ -47,7 +47,7 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 	pay := func(class Class) job {
 		return func(ctx context.Context, n uint64, due clock.Time) {
 			r := dice(env.stream(class), n)
-			calls := g.draw(r, nil)
+			calls := g.draw(r, nil, nil)
 			if p.Merchants > 0 {
 				calls[0] = call{calls[0].table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(merchants.draw(r))}}
 			}
@@ -56,7 +56,7 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, due.Add(p.Deadline).Sub(clock.Now()))
 			defer cancel()
-			g.commitInTime(ctx, shortTxn{Outcome{Class: class, Due: due, Begun: clock.Now()}, n, calls})
+			g.commitInTime(ctx, shortTxn{Outcome{Class: class, Due: due, Begun: clock.Now()}, n, calls, nil})
 		}
 	}
 	var bystanders sync.WaitGroup

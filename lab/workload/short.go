@@ -96,6 +96,7 @@ func (s Short) Run(ctx context.Context, env *Env) {
 		t := g.plan(n, due)
 		if t.Class != Waiter {
 			g.run(own, &t)
+			rooms.Put(t.room)
 			return
 		}
 		// It goes on alone, or a closed loop would soon have no callers left, and an open one too many transactions.
@@ -131,10 +132,23 @@ type shortTxn struct {
 	Outcome
 	number uint64
 	calls  []call
+	room   *room
 }
 
+// A room holds a usual transaction's calls. The generator's garbage would otherwise be twice the client's,
+// and each collection delays all transactions by milliseconds.
+type room struct {
+	calls [4]call
+	keys  [usualKeys]keyspace.Key
+}
+
+const usualKeys = 30
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
 func (g *shortGenerator) plan(n uint64, due clock.Time) shortTxn {
-	t := shortTxn{Outcome{Class: Bystander, Due: due, Begun: clock.Now()}, n, make([]call, 0, 4)}
+	room := rooms.Get().(*room)
+	t := shortTxn{Outcome{Class: Bystander, Due: due, Begun: clock.Now()}, n, room.calls[:0], room}
 	r := dice(g.stream, n)
 	if len(g.Beside) > 0 && r.Float64() < g.Inside {
 		// A call of its own, so that it waits holding nothing that a bystander could want.
@@ -154,7 +168,7 @@ func (g *shortGenerator) plan(n uint64, due clock.Time) shortTxn {
 	case PostingCalls:
 		t.calls = g.drawPosting(r, n, t.calls)
 	default:
-		t.calls = g.draw(r, t.calls)
+		t.calls = g.draw(r, t.calls, room.keys[:0])
 	}
 	if own := t.calls[before:]; g.AnyOrder {
 		r.Shuffle(len(own), func(a, b int) { own[a], own[b] = own[b], own[a] })
@@ -274,9 +288,10 @@ func (t *shortTxn) noteGrant(call int, grant Grant) {
 	t.Waited = t.Waited || grant.Waited > 0 && (call == 0 || t.Class == Bystander || t.Class == Waiter)
 }
 
-// draw appends one transaction's calls.
-func (g *shortGenerator) draw(r *rand.Rand, calls []call) []call {
-	keys := make([]keyspace.Key, 1+r.IntN(cmp.Or(g.MaxKeys, 30)))
+// draw appends one transaction's calls. It puts their keys in the capacity of keys, if they fit.
+func (g *shortGenerator) draw(r *rand.Rand, calls []call, keys []keyspace.Key) []call {
+	size := 1 + r.IntN(cmp.Or(g.MaxKeys, usualKeys))
+	keys = slices.Grow(keys, size)[:size]
 	count := min(g.MinTables+r.IntN(g.MaxTables-g.MinTables+1), g.Tables, len(keys))
 	tables := make([]int64, 0, 4)
 	for len(tables) < count {

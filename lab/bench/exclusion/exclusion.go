@@ -108,8 +108,12 @@ type txn struct {
 	checker *Checker
 	class   workload.Class
 	rows    []row
+	few     *[notedPerCall]row // where those are, until they outgrow it
 	ranges  map[keyspace.Table]heldRanges
 }
+
+// fewRows keeps the check from adding collections to what is measured.
+var fewRows = sync.Pool{New: func() any { return new([notedPerCall]row) }}
 
 // heldRanges are those that a grant tells of, and the mode of each.
 type heldRanges struct {
@@ -161,7 +165,10 @@ func (t *txn) noteGrant(table keyspace.Table, mode keyspace.Mode, keys []keyspac
 	if len(t.rows) > notedPerTxn {
 		t.forgetRows(func(row) bool { return true })
 	}
-	t.rows = slices.Grow(t.rows, min(len(keys), notedPerCall))
+	if t.few == nil {
+		t.few = fewRows.Get().(*[notedPerCall]row)
+		t.rows = t.few[:0]
+	}
 	stride := 1 + len(keys)/notedPerCall
 	for i := 0; i < len(keys); i += stride {
 		t.checker.bucket(row{table, keys[i]}).prefetch()
@@ -247,6 +254,10 @@ func (t *txn) forget() {
 		t.checker.bucket(r).prefetch()
 	}
 	t.forgetRows(func(row) bool { return true })
+	if t.few != nil {
+		fewRows.Put(t.few)
+		t.rows, t.few = nil, nil
+	}
 	if t.ranges != nil {
 		t.ranges = nil
 		t.publishRanges()
