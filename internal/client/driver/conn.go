@@ -30,13 +30,14 @@ type conn struct {
 	roundTrip time.Duration // the shortest yet
 	losses    uint32
 	lossesAt  clock.Time
+	ride      ride
 }
 
 func (c *conn) Send(r *wire.Request) {
 	if c.asked <= c.echo {
 		c.asked = clock.Time(r.Sent)
 	}
-	if c.stream.Queue(r) {
+	if c.driver.riders.board(c, c.stream.Queue(r), clock.Time(r.Sent)) {
 		c.driver.dirty = append(c.driver.dirty, c)
 	}
 }

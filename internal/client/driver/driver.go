@@ -68,6 +68,7 @@ type Driver struct {
 
 	holder   *holder.Holder
 	line     line
+	riders   riders
 	reply    wire.Reply // scratch space
 	asleep   bool       // no ticks until a kick
 	dirty    []*conn    // those that need a flush or a close after the turn

@@ -70,7 +70,9 @@ func (d *Driver) takeTurn() {
 		}
 	}
 	if began != 0 {
-		d.worked.Add(int64(min(clock.Now().Sub(began), longestTurn)))
+		now := clock.Now()
+		d.worked.Add(int64(min(now.Sub(began), longestTurn)))
+		d.endWaitsForRides(now)
 	}
 	var fewConns [8]*conn
 	var fewCalls [32]*Call
@@ -141,7 +143,9 @@ func (d *Driver) run(c *Call, now clock.Time) {
 		if c.flight != nil {
 			c.flight.begin()
 		}
+		d.riders.boarding = d.mayRide(t, c, now)
 		d.holder.Start(t, &c.Call, now)
+		d.riders.boarding = false
 	}
 }
 

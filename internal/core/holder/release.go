@@ -1,9 +1,25 @@
 package holder
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"rowlock/internal/clock"
+)
 
 // SetRelease makes c end the transaction.
 func (c *Call) SetRelease() { c.reset(releaseOp) }
+
+// IsRelease reports whether c does.
+func (c *Call) IsRelease() bool { return c.op == releaseOp }
+
+// UnhinderedFor returns how long ago t first asked for a lock, or 0 if it has waited for any, or has ended.
+func (t *Txn) UnhinderedFor(now clock.Time) time.Duration {
+	if t.state != active || t.queued > 0 || t.attemptBegan == 0 {
+		return 0
+	}
+	return now.Sub(t.attemptBegan)
+}
 
 // Drop releases a transaction that has made no call for locks, without the Holder and from any goroutine. Any other it leaves alone.
 func (t *Txn) Drop() { t.dropped.Store(true) }

@@ -1,0 +1,95 @@
+package driver
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
+)
+
+// withRequestsEvery returns a connection whose latest request has left just now.
+func withRequestsEvery(gap time.Duration) (d *Driver, c *conn, now clock.Time) {
+	d, now = &Driver{holder: holder.New(holder.Config{}, nil)}, clock.Now()
+	c = &conn{driver: d, stream: new(transport.Conn)}
+	for at := now.Add(-100 * gap); at <= now; at = at.Add(gap) {
+		d.riders.board(c, true, at)
+	}
+	return d, c, now
+}
+
+func (d *Driver) queueRelease(c *conn, first bool, now clock.Time) (write bool) {
+	d.riders.boarding = true
+	defer func() { d.riders.boarding = false }()
+	return d.riders.board(c, first, now)
+}
+
+func TestAReleaseWaitsOnlyWhereAnotherRequestIsLikelySoon(t *testing.T) {
+	for name, link := range map[string]struct {
+		gap, silence time.Duration
+		waits        bool
+	}{
+		"busy":          {longestRideWait / 2, longestRideWait / 2, true},
+		"thin":          {4 * longestRideWait, 0, false},
+		"fallen silent": {longestRideWait / 2, time.Second, false},
+	} {
+		d, c, now := withRequestsEvery(link.gap)
+		if write := d.queueRelease(c, true, now.Add(link.silence)); write == link.waits {
+			t.Errorf("%s: it is written at once: %v", name, write)
+		}
+	}
+}
+
+func TestWaitingReleasesLeaveWithTheNextRequestInOneWrite(t *testing.T) {
+	d, c, now := withRequestsEvery(longestRideWait / 2)
+	writes := []bool{d.queueRelease(c, true, now), d.queueRelease(c, false, now), d.riders.board(c, false, now), d.riders.board(c, false, now)}
+	d.endWaitsForRides(now.Add(longestRideWait))
+	if !slices.Equal(writes, []bool{false, false, true, false}) || len(d.dirty) > 0 {
+		t.Errorf("two releases and two other requests called for writes %v, and for %d more later", writes, len(d.dirty))
+	}
+}
+
+func TestALaterReleaseDoesNotProlongTheWaitForARide(t *testing.T) {
+	d, c, now := withRequestsEvery(longestRideWait / 2)
+	d.riders.timed = true
+	d.queueRelease(c, true, now)
+	d.queueRelease(c, false, now.Add(longestRideWait-1))
+	if d.endWaitsForRides(now.Add(longestRideWait - 1)); len(d.dirty) > 0 {
+		t.Error("they are written early")
+	}
+	if d.endWaitsForRides(now.Add(longestRideWait)); len(d.dirty) != 1 {
+		t.Errorf("they are written %d times", len(d.dirty))
+	}
+}
+
+func TestAWaitingReleaseLeavesAlthoughNothingElseHappens(t *testing.T) {
+	d, c, now := withRequestsEvery(longestRideWait / 2)
+	client, node := net.Pipe()
+	defer client.Close()
+	linked := make(chan *transport.Conn)
+	go func() {
+		in := transport.NewIncoming(node)
+		link, _ := in.Link(in)
+		linked <- link
+	}()
+	var err error
+	if c.stream, err = transport.Client(t.Context(), client, nil); err != nil {
+		t.Fatal(err)
+	}
+	link := <-linked
+	_ = node.SetDeadline(time.Now().Add(time.Minute))
+	for range 3 {
+		d.With(func(*holder.Holder, clock.Time) {
+			d.riders.boarding, c.ride.left, now = true, clock.Now(), clock.Now()
+			c.Send(&wire.Request{Op: wire.Op_RELEASE, Sent: int64(now)})
+			d.riders.boarding = false
+		})
+		if _, err := link.Read(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
