@@ -36,11 +36,14 @@ func loadCerts(cfg Config) (*certs.Folder, error) {
 }
 
 // clientOptions are for the gateway's clients. They share the node's certificates, which outlast files that are no good.
-func (n *node) clientOptions() []rowlock.Option {
-	if n.network.certs == nil {
-		return nil
+func (n *node) clientOptions() (opts []rowlock.Option) {
+	if n.cfg.Spin == 0 {
+		opts = append(opts, rowlock.WithoutSpinning())
 	}
-	return []rowlock.Option{driver.TLSOption(n.network.certs.Dialling).(rowlock.Option)}
+	if n.network.certs == nil {
+		return opts
+	}
+	return append(opts, driver.TLSOption(n.network.certs.Dialling).(rowlock.Option))
 }
 
 // goesBy reports whether a browser may call the node by a name.
