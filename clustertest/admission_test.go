@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -176,4 +177,39 @@ func TestAFirstCallThatWaitsBehindAPileEndsLikeAnyOther(t *testing.T) {
 	eventually(t, "no call is pending", func() bool { return driver.PendingOf(c)() == 0 })
 	_, err = c.Begin().LockTable(soon(t), table, x)
 	wantErr(t, err, nil)
+}
+
+// Their calls are granted at a shard that is well, and cannot return while their locks at another are in doubt.
+func TestTransactionsInDoubtKeepNoNewOneInTheLobby(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 2})
+	away := cluster.Nodes()[1]
+	absent, present := tableOn(t, cluster, away.Name, true), tableOn(t, cluster, away.Name, false)
+	inReach, cut := context.WithCancel(t.Context())
+	c := dial(t, cluster, rowlock.WithLease(time.Hour), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != cluster.Seeds()[1] {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+		conn, err := new(net.Dialer).DialContext(inReach, "tcp", addr)
+		if err == nil {
+			context.AfterFunc(inReach, func() { conn.Close() })
+		}
+		return conn, err
+	}))
+	txns := make([]*rowlock.Txn, admission.Window)
+	for i := range txns {
+		txns[i] = c.Begin()
+		lock(t, txns[i], absent, x, int64(i))
+	}
+	cut()
+	eventually(t, "all are in doubt", func() bool {
+		return !slices.ContainsFunc(txns, func(txn *rowlock.Txn) bool { return txn.Err() == nil })
+	})
+	for i, txn := range txns {
+		go txn.TryLock(t.Context(), present, x, rowlock.Int(int64(i)))
+	}
+	eventually(t, "all are granted", func() bool {
+		return total(t, cluster, func(s api.Stats) int64 { return int64(s.Txns) }) == 2*admission.Window
+	})
+	lock(t, c.Begin(), present, x, -1)
 }

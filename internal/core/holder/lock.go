@@ -336,6 +336,7 @@ func (c *Call) granters(yield func(*branch) bool) {
 func (h *Holder) succeed(c *Call) {
 	t := c.txn
 	if c.reports > 0 || !h.vouched(t) {
+		c.Ticket.StepAside() // it waits for another shard than that whose window it takes up
 		return
 	}
 	safe := clock.Time(math.MaxInt64)
