@@ -30,6 +30,7 @@ const clients, spares = 8, 4
 type rig struct {
 	*testing.T
 	owner   *server.Server
+	addr    string
 	links   atomic.Int64
 	mayDial atomic.Bool
 	paused  sync.RWMutex // while it is locked, the relays hear nothing from the owner
@@ -88,12 +89,11 @@ func newRig(t *testing.T, relaysInReach bool) *rig {
 	r := &rig{T: t, granted: make(chan error, clients)}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	var addr string
-	r.owner, addr = r.startServer()
+	r.owner, r.addr = r.startServer()
 	r.owner.SetLease(clock.Now().Add(time.Hour))
 	r.must(r.owner.Open(0, 1, false))
 	dial := func(ctx context.Context, to string) (net.Conn, error) {
-		if to == addr {
+		if to == r.addr {
 			r.direct.Add(1)
 		} else if r.detours.Add(1); !relaysInReach {
 			return nil, errors.New("no route")
@@ -101,7 +101,7 @@ func newRig(t *testing.T, relaysInReach bool) *rig {
 		return new(net.Dialer).DialContext(ctx, "tcp", to)
 	}
 	for i := range int64(clients) {
-		c, err := rowlock.Dial(t.Context(), []string{addr}, rowlock.WithDialer(dial), rowlock.WithLease(time.Minute))
+		c, err := rowlock.Dial(t.Context(), []string{r.addr}, rowlock.WithDialer(dial), rowlock.WithLease(time.Minute))
 		r.must(err)
 		t.Cleanup(func() { c.Close() })
 		r.clients, r.holders = append(r.clients, c), append(r.holders, c.Begin())
@@ -209,6 +209,25 @@ func TestClientsThatCannotReachARelayKeepTheirLinks(t *testing.T) {
 	if r.wantNothingLost(); r.links.Load() != 0 {
 		t.Errorf("%d links are relayed", r.links.Load())
 	}
+}
+
+func TestAClientWithAShortLeaseIgnoresRelays(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, false)
+	c, err := rowlock.Dial(t.Context(), []string{r.addr}, rowlock.WithLease(wire.MinLease), rowlock.WithDialer(func(ctx context.Context, to string) (net.Conn, error) {
+		if to != r.addr {
+			t.Error("it has dialled a relay, whose silence would outlast its lease")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", to)
+	}))
+	r.must(err)
+	defer c.Close()
+	r.await("the others have not tried three times", func() bool {
+		txn := c.Begin()
+		_, _ = txn.Lock(t.Context(), 1, rowlock.Shared, rowlock.Int(0)) // only a client that is at work is invited
+		_ = txn.Release(t.Context())
+		return r.detours.Load() >= 3*clients
+	})
 }
 
 func TestClientsReturnToTheOwnerWhenTheirTrunksBreak(t *testing.T) {
