@@ -43,3 +43,4 @@ The oracle forgets a wait at a failover only if no audit found it older than 3 m
 - That a client's `RESUME` shows that it has asked again. It can fail in between, so it must be heard for another second, or for 100 ms after an UNDO. 100 ms and two round trips were too little on a route that had just turned slow.
 - That an UNDO always withdraws something at the next owner. One that found nothing left the lost wait standing, and twice in 55,000 seeds a transaction was aborted for a call that had returned. Any UNDO now ends it, and the oracle requires the call to be out.
 - That a client which has resumed, and has not asked again in 0.3 s, must be deaf. A model-run review showed one that had nothing to repeat, since its isolated owner had confirmed the withdrawal (`TestAWaitThatEndedAtAnIsolatedOwnerClosesNoCycle`). No wait counts while its client is heard.
+- That no edge need lead to a victim. A standby that has missed the verdict brings it back, so those to a mirrored one now stay until its locks go (`TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack`).

@@ -13,3 +13,5 @@ With standbys a settlement no longer lengthens its owner's lease. But a mirrored
 **What a fix needs.** Such a call could fail before the 2 s are over, though it may be on no cycle. That would start settlements over, against rule 26.4. Or a standby could take waits and report their edges before it may grant. Neither has been tried.
 
 **Test.** `TestACycleEndsInTimeThoughItsOwnerPausesUnderTheLongestLease` in `lab/sim/world`.
+
+**The grace.** For 0.6 s after a failover, the victim of a cycle through that shard now keeps its locks only until its owner's lease ends, or for 0.3 s. No trust reaches further. That saves 0.3 to 0.5 s, unless that owner has a long lease too (`TestADeafVictimOfACycleThatHasMetAFailoverKeepsItsLocksOnlyWhileItTrustsThem`).

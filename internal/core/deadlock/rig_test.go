@@ -93,7 +93,7 @@ func (r *rig) newShard() *shard {
 		Memory: r.memory, Slice: r.slice,
 		Branch: func(id deadlock.TxnID) *locktable.Branch { return s.branches[id] },
 		Heard:  func(*locktable.Branch) (clock.Time, bool) { return cmp.Or(r.lastHeard, r.now), !r.disconnected },
-		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) {
+		Condemn: func(b *locktable.Branch, cycle *wire.Cycle, _ bool) {
 			t := r.txns[b.ID.Seq]
 			if t.cycle == nil {
 				r.victims = append(r.victims, t)

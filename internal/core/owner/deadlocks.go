@@ -81,7 +81,7 @@ func (s *shard) joinFeeds() {
 		if s.shareOf(f) == nil {
 			s.feeds = append(s.feeds, shardFeed{s.reporter.Open(func() { f.enqueue(s) }), f})
 			if s.epoch > 1 || s.counts.Probes > 0 { // its searcher may have kept earlier waits, and must know whom to ask about them
-				f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch})
+				f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Promoted: s.trustedBefore == 0 && s.now == s.openedAt && s.epoch > 1})
 			}
 		}
 		s.shareOf(f).SetFirst(f == feeds.first)
@@ -191,7 +191,7 @@ func (s *shard) newReporter() *edges.Reporter {
 			ss := branchOf(b).session
 			return ss.lastHeard(), ss.Open()
 		},
-		Condemn: func(b *locktable.Branch, cycle *wire.Cycle) { s.breakCycle(branchOf(b), cycle) },
+		Condemn: func(b *locktable.Branch, cycle *wire.Cycle, overdue bool) { s.breakCycle(branchOf(b), cycle, overdue) },
 		Recall:  func(b *locktable.Branch, call uint64) { s.recall(branchOf(b), call) },
 		Pass: func(w *locktable.Wait) {
 			s.counts.Passes++

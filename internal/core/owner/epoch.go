@@ -47,6 +47,9 @@ func (o *Owner) Open(number int, epoch uint64, inherit bool, now clock.Time) err
 		s.create()
 	}
 	s.state, s.epoch, s.fence, s.openedAt = serving, epoch, int64(epoch)<<wire.FenceCountBits, s.now
+	if s.trustedBefore = 0; inherit {
+		s.trustedBefore = s.now.Add(wire.MaxTrust)
+	}
 	o.announce(number, epoch)
 	s.joinFeeds()
 	s.unlock()

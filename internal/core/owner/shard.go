@@ -42,6 +42,8 @@ type shard struct {
 	fence    int64
 	openedAt clock.Time
 	frozenAt clock.Time
+	// After a move, the trust that the owner before has given can last until then. Otherwise it is 0.
+	trustedBefore clock.Time
 
 	locks      *locktable.Shard // nil while it is absent
 	reporter   *edges.Reporter  // likewise

@@ -26,7 +26,7 @@ func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) (has bool
 		if b := s.branch(id); b != nil && b.locks != nil && !s.standsBy() {
 			has = true
 			if s.state == serving {
-				s.condemn(b, nil, reason)
+				s.condemn(b, nil, reason, false)
 			}
 		}
 		s.unlock()
@@ -35,14 +35,18 @@ func (o *Owner) Kill(id deadlock.TxnID, reason string, now clock.Time) (has bool
 }
 
 // condemn makes b a victim, unless it is one. It keeps the cycle. The shard is being served.
-func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string) {
+func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string, overdue bool) {
 	if b.verdict != nil {
 		return
 	}
 	// The deadline is read and VICTIM queued in one step. A renewal in between could be answered with a trust that reaches
 	// past the deadline, before the client knows that it does not hold for b.
 	b.session.mu.Lock()
-	s.sentence(b, cycle, reason, b.session.heard.Add(wire.VictimGrace-b.session.forgiven))
+	deadline := b.session.heard.Add(wire.VictimGrace - b.session.forgiven)
+	if overdue { // no trust reaches past the node's lease
+		deadline = min(deadline, max(clock.Time(s.o.leaseEnd.Load()), s.trustedBefore, s.now.Add(wire.VictimGrace-mostForgiven)))
+	}
+	s.sentence(b, cycle, reason, deadline)
 	s.tellVictim(b)
 	b.session.mu.Unlock()
 

@@ -341,7 +341,9 @@ type Report struct {
 	Closed  bool     `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
 	Finding *Finding `protobuf:"bytes,6,opt,name=finding,proto3" json:"finding,omitempty"`
 	// It is about no shard, and is answered by PONG.
-	Ping          bool `protobuf:"varint,7,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,7,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The epoch has just begun, by a failover.
+	Promoted      bool `protobuf:"varint,8,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *Report) GetFinding() *Finding {
 func (x *Report) GetPing() bool {
 	if x != nil {
 		return x.Ping
+	}
+	return false
+}
+
+func (x *Report) GetPromoted() bool {
+	if x != nil {
+		return x.Promoted
 	}
 	return false
 }
@@ -568,13 +577,15 @@ func (x *LostWait) GetCall() uint64 {
 }
 
 type Order struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Step          Order_Step             `protobuf:"varint,3,opt,name=step,proto3,enum=rowlock.wire.Order_Step" json:"step,omitempty"`
-	Id            uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
-	Hops          []*Hop                 `protobuf:"bytes,5,rep,name=hops,proto3" json:"hops,omitempty"`
-	Cycle         *Cycle                 `protobuf:"bytes,6,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Step  Order_Step             `protobuf:"varint,3,opt,name=step,proto3,enum=rowlock.wire.Order_Step" json:"step,omitempty"`
+	Id    uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Hops  []*Hop                 `protobuf:"bytes,5,rep,name=hops,proto3" json:"hops,omitempty"`
+	Cycle *Cycle                 `protobuf:"bytes,6,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The cycle may have stood through a failover, so its victim gets no more grace than safety needs.
+	Overdue       bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +660,13 @@ func (x *Order) GetCycle() *Cycle {
 		return x.Cycle
 	}
 	return nil
+}
+
+func (x *Order) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
 }
 
 // The answer to the order with the same id.
@@ -737,7 +755,7 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x05NEEDS\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
-	"\x04HELD\x10\x03\"\xcf\x01\n" +
+	"\x04HELD\x10\x03\"\xeb\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -745,7 +763,8 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x05edges\x18\x04 \x03(\v2\x12.rowlock.wire.EdgeR\x05edges\x12\x16\n" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12/\n" +
 	"\afinding\x18\x06 \x01(\v2\x15.rowlock.wire.FindingR\afinding\x12\x12\n" +
-	"\x04ping\x18\a \x01(\bR\x04ping\"\x99\x01\n" +
+	"\x04ping\x18\a \x01(\bR\x04ping\x12\x1a\n" +
+	"\bpromoted\x18\b \x01(\bR\bpromoted\"\x99\x01\n" +
 	"\x03Hop\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x04R\x04wait\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x10\n" +
@@ -755,14 +774,15 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x04lost\x18\x06 \x01(\v2\x16.rowlock.wire.LostWaitR\x04lost\"K\n" +
 	"\bLostWait\x12+\n" +
 	"\x06waiter\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06waiter\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\x04R\x04call\"\x9b\x02\n" +
+	"\x04call\x18\x02 \x01(\x04R\x04call\"\xb5\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
 	"\x04step\x18\x03 \x01(\x0e2\x18.rowlock.wire.Order.StepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12%\n" +
 	"\x04hops\x18\x05 \x03(\v2\x11.rowlock.wire.HopR\x04hops\x12)\n" +
-	"\x05cycle\x18\x06 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\"V\n" +
+	"\x05cycle\x18\x06 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x18\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\"V\n" +
 	"\x04Step\x12\b\n" +
 	"\x04PONG\x10\x00\x12\t\n" +
 	"\x05CHECK\x10\x01\x12\v\n" +

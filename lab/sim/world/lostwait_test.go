@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // A lostWait has a transaction with a long lease wait for a durable one, which is the weaker. Each holds key 1 of its table.
@@ -139,5 +140,38 @@ func TestAWaitThatEndedAtAnIsolatedOwnerClosesNoCycle(t *testing.T) {
 	s.holder.lock(s.held, keyspace.Exclusive, 1, ignore)
 	if s.run(5 * time.Second); s.call.Err == nil || s.waiter.Cause() != nil || s.holder.Cause() != nil {
 		t.Errorf("the call has returned %v, the waiter has ended with %v, and the holder with %v", s.call.Err, s.waiter.Cause(), s.holder.Cause())
+	}
+}
+
+// The failover takes 1.4 s. The victim's client goes on renewing its lease, and hears no verdict.
+func TestADeafVictimOfACycleThatHasMetAFailoverKeepsItsLocksOnlyWhileItTrustsThem(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	deaf := d.begin(d.AddClient(time.Minute))
+	d.nameStandbys()
+	tables, live := d.apart(2), d.begin(d.Clients[0])
+	deaf.Durable, live.Durable, live.Priority = true, true, 1
+	d.take(deaf, tables[0], 1)
+	d.take(live, tables[1], 1)
+	d.LoseQuorum(1350 * time.Millisecond)
+	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, true)
+	deaf.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.OnOrder = func(n *Node, o *wire.Order) {
+		if o.Step == wire.Order_CUT {
+			d.Deafen(n.Host, deaf.client.Host, time.Minute)
+		}
+	}
+	d.wantCycleEnded(t, live, tables[0], 1)
+}
+
+// The standby has neither the verdict nor the wait that leads to the victim.
+func TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack(t *testing.T) {
+	s := newLostWait(1)
+	owner := s.etcd.shards[s.awaited].owner.node
+	standby, _ := owner.Standby(s.awaited)
+	s.Pause(&s.waiter.client.Process, 20*time.Second)
+	s.Deafen(owner.Host, standby.Host|s.holder.client.Host, time.Minute)
+	s.After(100*time.Millisecond, s.failOver)
+	if s.wantCycleEnded(t, s.holder, s.held, 1); s.holder.Cause() != nil {
+		t.Errorf("the victim has not come back: %v", s.holder.Cause())
 	}
 }

@@ -28,7 +28,7 @@
 //  7. CONFIRM and CUT succeed if no pin has broken, and the CHECK is less than [wire.PinLife] old.
 //  8. A hop that rests only on what the holder's waiting call has been granted is a part, and is recalled instead.
 //     It counts as held once its recall is [wire.Patience] old.
-//  9. No edge leads to a victim.
+//  9. No hop stands that leads to a victim.
 //
 // # Example
 //

@@ -193,6 +193,8 @@ const maxTested = 64
 func (r *Reporter) Lost(b *locktable.Branch) {
 	switch h := r.holders[b]; {
 	case h == nil:
+	case b.Doomed() && b.Held.Mirrored: // a standby that has missed the verdict would bring it back, so its edges stay as hints
+		r.breakPinsTo(h)
 	case b.Doomed():
 		r.Released(b)
 	default:
@@ -214,11 +216,15 @@ func (r *Reporter) Released(b *locktable.Branch) {
 	}
 	delete(r.holders, b)
 	h.branch = nil
-	for p := range h.pins.All {
-		r.breakPin(p, wire.Finding_LAPSED)
-	}
+	r.breakPinsTo(h)
 	if r.dropHolds(h, maxTested); h.holds.Len() > 0 {
 		r.leaving.Push(h, &h.inLeaving)
+	}
+}
+
+func (r *Reporter) breakPinsTo(h *holder) {
+	for p := range h.pins.All {
+		r.breakPin(p, wire.Finding_LAPSED)
 	}
 }
 

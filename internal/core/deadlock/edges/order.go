@@ -23,6 +23,7 @@ type check struct {
 	at       clock.Time
 	pins     []pin
 	last     *wire.Hop
+	overdue  bool
 	inChecks list.Link[check]
 }
 
@@ -69,7 +70,7 @@ func (f *Feed) Obey(o *wire.Order, now clock.Time) *wire.Finding {
 
 // check is rule 6.
 func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *check {
-	r, c := f.r, &check{id: o.Id, feed: f, at: now, pins: make([]pin, len(o.Hops))}
+	r, c := f.r, &check{id: o.Id, feed: f, at: now, overdue: o.Overdue, pins: make([]pin, len(o.Hops))}
 	if f.checks == nil {
 		f.checks = map[uint64]*check{}
 	}
@@ -258,7 +259,7 @@ func (r *Reporter) conclude(c *check, cut bool, finding *wire.Finding, cycle *wi
 	}
 	r.unpin(c)
 	if victim := r.holderIn(c.last); victim != nil {
-		r.cfg.Condemn(victim, cycle)
+		r.cfg.Condemn(victim, cycle, c.overdue)
 	}
 }
 

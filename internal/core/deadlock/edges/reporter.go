@@ -33,7 +33,7 @@ type Config struct {
 
 	Branch  func(deadlock.TxnID) *locktable.Branch                  // or nil
 	Heard   func(*locktable.Branch) (at clock.Time, connected bool) // when its session's latest request was read
-	Condemn func(*locktable.Branch, *wire.Cycle)                    // it must doom the branch. There is no cycle to show if a wait was lost
+	Condemn func(b *locktable.Branch, _ *wire.Cycle, overdue bool)  // it must doom the branch. There is no cycle to show if a wait was lost
 	Recall  func(b *locktable.Branch, call uint64)
 	Pass    func(*locktable.Wait)
 	Refuse  func(*locktable.Wait) // for want of memory; it must end the wait

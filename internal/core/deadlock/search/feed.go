@@ -43,6 +43,8 @@ type source struct {
 	edges    map[uint64]*edge
 	vertices map[name]*vertex
 	*loss
+
+	overdueUntil clock.Time // see wire.Order
 }
 
 // Open returns a new feed. Its orders go to send, which must not re-enter the searcher.
@@ -70,17 +72,20 @@ func (f *Feed) Receive(r *wire.Report, now clock.Time) error {
 	case r.Finding != nil:
 		s.hear(r.Finding, now)
 	case !r.Closed:
-		return f.change(r)
+		return f.change(r, now)
 	case src != nil && src.epoch == r.Epoch:
 		s.drop(src)
 	}
 	return nil
 }
 
-func (f *Feed) change(r *wire.Report) error {
+func (f *Feed) change(r *wire.Report, now clock.Time) error {
 	s, src := f.s, f.sourceOf(r.Shard, r.Epoch)
 	if src == nil {
 		return nil
+	}
+	if r.Promoted {
+		src.overdueUntil = now.Add(3 * wire.Patience) // for its clients to resume, and a recall
 	}
 	for _, id := range r.Gone {
 		s.remove(src, id)
@@ -107,7 +112,7 @@ func (f *Feed) sourceOf(shard uint32, epoch uint64) *source {
 			s.drop(other)
 		}
 	}
-	src := &source{f, shard, epoch, map[uint64]*edge{}, map[name]*vertex{}, nil}
+	src := &source{feed: f, shard: shard, epoch: epoch, edges: map[uint64]*edge{}, vertices: map[name]*vertex{}}
 	f.sources[shard], s.sources[shard] = src, append(s.sources[shard], src)
 	s.succeed(src)
 	return src

@@ -38,6 +38,7 @@ type trial struct {
 	hops    []hop // from the victim's wait, round to the victim
 	legs    []*leg
 	awaited int
+	overdue bool
 	aside   list.List[edge]
 
 	deadline clock.Time
@@ -81,6 +82,7 @@ func (s *Searcher) resolve(cycle []*edge, now clock.Time) {
 	t.victim.uses++
 	s.tried += len(t.hops)
 	s.divide(t)
+	t.overdue = slices.ContainsFunc(t.legs, func(l *leg) bool { return now < l.source.overdueUntil })
 	t.await(&s.trying, now.Add(wire.PinLife))
 	s.ready = append(s.ready, t)
 
@@ -194,7 +196,7 @@ func (l *leg) orders() (hops []*wire.Hop) {
 }
 
 func (s *Searcher) ask(l *leg, o *wire.Order) {
-	o.Id, s.legs[l.id] = l.id, l
+	o.Id, o.Overdue, s.legs[l.id] = l.id, l.trial.overdue, l
 	l.trial.awaited++
 	l.source.order(o)
 }
