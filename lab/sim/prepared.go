@@ -34,11 +34,11 @@ func (r *run) auditPrepared() {
 				continue
 			}
 			heir, left := oneOf(r.Rand, r.Clients...), t.cause != nil || t.client.Dead
-			if left && r.slowRoute != nil && !slices.ContainsFunc(r.Clients, r.canAttachSlowly) {
+			if left && r.slowRoute != nil && !slices.ContainsFunc(r.Clients, r.canAttach) {
 				r.AddClient(holder.DefaultLease)
 				r.workers = append(r.workers, 0)
 			}
-			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && !r.closing[heir] && heir.Holder.Shards() > 0 {
+			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && r.canAttach(heir) && heir.Holder.Shards() > 0 {
 				t.heir = heir
 				heir.After(0, func() { r.finish(t, heir) })
 			}
@@ -46,9 +46,9 @@ func (r *run) auditPrepared() {
 	}
 }
 
-// canAttachSlowly is false if the lease of c may be shorter than a slow round trip, so that it would believe no answer.
-func (r *run) canAttachSlowly(c *world.Client) bool {
-	return !r.closing[c] && c.Lease >= holder.DefaultLease
+// canAttach is false if the lease of c may be shorter than a slow round trip, so that it would believe no answer.
+func (r *run) canAttach(c *world.Client) bool {
+	return !r.closing[c] && (r.slowRoute == nil || c.Lease >= holder.DefaultLease)
 }
 
 // finish attaches t and releases it. The owners then know it by another number.
