@@ -66,17 +66,14 @@ func (n *node) discover(ctx context.Context) error {
 	return nil
 }
 
-// joinGap is about what one node's handshakes and calls cost a small coordinator. Up to joinAtOnce need no gaps.
-const joinGap, joinAtOnce = 10 * time.Millisecond, 100
-
 // awaitTurnToJoin spreads out the nodes that a new cluster expects, for they all hear of it within a second.
 // If they came together, their calls would time out and be repeated, and the last would have joined later.
 func (n *node) awaitTurnToJoin(ctx context.Context) error {
 	c := n.supervisor.Disk()
-	if c.Epoch > c.Cluster.Floor || c.Cluster.Expect <= joinAtOnce || c.Coordinators.Has(n.self.Addr) {
+	if c.Epoch > c.Cluster.Floor || c.Coordinators.Has(n.self.Addr) {
 		return nil
 	}
-	return clock.Sleep(ctx, rand.N(time.Duration(c.Cluster.Expect-joinAtOnce)*joinGap))
+	return clock.Sleep(ctx, n.crowd().Stagger(time.Second))
 }
 
 // lookInEtcd takes the cluster that an external etcd holds, if it answers and holds one.
@@ -103,7 +100,7 @@ const seldom = 5
 // With an external etcd that has been emptied, it is how a new node hears that the cluster lives, and must not be founded again.
 // Every node does so at once, so each asks only two others, and seldom.
 func (n *node) rediscover(ctx context.Context) {
-	for clock.Sleep(ctx, n.stretch(3*searchEvery)) == nil {
+	for clock.Sleep(ctx, n.crowd().Stretch(3*searchEvery)) == nil {
 		if !n.hasQuorum() && (!n.greeter.HearsCoordinator() || rand.N(seldom) == 0) {
 			n.greetTwo(ctx)
 		}
@@ -124,10 +121,11 @@ func (n *node) greetTwo(ctx context.Context) {
 	n.greeter.Greet(ctx, addrs)
 }
 
-// stretch is placement.Map.Stretch.
-func (n *node) stretch(d time.Duration) time.Duration {
-	_, m := n.lastMap()
-	return m.Stretch(d)
+func (n *node) crowd() placement.Crowd {
+	if in := n.incarnation(); in != nil {
+		return in.Crowd()
+	}
+	return placement.Crowd(n.supervisor.Disk().Cluster.Expect)
 }
 
 // heardWithin is three of the rarest renewals, and still leaves a coordinator that has restarted the time to be called.
@@ -136,7 +134,7 @@ const heardWithin = time.Second
 // hears reports whether the coordinator at addr has just spoken on its lease link, and that is still open.
 func (n *node) hears(addr string) bool {
 	heard := n.lease.Heard(addr)
-	return heard != 0 && clock.Now().Sub(heard) < n.stretch(heardWithin)
+	return heard != 0 && clock.Now().Sub(heard) < n.crowd().Stretch(heardWithin)
 }
 
 // hasQuorum reports whether the node has an incarnation that etcd has lately answered.
@@ -290,7 +288,7 @@ func (n *node) member() record.Member {
 
 // endOnNewGroup ends an incarnation whose raft group has been succeeded by another. Its own never answers again, so it cannot say so.
 func (n *node) endOnNewGroup(ctx context.Context, joined record.Cluster, end context.CancelCauseFunc) {
-	for clock.Sleep(ctx, n.stretch(searchEvery)) == nil {
+	for clock.Sleep(ctx, n.crowd().Stretch(searchEvery)) == nil {
 		if cluster, m := n.lastMap(); m != nil && cluster.Group == joined.Group {
 			if disk := n.supervisor.Known(); disk.Cluster.Group != joined.Group && disk.Disowns(m.Checkpoint(cluster)) {
 				end(errOutranked)

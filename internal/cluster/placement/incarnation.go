@@ -164,12 +164,12 @@ func (in *Incarnation) keepChecking() {
 
 // mayRelyOnGrantors holds even while they have no quorum, since a check by every node would not help them to one.
 func (in *Incarnation) mayRelyOnGrantors() bool {
-	self := in.Self()
+	self, crowd := in.Self(), in.Crowd()
 	m, _ := in.View.Map()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := clock.Now()
-	return self == in.last.self && !m.Coordinators.Has(self.Addr) && now.Sub(in.told) < m.Stretch(QuorumLasts/2) && now.Sub(in.last.sent) < recheckEvery
+	return self == in.last.self && !m.Coordinators.Has(self.Addr) && now.Sub(in.told) < crowd.Stretch(QuorumLasts/2) && now.Sub(in.last.sent) < crowd.Stretch(recheckEvery)
 }
 
 // check learns whether the incarnation still lives and the view is current, and writes the record if the node has changed it.

@@ -80,17 +80,6 @@ func (m *Map) Owned(id string) (shards []int) {
 // OwnerAddrs lists the addresses of the nodes that have shards, sorted. The caller must not change them.
 func (m *Map) OwnerAddrs() []string { return slices.Clip(m.owners) }
 
-// ownersAtFullPace is how many owners may all react to slow coordinators as quickly as a single one would.
-const ownersAtFullPace = 100
-
-// Stretch lengthens a wait before a node troubles the coordinators, so that a thousand do that no more often than a hundred. m may be nil.
-func (m *Map) Stretch(d time.Duration) time.Duration {
-	if m == nil {
-		return d
-	}
-	return max(d, d*time.Duration(len(m.owners))/ownersAtFullPace)
-}
-
 func ownersOf(shards []record.Shard) (addrs []string) {
 	for _, s := range shards {
 		if s.Owner.Addr != "" {
