@@ -26,7 +26,7 @@ type detector struct {
 }
 
 func (n *node) newDetector() *detector {
-	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Peers: n.feedPeers, Dial: n.dialFeed, Client: n.network.peers, LeaseHeard: n.lastAskedBy}),
+	return &detector{Searcher: feeds.NewSearcher(feeds.Config{Addr: n.self.Addr, Peers: n.feedPeers, Dial: n.dialFeed, Client: n.network.peers, LeaseHeard: n.lastAskedBy}),
 		reporter: feeds.Reporter{LeaseHeard: n.lease.Heard}, relayed: make(chan struct{}, maxRelayed)}
 }
 

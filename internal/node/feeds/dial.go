@@ -19,9 +19,9 @@ const (
 	dialLimit = time.Second
 )
 
-// connect is rule 3. It returns nil if ctx ends first.
-func (s *Searcher) connect(ctx context.Context, owner string) (_ Link, via string) {
-	for began := clock.Now(); s.dials.Wait(ctx) == nil; {
+// connect is rule 3. It returns nil if ctx ends first. If it is urgent, its first try waits for no other.
+func (s *Searcher) connect(ctx context.Context, owner string, urgent bool) (_ Link, via string) {
+	for began := clock.Now(); urgent || s.dials.Wait(ctx) == nil; urgent = false {
 		_, searchers, _ := s.cfg.Peers()
 		routes := append([]string{""}, slices.DeleteFunc(slices.Clone(searchers), func(addr string) bool { return addr == owner })...)
 		// Each relay costs handshakes. A thousand owners that are new, or twenty that have just died, would all be tried by every route.

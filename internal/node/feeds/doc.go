@@ -39,6 +39,7 @@ const (
 	// If far more are silent, it is the searcher that is slow, and their handshakes would keep it so.
 	doubtsAtOnce, doubtsPerSecond = 64, 32
 	// It dials so many directly. In a new cluster of a thousand owners that takes six seconds, and leaves it time to grant their leases.
+	// Only the first searcher dials all new owners at once, so that their cycles are found meanwhile.
 	dialsAtOnce, dialsPerSecond = 256, 128
 )
 

@@ -26,6 +26,7 @@ const (
 
 // Config is what a Searcher needs from its node.
 type Config struct {
+	Addr string // the node's own
 	// Peers returns the addresses of the owners, sorted, and of the other searchers, and a channel that is closed when the map changes.
 	// It returns no owners while the node is no searcher.
 	Peers func() (owners, searchers []string, changed <-chan struct{})
@@ -125,7 +126,7 @@ func (s *Searcher) follow(ctx context.Context, addr string) {
 	var feeds sync.WaitGroup
 	defer feeds.Wait()
 	hangUp := func() {}
-	for link, via := s.connect(ctx, addr); link != nil; link, via = s.connect(ctx, addr) {
+	for link, via := s.connect(ctx, addr, s.isFirst()); link != nil; link, via = s.connect(ctx, addr, false) {
 		hangUp()
 		f := &incoming{link: link, relayed: via != "", wake: notify.New()}
 		f.heard.Store(int64(clock.Now()))
@@ -135,6 +136,12 @@ func (s *Searcher) follow(ctx context.Context, addr string) {
 		_ = clock.Sleep(ctx, redialAfter) // however soon it fails
 		s.awaitTrouble(f, addr)
 	}
+}
+
+// isFirst reports whether the owners will choose this searcher, by rule 2.
+func (s *Searcher) isFirst() bool {
+	_, others, _ := s.cfg.Peers()
+	return len(others) == 0 || s.cfg.Addr < slices.Min(others)
 }
 
 // An incoming is one connection from an owner.
