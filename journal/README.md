@@ -105,6 +105,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [keepers](keepers.md) | up to 15 nodes hold the record, and every start, recovery and init needs their promises |
 | [seats](seats.md) | the cluster adds, replaces and removes its coordinators, and what that needed of the proof of leases |
 | [the-map-over-lease-links](the-map-over-lease-links.md) | only coordinators watch etcd, waking them cost more than answering, and slow ones get no extra work |
+| [a-thousand-owners](a-thousand-owners.md) | what all nodes ask of a coordinator is bounded, and retries no longer feed an overload |
+| [the-peak-day](the-peak-day.md) | the peak day as a recorded workload, who counts as live, and what its first runs showed |
 | [the-only-coordinator](the-only-coordinator.md) | it is never moved, and coordinators that were given up ask their seeds before they start |
 | [coordinator-healing](coordinator-healing.md) | replaced: never trust a disk while there is a choice |
 | [short-gaps](short-gaps.md) | replaced: call an election when a voter returns, so that healing fits between faults |

@@ -26,7 +26,9 @@ Beside an external etcd every node goes on watching and checking, since that is 
 | its own timers keep that beat, and it reads the members every 0.3 s or on a change | 10 to 20% in six runs | 12 to 15% |
 
 **The guess was wrong.** We expected the reads of etcd to be most of the cost, and they were a fifth. Most of it was waking the process for one message at a time.
-Of what is left, 8% is there with eight nodes too, and much of that is raft's heartbeats. The beat needs machines that agree on the time of day to a few milliseconds, which one machine flatters. Without that it gains nothing, and costs nothing.
+Of what is left, 8% is there with eight nodes too, and much of that is raft's heartbeats.
+The beat first went by the time of day, which one machine flatters. Each node now takes it from the first coordinator's replies, so no clocks need agree.
+Against ae9974d2 itself, whose coordinators searched for no deadlocks, two pairs of runs then gave 14% against 20%, and 15% against 32%. **The aim of a third is missed.** About a quarter of a profile is renewals, a fifth is etcd, and nearly half is Go's waking and parking of threads.
 
 A seed that is no coordinator is called by every node once a second. That cost it 12% of a core at 200 nodes. It stays, since it guards against a second `init`.
 

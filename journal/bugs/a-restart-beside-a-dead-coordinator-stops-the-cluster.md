@@ -20,5 +20,7 @@ A trial had removed the silent coordinator's member instead. That was not taken.
 
 **Still open.** Only two nodes with lasting folders run, or the coordinators are fixed. The survivor could go on alone only if the dead one had lost its vote by joint consensus,
 and if it could then commit its whole log without the other. etcd offers neither.
+The keepers do not help. Suppose that the third was only cut off from the survivor, and saved a change together with the second, which then came back with an older folder.
+The two that run see just what they see here, so to go on would lose that change. A fix must either trust the restarted folder, or make a change that lacks one coordinator's word wait for longer than a restart takes.
 
 **Test.** `TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`. `TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer` shows what is open.
