@@ -28,6 +28,7 @@ Each figure is from one run, and is for one coordinator. An idle node took 0.7 t
 
 One write now places all shards. With eleven, the later ones timed out behind the work that the first had caused, and once half of the shards waited for 18 s. By itself it made the burst worse, and the cluster did not form.
 `rowlock init` gave all nodes together half a second to answer, and then asked them all for their status. It now allows 15 ms for each, and asks only for the quorum.
+The naming of 400 standbys still stalls etcd for about 3 s. Once [nodes noticed that it was back](bugs/a-node-spared-an-etcd-that-was-back.md), all were named by 16 s, and before that not by 19 s.
 
 | nodes and shards | coordinators' share of a core | all shards grant | twenty killed owners are replaced |
 | --- | --- | --- | --- |
@@ -35,7 +36,7 @@ One write now places all shards. With eleven, the later ones timed out behind th
 | 150 and 256 | 0.33 | 4.1 s | 1.34 s |
 | 500 and 512, with the first four changes | 0.67 | 6.1 s | 0.71 s |
 | 420 and 1,024 | 0.67 | 12 s | 2.3 s |
-| 400 and 400 | 0.67 | 7.4 s | 1.27 s |
+| 400 and 400, three runs | 0.67 | 7.4, 6.4 and 7.1 s | 1.27, 0.86 and 0.68 s |
 | 700 or 1,000, and 1,024 | 0.67 | **not in 37 s** | |
 
 A starved node asks for a lease of 1.2 to 3 s, and its failover waits for that. This is the likely cause of the times over a second, but we did not look at the leases.

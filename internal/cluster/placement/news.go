@@ -86,7 +86,8 @@ func (in *Incarnation) noteNews(confirmed clock.Time) {
 	in.told = clock.Now()
 	if !in.checking {
 		in.confirmed = max(in.confirmed, confirmed)
-	} else if in.told.Sub(confirmed) < checkEvery {
+	}
+	if in.told.Sub(confirmed) < checkEvery {
 		in.cfg.Store.Wake()
 	}
 }
