@@ -273,6 +273,25 @@ type file struct {
 	// So that node only peeks, and takes the bytes once its replies have carried the acknowledgement.
 	peeks  bool
 	peeked int
+
+	inKernel atomic.Bool // see enter
+}
+
+// enter comes before a read or a write. A quick reply arrives before its request's write has returned, and Linux would put
+// its reader to sleep for those few microseconds. To wake it takes ten times as long.
+func (f *file) enter() {
+	const longestCall = 20 * time.Microsecond
+	if f.inKernel.Swap(true) {
+		for began := clock.Now(); f.inKernel.Load() && clock.Now().Sub(began) < longestCall; {
+		}
+		f.inKernel.Store(true)
+	}
+}
+
+func (f *file) write(b []byte) int {
+	f.enter()
+	defer f.inKernel.Store(false)
+	return tryWrite(uintptr(f.fd), b)
 }
 
 // detach reports whether s is now a file.
@@ -304,7 +323,9 @@ func (f *file) read(b []byte) (int, error) {
 	if f.peeks {
 		flags |= unix.MSG_PEEK
 	}
+	f.enter()
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(f.fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), flags, 0, 0)
+	f.inKernel.Store(false)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		f.drained, f.more = true, errno == unix.EINTR

@@ -24,6 +24,7 @@ type reader struct{}
 type file struct{ fd int }
 
 func (*file) read([]byte) (int, error) { panic("unreachable") }
+func (*file) write([]byte) int         { panic("unreachable") }
 func (*file) writeAll([]byte) error    { panic("unreachable") }
 func (*file) shut()                    {}
 func (*file) close()                   {}

@@ -55,7 +55,7 @@ func (s *socket) Write(b []byte) (int, error) {
 			if s.dialled {
 				s.direct.acks.keepDelayed(uintptr(s.file.fd))
 			}
-			rest = b[tryWrite(uintptr(s.file.fd), b):]
+			rest = b[s.file.write(b):]
 		} else if s.direct != nil {
 			rest = b[s.direct.write(b):]
 		}
