@@ -151,11 +151,13 @@ func (w *watch) standShift(cores []crowding) {
 	}
 }
 
-func (w *watch) look(core *crowding, began clock.Time) (now clock.Time) {
+// look spins until it finds replies, but for no longer than its thread's timers and other goroutines should wait.
+func (w *watch) look(core *crowding, began clock.Time) clock.Time {
+	const longestSpin = 100 * time.Microsecond
 	var events events // many, since its next look may be behind a long run queue
 	n := pollNow(w.epoll, events[:])
-	if n == 0 {
-		return core.giveWay(began)
+	for now := began; n == 0 && now.Sub(began) < longestSpin; n = pollNow(w.epoll, events[:]) {
+		now = core.giveWay(now)
 	}
 	for _, e := range events[:n] {
 		arrived, _ := w.readers.Load(e.Fd)
