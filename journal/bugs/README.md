@@ -69,6 +69,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [Transactions in doubt kept new ones from a shard that was well](transactions-in-doubt-filled-a-healthy-shards-window.md) |
 |  | [A relay's silence outlasted a short lease](a-relays-silence-outlasted-a-short-lease.md) |
+|  | [A silent standby kept transactions that were not mirrored in the lobby](a-silent-standby-filled-its-shards-window.md) |
 |  | [`Prepare` succeeded though its standby had no room for the locks](a-full-standby-confirmed-a-prepare.md) |
 |  | [`Run` failed if an overload refused the wait after a yield](an-overload-ended-runs-wait-after-a-yield.md) |
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |

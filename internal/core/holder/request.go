@@ -151,14 +151,20 @@ func (h *Holder) transmit(q *request) {
 	if !m.More {
 		br.out.push(&q.inBranch, q)
 	}
-	l, waits := br.route.link, q.op == wire.Op_LOCK && !m.More && (q.manner == wire.Manner_WAIT || q.manner == wire.Manner_AWAIT)
-	if h.write(l, m); waits {
+	l := br.route.link
+	if h.write(l, m); mayWait(m) {
 		q.left = l.sent
 		l.unread.push(&q.unread, q)
 	}
 	if l.quickest > longWay && q.part != nil {
 		q.call.Ticket.StepAside()
 	}
+}
+
+// mayWait reports whether m is a LOCK whose answer can wait, for another transaction or for a standby.
+func mayWait(m *wire.Request) bool {
+	tries := m.Manner == wire.Manner_TRY || m.Manner == wire.Manner_NO_WAIT
+	return m.Op == wire.Op_LOCK && !m.More && (m.Manner == wire.Manner_WAIT || m.Manner == wire.Manner_AWAIT || tries && m.Mirror)
 }
 
 // Over a longer round trip, admission's window would limit the rate. Credit still bounds what is under way.
@@ -172,7 +178,7 @@ func (h *Holder) askForEcho(l *Link) {
 	}
 }
 
-// noteRead follows a reply. A LOCK that the node has read and not answered waits for a lock, which is no sign of overload.
+// noteRead follows a reply. A LOCK that the node has read and not answered waits for a lock or a standby, which is no sign of overload.
 func (l *Link) noteRead(now clock.Time) {
 	for q := l.unread.oldest(); q != nil && q.left <= l.echo; q = l.unread.oldest() {
 		q.unread.leave()
