@@ -87,14 +87,14 @@ type TxnOption func(*Txn)
 // WithPriority makes a transaction less likely, or if negative more likely, to be a deadlock's victim.
 // The victim has the lowest priority, then held the fewest keys when its waiting call began, then is the youngest.
 func WithPriority(priority int) TxnOption {
-	return func(t *Txn) { t.state().Priority = int64(priority) }
+	return func(t *Txn) { t.unshared().Priority = int64(priority) }
 }
 
 // WithLabel names a transaction for people, in deadlock errors, in the traces of those who wait for it, and in operators' tools.
 // Other clients can therefore read it. It is cut to 128 bytes.
 func WithLabel(label string) TxnOption {
 	label = strings.ToValidUTF8(label[:min(len(label), wire.MaxLabel)], "")
-	return func(t *Txn) { t.state().Label = label }
+	return func(t *Txn) { t.unshared().Label = label }
 }
 
 // WithLockTimeout limits how long each call for locks may take. One that takes longer is withdrawn
@@ -117,7 +117,7 @@ func WithLockTimeout(timeout time.Duration) TxnOption {
 // Yielding spares bystanders: without it, when one transfer in 1,000 waited for a settlement, 9,214 of them timed out in 25 s
 // (journal/yielding.md). It is off under Begin because the caller must then retry by itself. Turn it on if yours does.
 func WithYield(on bool) TxnOption {
-	return func(t *Txn) { t.state().MayYield = on }
+	return func(t *Txn) { t.unshared().MayYield = on }
 }
 
 // WithDurable has a transaction mirrored from its first lock: the standby of each of its shards keeps its locks too, so it
@@ -125,7 +125,7 @@ func WithYield(on bool) TxnOption {
 //
 // It is off by default because each call and the release then wait for a round trip between two nodes, and a short transaction
 // is cheaper to repeat (journal/mirroring.md). Turn it on for work that is costly or awkward to start again.
-func WithDurable() TxnOption { return func(t *Txn) { t.state().Durable = true } }
+func WithDurable() TxnOption { return func(t *Txn) { t.unshared().Durable = true } }
 
 // WithRetryOf gives a transaction the age of an earlier attempt at the same work, and the count of the keys that
 // it locked, so that the work does not lose every deadlock. If that attempt yielded, the first Lock or LockRange waits,

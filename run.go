@@ -82,6 +82,7 @@ func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) e
 }
 
 func (t *Txn) releaseCommitted() error {
+	t.leave()
 	switch err := t.release(context.Background(), releaseAfterSuccess); err {
 	case nil:
 		return nil

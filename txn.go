@@ -26,7 +26,9 @@ type Txn struct {
 	seq         uint64
 	born        clock.Time
 	underRun    bool
-	made        atomic.Pointer[holder.Txn]      // see state
+	made        atomic.Pointer[holder.Txn]      // see state.go
+	users       atomic.Int64                    // of that
+	locked      atomic.Int64                    // what it had locked when it was recycled
 	standing    atomic.Int32                    // see admit
 	entry       atomic.Pointer[admission.Entry] // that of its first call, if it had to wait
 	firstShard  atomic.Int32
@@ -47,18 +49,6 @@ func init() {
 	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
-}
-
-// state is made when it is first needed. In a surge most transactions are refused before that, and it would be a third of their garbage.
-func (t *Txn) state() *holder.Txn {
-	if t.made.Load() == nil {
-		t.made.CompareAndSwap(nil, &holder.Txn{Seq: t.seq, Born: wallOffset + int64(t.born), MayYield: t.underRun, Persistent: t.underRun, Data: t})
-	}
-	state := t.made.Load()
-	if t.standing.Load() == dropped {
-		state.Drop()
-	}
-	return state
 }
 
 // ID returns the name that the transaction goes by in deadlock errors and operators' tools.
@@ -190,8 +180,8 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 		return err // nothing is sent for a caller that has already given up
 	}
 	call.SetDeadline(ctx)
-	err := t.driver.DoWithin(ctx, t.state(), call, t.lockTimeout)
-	if err != context.DeadlineExceeded {
+	err := t.driver.DoWithin(ctx, t.borrow(), call, t.lockTimeout)
+	if t.giveBack(); err != context.DeadlineExceeded {
 		return err
 	}
 	if ctx.Err() == nil {
@@ -275,6 +265,9 @@ func (t *Txn) Done() <-chan struct{} {
 
 func ended(state *holder.Txn) {
 	t := state.Data.(*Txn)
+	if t.ended { // and has been recycled since
+		return
+	}
 	if t.ended = true; !state.Persistent {
 		t.leave()
 	}
@@ -291,7 +284,8 @@ func ended(state *holder.Txn) {
 // If the doubt outlasts the client's lease, the transaction is aborted. Locks that a standby has, or whose shard is being moved,
 // get at least 10 s.
 func (t *Txn) Err() error {
-	if t.state().Safe(clock.Now()) {
+	defer t.giveBack()
+	if t.borrow().Safe(clock.Now()) {
 		return nil
 	}
 	var err error
@@ -347,11 +341,19 @@ func (t *Txn) release(ctx context.Context, timeout time.Duration) error {
 	call.SetRelease()
 	call.Ticket = t.client.admission.Pend(int(t.firstShard.Load()))
 	defer call.Ticket.Served()
-	return t.do(ctx, call, timeout)
+	t.leaveLobby()
+	state := t.borrow()
+	defer t.giveBack()
+	err := t.driver.DoWithin(ctx, state, call, timeout)
+	if call.Spent && (!t.underRun || t.standing.Load() >= over) { // an attempt that has failed has yet to pass on its place
+		t.recycle(state)
+	}
+	return err
 }
 
 // do makes a call that is not for locks.
 func (t *Txn) do(ctx context.Context, call *driver.Call, timeout time.Duration) error {
 	t.leaveLobby()
-	return t.driver.DoWithin(ctx, t.state(), call, timeout)
+	defer t.giveBack()
+	return t.driver.DoWithin(ctx, t.borrow(), call, timeout)
 }

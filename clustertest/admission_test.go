@@ -213,3 +213,32 @@ func TestTransactionsInDoubtKeepNoNewOneInTheLobby(t *testing.T) {
 	})
 	lock(t, c.Begin(), present, x, -1)
 }
+
+// Its state goes on to serve other transactions, which nothing that is done with it later, or meanwhile, may touch.
+func TestAReleasedTransactionStaysReleasedAndHarmsNoOther(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared, rowlock.WithLease(time.Minute)), newTable()
+	earlier := c.Begin()
+	release(t, earlier)
+	for key := range int64(200) {
+		txn := c.Begin()
+		lock(t, txn, table, x, key)
+		release(t, earlier)
+		wantErr(t, earlier.Err(), rowlock.ErrInvalid)
+		tryLock(t, earlier, table, x, rowlock.ErrInvalid, -1)
+		<-earlier.Done()
+		wantHeld(t, c, table, key)
+
+		var rivals sync.WaitGroup
+		for range key % 3 {
+			rivals.Go(func() {
+				if _, err := txn.Err(), txn.Release(t.Context()); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		release(t, txn)
+		rivals.Wait()
+		earlier = txn
+	}
+}

@@ -23,6 +23,7 @@ type Call struct {
 	// The outcome, with Grant.
 	Err       error
 	Picked    []keyspace.Key
+	Spent     bool     // by a release: the Holder keeps no pointer to the Txn, and that has nothing for a retry but its weight
 	StoppedBy *Blocker // with ErrWithdrawn: what it was waiting for, if that is known
 
 	op        op

@@ -73,8 +73,15 @@ func (h *Holder) stepRelease(c *Call) {
 	switch t := c.txn; {
 	case slices.ContainsFunc(t.branches, func(br *branch) bool { return br.state != abandoned }):
 	case t.state == released:
+		c.Spent = h.isSpent(t)
 		h.finish(c, nil)
 	default:
 		h.finish(c, t.err)
 	}
+}
+
+// isSpent is for a transaction whose release is about to be handed back.
+func (h *Holder) isSpent(t *Txn) bool {
+	listed := t.watched.in != nil || t.young.in != nil || len(t.branches)+len(t.recounts)+len(h.endings) > 0 || t.locking.len+t.others.len > 1
+	return !listed && t.err == errReleased && t.prepared == nil && t.obstacle == nil
 }
