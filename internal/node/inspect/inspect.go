@@ -53,9 +53,10 @@ type Inspector struct {
 func New(config Config) *Inspector { return &Inspector{config: config} }
 
 const (
-	surveyTime   = 1500 * time.Millisecond  // after which a node reports what it has seen
-	reportWithin = surveyTime + time.Second // and has this long to answer
-	askedAtOnce  = 256                      // all of a usual cluster, yet well within the limit on open files
+	surveyTime     = 1500 * time.Millisecond  // after which a node reports what it has seen
+	reportWithin   = surveyTime + time.Second // and has this long to answer
+	askedAtOnce    = 256                      // all of a usual cluster, yet well within the limit on open files
+	handshakesTake = 2 * time.Second          // with so many, on a small coordinator
 )
 
 // askAll calls ask for all nodes at once. It returns the answers, those who gave them, and the names of the rest.
@@ -63,6 +64,7 @@ func askAll[T any](ctx context.Context, log *slog.Logger, nodes []api.NodeStatus
 	all, errs := make([]T, len(nodes)), make([]error, len(nodes))
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, askedAtOnce)
+	within = min(placement.Crowd(len(nodes)).Stretch(within), within+handshakesTake)
 	for i, n := range nodes {
 		slots <- struct{}{}
 		wg.Go(func() {

@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -52,10 +53,14 @@ func (ws *writes) take(expected int) (all map[int]write, waiting bool) {
 func (a *Agent) keepWriting() {
 	var overdue <-chan time.Time
 	for {
-		expected := 0
+		expected, stagger := 0, time.Duration(0)
 		select {
 		case <-a.writes.added:
-			expected = a.candidates()
+			own, all := a.candidates()
+			// If a thousand owners wrote at once, etcd would stall for seconds, and their leases with it.
+			if expected, stagger = own, min(a.In.Crowd(), placement.Crowd(all)).Stagger(time.Second); stagger > 0 {
+				expected = math.MaxInt
+			}
 		case <-overdue:
 		case <-a.ctx.Done():
 			return
@@ -65,20 +70,22 @@ func (a *Agent) keepWriting() {
 			overdue = nil
 			a.write(all)
 		case overdue == nil:
-			overdue = time.After(namingWait)
+			overdue = time.After(namingWait + stagger)
 		}
 	}
 }
 
-// candidates counts this node's shards that have one.
-func (a *Agent) candidates() (count int) {
+// candidates counts the shards that have one.
+func (a *Agent) candidates() (own, all int) {
 	m, _ := a.In.View.Map()
-	for _, i := range m.Owned(a.In.ID) {
-		if m.Shards[i].Candidate.ID != "" {
-			count++
+	for i := range m.Shards {
+		if s := &m.Shards[i]; s.Candidate.ID != "" {
+			if all++; s.Owner.ID == a.In.ID {
+				own++
+			}
 		}
 	}
-	return count
+	return own, all
 }
 
 // write has each shard looked at again after a pause, in case its write has had no effect.
