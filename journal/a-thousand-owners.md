@@ -4,7 +4,7 @@
 - **Options.** Ask for larger coordinators; have each owner ask only some of them; or bound all that the nodes together ask of one.
 - **Choice.** The third. What every node does is slowed or spread out in proportion to their number, and nothing is tried again only because a coordinator is slow.
 - **Deciding number.** 600 nodes with TLS, on coordinators with 0.4 of a core each, had 17,500 connections made to each and had not formed after 38 s. With the retries bounded they had 2,800, and formed in 25 s.
-- **Status.** It stands. **1,000 nodes have joined, but have not formed a cluster here**, since six cores cannot carry that many nodes.
+- **Status.** It stands. [On separate machines](#on-separate-machines) 1,000 nodes formed a cluster in 19 s, on coordinators that were nearly full.
 
 *The code of what lost.* Three patches are in `figures`, and are named below. Asking only a majority was not built: it saves two fifths at most, and a lost coordinator would delay every lease.
 
@@ -40,6 +40,16 @@ The naming of 400 standbys still stalls etcd for about 3 s. Once [nodes noticed 
 | 700 or 1,000, and 1,024 | 0.67 | **not in 37 s** | |
 
 A starved node asks for a lease of 1.2 to 3 s, and its failover waits for that. This is the likely cause of the times over a second, but we did not look at the leases.
+
+## On separate machines
+
+282f5560 ran with 995 owners on 199 one-core machines, and five two-core coordinators. [docs/scale.md](../docs/scale.md#1000-nodes) has the times.
+
+- Only the 40 nodes that were struck were found overdue. Twenty paused owners took 1.35 s to replace. Four were found after 0.8 s, and the rest over a second after the pause.
+- All 457 other lapses came within 9 s of the placement, when every owner named its standby, and one coordinator was without a leader. The 1,431 handshakes that were cut off mostly followed that.
+  Owners now spread those namings over up to 9 s, and have no standby until then. On the rig, with 400 nodes, 100 writes then timed out instead of 372.
+- A status took 60 healthy nodes for silent, since 256 handshakes at once had one second. They now have three. Neither change has been run on separate machines.
+- The coordinators' CPU was at 74 to 92% when all was idle. On the rig over half of that is renewals, and nothing else has a tenth. To ask less often would slow a failover further, so that stays.
 
 ## Wrong guesses
 
