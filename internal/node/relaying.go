@@ -35,7 +35,8 @@ func (n *node) keepRelays(in *placement.Incarnation, srv *server.Server) {
 		defer cancel()
 		return n.network.peers.Spares(ctx, grantors[rand.N(len(grantors))].Addr, in.Self().Place)
 	}
-	relays.Run(in.Context(), relays.Config{Server: srv, Crowd: srv.Crowd, Spares: spares, Dial: n.network.peers.DialTrunk, Links: &n.relayedLinks, Log: n.log})
+	relays.Run(in.Context(), relays.Config{Server: srv, Crowded: srv.Crowded, Requests: srv.Requests, Spares: spares,
+		Dial: n.network.peers.DialTrunk, Links: &n.relayedLinks, Log: n.log})
 }
 
 // findSpares draws some of the nodes that could relay for an owner at that place. It is too busy to read the list of all members itself.

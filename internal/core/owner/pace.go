@@ -31,7 +31,6 @@ type pacer struct {
 	period        atomic.Int64 // the clock.Time when that began
 	lateness      atomic.Int64 // a moving average over the periods
 	pace          atomic.Int64
-	rate          atomic.Int64 // packets a second, likewise a moving average
 }
 
 // note takes in one packet of a thin link.
@@ -44,8 +43,7 @@ func (p *pacer) note(late time.Duration, now clock.Time) {
 		return
 	}
 	var lateness int64
-	packets, sum := p.packets.Swap(0), p.late.Swap(0)
-	if p.rate.Store(p.rate.Load()>>periods + packets*int64(time.Second)/int64(now.Sub(clock.Time(began)))/2); periods < 10 {
+	if packets, sum := p.packets.Swap(0), p.late.Swap(0); periods < 10 {
 		if lateness = p.lateness.Load() * 7 / 8; p.links.Load() >= manyLinks && sum >= leastQueue*int64(now.Sub(clock.Time(began))) {
 			lateness += sum / max(packets, 1) / 8
 		}
@@ -58,12 +56,9 @@ func (p *pacer) note(late time.Duration, now clock.Time) {
 	p.pace.Store(int64(pace))
 }
 
-// Crowd returns how many packets a second the node's thin links bring, if it is full of them just now, and otherwise 0.
-func (o *Owner) Crowd(now clock.Time) int {
-	if p := &o.pacer; p.pace.Load() > 0 && now.Sub(clock.Time(p.period.Load())) < 3*pacePeriod {
-		return int(p.rate.Load())
-	}
-	return 0
+// Crowded reports whether the node is full of packets just now.
+func (o *Owner) Crowded(now clock.Time) bool {
+	return o.pacer.pace.Load() > 0 && now.Sub(clock.Time(o.pacer.period.Load())) < 3*pacePeriod
 }
 
 // Invite asks the client of ss to reach this node through a relay.

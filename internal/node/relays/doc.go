@@ -16,5 +16,5 @@
 //  3. A relay has no state but its connections, and decides nothing. When a trunk ends or falls silent, that is a break like any other,
 //     and its clients dial the owner itself.
 //  4. A relay takes two trunks for each core, and ends them once it is no longer spare.
-//  5. An owner gives up its relays once its load has been half of what crowded it for 30 s.
+//  5. An owner gives up its relays once its load over 30 s is a quarter of what they first carried.
 package relays

@@ -1,6 +1,7 @@
 package relays
 
 import (
+	"cmp"
 	"time"
 
 	"rowlock/internal/clock"
@@ -9,31 +10,35 @@ import (
 
 const (
 	mostTrunks = 8
-	leastCrowd = 2 * mostTrunks * int(time.Second/server.LongestBatch) // packets a second: trunks would not halve fewer
 	lookEvery  = 250 * time.Millisecond
+	leastRate  = 2 * mostTrunks * float64(time.Second/server.LongestBatch) // of requests: trunks would not halve the packets of fewer
 
 	crowdedFor = 2 * lookEvery    // longer than the trace of a stall
-	quietFor   = 30 * time.Second // longer than a failover or a stall holds up the load
+	term       = 30 * time.Second // longer than a failover or a stall holds up the load
+	// The first term's load includes the pile that the crowd had left, and to give up relays too soon would cause another.
+	lowLoad = 0.25
 )
 
 // A need says whether an owner should have trunks, by rules 1 and 5.
 type need struct {
-	crowd int        // the packets a second that were too many, or 0 if it needs none
-	right clock.Time // when that last seemed so
+	wanted bool
+	first  float64 // the rate of its first term, once that is over
+
+	since  clock.Time // when the present term or crowd began
+	before int64      // the requests until then
 }
 
-// trunks takes the crowd that the owner has now, and its requests a second.
-func (n *need) trunks(crowd, rate int, now clock.Time) int {
-	switch since := now.Sub(n.right); {
-	case n.crowd == 0 && crowd < leastCrowd, n.crowd > 0 && rate > n.crowd/2:
-		n.right = now
-	case n.crowd == 0 && since >= crowdedFor:
-		*n = need{crowd, now}
-	case since >= quietFor:
-		*n = need{0, now}
+func (n *need) trunks(crowded bool, requests int64, now clock.Time) int {
+	lasted := now.Sub(n.since)
+	switch rate := float64(requests-n.before) / lasted.Seconds(); {
+	case n.wanted && lasted < term, !n.wanted && crowded && lasted < crowdedFor:
+	case n.wanted && rate >= lowLoad*max(n.first, leastRate):
+		*n = need{true, cmp.Or(n.first, rate), now, requests}
+	default:
+		*n = need{crowded && rate >= leastRate, 0, now, requests}
 	}
-	if n.crowd == 0 {
-		return 0
+	if n.wanted {
+		return mostTrunks
 	}
-	return mostTrunks
+	return 0
 }

@@ -7,30 +7,35 @@ import (
 	"rowlock/internal/clock"
 )
 
-func TestAnOwnerHasTrunksFromALastingCrowdUntilItsLoadHasHalved(t *testing.T) {
-	const many = 2 * leastCrowd
-	now := clock.Time(time.Hour)
-	n := need{right: now}
+func TestAnOwnerHasTrunksFromALastingCrowdUntilItsLoadIsLow(t *testing.T) {
+	const many = 4 * leastRate
+	now, requests := clock.Time(time.Hour), int64(0)
+	n := need{since: now}
 	for _, spell := range []struct {
-		name        string
-		lasts       time.Duration
-		crowd, rate int
-		want        int
+		name    string
+		lasts   time.Duration
+		crowded bool
+		rate    float64
+		want    int
 	}{
-		{"a load that it carries", time.Minute, 0, 100 * many, 0},
-		{"a stall", lookEvery, many, many, 0},
-		{"a few late packets", time.Minute, leastCrowd - 1, many, 0},
-		{"a crowd", time.Second, many, many, mostTrunks},
-		{"the same load through relays", time.Hour, 0, many, mostTrunks},
-		{"a gap in the load", 10 * time.Second, 0, 0, mostTrunks},
-		{"a little less load", time.Hour, 0, many * 2 / 3, mostTrunks},
-		{"half the load", time.Minute, 0, many / 2, 0},
-		{"another crowd", time.Second, many, many, mostTrunks},
+		{"a load that it carries", time.Minute, false, 100 * many, 0},
+		{"a stall", lookEvery, true, many, 0},
+		{"its end", lookEvery, false, many, 0},
+		{"a few late packets", time.Minute, true, leastRate / 2, 0},
+		{"a crowd", crowdedFor, true, many, mostTrunks},
+		{"its pile", 10 * time.Second, false, 5 * many, mostTrunks},
+		{"the same load through relays", time.Hour, false, many, mostTrunks},
+		{"a gap in the load", 10 * time.Second, false, 0, mostTrunks},
+		{"its return", time.Minute, false, many, mostTrunks},
+		{"a little less load", time.Hour, false, many * 2 / 3, mostTrunks},
+		{"far less", time.Minute, false, many / 4, 0},
+		{"another crowd", crowdedFor, true, many, mostTrunks},
+		{"its end at once", time.Minute, false, 0, 0},
 	} {
 		var trunks int
 		for range spell.lasts / lookEvery {
-			now = now.Add(lookEvery)
-			trunks = n.trunks(spell.crowd, spell.rate, now)
+			now, requests = now.Add(lookEvery), requests+int64(spell.rate*lookEvery.Seconds())
+			trunks = n.trunks(spell.crowded, requests, now)
 		}
 		if trunks != spell.want {
 			t.Errorf("after %s it has %d trunks, want %d", spell.name, trunks, spell.want)

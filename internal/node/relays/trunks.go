@@ -23,12 +23,13 @@ const (
 
 // Config is what an owner needs from its node.
 type Config struct {
-	Server *server.Server
-	Crowd  func() int                                    // as the server has it
-	Spares func(context.Context) ([]record.Owner, error) // in the order in which to try them
-	Dial   func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error)
-	Links  *atomic.Int64 // is told how many are relayed
-	Log    *slog.Logger
+	Server   *server.Server
+	Crowded  func() bool // these two are the server's
+	Requests func() int64
+	Spares   func(context.Context) ([]record.Owner, error) // in the order in which to try them
+	Dial     func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error)
+	Links    *atomic.Int64 // is told how many are relayed
+	Log      *slog.Logger
 }
 
 // Run keeps the trunks that an owner needs, until ctx ends.
@@ -36,12 +37,9 @@ func Run(ctx context.Context, cfg Config) {
 	k := &keeper{Config: cfg, trunks: map[string]*trunk{}}
 	defer cfg.Links.Store(0)
 	defer k.running.Wait()
-	need, looked, requests := need{right: clock.Now()}, clock.Now(), cfg.Server.Requests()
+	need := need{since: clock.Now(), before: cfg.Requests()}
 	for clock.Sleep(ctx, lookEvery) == nil {
-		now, total := clock.Now(), cfg.Server.Requests()
-		rate := float64(total-requests) / now.Sub(looked).Seconds()
-		looked, requests = now, total
-		if wanted := need.trunks(cfg.Crowd(), int(rate), now); wanted+len(k.trunks) > 0 {
+		if wanted := need.trunks(cfg.Crowded(), cfg.Requests(), clock.Now()); wanted+len(k.trunks) > 0 {
 			k.adjust(ctx, wanted)
 			k.invite()
 		}

@@ -168,8 +168,8 @@ func (l *relayedLink) queue(reply []byte) {
 
 func (l *relayedLink) String() string { return l.from }
 
-// Crowd is owner.Owner.Crowd.
-func (s *Server) Crowd() int { return s.owner.Crowd(clock.Now()) }
+// Crowded is owner.Owner.Crowded.
+func (s *Server) Crowded() bool { return s.owner.Crowded(clock.Now()) }
 
 // Requests returns how many the node has handled.
 func (s *Server) Requests() (n int64) {
