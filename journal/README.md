@@ -70,6 +70,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [hotspots](hotspots.md) | *carried over:* a jam among a few keys gets a gate of its own |
 | [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
 | [long-queues](long-queues.md) | whoever must queue for a hot key for long waits on that key alone, may yield, and keeps its turn |
+| [hot-keys-far-away](hot-keys-far-away.md) | in a crowd a call waits at one key, so that overloaded keys stay busy and cost the others little |
 | [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |
 | [keeping-gaps](keeping-gaps.md) | *carried over:* one covering range, or several |
 | [increments](increments.md) | a mode for credits, so the modes are no longer in one order |

@@ -4,7 +4,7 @@
 - **Options.** A mechanism for each symptom; or one tail for each key's queue, where a call reserves nothing, may yield, and is ordered by its age and its deadline.
 - **Choice.** The tail. It replaces the one that only newcomers had.
 - **Deciding number.** At that load bystanders' p99 is 1.7 to 2.2 ms, against 0.7 ms when calm, and the account carries its full 410 a second.
-- **Status.** It stands. At ten times the account's capacity the queues still work, but real processes miss the target of twice the calm p99: see [what is left](#what-is-left).
+- **Status.** It stands. [A later page](hot-keys-far-away.md) replaces the index of a crowd, and corrects the figure for a pile. At ten times the account's capacity the queues still work, but real processes miss the target of twice the calm p99: see [what is left](#what-is-left).
 
 *The code of what lost.* 0acd722d has the variants for a jam's gate, and b805a334 those for `LockAvailable`. Environment variables select them. The other steps were a few lines each, and the commits from fd04ff6a on have most of them.
 
