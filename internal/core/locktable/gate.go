@@ -16,7 +16,7 @@ import (
 //     wait. Those who only queue for a hot key do not count: that queue moves as fast as it can.
 //  2. While the gate has no permit. That a holder is blocked is known only a round trip or two after its grant, and a burst
 //     would be in by then. So each newcomer that is granted takes one permit, and brings back two when it finishes, as in
-//     TCP's slow start. A gate can save up some, but each holder that has to queue inside costs it a part of its savings, down to a few.
+//     TCP's slow start. A gate can save up some, but each call that has to queue inside costs it a part of its savings, down to a few.
 //     So the more often any two of a table's transactions meet, the smaller the burst that it lets in. A jammed one saves two.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.
@@ -35,6 +35,7 @@ type gate struct {
 	holders  [idle]int
 	permits  int // below zero, it is in debt
 	expected int // holders that move, and will bring permits back
+	carried  int // how many run at once, as those that finish show it. It moves by one for each, so a burst cannot vouch for itself
 
 	outside  line[Wait]
 	keptOut  int   // the calls in that line, and those let in that have yet to be looked at
@@ -98,14 +99,14 @@ func (g *gate) mostSaved() int {
 	if g.sharded {
 		return g.mostPermits
 	}
-	return max(g.mostPermits, 4*g.holders[running])
+	return max(g.mostPermits, 4*g.carried)
 }
 
 func (g *gate) limitPermits(most int) { g.permits = min(g.permits, most) }
 
 // payForConflict takes a quarter of the savings. It takes less where many holders run, since more of them meet more often.
 func (g *gate) payForConflict() {
-	share := max(4, g.holders[running]/4)
+	share := max(4, g.carried/4)
 	g.limitPermits(max(g.permits*(share-1)/share, 2*g.few))
 }
 
@@ -200,6 +201,7 @@ func (h *seat) returnPermit() {
 func (s *Shard) uncount(h *seat) {
 	g := h.gate
 	h.count(-1)
+	g.carried += cmp.Compare(g.holders[running], g.carried)
 	switch {
 	case h.permit == forfeited && g.keptOut > 0:
 		g.penalize()

@@ -70,6 +70,7 @@ func (s *Shard) letInTo(tb *table) {
 func (s *Shard) letIn(g *gate) {
 	if g.jammed() {
 		g.limitPermits(jammedPermits)
+		g.carried = 0
 	}
 	if w := g.outside.first(); w != nil && g.entering == nil && g.admits() {
 		g.entering, g.shut = w, 0
@@ -87,13 +88,12 @@ func (s *Shard) entered(g *gate, w *Wait) {
 
 // noteParked must come before w is parked inside. A wait for a range is no conflict to the gate, and costs it no permits.
 // Otherwise the calls that run into a settlement would slow those that want only keys outside its range.
-// Nor is that of a newcomer, which holds nobody up. A sharded gate sees too few waits to leave those out.
 func (s *Shard) noteParked(w *Wait, o *obstacle) {
 	g, queued := w.holding.gate, w.queuesInside() || w.place == inTail && w.Holder()
 	if w.place == outside {
 		s.countOutside(w, -1)
 	}
-	if o.scope.extent != everywhere || w.standing == newcomer && !g.sharded {
+	if o.scope.extent != everywhere {
 		return
 	}
 	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {
