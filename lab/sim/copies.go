@@ -29,7 +29,7 @@ func (r *run) checkCopy(shard int) {
 	record := v.node.Record(shard)
 	v.stream, v.mirrored = record.Stream, v.mirrored[:0]
 	standby, idle := v.node.Standby(shard)
-	if standby == nil {
+	if v.settled = idle; standby == nil {
 		return
 	}
 	for _, b := range v.branches {
@@ -98,6 +98,20 @@ func (r *run) checkOpening(shard int, was *view) {
 	for _, t := range was.mirrored {
 		if was.has(t) && (!v.has(t) || t.lost != nil && t.lost.at == r.Now && !t.dropped) {
 			r.fail(Survives, "%s is promoted, and opens shard %d without the locks of %s", n.Name, shard, t)
+		}
+	}
+	if was.settled && r.Memory == ampleMemory {
+		r.checkCarried(shard, was)
+	}
+}
+
+// checkCarried requires that a promotion keeps a mirrored transaction waiting. The searchers would end its cycle too, but with no true verdict.
+func (r *run) checkCarried(shard int, was *view) {
+	hasLongKeys := func(t table) bool { return t.keys[0] == longKeys[1] } // for which there may be no room
+	for _, w := range was.waits {
+		due := w.manner == wire.Manner_WAIT && slices.Contains(was.mirrored, w.txn) && was.isBlocked(w.ask) && !slices.ContainsFunc(r.tables, hasLongKeys)
+		if due && !slices.ContainsFunc(r.views[shard].waits, func(o wait) bool { return o.txn == w.txn }) {
+			r.fail(Copied, "shard %d is promoted without the wait of %s", shard, w.call)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type view struct {
 	edges    []*edge
 	stream   uint64 // the one that was named when it was last seen open
 	mirrored []*txn // and those that the standby had then
+	settled  bool   // with nothing under way to it
 }
 
 func (v *view) served() bool { return v.open && v.node.Leased() }
