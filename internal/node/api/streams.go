@@ -11,6 +11,7 @@ import (
 
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/transport"
+	"rowlock/internal/net/wire"
 )
 
 // A connection for streams begins as HTTP, which decides who may have one. Then it is read and written as a client's link is,
@@ -73,7 +74,7 @@ func acceptConn(w http.ResponseWriter, protocol string, serve func(*transport.Co
 		return
 	}
 	defer hijacked.Close()
-	if conn, err := hijacked.(linker).LinkUpTo(maxLinkMessage); err == nil {
+	if conn, err := hijacked.(linker).LinkUpTo(wire.MaxReply + maxLinkMessage); err == nil { // a trunk carries any reply
 		defer conn.Free()
 		serve(conn)
 	}
