@@ -4,7 +4,7 @@
 - **Options.** More credit; fewer acknowledgements; or letting new transactions wait in their clients until they can share a packet.
 - **Choice.** The last two. The node sets a pace for newcomers from how late its thin links are read.
 - **Deciding number.** Of 10,000 a second with up to 15 keys, none is refused, where ae9974d2 refused 23%.
-- **Status.** It stands. **With up to 30 keys, 22% of 10,000 a second are still refused,** and none of 7,000.
+- **Status.** It stands. **With up to 30 keys, 22% of 10,000 a second are still refused,** and none of 7,000. Where there are spare nodes, [relays](the-brief-on-its-machines.md) take over.
 
 *The code of what lost.* A second target for thin links' credit is [a patch](figures/credit-of-thin-links.patch) of `owner/credit.go`.
 
