@@ -23,7 +23,7 @@ func (d *Driver) newcomer(c *Call, timeout time.Duration) *newcomer {
 		deadline = min(cmp.Or(deadline, timesOut), timesOut)
 	}
 	if deadline != 0 {
-		n.lateAt = now.Add(deadline.Sub(now) / 2)
+		n.lateAt = now.Add(deadline.Sub(now) / 8 * 7)
 	}
 	return n
 }

@@ -17,7 +17,7 @@
 //  5. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
 //  6. Only about [Window] of the pending calls are inside, being worked on. Further new transactions wait in their shard's lobby,
 //     where they cost nothing and hold nothing. So a pile of any size is served at the peak rate.
-//  7. A lobby lets in the oldest first. But if that one has used half its patience, it lets in the newest.
+//  7. A lobby lets in the oldest first. But if that one has used nearly all its patience, it lets in the newest.
 //
 // It is safe for concurrent use. A refusal takes no lock, and must cost next to nothing.
 package admission

@@ -14,7 +14,7 @@ const Window = 1024
 type Caller interface {
 	// LetIn starts it. It must not block or use the Control.
 	LetIn()
-	// IsLate reports whether it has used half its patience.
+	// IsLate reports whether it has used nearly all its patience.
 	IsLate() bool
 }
 
