@@ -134,6 +134,8 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-line-for-a-shard](one-line-for-a-shard.md) | *carried over:* retries and holders wait in the backlog too |
 | [credit](credit.md) | *carried over:* the owner says how much may be sent; replaced: one pool for all links |
 | [credit-by-wait](credit-by-wait.md) | *carried over:* links are read fairly, and each one's credit follows its own wait |
+| [the-lobby](the-lobby.md) | a client works on about 1,000 calls, and a pile waits outside them |
+| [the-clients-cpu](the-clients-cpu.md) | callers that were woken together share a write, and a batch prefetches |
 | [admission](admission.md) | a client refuses new transactions when calls pile up that wait for no lock |
 | [fewer-frames](fewer-frames.md) | *gone:* one release for a node. Committing within `HeldUntil` stands |
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |

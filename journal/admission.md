@@ -4,7 +4,7 @@
 - **Options.** A bound on open transactions; a bound on how long calls wait; or a bound on the calls that wait for the service and not for a lock.
 - **Choice.** The last, with a large room for bursts that shrinks once it has overflowed. `WithMaxOpen` bounds the open transactions too, by default far higher.
 - **Deciding number.** At twice the peak the client stays under 2 GiB, completes 0.56 to 0.70 of the peak, and serves as before a second after the surge.
-- **Status.** It stands. **The goals for the completed rate, and for the p99 after a stall, are missed.**
+- **Status.** It stands, with [a lobby and a smaller first pile](the-lobby.md) added since. The figures here are from before those.
 
 *The code of what lost.* The first version, whose refusals prolonged every spell, is 495c2b77.
 

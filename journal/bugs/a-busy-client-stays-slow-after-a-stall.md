@@ -5,10 +5,17 @@ Ids: none (found later). State: open.
 **How it showed.** `rowlock bench stall --load 0.7 --duration 17s` offered 82,000 transactions a second, from one process that shared eight cores with four nodes. In three model-run trials the pile was gone 1.3 to 1.6 s after the stall.
 But the p99, which had been 15 to 28 ms, was still 3.6 s, 3.4 s and 0.2 s six seconds later. The client took about 2 GiB.
 
-**Cause.** Not traced. A second pile forms, and [admission](../admission.md) lets that grow to the size of a burst before it refuses anything.
+**Cause.** All of a pile's calls were under way at once, and each then cost both ends nearly twice as much. So at 0.7 of the peak, any pile grew.
 
-**Fix.** Not tried.
+**Fix,** in part. [A pile now waits in a lobby](../the-lobby.md), and new calls pass the pile of a long outage. These are three runs each on an idle machine, where the peak had risen to 160,000 to 220,000 a second.
 
-**Cost.** None yet.
+| of the peak | the p99 before the stall | afterwards |
+| --- | --- | --- |
+| 0.5 | 3 to 8 ms | 3 to 6 ms from the second second on, or in one run the third. In two runs it later rose to 250 to 340 ms for 2 s. |
+| 0.7 | from 20 ms to refusals, so this is about all that an open loop carries | Back after 1 s in one run. In the others it was 0.6 and 1.1 s after 6 s. |
 
-**Test.** None.
+**What is left** was not traced. The late rise is most likely the collection of the pile's 1 to 2 GiB.
+
+**Cost.** In a pile, a first call can be passed by later ones for other shards.
+
+**Test.** `TestAPileIsServedInOrderAndAWindowAtATime` in `internal/core/admission/lobby_test.go`. What is left has none.

@@ -6,7 +6,9 @@ Ids: none (found later). State: open.
 
 **Cause.** Not traced. The clients took all the cores. One with a call out [ticks 50 times a second](../resting-clients.md), which alone takes five cores for so many, and it seeks and dials its silent owners too.
 
-**Fix.** Not tried.
+In the collapse each makes about 25 ticks, 20 writes and 65 sleeps of the runtime's monitor thread a second.
+
+**Fix.** None yet. Since [rests have become longer](../resting-clients.md) the load is at the edge: 1,000 processes lost nothing in one run of five, and 500 on four cores in three of four. Ticking less often once a client's own ticks come late was not tried.
 
 **Cost.** None yet.
 

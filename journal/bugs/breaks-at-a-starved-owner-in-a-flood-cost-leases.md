@@ -19,6 +19,7 @@ Ids: none (found later). State: open.
 | with fixes 5 to 7 too | the same | 0 of 1 | 7 aborts, 126 refusals, and 22 cycles of up to 2.37 s |
 | later code | the same | 2 of 3 | In those no cycle stood for over 1.54 s. The other had 458 aborts, 2,510 refusals and 292 late cycles. |
 | with fix 9 | the same | 0 of 1 | 16 aborts, 1 refusal, and 16 cycles of up to 2.32 s |
+| with thin grants and the lobby | the owners on idle cores, and the rest on crowded ones | 0 of 2 | One had 1 abort. The other had 41 aborts, 666 refusals, and 32 cycles of up to 2.9 s. |
 
 The runs after fix 1 had a few lines of tracing. The two cores were not run on the same machine, and six runs cannot rank them.
 
@@ -41,6 +42,8 @@ The runs after fix 1 had a few lines of tracing. The two cores were not run on t
 - Some of the longest waits came with a collection, and some at the start of the flood, when every link still has its full window. A wait of 0.6 s has clients dial again, which slows the owner further.
 - Fifty RESUMEs cost an owner about 20 ms of CPU, which is 0.12 s there. Most of it is withdrawing their waits.
 - The late cycles that were read met a break or the start of the flood. They were not traced, nor were the last refusals.
+- That one abort came while RESUME was out, which took the owner about 0.6 s. [Waiting longer for its answer](../figures/patience-for-resume.patch) breaks rule 17.8, and was not kept.
+- In 10 s with breaks, the poller had only two fifths of an owner's CPU. New connections and their first requests took about a fifth.
 
 Not tried: shorter turns while the line is long; letting a holder's wait pass the line before the owner has said that it is overloaded; keeping the waits across a RESUME.
 
