@@ -64,7 +64,7 @@ func (w *Wait) dueKeys(o *obstacle) keyMask {
 		return stop
 	case w.goesFirst(w.need):
 		return allKeys
-	case w.moves == freeMoves:
+	case w.moves == freeMoves || w.holding.gate.closed(): // to fill every gap with a newcomer would then feed a jam
 		return w.indexed | stop
 	default:
 		return stop
