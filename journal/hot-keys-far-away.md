@@ -2,7 +2,7 @@
 
 - **Problem.** At a round trip of 10 to 50 ms, ordinary daytime traffic wants its hottest keys more often than they can change hands. Those keys then stood idle for up to a third of the time, and after each stall the gate made a third of all calls wait.
 - **Options.** For what a waiting call reserves: every key; each key that has stopped it; or only the one that stops it now. For the gate: which conflicts count, and how large a burst may be.
-- **Choice.** Only its present stop, for 32 moves. Only holders' conflicts count, and the burst grows with the holders that run.
+- **Choice.** Only its present stop, for 32 moves. Every conflict counts, but the burst grows with the holders that the table has shown it can carry.
 - **Deciding number.** In simulated time the overloaded keys are 99% busy, and 13% of the calls wait, where 38% did.
 - **Status.** It stands. A transaction that may not yield, and queues for an overloaded key while it holds others, still passes its wait on.
 
@@ -30,10 +30,7 @@ Single runs of 6 s in simulated time, of the scenes in `lab/sim/world/farday_tes
 | a call reserves only its stop | one table: uses a second of the keys of rank 1, 5 and 10, of 22.4 | 20.3, 20.8, 4.2 | 22.2, 22.3, 22.0 |
 | | the p99 of those who want a key of rank 13 to 30 | 1,820 ms | 590 ms |
 | | `hot`: the median of those who want rank 2 to 4, and not 1 | 6.8 ms | 0.2 ms |
-| a newcomer's conflict costs no permit | one table with stalls: calls kept outside | 32% | 1.3% |
 | a hotspot leaves other keys' grants thin | two tables with stalls: calls on the slow path, for each transaction | 0.99 | 0.18 |
-| a conflict costs less where many run | the same: calls kept outside | 10.6% | 9.5% |
-| a gate saves four permits for each running holder | | 9.5% | 0.2% |
 
 The key of rank 10 had stood idle behind a reader. That had been stopped there first, and kept its reservation while it waited for seconds behind the writers of rank 1.
 
@@ -45,12 +42,28 @@ The key of rank 10 had stood idle behind a reader. That had been stopped there f
 
 We had thought that a pile drains at 86% of the peak. That compared transactions, and those in a pile have more of the hot keys. By the keys' uses it is about 96%.
 
+With 32 moves, a burst of 9,000 more callers left `skewed` at 34,000 to 57,000 a second, because every gap was filled with a newcomer. So moves are not free while the gate is closed. That gives 62,000 to 64,000, and no free moves at all give 55,000 to 58,000.
+
 These lost or gained nothing:
 
 - **Holders too reserve only their stop.** `skewed` from 10,000 callers fell from 62,000 a second to between 19,000 and 48,000, with up to 121 victims a second.
 - **A call reserves everything after four moves.** From 1,000 callers it gave 13,200 against 17,500.
 - **It keeps a stop that nobody else waits for,** or **readers stand in the writers' tail.** Neither showed.
 - **Eight calls make a crowd, and not 32.** From 100 callers that gave 16,200 against 14,100. But a call for many keys was then passed in a table with only 30 transactions, so we kept the strict order there.
+
+## The gate
+
+Each conflict cost a gate a quarter of its savings, so a skewed table never had more than a few dozen permits. After each stall the rest of the burst waited outside.
+
+| a gate | calls kept outside, with stalls: one table; two | `deep` from 1,000 callers at once, 2 ms away: the second half second | the same on real processes, seconds 2 and 3 |
+| --- | --- | --- | --- |
+| as it was | 32%; not run | not run | 7,400 to 10,100 a second |
+| ignores newcomers' conflicts | 1.3%; 10.6% | | |
+| and pays less for a conflict where many holders run | 0.4%; 9.5% | | |
+| and saves four permits for each of those | not run; 0.2% | 220 to 340 a second | **3,700 to 5,700** |
+| **counts every conflict, and scales both by the holders that it has carried** | 0.5%; 2.7% | 2,900 to 5,900 | 8,200 to 8,700 |
+
+We had reasoned that a newcomer's wait holds nobody up. But it is the first sign of a burst from cold, and our scenes added their callers to a table that was already warm. Only real runs showed the knot.
 
 ## What a wait costs
 
@@ -59,7 +72,12 @@ A call used to put every key into the index, so that a stuck holder could learn 
 We first dropped the other keys altogether, since a yield for a call that is stopped elsewhere lets nobody go on. But rule 22.1 promises that yield, and two tests of earlier bugs failed.
 So those keys are indexed once a holder asks, if the call has stood for 100 ms. That replaced two hash sets and the rules for moving keys between them and the tree.
 
-The calls that did not wait paid too: looking their keys up among the reserved ones took 13% of the lock table's time. A filter of 512 bytes now comes first. `BenchmarkDayFarAway` measures all this.
+The calls that did not wait paid too: looking their keys up among the reserved ones took 13% of the lock table's time. A filter of 512 bytes now comes first.
+
+| `BenchmarkDayFarAway`, µs of the lock table for a transaction, with no thin grants | no skew | skew 0.6 |
+| --- | --- | --- |
+| 353e763b | 3.7, 2.8, 2.9 | 8.8, 6.6, 6.5 |
+| with all this | 3.6, 3.3, 2.9 | 4.2, 4.5, 5.2 |
 
 ## A second table that is overloaded too
 
@@ -97,3 +115,25 @@ A call may skip only keys that it could not have had. But a key that another cal
 | the same from 16 clients | 2,540 | 4,600 | 2,540 |
 
 What is left is the look at the held keys, which costs a request to nearly every shard. A whole table does 26,000 a second with 256 workers.
+
+## On real processes
+
+Three alternating runs of ae9974d2 and 984aede0, on a machine of 32 cores that ran three of these loads side by side.
+
+| `rowlock bench` | ae9974d2 | 984aede0 |
+| --- | --- | --- |
+| `hot --callers 32`, thousands a second | 18.8, 17.7, 18.4 | 18.8, 17.4, 19.2 |
+| with `--lock-all` | 24.0, 23.5, 22.3 | 22.9, 21.7, 23.7 |
+| `skewed --callers 1000` | 22.0, 20.8, 20.3 | 23.5, 25.1, 24.4 |
+| `jobs` with 16, 64 and 256 workers | | 2.2; 4.3 to 4.9; 4.4 to 4.7 |
+| `day --tables 1 --rate 10000 --clients 200 --round-trip 25ms`: the owner's cores | 0.44, 0.43, 0.45 | 0.37, 0.35, 0.38 |
+| `merchants --fees 4000`: the bystanders' p99 in ms, which is 0.9 to 1.6 when calm | | 10, 18, 12 |
+
+So early parts only won back what the second core had. On eight cores of a busy machine, with spinning on by default, `hot` later did 20.0 to 21.0 thousand, and 25.1 to 31.6 with `LockAll`. Redis did 15.7 to 18.0 in the same turns.
+That is 1.2 and 1.7 times, where the goals are 2 and 2.5. In simulated time the hottest key is 94% busy without `LockAll`, so only a shorter round trip can gain more there.
+
+## What is left
+
+- **Ten times a key's capacity** parks 20,000 callers in the generator. One collection of its heap then took 126 ms, and bystanders in that process probably wait for those. Their median stays under 0.7 ms.
+- **Once every lock is held for over 100 ms,** all holders are long, and each hand-over has a queue's front looked at twice. Holders also ask all the time whom they hold up, so every wait is indexed after all.
+  With 200 ms to the busiest owners, those two took a third of the owners' time. A front of two for newcomers saved a quarter of the looks in one run, and was not kept.

@@ -10,5 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** They are now in [a hash set](../long-queues.md#a-crowd), which bystanders never search. In the tree they had [cost too much](../queues-by-age.md#costs): a bystander took 4.8 µs in place of 1.9, and joining a pile of 50,000 took 53 µs in place of 6.
 A holder of a range, which no hash can serve, looks through only the oldest 65,536 such keys of its table. It hears of a later call when that is next looked at.
+[An index that is filled on demand](../hot-keys-far-away.md#what-a-wait-costs) has since replaced that set.
 
 **Test.** `TestAHolderYieldsForACallThatARangeStopsToo` in `lab/sim/world`. `TestRandomStepsKeepTheRules` no longer makes an exception for such a call.

@@ -9,6 +9,7 @@
 //
 // Read lock.go first, then obstacle.go (whether a call must wait) and queue.go (how it waits). Then order.go (who goes first),
 // long.go and progress.go (waits that will last), gate.go (who is let in) and tail.go (long queues for one key).
+// stops.go and otherkeys.go make a wait in a crowd cheap, and early.go is for calls that span tables.
 //
 // A call that meets nobody takes a short cut past all of those (thin.go).
 //

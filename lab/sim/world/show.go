@@ -72,6 +72,7 @@ func (w *World) showRequest(c *Client, r *wire.Request) string {
 	l.add(r.Holder, "holder")
 	l.add(r.EmptyHanded, "empty-handed")
 	l.add(r.ExactOnly, "exact only")
+	l.add(r.Early, "early")
 	l.add(r.Retreats > 0, "retreats %d", r.Retreats)
 	l.add(r.Passes, "passes")
 	l.add(r.OnlyWaits, "only waits")
@@ -92,6 +93,7 @@ func (w *World) showReply(c *Client, r *wire.Reply) string {
 	l.add(r.Deep, "deep")
 	l.add(r.Long, "long")
 	l.add(r.Aside, "aside")
+	l.add(r.Early, "early")
 	if wait := r.Blocker.GetWait(); wait != nil {
 		l.add(true, "%s>%s", w.showTxn(wait.Waiter), w.showTxn(wait.Holder))
 	}
