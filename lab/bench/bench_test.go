@@ -89,6 +89,7 @@ func TestRoughWorkloadsOnClustersOfTheirOwn(t *testing.T) {
 		"deep --rate 100 --fault pause --open 100":                          "stall_s pile",
 		"skewed --rate 300 --fault outside --will-lose 0,1":                 "stall_s elsewhere_percent elsewhere_worst_half_second_p99_us",
 		"rough-night --rate 300 --rows 20000,10000 --one-in 10":             "stall_s waiters elsewhere_percent rows_settled",
+		"rough-night --rate 300 --rows 20000 --zones 3 --fault pause":       "stall_s elsewhere_percent rows_settled",
 		convoy + "--waiting-call range --no-day=false":                      "waiters waiters_done_s no_waiters_during_p50_us",
 		convoy + "--obstacle idle --chain 2 --by-begin all --lull 200ms":    "waiters waiters_done_s",
 		convoy + "--obstacle paused --waiting-call keys --by-begin waiters": "waiters waiters_done_s",

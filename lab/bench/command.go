@@ -101,6 +101,7 @@ func (o output) show(cmd *cobra.Command, result *Result, err error) error {
 func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&c.Addr, "addr", nil, "drive the running cluster at these `seeds`, and start none")
 	f.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes to start")
+	f.IntVar(&c.Zones, "zones", 0, "zones to deal them out to; an owner's --fault then hits its whole zone")
 	f.IntVar(&c.Shards, "shards", c.Shards, "shards of the cluster that it starts")
 	f.IntVar(&c.Budget, "budget", c.Budget, "budget of the cluster that it starts")
 	f.Func("lock-memory", "lock memory of each node that it starts, a `size` (default 2GiB)", func(s string) error {

@@ -17,6 +17,7 @@ type Config struct {
 
 	Addr           []string `json:"addr,omitempty"`
 	Nodes          int      `json:"nodes"`
+	Zones          int      `json:"zones,omitempty"`
 	Shards         int      `json:"shards"`
 	Budget         int      `json:"budget"`
 	LockMemory     int64    `json:"lock_memory"`

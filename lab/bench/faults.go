@@ -191,7 +191,7 @@ func (d *disturbance) prepareOwnerFault(ctx context.Context) error {
 		return err
 	}
 	d.Victim = victim.Name
-	d.expectLoss(victim.Shards, cluster.status.Shards)
+	d.expectLoss(d.lossOf(victim, cluster.status).shards, cluster.status.Shards)
 	if d.obstacle != nil {
 		d.obstacle.Held.Table = table
 	}
@@ -227,12 +227,25 @@ func (d *disturbance) noteShards(shards []int) {
 func (d *disturbance) followVictim(ctx context.Context, victim api.NodeStatus) error {
 	cluster := d.sys.Cluster
 	status, err := cluster.admin.Status(ctx, cluster.seeds[0])
+	d.noteShards(d.lossOf(victim, status).shards)
+	return err
+}
+
+// A loss is the nodes that fail together.
+type loss struct {
+	addrs  []string
+	shards []int
+	leader bool // of etcd
+}
+
+// lossOf takes in the victim's whole zone, under --zones.
+func (d *disturbance) lossOf(victim api.NodeStatus, status api.Status) (l loss) {
 	for _, n := range status.Nodes {
-		if n.Name == victim.Name {
-			d.noteShards(n.Shards)
+		if n.Name == victim.Name || d.Zones > 0 && n.Zone == victim.Zone {
+			l = loss{append(l.addrs, n.Addr), append(l.shards, n.Shards...), l.leader || n.Leader}
 		}
 	}
-	return err
+	return l
 }
 
 // prepareOutsideLoss is prepareOwnerFault for owners that somebody else makes fail.
@@ -285,8 +298,12 @@ func (d *disturbance) pickVictim() (api.NodeStatus, keyspace.Table, error) {
 	for _, leader := range []bool{false, true} {
 		for shard := range status.Shards {
 			for _, n := range status.Nodes {
-				isSpared := slices.ContainsFunc(n.Shards, func(s int) bool { return slices.Contains(spared, s) })
-				if n.Leader == leader && !isSpared && slices.Contains(n.Shards, shard) && (settling == nil || slices.Contains(settling, shard)) {
+				if !slices.Contains(n.Shards, shard) {
+					continue
+				}
+				lost := d.lossOf(n, status)
+				isSpared := slices.ContainsFunc(lost.shards, func(s int) bool { return slices.Contains(spared, s) })
+				if lost.leader == leader && !isSpared && (settling == nil || slices.Contains(settling, shard)) {
 					return n, keyspace.Table(shard), nil
 				}
 			}
@@ -297,15 +314,24 @@ func (d *disturbance) pickVictim() (api.NodeStatus, keyspace.Table, error) {
 
 func (d *disturbance) fail(victim api.NodeStatus) (undo func(), err error) {
 	cluster := d.sys.Cluster
-	if d.Fault == cutOwner {
-		return cluster.network.block(victim.Addr), nil
+	addrs := d.lossOf(victim, cluster.status).addrs
+	each := func(do func(node int) error) (err error) {
+		for _, addr := range addrs {
+			err = errors.Join(err, do(slices.Index(cluster.seeds, addr)))
+		}
+		return err
 	}
-	i := slices.Index(cluster.seeds, victim.Addr)
-	if d.Fault == killOwner {
-		return func() {}, cluster.local.Kill(i)
+	signal := func(sig syscall.Signal) error {
+		return each(func(node int) error { return cluster.local.Signal(node, sig) })
 	}
-	resume := func() { _ = cluster.local.Signal(i, syscall.SIGCONT) } // fails only if the node has ended
-	return resume, cluster.local.Signal(i, syscall.SIGSTOP)
+	switch d.Fault {
+	case cutOwner:
+		return cluster.network.block(addrs...), nil
+	case killOwner:
+		return func() {}, each(cluster.local.Kill)
+	}
+	resume := func() { _ = signal(syscall.SIGCONT) } // fails only if a node has ended
+	return resume, signal(syscall.SIGSTOP)
 }
 
 // awaitShards returns once each lost shard has granted a lock, in a table that nobody else uses.

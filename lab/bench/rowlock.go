@@ -21,7 +21,7 @@ func Rowlock(binary string) Starter {
 		defer cancel()
 		sys, seeds := &System{Name: "rowlock", Stop: func() {}, Cluster: &Cluster{}}, c.Addr
 		if len(seeds) == 0 {
-			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Shards: c.Shards, Budget: c.Budget,
+			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Zones: c.Zones, Shards: c.Shards, Budget: c.Budget,
 				LockMemory: c.LockMemory, TLS: c.TLS, Env: c.nodeEnv()})
 			if err != nil {
 				return nil, err
