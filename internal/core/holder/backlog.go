@@ -22,10 +22,12 @@ import (
 //  4. For a holder there, the shard is still away. So it yields if it holds anyone up, and one that may not yield does not stay.
 //  5. A branch that has done nothing but join a backlog is dormant. No new session or owner concerns it, so none costs a visit to each.
 const (
-	mostSpeedup = 3
-	// Whatever the strain, a replay nears this speed, and has half of it after so long. An owner that cannot bear that is for credit to deal with.
-	leastSpeedup, relief  = 1.25, 1500 * time.Millisecond
-	leastSpeedupOfHolders = 0.75
+	// A replay gathers speed for so long, since its first calls find a cold owner, and no strain has shown that yet.
+	firstSpeedup, mostSpeedup, runUp = 0.5, 2, 225 * time.Millisecond
+	// Whatever the strain, it nears this speed, and has half of it after so long. An owner that cannot bear that is for credit to deal with.
+	leastSpeedup, relief = 1.25, 1500 * time.Millisecond
+	// Holders are never slower. After a longer outage than this they are faster in proportion, so without strain they have left in half a second.
+	leastSpeedupOfHolders, usualOutage = 0.75, wire.MaxTrust
 
 	longOutage = DefaultLease       // more than a failover
 	longestGap = wire.LongAfter / 2 // or a few calls, far apart, would wait for nothing
@@ -147,18 +149,20 @@ func (h *Holder) replayBacklogs(r *route) {
 		b.startReplays(h.now)
 	}
 	headroom := h.strain.headroom()
-	h.replay(&b.ofHolders, max(b.speedup(2*headroom, h.now), leastSpeedupOfHolders)*max(float64(b.outage)/float64(longOutage), 1))
+	h.replay(&b.ofHolders, max(b.speedup(2*headroom, h.now), leastSpeedupOfHolders)*max(float64(b.outage)/float64(usualOutage), 1))
 	if speedup := b.speedup(headroom, h.now); b.outage <= longOutage {
 		h.replay(&b.ofNewcomers, speedup)
 	} else {
-		h.replay(&b.ofNewcomers, max(speedup, leastSpeedup)-1)
+		h.replay(&b.ofNewcomers, max(mostSpeedup*(speedup-1), leastSpeedup-1))
 	}
 	h.spendCredit(r.link)
 }
 
 func (b *backlogs) speedup(headroom float64, now clock.Time) float64 {
-	spent := float64(now.Sub(b.back)) / float64(relief)
-	return max(min(headroom, mostSpeedup), leastSpeedup*spent*spent/(1+spent*spent))
+	since := float64(now.Sub(b.back))
+	most := firstSpeedup + (mostSpeedup-firstSpeedup)*min(since/float64(runUp), 1)
+	least := leastSpeedup * since * since / (since*since + float64(relief)*float64(relief))
+	return max(min(headroom, most), least)
 }
 
 func (h *Holder) replay(b *backlog, speedup float64) {
