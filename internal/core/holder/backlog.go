@@ -29,8 +29,7 @@ const (
 	// Holders are never slower. After a longer outage than this they are faster in proportion, so without strain they have left in half a second.
 	leastSpeedupOfHolders, usualOutage = 0.75, wire.MaxTrust
 
-	longOutage = DefaultLease       // more than a failover
-	longestGap = wire.LongAfter / 2 // or a few calls, far apart, would wait for nothing
+	longOutage = DefaultLease // more than a failover
 )
 
 type backlog struct {
@@ -41,7 +40,8 @@ type backlog struct {
 	reached, at clock.Time
 }
 
-func (b *backlog) join(br *branch) {
+func (b *backlog) join(br *branch, dated clock.Time) {
+	br.dated = dated
 	if len(b.order) > 2*b.len { // or calls that time out would fill it for as long as the shard is away
 		b.order = nil
 		for br := range b.all {
@@ -102,9 +102,9 @@ func (h *Holder) holdBack(br *branch) bool {
 	case q == nil || q.repeated:
 		return false
 	case br.isNewcomer():
-		r.backlogs.ofNewcomers.join(br)
+		r.backlogs.ofNewcomers.join(br, br.txn.began)
 	case r.away && br.state <= asked && q.isAllThatAYieldingHolderDoes():
-		r.backlogs.ofHolders.join(br)
+		r.backlogs.ofHolders.join(br, q.since) // or long transactions would stretch it beyond the outage
 		h.mindAbsence(q)
 		h.watch(br.txn)
 	default:
@@ -167,13 +167,13 @@ func (b *backlogs) speedup(headroom float64, now clock.Time) float64 {
 
 func (h *Holder) replay(b *backlog, speedup float64) {
 	if b.len > 0 && b.at == 0 {
-		b.reached, b.at = b.eldest().txn.began, h.now
+		b.reached, b.at = b.eldest().dated, h.now
 	}
 	reach := time.Duration(speedup * float64(min(h.now.Sub(b.at), 2*TickEvery))) // to make up for a pause of the client would cause the next
 	for b.at = h.now; b.len > 0; {
 		br := b.eldest()
-		b.reached = max(b.reached, br.txn.began.Add(-longestGap))
-		gap := max(br.txn.began.Sub(b.reached), 0)
+		b.reached = max(b.reached, br.dated.Add(-br.route.backlogs.longestGapTo(br)))
+		gap := max(br.dated.Sub(b.reached), 0)
 		if b.reached = b.reached.Add(min(gap, reach)); reach < gap {
 			return
 		}
@@ -185,6 +185,14 @@ func (h *Holder) replay(b *backlog, speedup float64) {
 	*b = backlog{}
 }
 
+// longestGapTo keeps a few calls, far apart, from waiting for nothing. Retries of work from before the outage can be minutes apart.
+func (b *backlogs) longestGapTo(br *branch) time.Duration {
+	if b.back.Sub(br.dated) > b.outage+silentAfter {
+		return time.Millisecond
+	}
+	return wire.LongAfter / 2
+}
+
 // A ticket names its transaction too, since branches are used again.
 type ticket struct {
 	branch *branch
@@ -192,7 +200,7 @@ type ticket struct {
 	seq    uint64
 }
 
-func ticketOf(br *branch) ticket { return ticket{br, br.txn.began, br.txn.Seq} }
+func ticketOf(br *branch) ticket { return ticket{br, br.dated, br.txn.Seq} }
 
 // byAge is a heap, with the work that began first at the top.
 type byAge []ticket

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 )
 
@@ -24,6 +25,7 @@ type branch struct {
 
 	out, unsent  list[*request] // each oldest first
 	failedRanges int            // the UNDOs among those that take a range back, which answers can show until then
+	dated        clock.Time     // what places it in a backlog
 	inLine       place[*branch] // for credit, or in one of its route's lines
 }
 

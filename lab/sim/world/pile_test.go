@@ -67,6 +67,33 @@ func TestAPileTakesOnlyWhatItsHeirHasToSpare(t *testing.T) {
 	}
 }
 
+func TestWorkThatBeganLongBeforeAnOutageDoesNotStretchItsBacklogs(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	client, tables := d.Clients[0], d.apart(2)
+	var old []*txn
+	for key := range 200 {
+		x := d.begin(client)
+		x.MayYield, old = true, append(old, x)
+		x.lock(tables[1], keyspace.Exclusive, key, ignore)
+		d.run(50 * time.Millisecond)
+	}
+	d.Partition(client.Host, d.etcd.shards[tables[0]].owner.node.Host, 700*time.Millisecond)
+	var granted []time.Duration
+	for key, x := range old {
+		if key%2 == 0 {
+			x.release()
+			x = d.begin(client)
+			x.Retry(&old[key].Txn)
+		}
+		x.lock(tables[0], keyspace.Exclusive, key, func(err error) { granted = append(granted, must(d.Now, err)) })
+		d.run(3 * time.Millisecond)
+	}
+	if d.run(10 * time.Second); len(granted) < len(old) || slices.Max(granted)-granted[0] > 550*time.Millisecond {
+		t.Errorf("%d of %d were granted, over %v", len(granted), len(old), slices.Max(granted)-granted[0])
+	}
+}
+
 // Run returns the error of that wait, and does not try again.
 func TestAnOverloadDoesNotRefuseARetrysWaitForItsObstacle(t *testing.T) {
 	t.Parallel()
