@@ -98,6 +98,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
 | [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
+| [pacing-a-pile](pacing-a-pile.md) | a replay follows the client's round trips, and standbys go by load |
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
 | [leases-finished](leases-finished.md) | a node voids a late verdict, grantors vouch for each other without etcd, and one delay lengthens a lease only a little |
 | [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |
@@ -130,7 +131,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [large-steps](large-steps.md) | *carried over:* make the work unnecessary, slice the rest, and count every step |
 | [backlogs](backlogs.md) | *carried over:* a stall must not become a collapse |
 | [replaying-a-backlog](replaying-a-backlog.md) | *carried over:* after a failover, as they came, only faster |
-| [backlogs-by-age](backlogs-by-age.md) | *carried over:* oldest work first, at one and a half times its pace; the failover runs and the soaks |
+| [backlogs-by-age](backlogs-by-age.md) | *carried over:* oldest work first; replaced: its fixed pace; the failover runs and the soaks |
 | [one-line-for-a-shard](one-line-for-a-shard.md) | *carried over:* retries and holders wait in the backlog too |
 | [credit](credit.md) | *carried over:* the owner says how much may be sent; replaced: one pool for all links |
 | [credit-by-wait](credit-by-wait.md) | *carried over:* links are read fairly, and each one's credit follows its own wait |

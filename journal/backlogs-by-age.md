@@ -4,7 +4,7 @@
 - **Options.** Keep the order of joining; shorten the lease; or order a backlog by when the work first began. Replay it 3, 2 or 1.5 times as fast as it came. Keep holders out of it, in it to the end, or in it for half a second.
 - **Choice.** By age, at 1.5 times, but within a second. Holders leave half a second after the shard is back, and then get the link's credit first.
 - **Deciding number.** After a kill the slowest transaction takes 0.49 to 0.56 s, where it took 0.62 to 1.09 s.
-- **Status.** It stands. The others' p99 still misses its target on one machine, and so does the soak at 40,000 a second.
+- **Status.** The order stands, and [the pace is no longer fixed](pacing-a-pile.md). The others' p99 still misses its target on one machine, and so does the soak at 40,000 a second.
 
 *The code of what lost.* 36fa3d1 has the old order, the other paces and the other ways to treat holders, selected by `TRIAL` and `SPEEDUP` in the environment.
 

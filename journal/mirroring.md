@@ -4,7 +4,7 @@
 - **Options.** Mirror only long transactions to a standby, mirror all, or have clients assert their locks again. Wait for the standby, or not.
 - **Choice.** Only long ones, and their answers wait.
 - **Deciding number.** In a model the gap after a kill was 0.46 s, 0.01 s and 1.46 s. But mirroring all doubled the messages and let a failed standby stall everyone for 0.37 s, and asserting again revived lost transactions.
-- **Status.** It stands. The aim that mirroring slows a settlement by at most a half is **missed** for one that does nothing but lock.
+- **Status.** It stands. The aim that mirroring slows a settlement by at most a half is met on one machine with cores to spare. Elsewhere it is **missed** for one that does nothing but lock.
 
 *The code of what lost.* The models have no commit. The stream that its caller read, and the settlement's longer lease, are in 2b190962.
 
@@ -56,6 +56,25 @@ So a call of 1,000 keys costs 0.14 ms more. A settlement that works for 0.2 ms o
 
 Only not waiting can do better, which was thought through and not built. The client would keep the keys of the calls that the standby has yet to confirm, and repeat them after a promotion.
 Until then the new owner could grant nothing in that table, since it would not know which keys are missing. If the client had died with its owner, bystanders would wait for its whole lease, and their wait is what rowlock is judged by.
+
+## No hand-offs
+
+A batch went from the poller to a writer's goroutine, and its acknowledgement came through a reader's. The standby yielded to the network after each batch, and replayed it before it answered.
+Now a stream's connection leaves HTTP for the clients' transport. The step that makes a batch writes it, and each node's poller reads it like a link, in fair turns.
+
+These are `rowlock bench bulk --rows 5000000` on three nodes over one. The first three rows are from four cores, and the last from eight.
+
+| | ratio | the nodes' CPU when mirrored, s |
+| --- | --- | --- |
+| before | 2.6, 2.1, 2.2 | 1.8, 1.5, 1.4 |
+| on the poller | 2.0, 1.7, 2.0, and in turn with the next row 1.9, 2.1, 1.9 | 0.9 to 1.1 |
+| and a large batch is acknowledged before its replay | 1.6, 1.7, 2.0 | 0.8, 0.7, 1.0 |
+| and busy nodes and clients spin, as they now do by default | 1.2, 1.2, 1.3 | 1.4, 1.4, 1.2 |
+
+On another machine, with 8M rows, the first two changes took it from 2.5, 2.7 and 2.0 to 1.6, 1.4 and 1.6. The last gain is the pollers' own, and streams share it only because they are read there.
+
+The early answer is written under the copy's mutex, so no promotion comes between it and the replay. A replay that fails discards the copy, which a standby may do at any time.
+That argument missed `Prepare`, which then succeeded at a standby that had never had room. So a standby whose memory is crowded answers afterwards, like a move's receiver.
 
 ## What it costs the night
 

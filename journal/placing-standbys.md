@@ -4,7 +4,7 @@
 - **Options.** Owners choose their standbys, or the controller does; one standby for each node, or for each shard; a connection for each shard, or for each pair of nodes.
 - **Choice.** The controller nominates one for each shard, as far from its owner as can be. The owner names it once it has caught up. Each pair of nodes has one connection.
 - **Deciding number.** With a settlement on the lost owner, its shards served after 0.42 to 0.50 s of a kill and 0.73 to 0.78 s of a pause, and the settlement went on. That took 1.25 and 1.58 s, and it started over.
-- **Status.** It stands.
+- **Status.** It stands, and [load now counts too](pacing-a-pile.md#standbys-by-load).
 
 *The code of what lost.* The other options were not built. The steps under "Forming a large cluster" are 2f57eb37, 795d9113 and d04f66c1.
 
@@ -31,7 +31,7 @@ Most are from eight cores of a machine whose other 24 were overloaded. Those eig
 
 At 40,000 a second the cores were overloaded before the kill. The shards were then away for 0.56, 1.26 and 1.49 s, and from 91 transactions to 44% of them failed. The settlements still finished. An overloaded owner takes a lease of 1.2 s.
 
-Twelve cores did carry 40,000 a second. There were two runs of each, and [the pause misses its goal](bugs/a-silent-loss-at-full-load-slows-bystanders.md).
+Twelve cores did carry 40,000 a second. There were two runs of each, and [the pause missed its goal](bugs/a-silent-loss-at-full-load-slows-bystanders.md).
 
 | the settlement's owner is | shards away, s | others' worst second over their calm p99 | failed, of 400,000 |
 | --- | --- | --- | --- |

@@ -85,4 +85,4 @@ Could the standby be kept ahead, so that a call need not wait for it?
 - **After a promotion that reach would be either held or closed.** Held, it blocks keys outside the range, which breaks a promise. Closed until the client has said what it was granted, it makes bystanders wait, for a whole lease if the client is gone too.
 - **A call inside the range changes only the weight,** and could be answered at once. But a promotion could then lose weight, and rule 14.2 would no longer say who the victim is.
 
-None was built. A settlement pays the round trip once for each call, so larger calls spread it.
+None was built. A settlement pays the round trip once for each call, so larger calls spread it. [The wake-ups were later removed](mirroring.md#no-hand-offs).

@@ -14,7 +14,9 @@ Ids: none (found later). State: fixed.
 **Cause.** Not traced. The fixes [take a quarter more CPU for a transaction](../what-the-fixes-cost.md), which leaves less room for the backlog of a move. The load is an open loop with no bound on its transactions.
 
 **Fix.** A shard is now copied while it serves, over a lasting connection, by a new core. Which part of that ended it was not measured. With the defaults, five runs of five passed on 12 cores of a busy machine, and the longest pause of a shard was 55 to 91 ms.
-On eight cores five of five passed with `--rate 20000`. The full rate needs nearly all of eight, so the settlement crawled there, and two runs were stopped unfinished.
+On eight cores five of five passed with `--rate 20000`. At the full rate two of five passed there, and three were stopped unfinished after 75 s, one at 14 GB.
+That was traced to the drill's own recorder: 30,000 of its 50,000 goroutines stood on the mutex of the history, where each hand-over waits for the scheduler. Those that find it taken now leave their events to one goroutine.
+Then six runs of six passed on eight cores with the defaults, and the longest pause of a shard was 63 to 360 ms.
 
 **Cost.** None yet.
 

@@ -1,20 +1,20 @@
 # The loss of an owner at full load slows those who need none of its shards
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** `rowlock bench rough-night --duration 10s --fault pause`: four nodes and 40,000 transactions a second on 12 cores, of which the generator takes six. All runs here are model-run.
 
-**How it shows.** In both of two runs the shards served after 0.73 s, and the settlements went on. But those who needed no lost shard had a second with a p99 of 1.7 s, against 4 ms before, and 21 and 24 transactions of 400,000 failed under `Run`.
+**How it showed.** In both of two runs the shards served after 0.73 s, and the settlements went on. But those who needed no lost shard had a second with a p99 of 1.7 s, against 4 ms before, and 21 and 24 transactions of 400,000 failed under `Run`.
 After a kill, none failed, and that second had 16 and 23 ms. At 15,000 a second on eight cores a pause cost at most 4.3 times the calm p99.
 
 A kill can do it too. On 32 cores at 1366a0eb, `rough-night --duration 16s --no-day` gave an `elsewhere_p99_us` of 123 ms in a quiet run that had 2.7 ms before the kill. Three noisy runs gave 37 ms, 4.5 s and a collapse.
 Beside them 2b190962 gave 3.0 to 3.6 ms and ae9974d2 4 to 15 ms, but their benchmark killed a node without a settlement, and so without either of the two busiest tables.
 On 16 cores that command gave 1.5 and 2.0 ms while the host stole under 0.1 cores, 19 ms while it stole 1.3, and 4.5 s while it stole 2.3. In the last, 142 transactions failed, and the pile still grew when the load ended 8 s later.
 
-**Cause.** Standbys are chosen by counts of shards, and not by load. With four nodes the owners of the two busiest tables are each other's heirs for those tables, so after a loss one node has over half of all calls.
-If it cannot also carry the replay of the pile, it is overloaded, and its own tables, which were never lost, wait too. That node was not profiled. The quiet run on 32 cores was not repeated, and the pause, which leaves a larger pile, was not traced.
+**Cause.** The pile was replayed at a fixed speed. That tipped a busy heir into a standing queue, in which locks are held longer, calls meet and each costs more, so its own tables waited too.
+Standbys were chosen by counts of shards, so with four nodes the owners of the two busiest tables were each other's heirs.
 
-A higher rate shows it without noise. These ran in turn on 16 cores, with `--rate 50000 --duration 5s --warmup 1s --fault-at 2s --rows 2500000,1000000`.
+A higher rate showed it without noise. These ran in turn on 16 cores, with `--rate 50000 --duration 5s --warmup 1s --fault-at 2s --rows 2500000,1000000`.
 
 | | `elsewhere_p99_us`, in ms | failed, of 250,000 |
 | --- | --- | --- |
@@ -29,7 +29,9 @@ The benchmark spares etcd's leader, so the runs with 9.5 and 45 ms killed the se
 - The pace of newcomers needs 64 links at a node, and this has four clients. It was not switched off, nor were admission, long queues or a quiet client's rests.
 - The first move for load comes 10 s after a cluster forms, which with `--duration 16s` is within 0.2 s of the kill. It is not needed for the bug: without such moves a noisy run at 40,000 a second gave 258 ms.
 
-**Fix.** None yet. [A patch](../figures/standbys-by-load.patch) gives each owner's busiest shard the least loaded standby. In the runs of the table, the others' worst second then had a p99 of 64 and 14 ms, where it had 2.0 to 2.4 s. But the one run that killed the busiest table's owner had 3.6 s, and 50 failed. Its heir was not recorded.
-With `--rate 50000 --duration 13s --fault-at 10s`, the kill comes after the move for load. There it had 50, 62 and 8 ms with the patch, and 8 and 117 ms without. So the patch shows no gain in a cluster that is already balanced, and was left out.
+**Fix.** [The replay follows the client's round trips, and standbys go by load](../pacing-a-pile.md). The transactions that failed had [another cause](an-overload-ended-runs-wait-after-a-yield.md).
+At 40,000 a second on 16 quiet cores the worst second is now 3 to 5.4 times the calm p99, after a kill, a pause or the loss of a zone.
 
-**Test.** None: it is a matter of time, on more cores than a test has.
+**Still open.** At 50,000 a second from one process it is 7 to 15 times, which is 13 to 42 ms. A machine that is nine tenths busy before the fault does not work the pile off while that load lasts.
+
+**Test.** `TestAPileTakesOnlyWhatItsHeirHasToSpare` in `lab/sim/world/pile_test.go`, and `TestABusyShardsStandbyIsTheLeastBusyNode`. The open case has none: it is a matter of time, on more cores than a test has.
