@@ -4,7 +4,7 @@
 - **Options.** Better standbys; a speed of replay that follows the client's round trips; new calls that pass the pile or line up behind it; new holders that line up too.
 - **Choice.** Standbys by load, and a speed that follows the round trips. New transactions line up, unless the outage was long. New holders never do.
 - **Deciding number.** After a pause at 40,000 a second, the others' worst second had a p99 of 2.4 to 3.2 s. It has 6 to 20 ms, and nobody fails. A cheaper owner and client have a part in that.
-- **Status.** It stands. The goal of five times the calm p99 is about met at 40,000 a second, and **missed** at 50,000. A machine that was full before the fault still collapses.
+- **Status.** It stands. The goal of five times the calm p99 is about met at 40,000 a second, and **missed** at 50,000. A machine that was full before the fault can still collapse.
 
 *The code of what lost.* The fixed speed is in 353e763b, and holders that line up in 54005cb9. [A patch](figures/piles-that-are-passed.patch) on 353e763b has new calls that pass, selected by `PASS` and `VALVE` in the environment.
 
@@ -80,9 +80,10 @@ The present standby counts for three quarters of its load, or noise would replac
 
 - **That holders should line up too,** for more grip. They keep their locks meanwhile. The heir's open transactions grew from 6,000 to 11,000 after the shard was back, and the strain with them.
 - **That a three times cheaper owner would end it.** Series 2 says no: a branch that is waited for, or whose client says that it is stuck, is not thin.
+- **That only the outage spans a backlog.** Work that began long before it stretched a replay by 50 ms a transaction. Holders now go by the time of their call, and older retries leave 1 ms apart.
 
 ## What is left
 
 - **The client's collector.** With 13,000 callers parked it scans 75 MB of stacks, and for 25 to 60 ms everyone in that process is late. The runs with a bad second are those in which the generator began its transactions late.
 - **The first 100 ms.** A holder yields only once its shard is away, so until then 0.3% of a second's bystanders wait for one.
-- **A full machine.** At 56,000 a second, eight cores are over nine tenths busy before the fault. The pile makes every call dearer, in the client and the nodes, and no pace recovered from that.
+- **A full machine.** At 56,000 a second, eight cores are over nine tenths busy before the fault. The pile makes every call dearer, in the client and the nodes, and no pace recovered from that. One later run, with a cheaper client, did: its worst second had 57 ms.

@@ -32,6 +32,6 @@ The benchmark spares etcd's leader, so the runs with 9.5 and 45 ms killed the se
 **Fix.** [The replay follows the client's round trips, and standbys go by load](../pacing-a-pile.md). The transactions that failed had [another cause](an-overload-ended-runs-wait-after-a-yield.md).
 At 40,000 a second on 16 quiet cores the worst second is now 3 to 5.4 times the calm p99, after a kill, a pause or the loss of a zone.
 
-**Still open.** At 50,000 a second from one process it is 7 to 15 times, which is 13 to 42 ms. A machine that is nine tenths busy before the fault does not work the pile off while that load lasts.
+**Still open.** At 50,000 a second from one process it is 7 to 15 times, which is 13 to 42 ms. A machine that is nine tenths busy before the fault may not work the pile off while that load lasts. [A rolling restart](a-rolling-restart-at-full-load-refuses-calls.md) has met that too.
 
 **Test.** `TestAPileTakesOnlyWhatItsHeirHasToSpare` in `lab/sim/world/pile_test.go`, and `TestABusyShardsStandbyIsTheLeastBusyNode`. The open case has none: it is a matter of time, on more cores than a test has.
