@@ -3,8 +3,8 @@
 - **Problem.** A wait that is not mirrored is known to its client and its owner. If both failed, a cycle through it stood until the client's lease ended. That was over half of the simulator's failures.
 - **Options.** Mirror a waiter once its client is silent, as before. Mirror whoever waits for a mirrored branch. Stream waits to the standby without waiting for it. Or use the copy that exists anyway, at the searchers.
 - **Choice.** The searchers keep an epoch's edges, and ask the next owner whether each waiter's client has come. If one has not, and its wait closes a cycle, that transaction is aborted.
-- **Deciding number.** In seeds that are rich in such faults, 28 of about 58,000 had a late cycle or a late victim before, and 7 of about 116,000 with this change alone.
-- **Status.** It stands. What no copy can cover is rule 12.6, [proved below](#what-no-protocol-can-do).
+- **Deciding number.** In seeds that are rich in such faults, 28 of about 58,000 had a late cycle or a late victim before, and 7 of about 116,000 with this change alone. Ten more of those were cut short by a fault of the simulator.
+- **Status.** It stands. Rule 12.7 is new. What no copy can cover is a known issue, [as shown below](#what-no-protocol-can-do).
 
 *The code of what lost.* The mirroring of silent waiters is `owner/carry.go` at `353e763b`. The other two were only weighed.
 
@@ -33,7 +33,7 @@ A client fails. One of its calls has either not left it, or has reached only an 
 
 To announce each call to the transaction's other owners first would only move the moment: the client can fail before that. The default lease ends such a wait in 1.55 s. A failover begins a mirrored transaction's lease anew, because its client may use its second of pause just as the shard comes back. Then it is about 2.4 s.
 
-For the parts of one `LockAll` the argument is weaker. A part that has been granted is not yet held, so an owner could take it back without aborting anybody. That [was built once, and left out](bugs/a-cycle-through-a-part-that-was-given-back-is-not-seen.md). The rule covers it by choice.
+For the parts of one `LockAll` the argument is weaker. A part that has been granted is not yet held, so an owner could take it back without aborting anybody. That [was built once, and left out](bugs/a-cycle-through-a-part-that-was-given-back-is-not-seen.md). So that case is no physical limit.
 
 The oracle forgets a wait at a failover only if no audit found it older than 3 ms and one message's delay, at an owner that had a searcher, or once all the coordinators of that time have died. It counts again as soon as its client is in touch. Audits are 50 ms apart, so a single seed can miss a report that is late by less than that.
 

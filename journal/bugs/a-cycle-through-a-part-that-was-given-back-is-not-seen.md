@@ -1,6 +1,6 @@
 # A cycle through a silent client's part is not seen if its other part never left
 
-Ids: none (found later). State: ended by a changed rule.
+Ids: none (found later). State: open.
 
 **Found by** a tester of the running system.
 
@@ -22,4 +22,4 @@ One way was only weighed. To send no part until all its links are open would pas
 
 In the marked test both parts had in fact left, and one was refused unheard. Such a `TRY` now leaves a shadow, and that scene passes as `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard`. The marked test now cuts the client off from the other owner.
 
-**Now.** Nothing more was mended. By [rule 12.6](../lost-waits.md#what-no-protocol-can-do) a request that never left is no wait. The marked test has become `TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft`.
+**Why it stays open.** [No protocol can see a call of which no survivor knows](../lost-waits.md#what-no-protocol-can-do). To say that such a call is no wait would change the promise of 2 s, and that change has not been agreed. `TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft` checks that the lease does end it.

@@ -18,6 +18,6 @@ Ids: none (found later). State: fixed.
 
 To mirror every waiter under a long lease would close the case below. It was not done, because short transactions would then wait for standbys, and most of all in a jam. To stream their waits without waiting was weighed too: a promotion could then bring back a wait that had been granted, and make a victim of no cycle.
 
-**The rest.** A wait was still lost if its transaction was not mirrored, or if it had over 1,024 keys, was beyond 64 of a branch, or found no lock memory. [The searchers now keep those](../lost-waits.md), and silent waiters are no longer mirrored. A wait that no searcher had heard of is a changed rule, 12.6.
+**The rest.** A wait was still lost if its transaction was not mirrored, or if it had over 1,024 keys, was beyond 64 of a branch, or found no lock memory. [The searchers now keep those](../lost-waits.md), and silent waiters are no longer mirrored. A wait that no searcher had heard of is [still lost](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md).
 
 **Tests.** `TestAMoveHidesNoCycleThroughAPausedClientWithALongLease`, and the four scenes of cycles in `promotion_test.go`, in `lab/sim/world`; `carry_test.go` in `internal/core/owner`. `TestACycleEndsInTimeThoughAnOwnerAndThenAShortWaitersClientFail` and `lostwait_test.go` have the rest.

@@ -1,6 +1,6 @@
 # A promotion renews the lease of a cycle's member that was lost with its owner
 
-Ids: none (found later). State: ended by a changed rule.
+Ids: none (found later). State: open.
 
 **Found by** [the model-run check from outside](../standbys-checked-from-outside.md), on real processes.
 
@@ -12,4 +12,4 @@ Ids: none (found later). State: ended by a changed rule.
 
 **Test.** `TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner` in `lab/sim/world`.
 
-**Now.** Nothing was mended. By rule 12.6 a call of which no survivor knows is no wait, and [no protocol can do better](../lost-waits.md#what-no-protocol-can-do). The test has become `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease`.
+**Why it stays open.** [No protocol can see a call of which no survivor knows](../lost-waits.md#what-no-protocol-can-do). To say that such a call is no wait would change the promise of 2 s, and that change has not been agreed. `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease` checks that the lease does end it.

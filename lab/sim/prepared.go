@@ -38,7 +38,7 @@ func (r *run) auditPrepared() {
 				r.AddClient(holder.DefaultLease)
 				r.workers = append(r.workers, 0)
 			}
-			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && r.canAttach(heir) && heir.Holder.Shards() > 0 {
+			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && (r.canAttach(heir) || !t.taken && !r.closing[heir]) && heir.Holder.Shards() > 0 {
 				t.heir = heir
 				heir.After(0, func() { r.finish(t, heir) })
 			}

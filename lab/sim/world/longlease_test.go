@@ -589,7 +589,11 @@ func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUn
 	dieWithOnePart(t, wire.CycleBound, func(*bed, *Client, *Node) {})
 }
 
-// Rule 12.6: a request that never left is no wait.
+func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t *testing.T) {
+	suite.KnownIssue(t)
+	dieWithOnePart(t, wire.CycleBound, func(d *bed, c *Client, other *Node) { d.Partition(c.Host, other.Host, time.Minute) })
+}
+
 func TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft(t *testing.T) {
 	dieWithOnePart(t, 31*time.Second, func(d *bed, c *Client, other *Node) { d.Partition(c.Host, other.Host, time.Minute) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
+	"rowlock/lab/suite"
 )
 
 // The owner's lease outlasts the client's. After 2 s it is back, and after 5 s it has been replaced.
@@ -41,9 +42,9 @@ func TestAnOwnerDoesNotBlameItsOwnAbsenceOnAMirroredTransaction(t *testing.T) {
 	}
 }
 
-// Rule 12.6, as when their zone is lost. The owner has the client's wait, but can tell nobody.
-func TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease(t *testing.T) {
-	d := newBed(1, time.Millisecond)
+// cutOffWithItsOwner is as when their zone is lost. The owner has the client's wait for live, but can tell nobody.
+func cutOffWithItsOwner() (d *bed, live *txn) {
+	d = newBed(1, time.Millisecond)
 	d.nameStandbys()
 	lost, live := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	lost.Durable, live.Durable = true, true
@@ -52,9 +53,20 @@ func TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease(t *testing.T) {
 	zone := lost.client.Host | d.etcd.shards[0].owner.node.Host
 	d.Partition(zone, ^zone, time.Minute)
 	lost.lock(0, keyspace.Exclusive, 2, ignore)
+	return d, live
+}
+
+func TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner(t *testing.T) {
+	suite.KnownIssue(t)
+	d, live := cutOffWithItsOwner()
+	d.wantCycleEnded(t, live, 0, 1)
+}
+
+func TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease(t *testing.T) {
+	d, live := cutOffWithItsOwner()
 	granted := false
 	live.lock(0, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
-	if d.run(time.Second + lost.client.Lease); !granted {
+	if d.run(time.Second + d.Clients[0].Lease); !granted {
 		t.Error("its key has outlasted the failover and its lease")
 	}
 }
