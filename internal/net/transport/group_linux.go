@@ -90,6 +90,9 @@ func (g *Group) Close() {
 	g.arrived.Send()
 	_ = g.file.Close()
 	g.running.Wait()
+	if g.spins.Load() {
+		lookouts.leave()
+	}
 	g.reading.Lock()
 	defer g.reading.Unlock()
 	_ = unix.Close(g.epoll)
@@ -198,7 +201,11 @@ func (g *Group) findReady() (some bool) {
 }
 
 // Spin lets g have lookouts while the process is busy.
-func (g *Group) Spin() { g.spins.Store(true) }
+func (g *Group) Spin() {
+	if g.file != nil && !g.spins.Swap(true) {
+		lookouts.groups.Add(1)
+	}
+}
 
 // read makes the one system call for this step, and makes it before the step, which others may be waiting for.
 func (m *member) read() {

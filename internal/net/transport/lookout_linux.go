@@ -35,6 +35,8 @@ var lookouts roster
 type roster struct {
 	reads   atomic.Int64 // since the latest review
 	present atomic.Pointer[watch]
+	groups  atomic.Int32 // that may have lookouts
+	leaving atomic.Int32 // those that wait for the watch to end
 
 	mu       sync.Mutex // held for as long as a watch lasts
 	reviewed clock.Time
@@ -52,6 +54,16 @@ func (r *roster) noteRead() {
 				r.keepWatch(n)
 			}
 		}()
+	}
+}
+
+// leave has the last Group wait until the lookouts have gone, so that a closed client leaves no goroutine behind.
+func (r *roster) leave() {
+	if r.groups.Add(-1) == 0 {
+		r.leaving.Add(1)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.leaving.Add(-1)
 	}
 }
 
@@ -91,7 +103,7 @@ func (r *roster) keepWatch(n int) {
 	defer w.close()
 	r.present.Store(w)
 	defer r.present.Store(nil)
-	for ; n > 0; n = r.review(n) {
+	for ; n > 0 && r.leaving.Load() == 0; n = r.review(n) {
 		w.standShift(r.cores[:n])
 	}
 }

@@ -105,7 +105,26 @@ func TestNoReplyGoesUnnoticedAsLookoutsComeAndGo(t *testing.T) {
 	}
 }
 
+func TestNoLookoutOutlivesTheLastGroup(t *testing.T) {
+	g := newGroup(t)
+	g.Spin()
+	var gone atomic.Bool
+	lookouts.mu.Lock()
+	go func() {
+		defer lookouts.mu.Unlock()
+		lookouts.keepWatch(2)
+		gone.Store(true)
+	}()
+	for lookouts.present.Load() == nil && !gone.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	if g.Close(); !gone.Load() {
+		t.Error("the watch goes on")
+	}
+}
+
 func TestAGroupClosesDuringAWatch(t *testing.T) {
+	newGroup(t).Spin() // for which the watch goes on
 	w, end := beginWatch(t)
 	defer end()
 	var closed atomic.Bool
