@@ -147,7 +147,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
 | [the-brief-on-its-machines](the-brief-on-its-machines.md) | relays, and the brief's load on 200 one-core machines |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
-| [spinning](spinning.md) | nodes and clients can spin, which halves the median and leaves the p99 |
+| [spinning](spinning.md) | where the night's slowest 1% went; busy nodes and clients keep threads awake while cores are free |
+| [riding-releases](riding-releases.md) | on a busy link a release shares the next request's packet |
+| [spinning-as-a-switch](spinning-as-a-switch.md) | replaced: a simpler spin, which halved the median and left the p99 |
 | [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |

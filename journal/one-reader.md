@@ -4,7 +4,7 @@
 - **Options.** Spin for longer in the node, or not at all; read all of a client's links on one goroutine; or miss the cache less.
 - **Choice.** One reader for each client, which waits in Go's runtime. The node's poller no longer spins.
 - **Deciding number.** `night` has a p99 of 3.2 ms for 71 µs of the servers' CPU and 186 of the generator's. 3df8beb has 3.5 ms, 76 and 234.
-- **Status.** It stands. **`uniform` is still about a quarter slower than at 3df8beb.**
+- **Status.** The reader stands. Nodes [spin again](spinning.md), where cores are free. **`uniform` is still about a quarter slower than at 3df8beb.**
 
 *The code of what lost.* The spin is in 42c2933, and a goroutine for each link in its parent. Fetching buckets ahead is in 0731905. The other variants changed one constant or a few lines, and have no commit.
 

@@ -4,6 +4,7 @@
 //     for a tick's time at most. Replies and ticks go first, so renewals wait for no line of calls.
 //  2. Requests are written and callers are woken only after the turn, by whoever had it. So steps that came together share a write,
 //     and so do the next calls of callers that were woken together (company.go).
+//     On a busy link a release waits briefly for the next request (ride.go).
 //  3. Each connection has a goroutine that makes it (dial.go). One goroutine reads the replies on all of them (conn.go).
 //  4. A holder with nothing to do gets no ticks, so an idle client uses no CPU and sends nothing. One that only holds locks gets few.
 //  5. A process that one holder cannot keep up with gets several (pool.go).

@@ -7,6 +7,7 @@
 //  3. A node reads all its connections on one thread, and on more only while that one is behind ([Poller]). A client reads its own
 //     on one goroutine ([Group]).
 //  4. Connections take turns by the time that they have cost, so one that floods delays only itself ([Share]).
+//  5. A busy process spins instead of sleeping, but only on cores that nobody else wants (spin_linux.go, lookout_linux.go).
 //
 // For example, a node that finds thirty requests in a socket reads them with one system call, queues thirty replies,
 // and sends them with one more. A connection begins with a greeting that settles the protocol's version (handshake.go).
