@@ -14,7 +14,7 @@ But the p99, which had been 15 to 28 ms, was still 3.6 s, 3.4 s and 0.2 s six se
 | 0.5 | 3 to 8 ms | 3 to 6 ms from the second second on, or in one run the third. In two runs it later rose to 250 to 340 ms for 2 s. |
 | 0.7 | from 20 ms to refusals, so this is about all that an open loop carries | Back after 1 s in one run. In the others it was 0.6 and 1.1 s after 6 s. |
 
-**What is left** was not traced. The late rise is most likely the collection of the pile's 1 to 2 GiB.
+**What is left.** In one traced run the late rise came with the first collection after the pile, which freed 0.7 GiB. Why it lasts for seconds was not traced. Half the room for absent shards took the memory from 2.1 GiB to 1.3, but left the rise, and was not kept.
 
 **Cost.** In a pile, a first call can be passed by later ones for other shards.
 
