@@ -27,7 +27,7 @@ func TestWaitersAreChargedForTheirHeap(t *testing.T) {
 			for r.store.Bytes() < 16<<20 {
 				r.open(Waiting, append(ints(-1), scattered(dice, keys)...)...)
 			}
-			if heap, charged := liveHeap()-before, r.store.Bytes(); charged < heap*85/100 || keys < fewKeys && charged > 3*heap {
+			if heap, charged := liveHeap()-before, r.store.Bytes(); charged < heap*85/100 || keys == 0 && charged > 2*heap || keys < fewKeys && charged > 3*heap {
 				t.Errorf("with %s %s, %d bytes are charged for a heap of %d", name, place, charged, heap)
 			}
 			r.Close()
