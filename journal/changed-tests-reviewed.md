@@ -4,7 +4,7 @@
 - **Options.** Accept the authors' reasons, or read each diff. This is the second: a model-run review, by a model that wrote none of them.
 - **Choice.** One excuse of the oracle was narrowed. The other changes stand, and those that are looser than the contract are listed here.
 - **Deciding number.** No change loosens a check of exclusion, fences or the bound. The reading of the code found three bugs, all in prepared transactions.
-- **Status.** It stands, as of `ebf17b31`.
+- **Status.** It stands, as of `ebf17b31`. [A second review](#the-changes-since-353e763b) covers the work on speed that followed.
 
 *The code of what lost.* No design lost here.
 
@@ -42,3 +42,51 @@ Three trials found nothing, and are not kept:
 - `Attach` through a stream, once with the earlier client's node paused and once with it killed.
 
 The Java library, pgfence's increments, idle limits and the radix sort were only read. The planted bugs' own changes were not read.
+
+## The changes since `353e763b`
+
+This review too was model-run, by a model that wrote none of the changes. It read each diff of an older test or checker, beside the authors' own list.
+No change loosens a check of exclusion, fences or the bound.
+
+### Eased, and restored
+
+| change | what was done |
+| --- | --- |
+| Two tests that a cycle ends in 2 s, both marked as failing, got limits of 31 s and 2.5 s under a new rule 12.6. | Nobody had approved that rule, and a promise that is not kept is an open bug. The tests of 2 s are back, as a known issue. |
+| `TestAPileDrainsAtThePaceOfItsHottestKeyAndOthersDoNotNotice` failed once the peak had risen, and then compared uses of hot keys in place of transactions. | The reason is sound, since the pile runs out. But the new measure has more room: it reads 95% where the old reads 88%. So the earlier floor, 1,050 a second, stands beside it. |
+| A waiter may be charged three times its heap, and not twice. | Twice again for one key. With 30 keys it stays **looser**, at 2.7: the heap shrank and the charge did not. |
+| In the simulator, a client with a short lease no longer attached anything on a slow route. | It makes the first try again. |
+
+### Looser, and left so
+
+| change | verdict |
+| --- | --- |
+| Beside several failures, the oracle took 1.1 s off an outage if any node had failed over. It now takes off what that cost a shard of the cycle, 0.75 to 1.1 s. | It was loosened after two seeds had failed. The old check asked for more than rule 12.3, and the new one does not ask for less. |
+| The oracle forgets a wait that no survivor could know of, and accepts an abort for one that only the searchers have. | The first hides the known issue above from sweeps. The second needs a lost edge, a client in trouble, and a path back to it. |
+| A wait also ends when its owner refuses it at the exact limit, at an `Attach`, and with a prepared transaction's client's lease. | They follow rules 13.2, 27.7 and a new clause of 27.2. For the first, any refusal at that node will do if the call may be over the limit. |
+| A shed call is judged by what was held when it was refused. A new edge restarts "waits for nobody". A crash lasts until a failover that a late message has put off. | Each mends a false alarm, and is narrow. |
+| A call in a crowd moves 32 times before it keeps its keys, and holders hear of its other keys 100 ms later. Three tests of the lock table follow that. | A changed rule 4.6. The grant is still required, and the simulator's bounds on starving and yielding are as before. |
+| After a long outage new calls pass the backlog, so its test no longer wants them behind it. | A changed rule 22.2. They must now take under 2 ms. The two calls at the boundary need only be granted. |
+| The room after a surge grows back over 2 s, where it stayed small. | A changed policy, with exact figures as before. |
+
+### As strict
+
+- The authors' list lacked four: the spinner's test, which follows a new policy; the script `permits-after-conflicts`, where a newcomer's conflict now costs nothing; the simulator's ambushes, which skip orders that are about no cycle; and the benchmark's checker of exclusion, which only allocates less.
+- Two tests went with their mechanisms. That of a call's two weights has two successors in `holder`. That of `Link.Arrived` has none, since no acknowledgement waits for a later batch any more.
+- Seven tests lost their marks as known issues, with their limits unchanged.
+- The planted bug `waits-not-streamed` was no longer caught, because the searchers now end its cycles too. The oracle has a new check, that a promotion keeps a mirrored wait.
+
+### Promises that are weaker than at `353e763b`
+
+| rule | before | now |
+| --- | --- | --- |
+| 12.6 | Every cycle ends in 2 s, with two known issues. | The contract names the exception: a call of which no survivor knows. It is still an open bug. |
+| 12.7 | A cycle ends with `ErrDeadlock` for its weakest member. | After a failover, a client that is 0.2 s late can get `ErrAborted` whatever its lease and weight, even if its wait had just ended. If it is prepared, another member can. |
+| 4.6 | Only a call in the tail of one long queue left its other keys free. | Any call for a few keys may, while over 30 wait in its table, and it can lose a key 32 times. |
+| 22.1 | A holder heard at once of a call that waited for it. | In such a crowd it can take 100 ms. |
+| 2.3 | A waiting call held only its earlier parts. | It may hold later ones too. |
+| 11.8 | A burst of 100,000 is not refused. | Only if its callers will wait for 10 s. With deadlines of under 1.8 s it is 20,000. |
+| 17.8 | Doubt ends in 10 s, or with a longer lease. | It has no bound while a node says that it keeps the locks. |
+| 22.2 | A backlog leaves in 0.5 s, before later calls. | It can take 3 s if CPU is short, and new calls may pass it. |
+| 27.2 | Nothing was said. | A prepared transaction's calls do not wait while its client's lease has run out. |
+| failover | It did not depend on the cluster's size. | With over 333 owners it takes up to 0.2 s longer. |
