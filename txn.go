@@ -339,6 +339,7 @@ func (t *Txn) release(ctx context.Context, timeout time.Duration) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRelease()
+	call.Called = clock.Now()
 	call.Ticket = t.client.admission.Pend(int(t.firstShard.Load()))
 	defer call.Ticket.Served()
 	t.leaveLobby()

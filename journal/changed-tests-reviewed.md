@@ -87,6 +87,6 @@ No change loosens a check of exclusion, fences or the bound.
 | 2.3 | A waiting call held only its earlier parts. | It may hold later ones too. |
 | 11.8 | A burst of 100,000 is not refused. | Only if its callers will wait for 10 s. With deadlines of under 1.8 s it is 20,000. |
 | 17.8 | Doubt ends in 10 s, or with a longer lease. | It has no bound while a node says that it keeps the locks. |
-| 22.2 | A backlog leaves in 0.5 s, before later calls. | It can take 3 s if CPU is short, and new calls may pass it. |
+| 22.2 | A backlog leaves in 0.5 s, before later calls. | It can take over a second if CPU is short, and new calls may pass it. |
 | 27.2 | Nothing was said. | A prepared transaction's calls do not wait while its client's lease has run out. |
 | failover | It did not depend on the cluster's size. | With over 333 owners it takes up to 0.2 s longer. |

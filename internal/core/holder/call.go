@@ -19,6 +19,8 @@ type Call struct {
 	Ticket admission.Ticket
 	// Deadline, if it is set after the Set method, is when its caller will have no more use for a grant.
 	Deadline clock.Time
+	// Called, if it is set after SetRelease, is when its caller asked. A busy client may start it only once the locks are in doubt.
+	Called clock.Time
 
 	// The outcome, with Grant.
 	Err       error

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ func (h *Holder) startRelease(c *Call) {
 		if t.prepared != nil {
 			t.prepared.frees = true
 		}
+		t.neededUntil = c.Called
 		h.end(t, released, errReleased, errReleased)
 		h.releaseAll(t, released)
 	case victim:
@@ -55,7 +57,7 @@ func (h *Holder) releaseBranches(t *Txn) {
 		return
 	}
 	for _, br := range slices.Backward(t.branches) {
-		switch doubted := br.state == holding && h.now >= br.route.trustedUntil(); {
+		switch doubted := br.state == holding && cmp.Or(t.neededUntil, h.now) >= br.route.trustedUntil(); {
 		case br.state >= releasing:
 		case !doubted:
 			h.release(br, releasing)

@@ -103,6 +103,22 @@ func TestAReleaseInDoubtFailsIfAVerdictHasTakenItsLocks(t *testing.T) {
 	r.wantOutcome(c, ErrAborted)
 }
 
+func TestAReleaseThatStartsLateFailsOnlyIfItWasAskedForInDoubt(t *testing.T) {
+	for after, want := range map[time.Duration]error{trust / 2: nil, trust + TickEvery: ErrAborted} {
+		r := newRig(t)
+		txn, asked := r.holding(0), r.clock.Add(after)
+		r.pass(trust+2*TickEvery, false)
+		c := r.start(txn, func(c *Call) {
+			c.SetRelease()
+			c.Called = asked
+		})
+		r.connect()
+		r.answer(r.want("resume 0")[0], &wire.Reply{Lost: []uint64{txn.Seq}})
+		r.confirm(r.conn.unread...)
+		r.wantOutcome(c, want)
+	}
+}
+
 func TestACallFailsIfEveryAnswerIsOlderThanItsTrust(t *testing.T) {
 	r := newRig(t)
 	c := r.lock(r.begin(), 0)

@@ -31,15 +31,16 @@ type Txn struct {
 	RelayedAnswer func() clock.Time
 	Data          any // the caller's
 
-	state     txnState
-	err       error        // why it is no longer active
-	graceEnds clock.Time   // of a victim, or of one that is aborted
-	promised  clock.Time   // the latest HeldUntil
-	safeUntil atomic.Int64 // see Safe
-	dropped   atomic.Bool  // see Drop
-	heldUp    map[*route]doubts
-	watched   place[*Txn]
-	prepared  *preparation // nil unless it is, or is about to be
+	state       txnState
+	err         error        // why it is no longer active
+	graceEnds   clock.Time   // of a victim, or of one that is aborted
+	promised    clock.Time   // the latest HeldUntil
+	neededUntil clock.Time   // when its release was called, or 0
+	safeUntil   atomic.Int64 // see Safe
+	dropped     atomic.Bool  // see Drop
+	heldUp      map[*route]doubts
+	watched     place[*Txn]
+	prepared    *preparation // nil unless it is, or is about to be
 	aging
 
 	branches      []*branch
