@@ -17,7 +17,7 @@ Ids: none (found later). State: fixed.
 On eight cores five of five passed with `--rate 20000`. At the full rate two of five passed there, and three were stopped unfinished after 75 s, one at 14 GB.
 That was traced to the drill's own recorder: 30,000 of its 50,000 goroutines stood on the mutex of the history, where each hand-over waits for the scheduler. Those that find it taken now leave their events to one goroutine.
 Then six runs of six passed on eight cores with the defaults, and the longest pause of a shard was 63 to 360 ms. That was at 2e1e7927.
-On later code one run was again stopped unfinished, at its first restart. In nine more starts, 3,000 to 12,000 transactions piled up in the first second, while the client was cold and a node restarted, and each time they were worked off.
+On later code one run of seven was again stopped unfinished, at its first restart. The other six passed, with pauses of up to 780 ms. In nine more starts, 3,000 to 12,000 transactions piled up in the first second, while the client was cold and a node restarted, and each time they were worked off.
 So eight cores leave that load little room, which is [the open case of a full machine](a-silent-loss-at-full-load-slows-bystanders.md).
 
 **Cost.** None yet.
