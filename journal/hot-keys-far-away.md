@@ -132,6 +132,17 @@ Three alternating runs of ae9974d2 and 984aede0, on a machine of 32 cores that r
 So early parts only won back what the second core had. On eight cores of a busy machine, with spinning on by default, `hot` later did 20.0 to 21.0 thousand, and 25.1 to 31.6 with `LockAll`. Redis did 15.7 to 18.0 in the same turns.
 That is 1.2 and 1.7 times, where the goals are 2 and 2.5. In simulated time the hottest key is 94% busy without `LockAll`, so only a shorter round trip can gain more there.
 
+These three alternating runs had the 32 cores to themselves, and nothing was pinned. Idle cores are slow to wake there, so spinning is probably most of the gain.
+
+| thousands a second | ae9974d2 | 3f0f1f78 | over Redis, which did 9.4, 9.8 and 10.9 |
+| --- | --- | --- | --- |
+| `hot --callers 32` | 10.3, 9.5, 11.0 | 24.4, 20.9, 28.7 | 2.6, 2.1, 2.6 |
+| with `--lock-all` | 13.3, 12.0, 14.5 | 18.7, 19.3, 21.2 | 2.0, 2.0, 1.9 |
+| `skewed --callers 1000` | 20.9, 20.6, 20.9 | 23.2, 24.4, 23.4 | |
+| `deep --callers 1000` | 9.4, 6.7, 10.3 | 9.5, 15.3, 12.2 | |
+
+We have not found why `LockAll` is the slower one there. Its generator used less CPU, so it may have spun less.
+
 ## What is left
 
 - **Ten times a key's capacity** parks 20,000 callers in the generator. One collection of its heap then took 126 ms, and bystanders in that process probably wait for those. Their median stays under 0.7 ms.
