@@ -17,7 +17,7 @@
 | Stream waits, and do not wait | the same | A promotion can bring back a wait that had ended, and so make a live transaction the victim of no cycle. |
 | Keep the reports | a wait that was never reported | Nothing until an epoch ends. Then one lookup for each waiter and holder, every 100 ms until its client is back. |
 
-Reports are hints, so the last option has the third's danger. Two rules remove the harm. The one who pays is always the transaction whose wait was lost, whose client is out of touch. And it gets `ErrAborted`, which any fault may cause, and not `ErrDeadlock`, which says that the cycle was real. Only if that transaction is prepared does another pay.
+Reports are hints, so the last option has the third's danger. Two rules remove the harm. The one who pays is always the transaction whose wait was lost, whose client is out of touch. And it gets `ErrAborted`, which any fault may cause, and not `ErrDeadlock`, which says that the cycle was real. A prepared transaction cannot pay, so its waits are not kept.
 
 A young wait used to go to the first searcher alone, which a zone can take with it. So one for a mirrored branch now goes to all at once. No other holder outlives its owner.
 
@@ -44,3 +44,4 @@ The oracle forgets a wait at a failover only if no audit found it older than 3 m
 - That an UNDO always withdraws something at the next owner. One that found nothing left the lost wait standing, and twice in 55,000 seeds a transaction was aborted for a call that had returned. Any UNDO now ends it, and the oracle requires the call to be out.
 - That a client which has resumed, and has not asked again in 0.3 s, must be deaf. A model-run review showed one that had nothing to repeat, since its isolated owner had confirmed the withdrawal (`TestAWaitThatEndedAtAnIsolatedOwnerClosesNoCycle`). No wait counts while its client is heard.
 - That no edge need lead to a victim. A standby that has missed the verdict brings it back, so those to a mirrored one now stay until its locks go (`TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack`).
+- That the weakest member could pay for a prepared one's lost wait. In seed 82043318 at `59b8f2a3` that aborted a healthy transaction, whose new branch had been taken for the holder's. Both are mended: only a branch that has survived counts.

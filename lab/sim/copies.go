@@ -29,7 +29,7 @@ func (r *run) checkCopy(shard int) {
 	record := v.node.Record(shard)
 	v.stream, v.mirrored = record.Stream, v.mirrored[:0]
 	standby, idle := v.node.Standby(shard)
-	if v.settled = idle; standby == nil {
+	if v.settled = idle && standby != nil && !r.disturbed(r.Now, v.node.Host|standby.Host); standby == nil {
 		return
 	}
 	for _, b := range v.branches {

@@ -166,15 +166,14 @@ func (r *run) judgeVictim(t *txn) {
 	r.checkReport(t, report)
 }
 
-// judgeLostWaiter is rule 12.7. A wait of t, or of a prepared one, has ended with its epoch. Its client could not repeat it, and it has led to t.
+// judgeLostWaiter is rule 12.7. A wait of t has ended with its epoch. Its client could not repeat it, and it has led to t.
 func (r *run) judgeLostWaiter(t *txn) {
 	r.counts.Aborts++
 	lost := func(e *edge) bool {
 		return e.end != stands && (e.state != returned || e.ended == r.Now || r.cutOff(e.txn.client, e.since)) &&
 			r.views[e.shard].openedAt >= e.endedAt && !r.calm(e.txn.client, e.endedAt) && r.leadsTo(e.holder, t, e.since, map[*txn]bool{})
 	}
-	hasLost := func(o *txn) bool { return (o == t || o.stage != unprepared) && slices.ContainsFunc(o.waited, lost) }
-	if !slices.ContainsFunc(r.txns, hasLost) || r.only(world.Moving, t.began-time.Second, world.Everyone) {
+	if !slices.ContainsFunc(t.waited, lost) || r.only(world.Moving, t.began-time.Second, world.Everyone) {
 		r.fail(Justified, "%s: %v", t, t.cause)
 	}
 }

@@ -22,8 +22,18 @@ func (ss *Session) expectRepeats(now clock.Time, within time.Duration) {
 	ss.repeats = repeats{now, now.Add(within)}
 }
 
-// judgeLost is edges.Config.JudgeLost.
-func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing {
+// judgeLost is edges.Config.JudgeLost. A holder's branch that has begun in this epoch has nothing of what was waited for.
+func (s *shard) judgeLost(hop *wire.Hop) wire.Finding_Standing {
+	switch b := s.branches[deadlock.TxnID{Client: hop.Client, Seq: hop.Seq}]; {
+	case hop.Seq != 0 && (b == nil || b.isEnding() || b.began > s.openedAt):
+		return wire.Finding_ENDED
+	case hop.Lost.Waiter == nil:
+		return wire.Finding_HELD
+	}
+	return s.judgeLostWaiter(deadlock.IDOf(hop.Lost.Waiter), hop.Lost.Call)
+}
+
+func (s *shard) judgeLostWaiter(id deadlock.TxnID, call uint64) wire.Finding_Standing {
 	if b := s.branch(id); b != nil && (b.isEnding() || b.lastCall > s.openedAt || b.handle() != id) {
 		return wire.Finding_ENDED
 	} else if b != nil && b.waitsIn(call) {

@@ -175,3 +175,24 @@ func TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack(t *testing.T) {
 		t.Errorf("the victim has not come back: %v", s.holder.Cause())
 	}
 }
+
+func TestALostWaitOfAPreparedTransactionAbortsNobody(t *testing.T) {
+	d := newBedWithStandbys()
+	paused := d.AddClient(time.Minute)
+	d.run(time.Second)
+	tables, live := d.apart(2), d.begin(d.Clients[0])
+	live.Durable = true
+	prepared := d.prepared(paused, "a", tables...)
+	d.take(live, tables[1], 2)
+	owner := d.etcd.shards[tables[1]].owner.node
+	standby, _ := owner.Standby(tables[1])
+	d.Deafen(owner.Host, standby.Host, time.Minute)
+	prepared.lock(tables[1], keyspace.Exclusive, 2, ignore)
+	d.run(50 * time.Millisecond)
+	d.Pause(&paused.Process, 20*time.Second)
+	d.Crash(&owner.Process, true)
+	live.lock(tables[0], keyspace.Exclusive, 1, ignore)
+	if d.run(3 * time.Second); live.Cause() != nil && !errors.Is(live.Cause(), deadlock.Err) {
+		t.Error(live.Cause())
+	}
+}

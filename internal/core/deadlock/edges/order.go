@@ -79,7 +79,7 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 	for i, hop := range o.Hops {
 		p := &c.pins[i]
 		if hop.GetLost() != nil {
-			p.lost, p.standing = hop, r.judgeLost(hop)
+			p.lost, p.standing = hop, r.cfg.JudgeLost(hop)
 		} else if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
 			finding.Shown = append(finding.Shown, p.show(met))
 		}
@@ -90,16 +90,6 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 
 func (r *Reporter) holderIn(hop *wire.Hop) *locktable.Branch {
 	return r.cfg.Branch(deadlock.TxnID{Client: hop.GetClient(), Seq: hop.GetSeq()})
-}
-
-func (r *Reporter) judgeLost(hop *wire.Hop) wire.Finding_Standing {
-	switch b := r.holderIn(hop); {
-	case hop.Seq != 0 && (b == nil || b.Doomed()):
-		return wire.Finding_ENDED
-	case hop.Lost.Waiter == nil:
-		return wire.Finding_HELD
-	}
-	return r.cfg.JudgeLost(deadlock.IDOf(hop.Lost.Waiter), hop.Lost.Call)
 }
 
 func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
@@ -215,7 +205,7 @@ func (r *Reporter) confirm(c *check, finding *wire.Finding) {
 		if p.wait != nil {
 			r.testPin(p)
 		} else if p.lost != nil {
-			p.standing = r.judgeLost(p.lost)
+			p.standing = r.cfg.JudgeLost(p.lost)
 		}
 		finding.Hops = append(finding.Hops, p.standing)
 	}

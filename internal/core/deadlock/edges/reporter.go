@@ -38,7 +38,7 @@ type Config struct {
 	Pass    func(*locktable.Wait)
 	Refuse  func(*locktable.Wait) // for want of memory; it must end the wait
 
-	JudgeLost func(waiter deadlock.TxnID, call uint64) wire.Finding_Standing // see wire.LostWait
+	JudgeLost func(*wire.Hop) wire.Finding_Standing // see wire.LostWait
 }
 
 // A Reporter is the locktable.Observer of one shard.

@@ -42,9 +42,9 @@ func (s *Searcher) keep(src *source) {
 		return
 	}
 	for id, e := range src.edges {
-		if e.kind == wire.Edge_BEHIND {
+		if e.kind == wire.Edge_BEHIND || e.rank != nil && e.rank.isPrepared() { // which cannot be aborted, and no other may be for a guess
 			s.remove(src, id)
-		} else if e.rank != nil && !e.rank.isPrepared() {
+		} else if e.rank != nil {
 			e.rank.priority = math.MinInt64
 		}
 	}
