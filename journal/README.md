@@ -197,6 +197,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [checked-after-the-review](checked-after-the-review.md) | every promise again after the fixes of a hundred bugs, with upgrades, TLS, pgfence and TypeScript |
 | [checked-from-outside-again](checked-from-outside-again.md) | the black-box check of the third core and the keepers, and each change to its checker |
 | [standbys-checked-from-outside](standbys-checked-from-outside.md) | the same for standbys, zones, seats and prepared transactions: it found four bugs |
+| [thin-grants-and-relays-checked-from-outside](thin-grants-and-relays-checked-from-outside.md) | the same after the work on speed: it found five bugs |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
 | [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and what became of its 73 open bugs |
 
