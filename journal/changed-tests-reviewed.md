@@ -71,7 +71,7 @@ No change loosens a check of exclusion, fences or the bound.
 
 ### As strict
 
-- The authors' list lacked four: the spinner's test, which follows a new policy; the script `permits-after-conflicts`, where a newcomer's conflict now costs nothing; the simulator's ambushes, which skip orders that are about no cycle; and the benchmark's checker of exclusion, which only allocates less.
+- The authors' list at first lacked four: the spinner's test, which follows a new policy; the script `permits-after-conflicts`, where a newcomer's conflict now costs nothing; the simulator's ambushes, which skip orders that are about no cycle; and the benchmark's checker of exclusion, which only allocates less.
 - Two tests went with their mechanisms. That of a call's two weights has two successors in `holder`. That of `Link.Arrived` has none, since no acknowledgement waits for a later batch any more.
 - Seven tests lost their marks as known issues, with their limits unchanged.
 - The planted bug `waits-not-streamed` was no longer caught, because the searchers now end its cycles too. The oracle has a new check, that a promotion keeps a mirrored wait.
@@ -81,7 +81,7 @@ No change loosens a check of exclusion, fences or the bound.
 | rule | before | now |
 | --- | --- | --- |
 | 12.6 | Every cycle ends in 2 s, with two known issues. | The contract names the exception: a call of which no survivor knows. It is still an open bug. |
-| 12.7 | A cycle ends with `ErrDeadlock` for its weakest member. | After a failover, a client that is 0.2 s late can get `ErrAborted` whatever its lease and weight, even if its wait had just ended. If it is prepared, another member can. |
+| 12.7 | A cycle ends with `ErrDeadlock` for its weakest member. | After a failover, a client that is 0.2 s late can get `ErrAborted` whatever its lease and weight, even if its wait had just ended. A prepared one's wait lasts only at the standby. |
 | 4.6 | Only a call in the tail of one long queue left its other keys free. | Any call for a few keys may, while over 30 wait in its table, and it can lose a key 32 times. |
 | 22.1 | A holder heard at once of a call that waited for it. | In such a crowd it can take 100 ms. |
 | 2.3 | A waiting call held only its earlier parts. | It may hold later ones too. |

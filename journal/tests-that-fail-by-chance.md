@@ -56,3 +56,16 @@ That guess was right, and was one of four ways in. A window on the link has sinc
 `TestAChainHasNoVictim` also lost its leases once, when four packages had about one core among them.
 
 **The quick suite.** Every test together needs about 1,400 s of CPU. With the long ones [left to CI](../lab/suite/suite.go), `go test ./...` takes 205 to 230 s on two cores.
+
+## After the work on speed
+
+The lanes were run once more, by a model, partly on twelve cores that had ten to twenty times too much work. The new tests with threads or processes ran 3 to 100 times each under the race detector, and none failed.
+
+| test | what was seen | cause |
+| --- | --- | --- |
+| a silent zone fails nobody under `Run` | three releases reported a loss | [A bug](bugs/a-busy-clients-release-reported-a-later-loss.md), now fixed. |
+| Java's runs carry on | no transfer in the first 10 s | Lack of CPU. Two JVMs and their handshakes take 3 s on four cores. |
+| so many calls waiting; unread replies | lost leases, under the race detector | Lack of CPU. On four cores they pass in 99 s and 18 s, as they did at `353e763b` in 94 s and 16 s. Two thirds of that is the detector. |
+| the benchmark's `large-step` | lost leases, under the race detector | Lack of CPU: it took 17 s, and otherwise takes 2.4 s at both commits. |
+
+None of these tests was changed.
