@@ -4,7 +4,7 @@
 - **Options.** Tune credit until one-core owners carry the ledger's load, or report what they carry. Have rowlock split a busy table, or leave that to the database.
 - **Choice.** Credit stays as it is, and the database splits. The one change was to [how clients dial](dial-storms.md).
 - **Deciding number.** With far more credit, 21,400 of 30,000 transactions a second completed, against 24,900. In 16 partitions, 26% failed of a load that one owner carried.
-- **Status.** It stands. [docs/scale.md](../docs/scale.md) has the figures, and this file what lies behind them.
+- **Status.** It describes the second core. [Relays](the-brief-on-its-machines.md) have since ended the refusals.
 
 *The code of what lost.* The trials of credit changed three constants and added a floor, and have no commit. rowlock's own splitting was not built.
 
@@ -67,3 +67,72 @@ The large settlement was aborted once because its lease ran out, most likely in 
 
 At 4,000 a second, before the change to dialling, **nothing** completed in the 10 s that were measured, after a warm-up of 10 s. After it, 2,600 a second completed from a cold start, in a run of 25 s without a fault, but the busiest owners never caught up.
 They had 14 to 21% of a core each. The run that gave the failover time has a quarter of that load, spread evenly, so that each owner meets about 30 new clients a second.
+
+## The figures of those runs
+
+### 197 one-core owners
+
+Each of 64 tables has an owner to itself, and the busiest is in about a quarter of the transactions. The goal was to refuse none of 40,000 a second, at a p99 within 1.5 times the echo's. **That is missed.**
+
+| `night --tables 64` | refused as an overload | p50, ms | p99, ms | the echo's p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| 10,000 a second | none | 6.1 | 203 | 6.0 and 82 |
+| 40,000 a second, two runs | **24% and 26%** | 208, 754 | | 29 and 238; 28 and 274 |
+
+The busiest owners' machines are full of packets, while their lock tables have time to spare. The echo gets through because its requests queue in the network and so come to share packets.
+Letting rowlock's do the same [made it worse](#more-credit-does-not-help): a lock is held for a round trip, and at 200 ms a hot key serves only five transactions a second.
+Give the owners of busy tables several cores, and say so with `--capacity`. An earlier version [carried this load](earlier-runs-at-scale.md#200-machines-each-a-node-and-a-client) in that way, on quicker machines.
+
+### A long night at that overload
+
+A night of 7 minutes at 40,000 a second, with settlements of 8M and 3M rows, refused 20% of its transactions, nearly all at the busiest owner.
+No running node lost its lease or was replaced, although we stopped the busiest owner for a second. That pause ended 100 transactions there. The large settlement had to begin again twice, and both ended.
+
+**A night of 30 minutes has not passed.** The one attempt [failed](#the-long-night), with one false failover, after clients had buried an owner in new connections.
+That defect [is mended](dial-storms.md), but the night above is shorter than the 9 minutes that it took to appear.
+
+### Failover
+
+The load is `rough-night --tables 64`, and no transaction failed in these runs. The time is from the fault until every lost shard had granted a lock again.
+
+| fault | clients, and transactions a second | shards back, s | the slowest transaction, s |
+| --- | --- | --- | --- |
+| one owner is killed | 200, and 8,000 | 0.59 | 0.61 |
+| twenty are killed together | 200, and 8,000 | 0.64 | 1.35 |
+| twenty are paused together for 3 s | 200, and 8,000 | **1.17**; the goal is 1 | 1.51 |
+| twenty are killed together, with TLS | 1,000, and 1,000 spread evenly over the tables | 0.58 | 0.58 |
+
+**1,000 TLS clients must not all arrive at a small owner at once.** At 4,000 transactions a second over skewed tables, from a cold start, the busiest owners did not get through their handshakes,
+and 35% of the transactions never finished. With a third of a core for the node, [they do](handshake-storms.md). Start a large fleet gradually, or give those owners more.
+
+### The coordinators
+
+Their work grows with the nodes, and hardly with the clients. Each has two cores here. Traffic is in and out together, and the range is over the three.
+
+| | the node's share of one core | MB a second |
+| --- | --- | --- |
+| 200 nodes with TLS, and no clients | 29 to 36% | 0.47 to 0.62 |
+| the same with 1,000 clients, as they connect | 23 to 34% | 0.56 to 0.72 |
+| 200 nodes without TLS; 200 clients at 40,000 a second | 31 to 35% | 0.49 to 0.65 |
+| 1,000 nodes without TLS; 200 clients at 6,000 a second | 42 to 47% | 1.5 |
+
+In those runs every node still watched etcd. 
+
+### Two busy tables
+
+There are eight four-core owners, of which two have all the work. The goal was a p99 within 3 times the echo's at 40,000 a second. **That is missed.** At 20,000 it is met with `LockAll`.
+
+| `night --tables 2` | rowlock | the echo's p99, ms |
+| --- | --- | --- |
+| 20,000 a second, a call for each table | p99 of 50, 330 and 2,900 ms | 23, 24 |
+| 20,000, `--lock-all` | p99 of **26 and 32 ms** | 17, 18 |
+| 40,000, a call for each table | **66% and 60% refused** | 44 |
+| 40,000, `--lock-all` | **74% refused** | 31 |
+| 40,000 with no hot keys (`--key-skew 0`) | 1.2% refused | |
+
+Three things add up at 40,000.
+
+1. **The machines are nearly full without any hot key**, as the last row shows. Even the echo takes 8 ms for a call.
+2. **The hottest key is then wanted more often than it can be had.** It is asked for about 200 times a second, and held for a round trip or two. `LockAll` saves one of those, which is why it helps at 20,000.
+3. **Its queue then costs the owner its time.** With 5,000 calls waiting, a third of the owner's CPU went on looking at them again, and over a third on threads that waited for that one shard.
+   So the owner is overloaded, and transactions that want no hot key are refused too. That is a weakness of rowlock, and not of the machines.

@@ -67,6 +67,26 @@ The first version had a p99 of 28 to 75 ms in most seconds, on 160 machines whos
 
 An owner that was crowded by a passing cause thus keeps its relays. So a batch lasts only four round trips of the trunk, if that is under 4 ms. That was not timed on a quick network.
 
+## The long runs
+
+The figures in docs/scale.md are of b8dede81. An earlier night of 15 minutes at 4e9a642a also had no false failover, but its clients' results were lost with their machines.
+
+Three days of 10 s ran at 984aede0, on 21 nodes with no fault. In each, the host took over half of the CPU of two client machines.
+
+| a second | skew | p50, ms | over 3 s | failed |
+| --- | --- | --- | --- | --- |
+| 75,000 | lowered | 11 | 247 | none |
+| 150,000 | lowered | 27 | 30,634 | 552 aborted; in the one that was read, a lease had run out |
+| 150,000 | the default | 57 | 214,281 | 154,720 |
+
+These were not traced:
+
+- With the default skew, the busiest owner was both full of packets and over its hottest keys' capacity. No run told the two apart, or gave it relays.
+- In the day with a silent zone, the late transactions were due 2 to 7 s before the fault, and one took 17.7 s. The host had over a third of three nodes' CPU shortly before, and the first moves for load come at about that time.
+- In the rolling restart one transaction was told that shard 0 no longer had its locks. A generator was 0.8 s behind in the next second, so its lease may have run out. Its history was not kept.
+
+The rate was not raised beyond 150,000.
+
 ## What is left
 
 - Relays take about a second to come. A load that starts at its peak is partly refused meanwhile, and so is the pile at a busy shard's heir. `Run` retries those.

@@ -20,6 +20,7 @@ Ids: none (found later). State: open.
 | later code | the same | 2 of 3 | In those no cycle stood for over 1.54 s. The other had 458 aborts, 2,510 refusals and 292 late cycles. |
 | with fix 9 | the same | 0 of 1 | 16 aborts, 1 refusal, and 16 cycles of up to 2.32 s |
 | with thin grants and the lobby | the owners on idle cores, and the rest on crowded ones | 1 of 5 | One had only 1 abort. The others had 33 to 48 aborts, up to 2,033 refusals, and cycles of up to 2.1, 2.9 and 3.4 s. |
+| `b8dede81` | 12 cores of a busy machine | 0 of 4 | The three that were read had 25, 69 and 1,682 aborts, and 3 to 557 late cycles. |
 
 The runs after fix 1 had a few lines of tracing. The two cores were not run on the same machine, and six runs cannot rank them.
 
