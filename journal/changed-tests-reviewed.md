@@ -45,7 +45,7 @@ The Java library, pgfence's increments, idle limits and the radix sort were only
 
 ## The changes since `353e763b`
 
-This review too was model-run, by a model that wrote none of the changes. It read each diff of an older test or checker, beside the authors' own list.
+This review too was model-run, by a model that wrote none of the changes. It read each diff of an older test or checker up to `207425a2`, beside the authors' own list.
 No change loosens a check of exclusion, fences or the bound.
 
 ### Eased, and restored
