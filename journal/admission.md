@@ -52,3 +52,8 @@ After 5 s without a quorum at 0.7 of the peak (`rowlock bench stall --load 0.7`)
 With skewed keys at 40,000 a second, about all that eight cores carried, the p99 was back 3 to 4 s after the stall in one run on another machine. In the three rounds it was back after 7 s; after 2 s, only to jam 3 s later; and not at all.
 
 Through the stream of the public API, 0.31, 0.74 and 0.71 of the peak completed in a surge of 8 s, and the p99 was back after 3, 1 and 1 s.
+
+## One process, by its cores
+
+At 207425a2 one process offered twice its peak to a one-core owner for 20 s, with a goroutine and a deadline of 2 s for each arrival. These are single runs, and no lock was lost.
+With 18 cores it completed 0.91 of the peak, and its p99 was back a second after the surge. With six it completed 0.38, and needed about 38 s just to offer that load.
