@@ -77,8 +77,7 @@ func (k *call) passing() *grants {
 }
 
 // passedOver is true of a LockAll only if it is so in each of its tables, since it waits for the slowest.
-func (k *call) passedOver() bool {
-	since := k.asked
+func (k *call) passedOver(since clock.Time) bool {
 	if o := k.txn.obstacle; o != nil && k.mayAwait() {
 		since = max(since, o.gone)
 	}
@@ -121,7 +120,7 @@ func (c *Checker) howBlocked(k *call, wait period) string {
 	case k.toldOfConflict():
 		return "was blocked"
 	case k != k.requests()[0]: // the first request stands for them all
-	case k.passedOver() && !(k.mayWaitElsewhere() && c.faultNear(wait, outage)):
+	case k.passedOver(c.awaitsStandbyUntil(k)) && !(k.mayWaitElsewhere() && c.faultNear(wait, outage)):
 		return "was passed over for " + (stuckTicks * servedTick).String() + " while its table granted its client other calls"
 	case c.config.Strict && k.answer != nil && k.answer.Outcome == history.Timeout && wait.length() >= outage && !k.mayAwait() && !c.faultNear(wait, aftermath):
 		return "timed out after " + outage.String() + " without a fault"
@@ -136,7 +135,7 @@ func (c *Checker) judgeWait(k *call) {
 		wait.to = k.answer.At.Latest
 	}
 	k.judged = wait.to
-	k.overtaken = k.requests()[0].first && !k.mayAwait() && k.passedOver() && !c.faultNear(wait, outage)
+	k.overtaken = k.requests()[0].first && !k.mayAwait() && k.passedOver(k.asked) && !c.faultNear(wait, outage)
 	c.judgePasses(k, wait.to)
 	// The evidence is the calls that a wrong lock could have blocked, whether or not one did, and that would have had no excuse.
 	promise := Freed

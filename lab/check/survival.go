@@ -37,15 +37,29 @@ func (t *txn) isMirroredAt(now clock.Time) bool {
 	return t.mirrored < now || rested
 }
 
+func (t *txn) mayBeMirroredAt(at clock.Time) bool {
+	return t.durable || at.Sub(t.began) >= mirroredAfter || slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.passedBudget })
+}
+
+// awaitsStandbyUntil is rule 26.7. While nodes are at fault, the answer to a mirrored call can wait although its table serves others.
+func (c *Checker) awaitsStandbyUntil(k *call) clock.Time {
+	until := k.asked
+	for _, s := range c.stalls {
+		if s.host == 0 && k.txn.mayBeMirroredAt(k.asked) {
+			until = max(until, min(s.to, c.now))
+		}
+	}
+	return until
+}
+
 // patience returns how long t may stay in doubt, if its owners last heard of it no later than heard.
 func (c *Checker) patience(t *txn, heard clock.Time) time.Duration {
-	mayBeMirrored := t.durable || heard.Sub(t.began) >= mirroredAfter || slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.passedBudget })
 	mayHaveMoved := c.config.Moves
 	for _, o := range c.stalls {
 		mayHaveMoved = mayHaveMoved || o.host == 0 && o.to > heard.Add(-stallLimit)
 	}
 	lease := c.leaseOf(c.pulses[t.source])
-	if mayBeMirrored || mayHaveMoved {
+	if t.mayBeMirroredAt(heard) || mayHaveMoved {
 		return max(lease, longestDoubt)
 	}
 	return lease
