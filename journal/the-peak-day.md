@@ -28,3 +28,12 @@ Nine nodes in three zones shared 8 or 12 busy cores with six generators. Each ro
 
 In the last three the machine was short of CPU: the generators were up to 0.5 s late, and in the last 10 s.
 We read four slow calls of the third. Two had waited for a row that went from one payment to the next. Each of those took it, asked for the hot account, and yielded 10 to 170 ms later.
+
+## The questions for separate machines
+
+One machine cannot offer this load from 1,000 clients. The smallest cluster that has carried it has 24 nodes and 30 client machines, of four cores each.
+
+1. What made bystanders late in [the first days there](the-brief-on-its-machines.md#the-long-runs): the hot account, moves, or machines that lost their CPU? And why did one lose its locks?
+2. Once those causes are ended, does the day keep its 3 s through both faults?
+3. At what rate does that cluster give way?
+4. Do 200 one-core nodes still carry the brief's night after those changes?
