@@ -79,6 +79,7 @@ func collectRarely(*cobra.Command, []string) { debug.SetGCPercent(300) }
 func peakReportCommand() *cobra.Command {
 	var faults peak.Faults
 	var asJSON, list, noCheck bool
+	var slow time.Duration
 	cmd := &cobra.Command{
 		Use:   "report DIR",
 		Short: "Add up the generators' tallies, and check their histories as one",
@@ -94,6 +95,9 @@ func peakReportCommand() *cobra.Command {
 			}
 			if !asJSON {
 				fmt.Fprint(cmd.OutOrStdout(), report.Timeline())
+				if err := report.Explain(cmd.Context(), cmd.OutOrStdout(), args[0], slow); err != nil {
+					return err
+				}
 			}
 			if !noCheck {
 				if report.History, err = faults.Check(cmd.Context(), args[0], lister(cmd, list)); err != nil {
@@ -109,7 +113,8 @@ func peakReportCommand() *cobra.Command {
 	f.StringVar(&faults.SilentZone, "silent", "", "the `zone` that was paused or cut off, with its generators")
 	f.DurationVar(&faults.From, "from", 0, "how far into the day that began, at the earliest")
 	f.DurationVar(&faults.Until, "until", 0, "and ended, at the latest")
-	f.BoolVar(&noCheck, "no-check", false, "leave out the history, which takes minutes")
+	f.DurationVar(&slow, "explain", 3*time.Second, "say what held up the bystanders that failed, or took longer than this (at least 100ms)")
+	f.BoolVar(&noCheck, "no-check", false, "leave out the check of the history, which takes minutes")
 	f.BoolVar(&list, "list", false, "as for check")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.MarkFlagsRequiredTogether("silent", "from", "until")

@@ -29,6 +29,8 @@ type Report struct {
 	Waited, WaitedInVain int64    // the short transactions that wanted a row in a settlement's span, and those of them that failed
 
 	History *check.Report // nil until it has been checked
+
+	stragglers []*straggler
 }
 
 // Merge adds up the tallies in dir.
@@ -64,6 +66,8 @@ func (r *Report) add(t *tally) {
 		if !r.Faults.spares(t, time.Duration(i+1)*time.Second+commitLimit) {
 			r.Silent.merge(s)
 			s = Second{FeesOffered: s.FeesCarried, FeesCarried: s.FeesCarried} // only those are known to have reached the account
+		} else {
+			r.stragglers = append(r.stragglers, t.Slowest[i]...)
 		}
 		r.Seconds[i].merge(s)
 		r.All.merge(s)

@@ -71,8 +71,10 @@ type attempt struct {
 // A tally is what one generator saw.
 type tally struct {
 	Day      Day
+	Part     int
 	Zone     string
 	Seconds  []Second
+	Slowest  [][]*straggler // of each second, the slowest first
 	Attempts []attempt
 	// Of the short transactions that want a row in a settlement's span, and so must wait until that ends:
 	Waited, WaitedInVain int64
@@ -82,7 +84,8 @@ type tally struct {
 }
 
 func newTally(g Generator, start clock.Time) *tally {
-	return &tally{Day: g.Day, Zone: g.Zone, Seconds: make([]Second, (g.Duration+time.Second-1)/time.Second), start: start}
+	seconds := (g.Duration + time.Second - 1) / time.Second
+	return &tally{Day: g.Day, Part: g.Part, Zone: g.Zone, Seconds: make([]Second, seconds), Slowest: make([][]*straggler, seconds), start: start}
 }
 
 func (t *tally) add(o workload.Outcome) {
@@ -91,6 +94,7 @@ func (t *tally) add(o workload.Outcome) {
 	switch o.Class {
 	case workload.Bystander:
 		t.at(o.Due).addBystander(o)
+		t.noteStraggler(o)
 	case workload.Fee:
 		t.at(o.Due).FeesOffered++
 		if o.Err == nil && o.Released.Sub(t.start) < t.Day.Duration {

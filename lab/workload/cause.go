@@ -52,6 +52,10 @@ func (o *Outcome) retry(ctx context.Context, c Client, options Options, attempt 
 				o.Retries = map[Cause]int64{}
 			}
 			o.Retries[CauseOf(last)]++
+			o.Earlier = append(o.Earlier, o.Last)
+		}
+		if named, ok := txn.(interface{ ID() rowlock.TxnID }); ok {
+			o.Last = named.ID()
 		}
 		last = attempt(txn)
 		if errors.Is(last, rowlock.ErrYield) {

@@ -41,6 +41,9 @@ var FeeCalls = []FeeCall{AfterRows, BeforeRows, EitherWay, WithRows}
 
 const feeAccount = firstPrivateKey - 1
 
+// FeeAccount is the key of the fee account.
+var FeeAccount = keyspace.Int(feeAccount)
+
 // Run implements Workload.
 func (p Payments) Run(ctx context.Context, env *Env) {
 	g, merchants := p.newGenerator(env), newZipf(int64(max(p.Merchants, 1)), p.KeySkew)
@@ -74,7 +77,7 @@ func (p Payments) withFee(r *rand.Rand, rows call) []call {
 		rows.keys[i] = keyspace.Int(DaytimeKeys + r.Int64N(feeAccount-DaytimeKeys))
 	}
 	rows.mode, rows.keys = keyspace.Exclusive, sortedSet(rows.keys)
-	fee := call{p.Table(p.FeeTable), keyspace.Exclusive, []keyspace.Key{keyspace.Int(feeAccount)}}
+	fee := call{p.Table(p.FeeTable), keyspace.Exclusive, []keyspace.Key{FeeAccount}}
 	switch {
 	case p.FeeCall == WithRows:
 		rows.keys = append(rows.keys, fee.keys...)

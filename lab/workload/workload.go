@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 )
@@ -77,6 +78,8 @@ type Outcome struct {
 	NeedsLost   bool             // it wants a key of which Env.Lost is true
 	Yields      int              // attempts that yielded
 	Retries     map[Cause]int64  // attempts after the first, by what ended the one before
+	Earlier     []rowlock.TxnID  // the attempts that were retried, if the service names them
+	Last        rowlock.TxnID    // and the one that was not
 }
 
 // Together runs workloads at the same time.
