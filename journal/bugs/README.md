@@ -67,6 +67,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [`Release` through the public API reported a loss that came after it was asked for](a-release-through-the-public-api-reported-a-later-loss.md) |
 |  | [A busy client's `Release` reported locks as lost that had lasted until it was called](a-busy-clients-release-reported-a-later-loss.md) |
 |  | [Transactions in doubt kept new ones from a shard that was well](transactions-in-doubt-filled-a-healthy-shards-window.md) |
 |  | [A relay's silence outlasted a short lease](a-relays-silence-outlasted-a-short-lease.md) |

@@ -11,6 +11,6 @@ So `Run` said that committed work had lost its locks, and it had not.
 
 **Fix.** `Txn.Release` notes when it is called, and locks that were trusted then are released as usual. That is the same as a request that the network has delayed.
 
-**Cost.** One reading of the clock. A release still fails if the client has heard of the loss before it starts, and the stream of the public API does not note the time.
+**Cost.** One reading of the clock. [The public API had the same bug](a-release-through-the-public-api-reported-a-later-loss.md).
 
 **Test.** `TestAReleaseThatStartsLateFailsOnlyIfItWasAskedForInDoubt` in `internal/core/holder`.

@@ -150,8 +150,9 @@ export class Txn {
    * or if the node has not said within 3 s; releasing then goes on in the background. Calling it again is harmless.
    */
   release(): Promise<void> {
+    const { trusted } = this;
     this.ended(new RowlockError('invalid', 'the transaction has been released'));
-    return (this.#released ??= this.#finish({ release: {} }));
+    return (this.#released ??= this.#finish({ release: { trusted } }));
   }
 
   /** @internal Ends it unasked, as its lease would. Its caller may still be at work, and must not be told that its locks lasted. */

@@ -38,7 +38,11 @@ func (h *Holder) startRelease(c *Call) {
 	case victim:
 		h.releaseAll(t, released)
 	case aborted:
-		h.releaseAll(t, forfeited)
+		outcome := forfeited
+		if c.Called != 0 && c.Called < t.lastedUntil { // the news of the loss has overtaken it
+			outcome, t.err, t.neededUntil = released, errReleased, c.Called
+		}
+		h.releaseAll(t, outcome)
 	}
 	t.others.push(&c.place, c)
 	h.step(c)

@@ -119,6 +119,22 @@ func TestAReleaseThatStartsLateFailsOnlyIfItWasAskedForInDoubt(t *testing.T) {
 	}
 }
 
+func TestAReleaseThatTheNewsOfALossOvertakesFailsOnlyIfItWasAskedForInDoubt(t *testing.T) {
+	for after, want := range map[time.Duration]error{trust / 2: nil, trust + TickEvery: ErrAborted} {
+		r := newRig(t)
+		txn, asked := r.holding(0), r.clock.Add(after)
+		r.pass(trust+2*TickEvery, false)
+		r.connect()
+		r.answer(r.want("resume 0")[0], &wire.Reply{Lost: []uint64{txn.Seq}})
+		c := r.start(txn, func(c *Call) {
+			c.SetRelease()
+			c.Called = asked
+		})
+		r.confirm(r.conn.unread...)
+		r.wantOutcome(c, want)
+	}
+}
+
 func TestACallFailsIfEveryAnswerIsOlderThanItsTrust(t *testing.T) {
 	r := newRig(t)
 	c := r.lock(r.begin(), 0)

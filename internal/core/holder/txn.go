@@ -36,6 +36,7 @@ type Txn struct {
 	graceEnds   clock.Time   // of a victim, or of one that is aborted
 	promised    clock.Time   // the latest HeldUntil
 	neededUntil clock.Time   // when its release was called, or 0
+	lastedUntil clock.Time   // its locks did, if it is aborted only because owners have said that they lost some; or 0
 	safeUntil   atomic.Int64 // see Safe
 	dropped     atomic.Bool  // see Drop
 	heldUp      map[*route]doubts
@@ -180,7 +181,7 @@ func (h *Holder) continueEnding() {
 
 // abort ends t but leaves it its locks for a moment, to undo its work. The first cause stays.
 func (h *Holder) abort(t *Txn, cause error) {
-	switch t.state {
+	switch t.lastedUntil = 0; t.state {
 	case active:
 		err := fmt.Errorf("%w: %w", ErrAborted, cause)
 		t.graceEnds = h.now.Add(undoGrace)

@@ -242,11 +242,11 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 	st, s := in.stream, c.session
 	switch asked.Request.(type) {
 	case *pb.Command_Release:
-		return in.release(c, cost)
+		return in.release(c, asked.GetRelease(), cost)
 	case *pb.Command_Abandon:
 		in.launch()
 		s.takeAway(errAbandoned)
-		return in.release(c, cost)
+		return in.release(c, nil, cost)
 	}
 	if err := s.why(); err != nil {
 		return err
@@ -276,12 +276,17 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 }
 
 // release is never refused for want of room, unless it is a repeat.
-func (in *intake) release(c *command, cost int64) error {
-	if first := c.session.beginRelease(); first {
+func (in *intake) release(c *command, r *pb.ReleaseRequest, cost int64) error {
+	called, first := c.session.beginRelease(r, c.arrived)
+	if first {
 		cost = 0
 	}
 	c.releases = true
-	return in.fly(c, cost, func(call *driver.Call) error { call.SetRelease(); return nil })
+	return in.fly(c, cost, func(call *driver.Call) error {
+		call.SetRelease()
+		call.Called = called
+		return nil
+	})
 }
 
 // savepoint answers at once, unless the locks are in doubt: see session.vouch.

@@ -67,12 +67,7 @@ func (c severable) Read(b []byte) (int, error) {
 	}
 }
 
-// The gateway is cut off, and the owner of a lock dies. Another gets that lock from the new owner, while the gateway is in doubt.
-func TestNoRequestSucceedsInDoubt(t *testing.T) {
-	cluster := localtest.Start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 4, Args: func(i int) []string {
-		return []string{"--capacity", []string{"0", "1", "1"}[i]}
-	}})
-	var cut atomic.Bool
+func severableGateway(t *testing.T, cluster *local.Cluster, cut *atomic.Bool) pb.LocksClient {
 	_, locks := serve(t, gateway.Config{Seeds: cluster.Seeds(), Options: []rowlock.Option{
 		rowlock.WithLease(time.Minute), // it only makes the doubt last, which at the default is for a second
 		rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
@@ -80,9 +75,19 @@ func TestNoRequestSucceedsInDoubt(t *testing.T) {
 				return nil, net.ErrClosed
 			}
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			return severable{conn, &cut, new(atomic.Bool)}, err
+			return severable{conn, cut, new(atomic.Bool)}, err
 		}),
 	}})
+	return locks
+}
+
+// The gateway is cut off, and the owner of a lock dies. Another gets that lock from the new owner, while the gateway is in doubt.
+func TestNoRequestSucceedsInDoubt(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 4, Args: func(i int) []string {
+		return []string{"--capacity", []string{"0", "1", "1"}[i]}
+	}})
+	var cut atomic.Bool
+	locks := severableGateway(t, cluster, &cut)
 	const table, untouched = 1, 2
 	type request func(ctx context.Context, txn string) error
 	rollBack := func(number uint32) request {
@@ -147,4 +152,35 @@ func TestNoRequestSucceedsInDoubt(t *testing.T) {
 	asking.Wait()
 	cut.Store(false)
 	wantCode(t, requests["Savepoint"](soon(t), txns["Savepoint"]), connect.CodeAborted)
+}
+
+// Each release stands for one that was on its way while its owner died.
+func TestAReleaseThatWasAskedForUnderTrustReportsNoLaterLoss(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 4, Args: func(i int) []string {
+		return []string{"--capacity", []string{"0", "1", "1"}[i]}
+	}})
+	const table = 1
+	var cut atomic.Bool
+	locks := severableGateway(t, cluster, &cut)
+	s, single := openStream(t, locks), begin(t, locks, minute)
+	s.do(lockIn(1, table, 1), lockIn(2, table, 2))
+	must(locks.Lock(soon(t), exclusive(single, table, 3)))(t)
+
+	other, owner := native(t, cluster).Begin(), ownerOf(t, cluster, table)
+	cut.Store(true)
+	must(0, cluster.Kill(owner))(t)
+	rival(t, other, table, 1)()
+
+	inTime := s.send(&pb.Command{Txn: 1, Request: &pb.Command_Release{Release: &pb.ReleaseRequest{Trusted: true}}})
+	inDoubt, released, ctx := s.send(releaseOf(2)), make(chan error, 1), soon(t)
+	s.do(renewal())
+	go func() { released <- second(locks.Release(ctx, &pb.ReleaseRequest{Txn: single, Trusted: true})) }()
+	localtest.Eventually(t, "the single request has come", func() bool {
+		return must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{single}}))(t).Renewals[0].Ended != ""
+	})
+	cut.Store(false)
+	s.want(inTime, 0)
+	s.want(inDoubt, connect.CodeAborted)
+	must(0, <-released)(t)
 }

@@ -232,7 +232,7 @@ func (g service) Validate(ctx context.Context, r *pb.ValidateRequest) (*pb.Valid
 func (g service) Release(ctx context.Context, r *pb.ReleaseRequest) (*pb.ReleaseResponse, error) {
 	s, err := g.sessions.find(ctx, r.Txn)
 	if err == nil {
-		err = s.release(ctx)
+		err = s.release(ctx, r)
 	} else if errors.Is(err, errReleased) {
 		err = nil
 	}

@@ -280,19 +280,26 @@ func (s *session) forget(failed bool) {
 	s.rollbacks.refused, s.rollbacks.unlocked = nil, nil
 }
 
-func (s *session) release(ctx context.Context) error {
-	s.beginRelease()
+func (s *session) release(ctx context.Context, r *pb.ReleaseRequest) error {
+	called, _ := s.beginRelease(r, arrivalOf(ctx).at)
 	callers.ChargeOf(ctx).Heard()
-	return s.released(s.txn.Release(ctx))
+	f := s.newFlight()
+	defer f.Call.Free()
+	f.Call.SetRelease()
+	f.Call.Called = called
+	return s.released(f.Driver.Do(ctx, f.Txn, f.Call))
 }
 
-// beginRelease reports whether the caller asks for the first time.
-func (s *session) beginRelease() (first bool) {
+// beginRelease returns the latest that the caller can have asked, and whether it does so for the first time.
+func (s *session) beginRelease(r *pb.ReleaseRequest, arrived clock.Time) (called clock.Time, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.end(errReleased)
 	first, s.interest = s.interest != releasing, releasing
-	return first
+	if r.GetTrusted() && s.promised != 0 {
+		return min(arrived, s.promised-1), first
+	}
+	return arrived, first
 }
 
 // released is given the client's outcome, and returns the caller's.

@@ -94,7 +94,7 @@ public final class Txn implements AutoCloseable {
       RowlockException aborted = new RowlockException(Kind.ABORTED, why);
       end(aborted);
       calls.forEach(call -> call.completeExceptionally(aborted)); // which a node that is silent never would
-      if (released == null) released = askToRelease().thenApply(outcome -> aborted);
+      if (released == null) released = askToRelease(false).thenApply(outcome -> aborted);
       return release(RELEASE_AFTER_SUCCESS_MS);
     }
   }
@@ -157,16 +157,17 @@ public final class Txn implements AutoCloseable {
 
   private CompletableFuture<RowlockException> release(long withinMs) {
     synchronized (stream) {
+      boolean trusted = trusted();
       if (ended == null) end(new RowlockException(Kind.INVALID, "the transaction has been released"));
-      if (released == null) released = askToRelease();
+      if (released == null) released = askToRelease(trusted);
       return released.copy().orTimeout(withinMs, TimeUnit.MILLISECONDS)
           .exceptionally(late -> new RowlockException(Kind.UNAVAILABLE, "the node has not confirmed the release"));
     }
   }
 
-  private CompletableFuture<RowlockException> askToRelease() {
+  private CompletableFuture<RowlockException> askToRelease(boolean trusted) {
     if (number == 0) return CompletableFuture.completedFuture(null);
-    var pending = stream.send(Command.newBuilder().setTxn(number).setRelease(ReleaseRequest.getDefaultInstance()));
+    var pending = stream.send(Command.newBuilder().setTxn(number).setRelease(ReleaseRequest.newBuilder().setTrusted(trusted)));
     return pending.answer().handle((answer, failure) -> (RowlockException) failure);
   }
 }

@@ -2740,8 +2740,11 @@ func (x *ValidateResponse) GetTrustMs() uint32 {
 }
 
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txn           string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Txn   string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	// The caller's trust was still running when it first asked. Then the loss of an owner while this request is on its way
+	// does not fail it. Otherwise the node can only go by when it has read the request.
+	Trusted       bool `protobuf:"varint,2,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2781,6 +2784,13 @@ func (x *ReleaseRequest) GetTxn() string {
 		return x.Txn
 	}
 	return ""
+}
+
+func (x *ReleaseRequest) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
 }
 
 type ReleaseResponse struct {
@@ -3545,9 +3555,10 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0fValidateRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\"-\n" +
 	"\x10ValidateResponse\x12\x19\n" +
-	"\btrust_ms\x18\x01 \x01(\rR\atrustMs\"\"\n" +
+	"\btrust_ms\x18\x01 \x01(\rR\atrustMs\"<\n" +
 	"\x0eReleaseRequest\x12\x10\n" +
-	"\x03txn\x18\x01 \x01(\tR\x03txn\"\x11\n" +
+	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x18\n" +
+	"\atrusted\x18\x02 \x01(\bR\atrusted\"\x11\n" +
 	"\x0fReleaseResponse\"J\n" +
 	"\bDeadlock\x12&\n" +
 	"\x05cycle\x18\x01 \x03(\v2\x10.rowlock.v1.WaitR\x05cycle\x12\x16\n" +
