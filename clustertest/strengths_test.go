@@ -44,7 +44,7 @@ func TestAWrongModeCostsNobodyALock(t *testing.T) {
 	c, table := dial(t, shared), newTable()
 	txn := c.Begin()
 	lock(t, txn, table, rowlock.NoKeyUpdate, 1)
-	for _, mode := range []rowlock.Mode{0, rowlock.Exclusive + 1, 255} {
+	for _, mode := range []rowlock.Mode{0, rowlock.Increment + 1, 255} {
 		_, err := txn.Lock(soon(t), table, mode, rowlock.Int(2))
 		wantErr(t, err, rowlock.ErrInvalid)
 		if !strings.Contains(err.Error(), "NoKeyUpdate") {

@@ -17,8 +17,8 @@ The store already worked with sets of modes. The lock table assumed only that tw
 
 A key counts in one mode, its strongest. One that is held in both `Shared` and `Increment` counts as an increment; both are sharing modes, so no limit can tell.
 
-`Increment` is numbered between `Shared` and `NoKeyUpdate`, and not last. Code that sorts a call's modes then still has each before all that it covers.
-The price is that two constants have new numbers, and that older history files are refused. Nothing that users store has a mode's number.
+At first `Increment` was numbered between `Shared` and `NoKeyUpdate`, so that numbers still sorted the modes. We guessed that nobody stores a mode's number, but cannot know that.
+A program that had logged `NoKeyUpdate` as 3 would have got `Increment`, which excludes no other such writer. So the four keep their numbers, and `Mode.Index` gives the order (`TestModesKeepTheirNumbers`).
 
 ## In PostgreSQL
 

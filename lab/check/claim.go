@@ -202,7 +202,7 @@ func conflict(a, b keyspace.Mode) bool { return conflicting[a][b] }
 
 // doesFor reports whether a lock in mode a makes one in b needless.
 func doesFor(a, b keyspace.Mode) bool {
-	return a >= b && (a != keyspace.Increment || b != keyspace.Shared)
+	return a.Index() >= b.Index() && (a != keyspace.Increment || b != keyspace.Shared)
 }
 
 func (cl *claim) conflicts(o *claim) bool {

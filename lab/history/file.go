@@ -18,7 +18,7 @@ import (
 const (
 	Suffix = ".history"
 
-	magic        = "rowlock3"
+	magic        = "rowlock4"
 	endAt        = 8  // where the preamble says how much of the file is whole records
 	sealAt       = 16 // where it says, with a byte of 1, that no more will come and none was lost
 	preambleSize = 24

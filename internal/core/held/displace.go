@@ -57,7 +57,7 @@ func (h *Holding) displaceable(c cut, call uint64, t *tally) (changes []Change) 
 	losses := slices.DeleteFunc(c.losses(h), func(l loss) bool { return l.record.call >= call })
 	slices.SortFunc(losses, func(a, b loss) int {
 		x, y := a.record, b.record
-		return cmp.Or(int(y.form)-int(x.form), cmp.Compare(x.call, y.call), int(x.mode)-int(y.mode), byLo(x.span, y.span))
+		return cmp.Or(int(y.form)-int(x.form), cmp.Compare(x.call, y.call), x.mode.Index()-y.mode.Index(), byLo(x.span, y.span))
 	})
 	var keys []keyspace.Key
 	for _, l := range losses {

@@ -59,7 +59,7 @@ func (n naive) entriesIn() (entries [keyspace.NumModes + 1]int) {
 	for _, i := range n.items {
 		if i.form != Keys {
 			entries[i.mode] += 2
-		} else if strongest[i.span.Lo] < i.mode {
+		} else if was, ok := strongest[i.span.Lo]; !ok || was.Index() < i.mode.Index() {
 			strongest[i.span.Lo] = i.mode
 		}
 	}

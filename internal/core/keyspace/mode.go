@@ -13,17 +13,17 @@ import (
 //	           └─ Increment ──┘
 type Mode uint8
 
-// The zero Mode is none of these, so that a forgotten mode is refused.
+// The zero Mode is none of these, so that a forgotten mode is refused. Programs may have stored these numbers, so a new mode comes last.
 const (
 	KeyShare    Mode = iota + 1 // FOR KEY SHARE: the row stays, and keeps its key
 	Shared                      // FOR SHARE: the row stays as it is
-	Increment                   // the row is not read, and changes only in ways that commute
 	NoKeyUpdate                 // FOR NO KEY UPDATE: the row is written, but not its key
 	Exclusive                   // FOR UPDATE: the row is written in any way, or deleted
+	Increment                   // the row is not read, and changes only in ways that commute
 )
 
 // NumModes is how many there are.
-const NumModes = int(Exclusive)
+const NumModes = int(Increment)
 
 // Modes lists them, each after all that it covers.
 var Modes = [NumModes]Mode{KeyShare, Shared, Increment, NoKeyUpdate, Exclusive}
@@ -42,14 +42,27 @@ var modes = [NumModes + 1]struct {
 
 const writing = 1<<NoKeyUpdate | 1<<Exclusive
 
+// These have a place for every byte, so that reading them needs no check of bounds.
+var indexOf, indexesAgainst = func() (index, against [256]uint8) {
+	for i, m := range Modes {
+		index[m] = uint8(i)
+		for j, o := range Modes {
+			if m.Conflicts(o) {
+				against[m] |= 1 << j
+			}
+		}
+	}
+	return index, against
+}()
+
 // Valid reports whether m is one of Modes. Only String may be asked of any other.
-func (m Mode) Valid() bool { return KeyShare <= m && m <= Exclusive }
+func (m Mode) Valid() bool { return KeyShare <= m && m <= Increment }
 
 // Index returns the position of m in Modes.
-func (m Mode) Index() int { return int(m - KeyShare) }
+func (m Mode) Index() int { return int(indexOf[m]) }
 
 // Against has a bit for the Index of each mode that conflicts with m.
-func (m Mode) Against() uint8 { return modes[m].against >> KeyShare }
+func (m Mode) Against() uint8 { return indexesAgainst[m] }
 
 // Conflicts reports whether two transactions cannot hold one key in modes m and o.
 func (m Mode) Conflicts(o Mode) bool { return modes[m].against>>o&1 != 0 }

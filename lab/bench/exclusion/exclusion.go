@@ -132,7 +132,7 @@ func (h heldRanges) has(r keyspace.Range, test func(keyspace.Mode) bool) bool {
 }
 
 func (h heldRanges) absorb(k keyspace.Key, mode keyspace.Mode) bool {
-	return h.has(keyspace.Range{Lo: k, Hi: k}, func(held keyspace.Mode) bool { return held >= mode })
+	return h.has(keyspace.Range{Lo: k, Hi: k}, func(held keyspace.Mode) bool { return held.Covers(mode) })
 }
 
 func (t *txn) Lock(ctx context.Context, table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key) (workload.Grant, error) {
