@@ -59,8 +59,6 @@ func init() {
 	cmd.Flags().BoolVar(&list, "list", false, "also print to standard error a line on every violation, and on how each cycle of over 2 s ended")
 	cmd.Flags().DurationVar(&from, "from", 0, "look only from this time on, as events show it. No verdict: a wait for a transaction begun 20 s earlier looks wrong")
 	cmd.Flags().DurationVar(&to, "to", 0, "look only until this time")
-	cmd.Flags().Bool("huge-pages", false, "")
-	cobra.CheckErr(cmd.Flags().MarkDeprecated("huge-pages", "it does nothing"))
 	cmd.MarkFlagsMutuallyExclusive("follow", "from")
 	cmd.MarkFlagsMutuallyExclusive("follow", "to")
 	root.AddCommand(cmd)
