@@ -183,7 +183,7 @@ func TestAWrappedConnectionIsReplacedInTimeThoughTheDialIsSlow(t *testing.T) {
 	}), nil)
 }
 
-func TestSoIsOneThatSeemsSoundBehindAProxy(t *testing.T) {
+func TestAConnectionThatDiesBehindAProxyIsReplacedInTimeThoughTheDialIsSlow(t *testing.T) {
 	suite.KnownIssueByTiming(t)
 	wantErr(t, lockAfterADeathBehind(t, 1500*time.Millisecond, slowAfterDeath), nil)
 }

@@ -173,7 +173,7 @@ func TestARetryAwaitsTheObstacleBeforeItsFirstLock(t *testing.T) {
 	wantOutcome(t, first, nil)
 }
 
-func TestAShardThatIsAwayIsAnObstacleToo(t *testing.T) {
+func TestACallForAShardThatIsAwayYields(t *testing.T) {
 	t.Parallel()
 	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,7 @@
 One file for each key decision. Each opens with five lines: the problem, the options, the choice, the deciding number, and whether it still stands.
 Then it names the commits that have the code of what lost, or says that there is none, and goes on to every option's numbers and the wrong guesses.
 A file keeps the words and the paths of its day; [the list at the end](#older-words) has the present words.
+All checks and reviews were model-run: a reviewer, a tester or a reader in these files is a model, and so is whoever did something "by hand".
 Figures here are those that the decision was made on, often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Where to begin
@@ -199,7 +200,9 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [standbys-checked-from-outside](standbys-checked-from-outside.md) | the same for standbys, zones, seats and prepared transactions: it found four bugs |
 | [thin-grants-and-relays-checked-from-outside](thin-grants-and-relays-checked-from-outside.md) | the same after the work on speed: it found five bugs |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
-| [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and what became of its 73 open bugs |
+| [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and a first count of its open bugs |
+| [the-bugs-that-were-open](the-bugs-that-were-open.md) | each of the 73 bugs that were open at ae9974d2: fixed, ended by a changed rule, or open |
+| [the-contract-audited](the-contract-audited.md) | which changed rules were approved, and which are open bugs |
 
 ## Older words
 

@@ -347,7 +347,17 @@ func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
 func TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Heal: true, Shards: 5})
+	restartBesideTwoDead(t, local.Config{Nodes: 5, Coordinators: 5, Heal: true, Shards: 5})
+}
+
+func TestThreeOfFiveFixedCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Parallel()
+	restartBesideTwoDead(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
+}
+
+func restartBesideTwoDead(t *testing.T, config local.Config) {
+	c := start(t, config)
 	c.kill(3, 4)
 	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	c.kill(1)

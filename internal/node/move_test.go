@@ -328,7 +328,7 @@ func TestAStoppingNodeWaitsOutAStallOfEtcd(t *testing.T) {
 }
 
 // Two grantors of three go on for only a mandate without etcd.
-func TestSoDoesOneThatOnlyGrantsLeases(t *testing.T) {
+func TestAStoppingNodeThatOnlyGrantsLeasesWaitsOutAStallOfEtcd(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c, grantors, stall := startBesideAnEtcdThatCanStall(t, 4)

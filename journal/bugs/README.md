@@ -4,6 +4,7 @@ Every check passed at 01b90d7, and a review of that commit then reproduced about
 how it was fixed, what that cost, and which test shows it. The ids are the review's. A bug without one was only suspected by the review, or was found later.
 
 An open bug has a line in the [known issues](../../docs/known-issues.md), and most have a test that is marked as expected to fail.
+The reviews, testers and readers that the files name were all models.
 A file tells of the code of its time. Where that has since been replaced, its last paragraph says what is true now.
 
 ## Open, in whole or in part
@@ -31,6 +32,14 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
+|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
+|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
+|  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
+|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
+|  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
+|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
+|  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
+|  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |
 
 ## Physical limits
 
@@ -62,6 +71,10 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A replacement whose way is clear waits for its own client](a-replacement-whose-way-is-clear-waits-for-its-client.md) |
 |  | [A call yields for a waiter whose own call has already failed](a-call-yields-for-a-waiter-whose-call-has-failed.md) |
 |  | [A victim that neither acknowledges nor answers pings can hear late, or keep its locks for 1.5 s](a-victim-that-does-not-acknowledge-is-guessed-at.md) |
+|  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
+|  | [A recovery that failed half way made the next one forget the old cluster](a-recovery-that-failed-half-way-made-the-next-forget-the-old-cluster.md) |
+|  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
+|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 
 ## Fixed
 
@@ -84,7 +97,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A move after a kill during an `Attach` freed locks before the earlier client's `HeldUntil`](a-move-after-a-kill-during-an-attach-freed-locks-too-soon.md) |
 |  | [A starved node closes the connection of an honest caller that it is too slow for, which can cost that caller its lease](a-caller-that-a-starved-node-is-too-slow-for-is-evicted.md) |
 |  | [When too many callers of the public API start together, all of them can be refused](callers-that-start-together-are-all-refused.md) |
-|  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [After a failover, a dead client's locks had the lease of the client whose transaction it had attached](an-attached-transaction-lent-its-lease-to-others.md) |
 |  | [A victim that had begun to prepare kept locks after its `Release` had returned nil](a-victim-that-was-preparing-kept-locks.md) |
 |  | [An `Attach`'s refusal went to the earlier client](an-attach-was-refused-to-the-wrong-client.md) |
@@ -296,7 +308,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A waiting replacement reserved keys that had been given back, until its next look](a-replacement-reserved-keys-that-had-been-given-back.md) |
 |  | [A waiting replacement that changed its gaps held up a cycle](a-replacement-that-changes-its-gaps-holds-up-a-cycle.md) |
 |  | [A replacement that had waited took in the keys of a call that then failed](a-replacement-that-waited-took-in-a-call-that-failed.md) |
-|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A retry came back when its obstacle freed another key than the one that it had yielded to](a-retry-came-back-when-another-key-was-freed.md) |
 |  | [A rollback missed a call that was on its way through the gateway](a-rollback-missed-a-call-on-its-way-through-the-gateway.md) |
 |  | [A cycle through a waiting `LockAll` stood for as long as another call of its transaction scanned that table](a-scan-beside-a-waiting-lockall-hid-a-cycle.md) |
@@ -454,14 +465,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [`rowlock up` hung without a word after an init that was cut short](up-hung-after-an-init-that-was-cut-short.md) |
 |  | [`rowlock up` hung without a word on a full disk](up-hung-on-a-full-disk.md) |
 |  | [`rowlock up --budget N` on a used folder reset the default exact limit](up-reset-the-exact-limit.md) |
-|  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A waiter that a range stops makes nobody yield for its other keys](a-waiter-behind-a-range-makes-nobody-yield.md) |
 |  | [Waiting for far clients made a stopping node give up or be killed](waiting-for-far-clients-made-stops-fail.md) |
-|  | [A recovery that a paused node read late made a second cluster](a-recovery-that-a-paused-node-read-late-made-a-second-cluster.md) |
-|  | [A recovery that failed half way made the next one forget the old cluster](a-recovery-that-failed-half-way-made-the-next-forget-the-old-cluster.md) |
-|  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
 |  | [`rowlock init` misses a healthy owner that has the named node as a seed](init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) |
-|  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 |  | [A data folder from before 0.1.0 was refused](a-folder-from-before-0-1-0-was-refused.md) |
 |  | [With 50,000 callers a table serves a fifth to a third of what 200 get](a-crowd-is-served-at-a-fifth-of-the-rate.md) |
 |  | [Under a raised budget, a scan made a waiting `LockAll` hold a part](under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) |
@@ -470,14 +476,12 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [The ledger gave up on a settlement that failed after Prepare](the-ledger-gave-up-after-prepare.md) |
 |  | [The ledger left the prepared locks of a settlement that had committed](the-ledger-left-prepared-locks.md) |
 |  | [A range that failed freed the keys of a later call](a-failed-range-freed-a-later-calls-keys.md) |
-|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [A call on a sharded table can be refused although it fits, beside very large concurrent calls](a-recount-of-huge-concurrent-calls-refuses-one-that-fits.md) |
 |  | [A `LockAvailable` that is repeated after a break keeps the range of its lost grant](a-repeated-lockavailable-keeps-the-range-of-its-lost-grant.md) |
 |  | [A call that already waits is refused if its edges do not fit in lock memory](a-wait-whose-edges-do-not-fit-is-refused.md) |
 |  | [A `LockAvailable` that asked again for a skipped key passed a sharded table's limit](a-skipped-key-passed-a-sharded-tables-limit.md) |
 |  | [A `LockAvailable` that met the limit in a later round left a range](a-lockavailable-that-met-the-limit-left-a-range.md) |
 |  | [A key that was being withdrawn from an absent shard counted twice](a-withdrawn-key-counted-twice.md) |
-|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A call for no keys did not report the range that a failed call had left](a-call-for-no-keys-missed-a-failed-calls-range.md) |
 |  | [Thousands of ranges that are locked at once delay the next call, and a cycle through it](thousands-of-ranges-at-once-delay-a-cycle.md) |
 |  | [A LockAll that timed out left the weight of its granted part](a-failed-lockall-left-the-weight-of-its-granted-part.md) |

@@ -1,6 +1,6 @@
 # A jam among a few keys can close the whole table, if some of its members begin with another key
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -17,3 +17,5 @@ Then the hotspot took over at most 64 such holders, each for as long as its deep
 **Cost.** Rule 4.4 had to allow that wait. The jammed transfers complete 6 to 22% fewer, since fewer of them slip past the line. A jam whose members begin in another table still closes that table.
 
 **Test.** `TestAJamAmongAFewKeysSparesTheRestIfSomeBeginWithAnotherKey` in `lab/sim/world/jam_test.go`.
+
+**Still open.** If half of the jam's members have also used another table, the bystanders' p99 goes from 2.9 to 116 ms: `TestAJamAmongAFewKeysSparesTheRestIfSomeBeginInAnotherTable`. Nor is the last sentence of rule 4.4, on which the fix rests, among [the approved changes](../the-contract-audited.md).

@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** Two added fields, and 256 bytes for each refusal. A caller that does not know `attempt`, and sends the very same request after a refusal, is refused again. The TypeScript library of 0.1.0 is such a caller. The node cannot tell that from a late copy. Any other request under that number still works.
 
-**Test.** `TestALateCopyOfARefusedUnlockFreesNothing`, `TestNorDoesOneOfARollbackThatCameOutOfTurn`, `TestNoCallComesBetweenARollbackThatFailedAndItsRepeat` and `TestARollbackThatFindsNoRoomForItsBodyIsNotToldThatNothingWillChange` in `internal/node/gateway/rollback_test.go`, and `TestTypeScriptAbortsATransactionIfTheRepeatOfItsUnlockIsRefused` in `internal/node/gateway/typescript_test.go`.
+**Test.** `TestALateCopyOfARefusedUnlockFreesNothing`, `TestALateCopyOfARollbackThatCameOutOfTurnFreesNothing`, `TestNoCallComesBetweenARollbackThatFailedAndItsRepeat` and `TestARollbackThatFindsNoRoomForItsBodyIsNotToldThatNothingWillChange` in `internal/node/gateway/rollback_test.go`, and `TestTypeScriptAbortsATransactionIfTheRepeatOfItsUnlockIsRefused` in `internal/node/gateway/typescript_test.go`.

@@ -1,6 +1,6 @@
 # A LockAll that passes a limit can leave a range
 
-Ids: none (found later). State: fixed, but for calls beside concurrent ones that fit only by absorbing, where the rule has changed.
+Ids: none (found later). State: fixed, but for one case that is open.
 
 **Found by** a tester of the running system.
 
@@ -34,3 +34,5 @@ Before it coarsens, the call [keeps its room in every table](../admitting-calls-
 Whether calls fit can also depend on which of them are granted, and in what order: one call's keys may widen a range over another's shared keys.
 That case has ended by a changed rule, 9.8, and not by a fix. The room that is kept counts on no such range, so a call that might have fitted is refused, before it has changed anything.
 The tests are `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange` and `TestALockAllKeepsItsRoomInWhateverOrderOtherCallsAreGranted`. All are in `lab/sim/world`.
+
+**Still open.** Rule 9.8 is not among [the approved changes](../the-contract-audited.md), so its `ErrLimit` for a call that fits is a bug. `TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens` shows it.

@@ -12,4 +12,4 @@ Ids: none (found later). State: fixed.
 
 **Cost.** A round can take 3 s instead of 1.5 s, and releases in the background at other nodes wait for it.
 
-**Test.** `TestSoDoTheyIfTheirNodeTakesNoNewConnection` in `internal/node/gateway/typescript_test.go`.
+**Test.** `TestATypeScriptReleaseLetsTheProcessExitThoughItsNodeTakesNoNewConnection` in `internal/node/gateway/typescript_test.go`.

@@ -1,6 +1,6 @@
 # A recovery that a paused node read late made a second cluster
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for the last case, which was ended by a changed rule.
 
 **Found by** a tester of the running system.
 
@@ -20,3 +20,5 @@ A reader of that fix saw that a node's clock starts again with its process, so t
 **What that left open.** A node that reaches no other still carries out a request whose caller has gone unheard, if that is within the deadline, or the node is paused just after its last check. No protocol can end the doubt. Some message of the caller's is the last that the node needs, and a caller that hears nothing after it cannot know whether it arrived. That a second cluster can follow is [the open case of any recovery that seemed to fail](a-recovery-that-had-failed-took-effect-later.md). `TestNorIsOneWhoseCallerHasGoneUnheardJustBefore` in `internal/node/recover_test.go` shows it.
 
 **The last fix.** A recovery now needs the promises of a quorum of [keepers](../keepers.md), or the operator's word about every silent one. So a node that reaches no other carries out nothing, however late. A request is also refused once etcd has started afresh since its command began. The reservations are gone. `TestAForcedRecoveryNamesEverySilentKeeper`, `TestALateRecoveryIsRefusedOnceEtcdHasStartedAgain` and `TestARecoveryThatAPausedNodeReadsLateFoundsNoSecondCluster` are in `internal/node/recover_test.go`.
+
+**Changed rule.** That last case ended because the command asks more nodes, and refuses where it used to go through. So it counts as a changed rule, and not as a fix.

@@ -1,6 +1,6 @@
 # A recovery that failed half way made the next one forget the old cluster
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for the last case, which was ended by a changed rule.
 
 **Found by** a tester of the running system.
 
@@ -19,3 +19,5 @@ Ids: none (found later). State: fixed.
 A node that follows a recovery which has not started, and which began from an earlier list than its own, now adds its own coordinators to the retired. The next recovery counts those of every node in reach. That can only make it ask for more nodes. If no node in reach has heard of the moves, the new coordinators are still unknown to it, as they would be to any recovery. Lists are compared by their versions, so by reading it also misses them if further recoveries have failed meanwhile, among nodes that never heard of the moves. `TestARecoveryAsksForACoordinatorThatWasMovedInAfterTheLastOneFailed` is beside the others, and `TestSoItDoesIfNoNodeInReachHasHeardOfThatMove` shows the first open case.
 
 **The last fix.** The list of the retired is gone. A forced recovery makes all its parties the new cluster's [keepers](../keepers.md), so the next must hear them or give them up. A node that has missed moves still lists as keepers the nodes that became coordinators. That a forced recovery cannot list nodes which joined after every folder in its reach was written is part of [the operator's word](../../docs/guarantees.md#there-is-one-cluster). `TestARecoveryAtANodeThatMissedTwoMovesNamesTheNewCoordinators` and `TestARecoveryAsksForTheCoordinatorOfOneThatFailedHalfWay` are in `internal/node/recover_test.go`.
+
+**Changed rule.** That last case ended because the command asks more nodes, and refuses where it used to go through. So it counts as a changed rule, and not as a fix.

@@ -1,6 +1,6 @@
 # A recovery that had failed took effect later, beside the one that replaced it
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for the last case, which was ended by a changed rule.
 
 **Found by** a tester of the running system.
 
@@ -29,3 +29,5 @@ The first made a recovery refuse until every silent seed and owner that it knew 
 The second had the command write the nodes that it names to a file on the operator's machine before it sent anything, and made the next refuse unless those were named again or given up. With real processes, in the case of the open test, the second command was refused if it had the same home folder. From another it founded a second cluster. With no home folder it could not recover at all, and the Kubernetes manifests run the command where it can write to none. The open tests use the admin API, which such a file does not guard.
 
 **The last fix.** Any two recoveries now have one of the [keepers](../keepers.md) in common, unless the operator has given up all that the first reached. So the first is either seen by the next, or can never serve. The reservations and `recoveries.json` are gone. An owner that is merely away must now be given up too, if it is a keeper and the recovery is forced. `TestAForcedRecoveryNamesEverySilentKeeper` and `TestTheOldClusterStartsOnlyOnceAFailedRecoveryCannotTakeEffect` are in `internal/node/recover_test.go`, and `TestForcedRecoveriesThatRaceStartOneCluster` in the simulator.
+
+**Changed rule.** That last case ended because the command asks more nodes, and refuses where it used to go through. So it counts as a changed rule, and not as a fix.

@@ -1,6 +1,6 @@
 # Two coordinators of five are dead, a third restarts, and the cluster stops
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed where the seats may change, and otherwise open.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** For 3 s after that, no shard can fail over. A restart in the seconds before it, or beside fixed coordinators, still stops the cluster.
 
 **Test.** `TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`.
+
+**Still open.** That test now lets the seats change. An upgraded cluster has fixed coordinators until an operator says otherwise. `TestThreeOfFiveFixedCoordinatorsServeAgainAfterOneOfThemRestarts` is the test as it was.

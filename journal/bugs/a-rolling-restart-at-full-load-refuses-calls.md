@@ -1,6 +1,6 @@
 # A rolling restart at full load gets calls refused where CPU is short
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed on 12 cores, and open on eight.
 
 **Found by** `rowlock-lab chaos rolling`, with its defaults: eight nodes, 40,000 transactions a second and a settlement, all on one machine.
 
@@ -23,3 +23,5 @@ So eight cores leave that load little room, which is [the open case of a full ma
 **Cost.** None yet.
 
 **Test.** None that is marked, since that load could take all the memory of the machine that runs the tests. `TestRollingRestartAbortsNothing` in `lab/chaos/drill_test.go` passes with four nodes and a lower rate.
+
+**Still open.** The bug is about a machine that is short of CPU, and on eight cores one run of the last seven did not finish.

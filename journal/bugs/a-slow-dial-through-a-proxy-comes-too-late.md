@@ -10,4 +10,4 @@ Ids: none (found later). State: open.
 
 **Fix.** None is in place. To begin earlier by as long as the last dial took was written, and left out without a trial: clients that start together all have slow handshakes, and would storm a paused owner again.
 
-**Test.** `TestSoIsOneThatSeemsSoundBehindAProxy` in `dial_linux_test.go`.
+**Test.** `TestAConnectionThatDiesBehindAProxyIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`.

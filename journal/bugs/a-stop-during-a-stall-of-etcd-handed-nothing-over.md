@@ -14,4 +14,4 @@ A tester broke the first fix twice. A drained grantor did not wait, and 10 s aft
 
 **Cost.** Without etcd, a stop can take as long as the leases last: seconds with coordinators, and up to six minutes beside an external etcd. A second signal ends the node at once. `rowlock drain` waits in the same way, until its timeout.
 
-**Test.** `TestAStoppingNodeWaitsOutAStallOfEtcd` and `TestSoDoesOneThatOnlyGrantsLeases` in `internal/node/move_test.go`. `TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster` guards the exception.
+**Test.** `TestAStoppingNodeWaitsOutAStallOfEtcd` and `TestAStoppingNodeThatOnlyGrantsLeasesWaitsOutAStallOfEtcd` in `internal/node/move_test.go`. `TestAStoppingNodeDoesNotWaitForAnEtcdThatHasLostItsCluster` guards the exception.

@@ -13,4 +13,4 @@ A next call for a free key takes 2.4 s, and so does a `Release` behind that. Tho
 
 **Test.** `TestThousandsOfRangesAreKeptQuicklyThoughAKeyHasBeenUpgraded` in `internal/core/locktable/snapshot_time_test.go`. It times the owner's work, and builds no cycle.
 
-**In the third core.** Absorbing no longer counts a holding afresh for each range. After 2,400 ranges the next call takes 50 to 65 ms of a busy machine's time, where it took 2.4 s. `BenchmarkACallAfterThousandsOfRangesAtOnce` in `lab/sim/world` shows it. No test bounds it, and it is still [a long step](some-steps-still-grow-with-one-transaction.md).
+**In the third core.** Absorbing no longer counts a holding afresh for each range. After 2,400 ranges the next call takes 50 to 65 ms of a busy machine's time, where it took 2.4 s. `BenchmarkACallAfterThousandsOfRangesAtOnce` in `lab/sim/world` shows it. `TestACycleEndsInTimeAfterThousandsOfRangesAtOnce` beside it has the cycle. It is still [a long step](some-steps-still-grow-with-one-transaction.md).

@@ -1,6 +1,6 @@
 # Two `rowlock init` commands at once founded two clusters if they named different coordinators
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed, but for the last case, which was ended by a changed rule.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -27,3 +27,5 @@ That costs two rounds of requests, and a write on each node. With 100 nodes on t
 **Tried, and not kept.** Nine lines made `init` refuse while any seed of a named node was silent. The test above then passed. Of the 37 tests of `internal/node` that found, restore or recover a cluster, this broke two: `TestAnInitThatHasFailedCanBeRepeatedWithoutTheNodeThatFailedIt`, and `TestANodeWithABackupJoinsNoClusterThatWasFoundedWithoutIt`. Both found a cluster while a seed is stopped. The first follows the advice of `init` itself, to stop a node that cannot write, and that node is the only seed, so to ask for a majority of the seeds would fail it too. The fix is possible if those cases are given up, and the operator restarts the named nodes without the silent seed.
 
 **The last fix.** `init` now refuses unless its nodes and all their seeds answer and are empty, and each must save [a promise](../keepers.md), which has replaced the claims and `init.json`. It also refuses beside a node with another external etcd. To found twice among nodes with no seed in common is [an operator's false word](../../docs/guarantees.md#there-is-one-cluster). `TestTwoInitsBesideASilentSeedBothRefuse` and `TestInitRefusesBesideANodeOfAnotherExternalEtcd` are in `internal/node/founding_test.go`, and `TestInitsThatRaceFoundOneCluster` in the simulator.
+
+**Changed rule.** That last case ended because the command asks more nodes, and refuses where it used to go through. So it counts as a changed rule, and not as a fix.

@@ -18,4 +18,4 @@ To keep only a tally and bounds was weighed. They cannot say how many of the key
 
 **Test.** `TestAPartWaitsThroughAScanUnderARaisedBudgetToo` and `TestManyLargePartsAreGivenBackWithoutALookForEach` in `internal/core/locktable/policy_test.go`. `TestAPartGoesOnWaitingForItsCallThoughMemoryIsNearlyFull` shows what is open: without the keys the waiting part is granted, and held while its call waits. To keep them beyond that line would take the room of short transactions, and has not been tried.
 
-**In the third core.** All of a call's requests for one table are one part, which is granted whole, so an owner has no given-back keys to remember or forget. `TestAWaitingReplacementHoldsNothingAfterItsTransactionHasScanned` and `TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing` in `lab/sim/world` show it. Neither fills lock memory.
+**In the third core.** All of a call's requests for one table are one part, which is granted whole, so an owner has no given-back keys to remember or forget. `TestAWaitingReplacementHoldsNothingAfterItsTransactionHasScanned` and `TestALockAllWhoseRequestsPassTheBudgetInPairsWaitsQuietlyAndHoldsNothing` in `lab/sim/world` show it. `TestAWaitingReplacementHoldsNothingAfterAScanThoughMemoryIsNearlyFull` has the case that was open.

@@ -48,7 +48,7 @@ func TestALateCopyOfARefusedUnlockFreesNothing(t *testing.T) {
 	}
 }
 
-func TestNorDoesOneOfARollbackThatCameOutOfTurn(t *testing.T) {
+func TestALateCopyOfARollbackThatCameOutOfTurnFreesNothing(t *testing.T) {
 	t.Parallel()
 	locks, table, ctx := sharedLocks(t), newTable(), soon(t)
 	txn := begin(t, locks, minute)

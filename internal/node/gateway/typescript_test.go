@@ -610,7 +610,7 @@ func machineThatIsDown(t *testing.T) string {
 	return l.Addr().String()
 }
 
-func TestSoDoTheyIfTheirNodeTakesNoNewConnection(t *testing.T) {
+func TestATypeScriptReleaseLetsTheProcessExitThoughItsNodeTakesNoNewConnection(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `
 		const txn = await client.begin({ leaseMs });

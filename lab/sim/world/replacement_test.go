@@ -213,6 +213,17 @@ func TestACycleThroughAWaitingReplacementEndsInTimeWhileItsTransactionScans(t *t
 	}
 }
 
+func TestAWaitingReplacementHoldsNothingAfterAScanThoughMemoryIsNearlyFull(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.scanningJob(scans["rollbacks"], 100*time.Millisecond)
+	memory := d.etcd.shards[keyspace.Table(3).Shard(64)].owner.node.memory
+	memory.Reserve(1<<20 - memory.AboveScarce())
+	if d.run(2200 * time.Millisecond); !d.canTake(3, keyspace.Int(1)) || !d.canTake(3, keyspace.Int(130_000)) {
+		t.Error("it keeps a part")
+	}
+}
+
 func TestAWaitingReplacementHoldsNothingAfterItsTransactionHasScanned(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)

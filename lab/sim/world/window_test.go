@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -504,15 +506,43 @@ func TestABurstOfCallsHoldsUpNoCycleOfQueueOrder(t *testing.T) {
 func BenchmarkACallAfterThousandsOfRangesAtOnce(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
-		d := newBed(1, 20*time.Millisecond)
-		a := d.begin(d.Clients[0])
-		d.do(a, lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(0, 5000)}))
-		d.do(a, lockAllOf(exclusively(3, consecutive(4999, 1))))
-		for i := range int64(2400) {
-			a.lockRange(3, keyspace.Exclusive, 2*i, 2*i, func(err error) { must(0, err) })
-		}
-		d.run(time.Second)
+		d, a := thousandsOfRangesAtOnce()
 		b.StartTimer()
 		d.do(a, lockAllOf(exclusively(3, consecutive(70_000, 1))))
 	}
+}
+
+func thousandsOfRangesAtOnce() (*bed, *txn) {
+	d := newBed(1, 20*time.Millisecond)
+	a := d.begin(d.Clients[0])
+	d.do(a, lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(0, 5000)}))
+	d.do(a, lockAllOf(exclusively(3, consecutive(4999, 1))))
+	for i := range int64(2400) {
+		a.lockRange(3, keyspace.Exclusive, 2*i, 2*i, func(err error) { must(0, err) })
+	}
+	d.run(time.Second)
+	return d, a
+}
+
+// Simulated time leaves out the owner's work on those ranges, so the CPU time is added to it. A busy machine does not lengthen that.
+func TestACycleEndsInTimeAfterThousandsOfRangesAtOnce(t *testing.T) {
+	d, a := thousandsOfRangesAtOnce()
+	weaker := d.begin(d.Clients[1])
+	d.take(weaker, 3, 70_000)
+	weaker.lock(3, keyspace.Exclusive, 0, ignore)
+	runtime.GC()
+	closed, began := d.Now, userTime()
+	stood := func() time.Duration { return d.Now - closed + userTime() - began }
+	for a.lock(3, keyspace.Exclusive, 70_000, ignore); !errors.Is(weaker.Cause(), deadlock.Err); d.Step() {
+		if stood() > 2*time.Second {
+			t.Fatalf("the cycle has stood for %v", stood())
+		}
+	}
+	t.Logf("the cycle stood for %v", stood())
+}
+
+func userTime() time.Duration {
+	var usage syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano())
 }
