@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime"
-	"slices"
 	"strconv"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/controller"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/transport"
@@ -18,10 +18,9 @@ import (
 	"rowlock/internal/node/server"
 )
 
-// isSpare reports whether a member may be a relay. Package relays has the rules.
-func isSpare(member record.Member, m *placement.Map) bool {
-	owns := slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Owner.ID == member.ID })
-	return !owns && !member.Draining && !m.Grantors().Has(member.Addr)
+// mayRelay reports whether a member may be a relay. Package relays has the rules.
+func mayRelay(member record.Member, m *placement.Map) bool {
+	return !member.Draining && !m.Grantors().Has(member.Addr)
 }
 
 func (n *node) keepRelays(in *placement.Incarnation, srv *server.Server) {
@@ -40,23 +39,25 @@ func (n *node) keepRelays(in *placement.Incarnation, srv *server.Server) {
 }
 
 // findSpares draws some of the nodes that could relay for an owner at that place. It is too busy to read the list of all members itself.
-func (n *node) findSpares(ctx context.Context, at record.Place) (found []record.Owner, _ error) {
-	const most = 24
-	in := n.incarnation()
-	if in == nil {
+func (n *node) findSpares(_ context.Context, at record.Place) ([]record.Owner, error) {
+	in, service := n.incarnation(), n.service()
+	if in == nil || service == nil {
 		return nil, api.ErrNotJoined
 	}
-	list, err := placement.ReadMemberList(ctx, in.Store())
 	m, _ := in.View.Map()
-	for _, i := range rand.Perm(len(list.Members)) {
-		if member := list.Members[i]; len(found) < most && member.Zone == at.Zone && member.Machine != at.Machine && isSpare(member, m) {
-			found = append(found, member.Owner())
+	var neighbours []relays.Neighbour
+	var own float64
+	for _, member := range service.MemberList().Members {
+		if load, _ := service.Burden(member.ID); member.Place == at {
+			own += load
+		} else if member.Zone == at.Zone && mayRelay(member, m) {
+			neighbours = append(neighbours, relays.Neighbour{Owner: member.Owner(), Owns: len(m.Owned(member.ID)) > 0, Load: load})
 		}
 	}
-	return found, err
+	return relays.Choose(neighbours, own), nil
 }
 
-// serveTrunk relays for an owner, for as long as this node is spare.
+// serveTrunk relays for an owner, for as long as this node has the time.
 func (n *node) serveTrunk(w http.ResponseWriter, r *http.Request) {
 	a, err := n.agentOf(r.FormValue("to"))
 	if err != nil {
@@ -68,12 +69,14 @@ func (n *node) serveTrunk(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the ticket is no number", http.StatusBadRequest)
 		return
 	}
+	first, _ := a.In.View.Map()
+	owned := len(first.Owned(a.In.ID))
 	spare := func() bool {
 		m, _ := a.In.View.Map()
-		return isSpare(a.In.Self(), m)
+		return mayRelay(a.In.Self(), m) && len(m.Owned(a.In.ID)) <= owned && a.Server.Lateness() < controller.SlowLateness
 	}
 	defer n.trunks.Add(-1)
-	if n.trunks.Add(1) > int64(2*runtime.NumCPU()) || !spare() {
+	if n.trunks.Add(1) > int64(2*runtime.NumCPU()) || !spare() || a.Server.Crowded() {
 		http.Error(w, "the node has other work", http.StatusConflict)
 		return
 	}

@@ -82,7 +82,7 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 				loads[uint32(s.Shard)] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
 			}
 		}
-		n.lease.SetLoads(loads)
+		n.lease.SetLoads(loads, srv.Lateness())
 		before, then = after, now
 	}
 }

@@ -15,6 +15,7 @@
 //  6. If no other node could take them, the shards of a node that is stopping go to one that is only drained.
 //  7. Beside that, it nominates a standby for each shard that has none, or could have a better one, and dismisses those that have
 //     ended. One that is draining is dismissed unless another is on its way (standbys.go).
+//  8. A node that falls far behind the others counts as a smaller one for a while (slow.go).
 //
 // For example, a node dies and returns:
 //
@@ -55,6 +56,7 @@ type controller struct {
 	reviewed       clock.Time // when better standbys were last looked for
 	shards         []history
 	cordoned       map[string]clock.Time // by ID: until when, after a move to it failed
+	slow           map[string]clock.Time // by ID: until when
 }
 
 // roundEvery is how often the controller looks at the balance. That is as often as the members are read. A failover does not wait for it.
@@ -64,7 +66,7 @@ const roundEvery = 100 * time.Millisecond
 func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger) {
 	now, cluster := clock.Now(), in.Cluster()
 	c := &controller{in: in, service: service, cluster: cluster, log: log, lastRound: now, membersChanged: now, moved: now,
-		shards: make([]history, cluster.Shards), cordoned: map[string]clock.Time{}}
+		shards: make([]history, cluster.Shards), cordoned: map[string]clock.Time{}, slow: map[string]clock.Time{}}
 	for ctx := service.Context(); ctx.Err() == nil; {
 		if err := c.round(ctx); err != nil {
 			log.Debug("a controller's round failed", "err", err)
@@ -182,6 +184,7 @@ func (c *controller) observe(memberList placement.MemberList, m *placement.Map, 
 			c.shards[i].load += weight * (c.service.Load(s.Owner.ID, i) - c.shards[i].load)
 		}
 	}
+	c.reviewSlowness(r, c.service.Burden)
 	c.lastRound = r.now
 	return r
 }

@@ -81,7 +81,7 @@ func (c *controller) place(r round) map[int]placement.Change {
 	if len(moves) == 0 && r.fitNodes == len(nodes) && r.now.Sub(c.membersChanged) > joinWait {
 		moves = balance.ByCount(nodes, shards)
 		if len(moves) == 0 && r.now.Sub(c.moved) > loadWait {
-			moves = balance.ByLoad(nodes, shards)
+			moves = balance.ByLoad(c.cordonSlow(r, nodes), shards)
 		}
 	}
 	return c.carryOut(r, shards, moves)
@@ -184,7 +184,7 @@ func (c *controller) reportOutOfEpochs(r round) {
 func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 	nodes := make([]balance.Node, len(r.members))
 	for i, m := range r.members {
-		nodes[i] = balance.Node{Place: m.Place, Capacity: m.Capacity, Leaving: m.Draining, Cordoned: !r.fit[i] || c.cordoned[m.ID] != 0}
+		nodes[i] = balance.Node{Place: m.Place, Capacity: c.capacityOf(m), Leaving: m.Draining, Cordoned: !r.fit[i] || c.cordoned[m.ID] != 0}
 	}
 	shards := make([]balance.Shard, len(r.Shards))
 	for i, s := range r.Shards {

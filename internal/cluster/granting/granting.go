@@ -69,6 +69,7 @@ type member struct {
 	news   notify.Signal
 	quorum bool
 	loads  map[uint32]float64
+	late   time.Duration
 }
 
 // New returns a Service that promises nothing until it is run. Retire and Supersede must be able to reach it from before then.
@@ -258,6 +259,20 @@ func (s *Service) Load(id string, shard int) float64 {
 		return m.loads[uint32(shard)]
 	}
 	return 0
+}
+
+// Burden returns the calls a second of all the shards of an incarnation, and its lateness, as it last reported them.
+func (s *Service) Burden(id string) (load float64, lateness time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m := s.members[id]
+	if m == nil {
+		return 0, 0
+	}
+	for _, calls := range m.loads {
+		load += calls
+	}
+	return load, m.late
 }
 
 // Controls reports whether this is the first grantor on the list that is fit, as far as it can tell.

@@ -119,7 +119,7 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	defer s.mu.Unlock()
 	s.follow()
 	now := clock.Now()
-	m.quorum, m.loads, s.heard[m.Addr] = r.Quorum, r.Loads, now
+	m.quorum, m.loads, m.late, s.heard[m.Addr] = r.Quorum, r.Loads, time.Duration(r.LatenessNs), now
 	if !s.stranded(m, r) {
 		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
 	}

@@ -56,10 +56,16 @@ func (p *pacer) note(late time.Duration, now clock.Time) {
 	p.pace.Store(int64(pace))
 }
 
-// Crowded reports whether the node is full of packets just now.
-func (o *Owner) Crowded(now clock.Time) bool {
-	return o.pacer.pace.Load() > 0 && now.Sub(clock.Time(o.pacer.period.Load())) < 3*pacePeriod
+// Lateness returns how late the node has read the packets of its thin links, over about a second. It is 0 unless there are many.
+func (o *Owner) Lateness(now clock.Time) time.Duration {
+	if now.Sub(clock.Time(o.pacer.period.Load())) >= 3*pacePeriod {
+		return 0
+	}
+	return time.Duration(o.pacer.lateness.Load())
 }
+
+// Crowded reports whether the node is full of packets just now.
+func (o *Owner) Crowded(now clock.Time) bool { return o.pacer.pace.Load() > 0 && o.Lateness(now) > 0 }
 
 // Invite asks the client of ss to reach this node through a relay.
 func (o *Owner) Invite(ss *Session, relay string, ticket uint64) {

@@ -98,6 +98,8 @@ type LeaseRequest struct {
 	Quorum bool `protobuf:"varint,6,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	// Calls a second, by shard.
 	Loads map[uint32]float64 `protobuf:"bytes,7,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// How late it reads its clients' packets, if it has many clients.
+	LatenessNs int64 `protobuf:"varint,15,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`
 	// Unless 0, this is no request for a lease, but for the records of the map that have changed after that version.
 	ChangesAfter  int64 `protobuf:"varint,8,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -181,6 +183,13 @@ func (x *LeaseRequest) GetLoads() map[uint32]float64 {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *LeaseRequest) GetLatenessNs() int64 {
+	if x != nil {
+		return x.LatenessNs
+	}
+	return 0
 }
 
 func (x *LeaseRequest) GetChangesAfter() int64 {
@@ -453,7 +462,7 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\xd0\x02\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xf1\x02\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x12\n" +
@@ -461,7 +470,9 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\tlength_ns\x18\x04 \x01(\x03R\blengthNs\x12+\n" +
 	"\x06claims\x18\x05 \x03(\v2\x13.rowlock.wire.ClaimR\x06claims\x12\x16\n" +
 	"\x06quorum\x18\x06 \x01(\bR\x06quorum\x12;\n" +
-	"\x05loads\x18\a \x03(\v2%.rowlock.wire.LeaseRequest.LoadsEntryR\x05loads\x12#\n" +
+	"\x05loads\x18\a \x03(\v2%.rowlock.wire.LeaseRequest.LoadsEntryR\x05loads\x12\x1f\n" +
+	"\vlateness_ns\x18\x0f \x01(\x03R\n" +
+	"latenessNs\x12#\n" +
 	"\rchanges_after\x18\b \x01(\x03R\fchangesAfter\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +

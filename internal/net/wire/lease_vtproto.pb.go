@@ -104,6 +104,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatenessNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ChangesAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangesAfter))
 		i--
@@ -446,6 +451,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.ChangesAfter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangesAfter))
+	}
+	if m.LatenessNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatenessNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -921,6 +929,25 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangesAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessNs", wireType)
+			}
+			m.LatenessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatenessNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1879,6 +1906,25 @@ func (m *LeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChangesAfter |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessNs", wireType)
+			}
+			m.LatenessNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatenessNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,10 +11,11 @@
 //
 //  1. An owner that has been crowded for half a second opens trunks to eight spare nodes. Those own no shard, grant no lease and are not draining.
 //     They are in its zone, so that another zone's loss breaks none of its links, and on other machines.
+//     If there are too few, it also uses owners that have under half of its load, and are not crowded themselves.
 //  2. It invites its clients to move there. A client connects to the relay before it gives up its link, so one that cannot reach it loses nothing.
 //     One whose lease would not outlast the relay's silence stays where it is.
 //  3. A relay has no state but its connections, and decides nothing. When a trunk ends or falls silent, that is a break like any other,
 //     and its clients dial the owner itself.
-//  4. A relay takes two trunks for each core, and ends them once it is no longer spare.
+//  4. A relay takes two trunks for each core, and ends them once it gets another shard or duty, or falls behind with its own clients.
 //  5. An owner gives up its relays once its load over 30 s is a quarter of what they first carried.
 package relays

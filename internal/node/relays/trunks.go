@@ -18,7 +18,7 @@ import (
 
 const (
 	giveUpAfter = 2 * wire.LongestBreak // of silence, the dial's included
-	askAgain    = 10 * time.Second      // for the list of spare nodes
+	askAgain    = 2 * time.Second       // for the list of spare nodes, which goes by loads that are up to a second old
 )
 
 // Config is what an owner needs from its node.
@@ -41,6 +41,7 @@ func Run(ctx context.Context, cfg Config) {
 	for clock.Sleep(ctx, lookEvery) == nil {
 		if wanted := need.trunks(cfg.Crowded(), cfg.Requests(), clock.Now()); wanted+len(k.trunks) > 0 {
 			k.adjust(ctx, wanted)
+			k.awaitNewTrunks()
 			k.invite()
 		}
 	}
@@ -86,6 +87,14 @@ func (k *keeper) adjust(ctx context.Context, wanted int) {
 			t.ctx, t.hangUp = context.WithCancel(ctx)
 			k.trunks[to.ID] = t
 			k.running.Go(func() { k.serve(t, to) })
+		}
+	}
+}
+
+// awaitNewTrunks gives those that have just been dialled a moment to answer. Calls are being refused until they are in use.
+func (k *keeper) awaitNewTrunks() {
+	for _, t := range k.trunks {
+		for t.heard() == 0 && clock.Now().Sub(t.began) < lookEvery/2 && clock.Sleep(t.ctx, server.LongestBatch) == nil {
 		}
 	}
 }

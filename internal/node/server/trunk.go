@@ -171,6 +171,9 @@ func (l *relayedLink) String() string { return l.from }
 // Crowded is owner.Owner.Crowded.
 func (s *Server) Crowded() bool { return s.owner.Crowded(clock.Now()) }
 
+// Lateness is owner.Owner.Lateness.
+func (s *Server) Lateness() time.Duration { return s.owner.Lateness(clock.Now()) }
+
 // Requests returns how many the node has handled.
 func (s *Server) Requests() (n int64) {
 	for i := range s.timing {

@@ -1,0 +1,20 @@
+package relays
+
+import (
+	"slices"
+	"testing"
+
+	"rowlock/internal/cluster/record"
+)
+
+func TestOwnersRelayOnlyForOneTwiceAsBusyThatLacksSpareNodes(t *testing.T) {
+	spare, idle, light, busy := record.Owner{ID: "spare"}, record.Owner{ID: "idle"}, record.Owner{ID: "light"}, record.Owner{ID: "busy"}
+	owners := []Neighbour{{busy, true, 6000}, {light, true, 4000}, {idle, true, 0}}
+	if got := Choose(append(owners, Neighbour{Owner: spare}), 10_000); !slices.Equal(got, []record.Owner{spare, idle, light}) {
+		t.Errorf("with one spare node, it chose %v", got)
+	}
+	spares := slices.Repeat([]Neighbour{{Owner: spare}}, mostTrunks)
+	if got := Choose(append(owners, spares...), 10_000); !slices.Equal(got, slices.Repeat([]record.Owner{spare}, mostTrunks)) {
+		t.Errorf("with enough spare nodes, it chose %v", got)
+	}
+}
