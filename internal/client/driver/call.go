@@ -14,10 +14,11 @@ import (
 
 // A Call is a holder.Call that a goroutine can wait for.
 type Call struct {
-	holder.Call
 	Entry *admission.Entry // unless it is nil, Do waits there for its turn
 
-	done    chan struct{}
+	done    chan bool // whether it has finished; otherwise its caller is only roused
+	sleep   sleep
+	stack   prefetch.Stack                   // its caller's
 	timer   *time.Timer                      // stopped, or nil, unless its caller is waiting
 	txn     *holder.Txn                      // until it is started
 	step    func(*holder.Holder, clock.Time) // to run instead
@@ -26,10 +27,12 @@ type Call struct {
 	flight  *Flight                          // to land, instead of waking a caller
 	company company
 	next    *Call // in Driver.inbox or Driver.line, and then whom its caller is to wake
+
+	holder.Call
 }
 
 var calls = sync.Pool{New: func() any {
-	c := &Call{done: make(chan struct{}, 1)}
+	c := &Call{done: make(chan bool, 2)}
 	c.Data = c
 	return c
 }}
@@ -70,13 +73,19 @@ func (d *Driver) Do(ctx context.Context, t *holder.Txn, c *Call) error {
 
 // DoWithin is Do under a timeout, unless that is 0. A context with a deadline would cost every call five allocations.
 func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout time.Duration) error {
-	if c.txn = t; c.Entry == nil {
+	sleeps := c.Entry == nil && d.waking.Load() > 0 && maySleep(ctx, timeout)
+	c.txn, c.stack, c.sleep = t, prefetch.OwnStack(), sleep{sound: sleeps}
+	if c.Entry == nil {
 		d.submitInCompany(c)
 	} else {
 		c.Entry.Join(d.newcomer(c, timeout))
 		d.Help()
 	}
-	if !c.await(ctx.Done(), timeout) {
+	finished := sleeps && <-c.done
+	if sleeps && !finished && timeout > 0 {
+		timeout = max(timeout-clock.Now().Sub(c.sleep.since), 1)
+	}
+	if !finished && !c.await(ctx.Done(), timeout) {
 		d.withdraw(c)
 	}
 	prefetch.All(c)

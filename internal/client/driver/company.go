@@ -1,8 +1,10 @@
 package driver
 
+import "rowlock/internal/core/prefetch"
+
 // A write costs more than all the rest of a call, and callers that are woken together are about to call again. So while some of those
-// have yet to run, a call only goes into the inbox, and the last of them to run takes the turn. No timer is needed, and
-// nobody waits for anything but goroutines that are ready to run.
+// have yet to run, a call only goes into the inbox, a turn writes only to connections that have many requests or old ones,
+// and the last of them to run takes a turn. Nobody waits for anything but goroutines that are ready to run.
 const (
 	leastCompany = 4  // fewer are not worth waiting for
 	chains       = 16 // enough for the cores that one driver can keep busy
@@ -32,45 +34,49 @@ func (d *Driver) gather(c *Call) (needsTurn bool) {
 }
 
 func (d *Driver) resumed(c *Call) {
-	if next := c.next; next != nil {
-		c.next = nil
-		next.done <- struct{}{}
-	}
 	last := c.company == awaited && d.waking.Add(-1) == 0
-	if c.company = alone; last && d.inbox.Load() != nil {
+	if next := c.next; next != nil {
+		stack := next.stack
+		c.next = nil
+		next.done <- true
+		prefetch.All(next)
+		stack.Load()
+	}
+	if c.company = alone; last {
 		d.takeTurn()
 	}
 }
 
-// wake hands calls back, after the turn. Of a large company it wakes only the first few, and each of those wakes another when it resumes.
-// That one runs next on the same core. Hundreds at once would overflow into the scheduler's global queue, behind all the process's other work.
+// wake hands calls back, after the turn.
 func (d *Driver) wake(finished []*Call) {
-	if len(finished) > leastCompany { // one is the step that read the replies
-		finished = d.chain(finished)
-	}
 	for _, c := range finished {
 		if c.flight != nil {
 			c.flight.Landed()
 		} else {
-			c.done <- struct{}{}
+			c.done <- true
 		}
 	}
 }
 
-// chain returns those of the calls that no other will wake.
-func (d *Driver) chain(finished []*Call) (heads []*Call) {
+// takeFinished appends those to wake. Of a large company that is only the first few, and each of those wakes another when it resumes.
+// That one runs next on the same core. Hundreds at once would overflow into the scheduler's global queue, behind all the process's other work.
+func (d *Driver) takeFinished(heads []*Call) []*Call {
 	var tails [chains]*Call
-	heads, n := finished[:0], int32(0)
-	for _, c := range finished {
-		if c.company != sociable || n < chains {
+	var n int32
+	for _, c := range d.finished {
+		joins := c.company == sociable && len(d.finished) > leastCompany // one is the step that read the replies
+		if !joins || n < chains {
 			heads = append(heads, c)
 		} else {
 			tails[n%chains].next = c
 		}
-		if c.company == sociable {
+		if joins {
 			c.company, tails[n%chains], n = awaited, c, n+1
 		}
 	}
-	d.waking.Add(n)
+	clear(d.finished)
+	if d.finished = d.finished[:0]; n > 0 {
+		d.waking.Add(n)
+	}
 	return heads
 }

@@ -20,7 +20,8 @@ func TestCallsBeginOnceTheirCompanyHasRunOrTheyAreMany(t *testing.T) {
 			c := NewCall()
 			c.company, woken = sociable, append(woken, c)
 		}
-		d.wake(woken)
+		d.finished = append(d.finished, woken...)
+		d.takeTurn()
 		for range tc.submitted {
 			c := NewCall()
 			c.step = func(*holder.Holder, clock.Time) { begun, c.company = begun+1, alone }
@@ -35,6 +36,28 @@ func TestCallsBeginOnceTheirCompanyHasRunOrTheyAreMany(t *testing.T) {
 		}
 		if begun != tc.submitted {
 			t.Errorf("%+v: %d have begun in the end", tc, begun)
+		}
+	}
+}
+
+func TestAWriteWaitsForCompanyUntilItsRequestsAreManyOrOld(t *testing.T) {
+	for name, end := range map[string]func(*Driver, *conn, clock.Time) bool{
+		"many": func(d *Driver, c *conn, now clock.Time) bool { return d.queue(c, false, now) },
+		"old":  func(d *Driver, _ *conn, now clock.Time) bool { return d.writesAt(now.Add(longestRideWait)) == 1 },
+		"all have run": func(d *Driver, _ *conn, now clock.Time) bool {
+			d.waking.Store(0)
+			return d.writesAt(now) == 1
+		},
+	} {
+		d, c, now := withRequestsEvery(longestRideWait)
+		d.waking.Store(1)
+		for n := 1; n < mostGathered; n++ {
+			if d.queue(c, n == 1, now) {
+				t.Fatalf("%s: request %d is written at once", name, n)
+			}
+		}
+		if !end(d, c, now) {
+			t.Errorf("%s: they are not written", name)
 		}
 	}
 }

@@ -37,14 +37,12 @@ func (c *conn) Send(r *wire.Request) {
 	if c.asked <= c.echo {
 		c.asked = clock.Time(r.Sent)
 	}
-	if c.driver.riders.board(c, c.stream.Queue(r), clock.Time(r.Sent)) {
-		c.driver.dirty = append(c.driver.dirty, c)
-	}
+	c.driver.riders.board(c, c.stream.Queue(r), clock.Time(r.Sent))
 }
 
 func (c *conn) Close() {
 	c.closing.Store(true)
-	c.driver.dirty = append(c.driver.dirty, c)
+	c.driver.riders.schedule(c, clock.Now())
 }
 
 func (c *conn) flush() {

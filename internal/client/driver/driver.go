@@ -25,6 +25,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/transport"
@@ -60,20 +62,22 @@ type Driver struct {
 
 	attempts attempts
 
-	worked atomic.Int64 // how long its turns and its reads have taken since the pool last looked
+	_                cpu.CacheLinePad     // every caller reads the fields above, and writes the next
+	waking, gathered atomic.Int32         // see company.go
+	inbox            atomic.Pointer[Call] // newest first
+	turns            atomic.Int32         // 1 while someone has the turn, and with it the fields below; more once another has been asked for
+	_                cpu.CacheLinePad
 
-	waking, gathered atomic.Int32 // see company.go
-
-	inbox atomic.Pointer[Call] // newest first
-	taken atomic.Bool          // someone has the turn, and with it the fields below
-
+	worked   atomic.Int64 // how long its turns and its reads have taken since the pool last looked
 	holder   *holder.Holder
 	line     line
 	riders   riders
+	sleepers sleepers
+	alarm    *time.Timer // see lookAgainAfter
+	alarmSet bool
 	reply    wire.Reply // scratch space
 	asleep   bool       // no ticks until a kick
-	dirty    []*conn    // those that need a flush or a close after the turn
-	finished []*Call    // those whose callers are to be woken then
+	finished []*Call    // those whose callers are to be woken after the turn
 
 	observed map[*holder.Txn]struct{} // see Observe
 }
@@ -192,6 +196,7 @@ type env Driver
 
 func (e *env) Finished(finished *holder.Call) {
 	c := finished.Data.(*Call)
+	e.sleepers.remove(c)
 	if e.finished = append(e.finished, c); c.flight != nil {
 		c.flight.end()
 	}

@@ -32,7 +32,7 @@ func (n *newcomer) IsLate() bool { return n.lateAt != 0 && clock.Now() >= n.late
 
 // LetIn is submitInCompany for a goroutine that may not take the turn: it has a mutex, and perhaps another driver's turn.
 func (n *newcomer) LetIn() {
-	if d := n.driver; d.gather(n.call) && !d.taken.Load() {
+	if d := n.driver; d.gather(n.call) && !d.prolongTurn() {
 		go d.takeTurn()
 	}
 }

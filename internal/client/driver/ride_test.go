@@ -17,15 +17,24 @@ func withRequestsEvery(gap time.Duration) (d *Driver, c *conn, now clock.Time) {
 	d, now = &Driver{holder: holder.New(holder.Config{}, nil)}, clock.Now()
 	c = &conn{driver: d, stream: new(transport.Conn)}
 	for at := now.Add(-100 * gap); at <= now; at = at.Add(gap) {
-		d.riders.board(c, true, at)
+		d.queue(c, true, at)
 	}
 	return d, c, now
+}
+
+func (d *Driver) queue(c *conn, first bool, now clock.Time) (write bool) {
+	d.riders.board(c, first, now)
+	return d.writesAt(now) > 0
+}
+
+func (d *Driver) writesAt(now clock.Time) int {
+	return len(d.riders.depart(nil, d.waking.Load() > 0, now))
 }
 
 func (d *Driver) queueRelease(c *conn, first bool, now clock.Time) (write bool) {
 	d.riders.boarding = true
 	defer func() { d.riders.boarding = false }()
-	return d.riders.board(c, first, now)
+	return d.queue(c, first, now)
 }
 
 func TestAReleaseWaitsOnlyWhereAnotherRequestIsLikelySoon(t *testing.T) {
@@ -46,23 +55,22 @@ func TestAReleaseWaitsOnlyWhereAnotherRequestIsLikelySoon(t *testing.T) {
 
 func TestWaitingReleasesLeaveWithTheNextRequestInOneWrite(t *testing.T) {
 	d, c, now := withRequestsEvery(longestRideWait / 2)
-	writes := []bool{d.queueRelease(c, true, now), d.queueRelease(c, false, now), d.riders.board(c, false, now), d.riders.board(c, false, now)}
-	d.endWaitsForRides(now.Add(longestRideWait))
-	if !slices.Equal(writes, []bool{false, false, true, false}) || len(d.dirty) > 0 {
-		t.Errorf("two releases and two other requests called for writes %v, and for %d more later", writes, len(d.dirty))
+	writes := []bool{d.queueRelease(c, true, now), d.queueRelease(c, false, now), d.queue(c, false, now), d.queue(c, false, now)}
+	later := d.writesAt(now.Add(longestRideWait))
+	if !slices.Equal(writes, []bool{false, false, true, false}) || later > 0 {
+		t.Errorf("two releases and two other requests called for writes %v, and for %d more later", writes, later)
 	}
 }
 
 func TestALaterReleaseDoesNotProlongTheWaitForARide(t *testing.T) {
 	d, c, now := withRequestsEvery(longestRideWait / 2)
-	d.riders.timed = true
 	d.queueRelease(c, true, now)
 	d.queueRelease(c, false, now.Add(longestRideWait-1))
-	if d.endWaitsForRides(now.Add(longestRideWait - 1)); len(d.dirty) > 0 {
+	if d.writesAt(now.Add(longestRideWait-1)) > 0 {
 		t.Error("they are written early")
 	}
-	if d.endWaitsForRides(now.Add(longestRideWait)); len(d.dirty) != 1 {
-		t.Errorf("they are written %d times", len(d.dirty))
+	if n := d.writesAt(now.Add(longestRideWait)); n != 1 {
+		t.Errorf("they are written %d times", n)
 	}
 }
 

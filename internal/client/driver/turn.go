@@ -20,6 +20,9 @@ const roundsPerTurn = 3
 // then never wait for more. One that takes much longer was paused, which is no sign that there is much to do.
 const longestTurn = holder.TickEvery
 
+// A turn that leaves requests unwritten or callers asleep is followed by another after this long at the latest.
+const lookAgainAfter = time.Millisecond
+
 // To read the clock costs a tenth of what starting a short call does.
 const shortCallsPerReading = 16
 
@@ -59,29 +62,31 @@ func (d *Driver) enqueue(c *Call) {
 	}
 }
 
+// prolongTurn reports whether someone has the turn, and will see to all that came before.
+func (d *Driver) prolongTurn() bool { return d.turns.Load() > 1 || d.turns.CompareAndSwap(1, 2) }
+
 func (d *Driver) takeTurn() {
-	if d.taken.Load() || d.taken.Swap(true) {
-		return // whoever has it looks at the inbox again after giving it up
+	if d.turns.Load() > 1 || d.turns.Add(1) > 1 {
+		return
 	}
 	var began clock.Time
-	for round := 0; round < roundsPerTurn && (d.inbox.Load() != nil || round == 0 && d.line.first != nil); round++ {
-		if began = cmp.Or(began, d.runInbox()); d.line.first != nil {
-			break
-		}
+	for round := 0; round == 0 || round < roundsPerTurn && d.line.first == nil && d.turns.Load() > 1; round++ {
+		d.turns.Store(1)
+		began = cmp.Or(began, d.runInbox())
 	}
-	if began != 0 {
-		now := clock.Now()
-		d.worked.Add(int64(min(now.Sub(began), longestTurn)))
-		d.endWaitsForRides(now)
-	}
+	now := clock.Now()
+	d.worked.Add(int64(min(now.Sub(began), longestTurn)))
 	var fewConns [8]*conn
-	var fewCalls [32]*Call
-	dirty, finished := take(fewConns[:0], &d.dirty), take(fewCalls[:0], &d.finished)
+	var fewCalls [2 * chains]*Call
+	finished := d.takeFinished(fewCalls[:0])
+	dirty := d.riders.depart(fewConns[:0], d.waking.Load() > 0, now)
+	if d.sleepers.rouse(now); len(d.riders.conns) > 0 || d.sleepers.any() {
+		d.setAlarm()
+	}
 	kick := d.holder.Roused() || d.asleep && !d.holder.Idle()
 	d.asleep = d.asleep && !kick
 	busy, outOfTime := d.holder.Busy(), d.line.first != nil
-	d.taken.Store(false)
-	if outOfTime || d.inbox.Load() != nil {
+	if d.turns.Swap(0) > 1 || outOfTime {
 		go d.takeTurn()
 	}
 
@@ -96,6 +101,17 @@ func (d *Driver) takeTurn() {
 	for _, c := range dirty {
 		c.flush()
 	}
+}
+
+func (d *Driver) setAlarm() {
+	switch {
+	case d.alarmSet:
+	case d.alarm == nil:
+		d.alarm = time.AfterFunc(lookAgainAfter, func() { d.withUrgency(func(*holder.Holder, clock.Time) { d.alarmSet = false }) })
+	default:
+		d.alarm.Reset(lookAgainAfter)
+	}
+	d.alarmSet = true
 }
 
 // runInbox runs replies and urgent steps, and then the others for as long as it may, each kind oldest first.
@@ -114,6 +130,7 @@ func (d *Driver) runInbox() (now clock.Time) {
 			d.run(c, now)
 		} else {
 			d.line.push(c)
+			d.sleepers.add(c, now)
 		}
 	}
 	for n, at := 1, now; d.line.first != nil && at.Sub(now) < longestTurn; n++ {
@@ -167,11 +184,4 @@ func (l *line) pop() *Call {
 		l.last = nil
 	}
 	return c
-}
-
-func take[T any](into []T, from *[]T) []T {
-	into = append(into, *from...)
-	clear(*from)
-	*from = (*from)[:0]
-	return into
 }

@@ -23,7 +23,7 @@ func TestRepliesAndTicksDoNotWaitForAllTheCallsInTheInbox(t *testing.T) {
 		d.submit(c)
 		out.Go(func() { <-c.done })
 	}
-	d.taken.Store(true)
+	d.turns.Store(1)
 	for i := range calls {
 		c := NewCall()
 		c.step = func(*holder.Holder, clock.Time) {
@@ -41,7 +41,7 @@ func TestRepliesAndTicksDoNotWaitForAllTheCallsInTheInbox(t *testing.T) {
 		}
 		submit(c)
 	}
-	d.taken.Store(false)
+	d.turns.Store(0)
 	d.takeTurn()
 	out.Wait()
 	if begun != calls || max(beforeReplies, beforeTick) > 11 {
@@ -66,7 +66,7 @@ func TestATurnDoesNotYieldForEachConnectionThatItWrites(t *testing.T) {
 	d, fewest := &Driver{holder: holder.New(holder.Config{}, nil)}, int64(math.MaxInt64)
 	for range 10 { // the runtime may take the processor away too
 		for range conns {
-			d.dirty = append(d.dirty, &conn{driver: d, stream: new(transport.Conn)})
+			d.riders.board(&conn{driver: d, stream: new(transport.Conn)}, true, clock.Now())
 		}
 		before := rounds.Load()
 		d.takeTurn()

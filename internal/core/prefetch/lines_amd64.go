@@ -1,6 +1,3 @@
 package prefetch
 
-import "unsafe"
-
-//go:noescape
-func lines(from unsafe.Pointer, bytes uintptr)
+func lines(from, bytes uintptr)

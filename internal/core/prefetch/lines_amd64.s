@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func lines(from unsafe.Pointer, bytes uintptr)
+// func lines(from, bytes uintptr)
 TEXT ·lines(SB), NOSPLIT, $0-16
 	MOVQ from+0(FP), AX
 	MOVQ bytes+8(FP), BX

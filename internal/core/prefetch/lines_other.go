@@ -2,7 +2,5 @@
 
 package prefetch
 
-import "unsafe"
-
 // lines does nothing where its gain has not been measured.
-func lines(unsafe.Pointer, uintptr) {}
+func lines(from, bytes uintptr) {}
