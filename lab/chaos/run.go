@@ -138,7 +138,9 @@ func (r *run) conduct(setup local.Config, settings history.Settings, live bool, 
 			return nil, errors.Join(err, r.out.Close())
 		}
 	}
+	stopWatching := r.watchEtcd()
 	err = script()
+	stopWatching()
 	for _, c := range r.clients {
 		c.kill()
 	}

@@ -72,6 +72,7 @@ type Checker struct {
 	causes causes // only of a strict history
 
 	withdrawals withdrawals
+	noEtcd      map[int]clock.Time // by shard: when its owner was last seen without etcd
 
 	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
 	retired                []*txn                            // those whose waits are still remembered, oldest first
@@ -104,6 +105,7 @@ func New(config Config) *Checker {
 		tables: map[keyspace.Table]*table{},
 
 		withdrawals: withdrawals{},
+		noEtcd:      map[int]clock.Time{},
 	}
 }
 
@@ -124,6 +126,10 @@ func (c *Checker) Add(e *history.Event) {
 		c.ask(t, e)
 	case e.Kind == history.Stall || e.Kind == history.Unstall:
 		c.stalls.note(e)
+	case e.Kind == history.NoEtcd:
+		for _, shard := range e.More().Shards {
+			c.noEtcd[shard] = e.At.Latest
+		}
 	case e.Kind == history.End:
 		c.pulses.note(e)
 		c.endSource(e)

@@ -24,7 +24,7 @@ var (
 		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
 		"unlock": history.Unlock, "unlocked": history.Unlocked,
 		"stall": history.Stall, "unstall": history.Unstall, "tick": history.Tick, "end": history.End,
-		"starved": history.Starved, "played": history.Played}
+		"starved": history.Starved, "played": history.Played, "noetcd": history.NoEtcd}
 	outcomes = map[string]history.Outcome{"nil": history.OK, "deadlock": history.Deadlock, "aborted": history.Aborted,
 		"unavailable": history.Unavailable, "conflict": history.Conflict, "timeout": history.Timeout, "unknown": history.Unknown,
 		"yield": history.Yield, "limit": history.Limit}
@@ -157,6 +157,8 @@ func parseDetail(t *testing.T, e *history.Event, word string) bool {
 		d.Slow = true
 	case "via":
 		d.Via = value
+	case "shard":
+		d.Shards = []int{int(number(t, value))}
 	case "harmless":
 		d.Harm = &harm
 	case "loses":

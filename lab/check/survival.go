@@ -41,15 +41,14 @@ func (t *txn) mayBeMirroredAt(at clock.Time) bool {
 	return t.durable || at.Sub(t.began) >= mirroredAfter || slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.passedBudget })
 }
 
-// awaitsStandbyUntil is rule 26.7. While nodes are at fault, the answer to a mirrored call can wait although its table serves others.
+// awaitsStandbyUntil is rule 26.7. An owner without etcd cannot drop a failed standby, so a mirrored call waits although its table serves others.
+// Any fault of a node may have struck the standby, which a history does not name. One that was killed stays away after its fault has ended.
 func (c *Checker) awaitsStandbyUntil(k *call) clock.Time {
-	until := k.asked
-	for _, s := range c.stalls {
-		if s.host == 0 && k.txn.mayBeMirroredAt(k.asked) {
-			until = max(until, min(s.to, c.now))
-		}
+	until := c.noEtcd[k.table.id.Shard(c.config.Shards)]
+	if until > k.asked && k.txn.mayBeMirroredAt(k.asked) && c.nodeFaultNear(period{k.asked, until}, linger) {
+		return until
 	}
-	return until
+	return k.asked
 }
 
 // patience returns how long t may stay in doubt, if its owners last heard of it no later than heard.

@@ -206,7 +206,7 @@ func (c *codec) decode(b []byte, e *Event) error {
 	}
 	e.Kind, e.Outcome = Kind(b[0]&15), Outcome(b[0]>>4)
 	step, size := binary.Uvarint(b[1:])
-	if size <= 0 || e.Kind < Ask || e.Kind == End || e.Kind > Played {
+	if size <= 0 || e.Kind < Ask || e.Kind == End || e.Kind > NoEtcd {
 		return errMalformed
 	}
 	c.now += clock.Time(step)

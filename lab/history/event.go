@@ -44,6 +44,7 @@ const (
 	End                      // the source is over: OK if it recorded every call that it made, else Unknown
 	Starved                  // the source did not get to run for the last Ago, though it tried
 	Played                   // a scene is over, which began Ago earlier: its name as the Note, and Details
+	NoEtcd                   // the owner of Details.Shards has just had no answer from etcd
 )
 
 // An Outcome is the class of error that the client returned.
@@ -138,6 +139,7 @@ type Details struct {
 	Rollback bool          `json:",omitempty"` // of an Unlock and its Unlocked: it is RollbackTo, so it concerns every table and key
 	Harm     *Harm         `json:",omitempty"` // of a Stall
 	Slow     bool          `json:",omitempty"` // of a scene that went wrong: a delay would explain it
+	Shards   []int         `json:",omitempty"` // of a NoEtcd
 }
 
 // A Harm is what a fault may cost besides time. The zero Harm may cost nothing.
@@ -210,6 +212,8 @@ func (e *Event) what() string {
 		return fmt.Sprintf("source %d did not get to run for %v", e.Source, e.Ago)
 	case Played:
 		return fmt.Sprintf("scene %q ends after %v", e.Note, e.Ago)
+	case NoEtcd:
+		return "etcd does not answer an owner"
 	case End:
 		return fmt.Sprintf("source %d ends", e.Source)
 	}
