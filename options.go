@@ -112,7 +112,7 @@ func WithLockTimeout(timeout time.Duration) TxnOption {
 // A transaction that may yield does not wait long while others wait for it. If a call is stuck behind something long
 // (a settlement, a lock held for 100 ms, a chain of waiters that ends in one, a queue of 100 ms, a shard that is away) and someone
 // waits for a lock that the transaction holds, the call fails. Undo, release, and begin again WithRetryOf. A transaction never yields
-// if it has a priority above 0, has locked 1,000 keys, or has yielded three times, counting its earlier attempts.
+// if it has a priority above 0, or has locked 1,000 keys. After three yields, counting its earlier attempts, it yields only to a queue.
 //
 // Yielding spares bystanders: without it, when one transfer in 1,000 waited for a settlement, 9,214 of them timed out in 25 s
 // (journal/yielding.md). It is off under Begin because the caller must then retry by itself. Turn it on if yours does.

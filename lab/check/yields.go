@@ -60,7 +60,7 @@ func (c *Checker) judgeYield(k *call) {
 			why = "in spite of its priority"
 		case keys >= manyKeys:
 			why = fmt.Sprintf("with %d keys", keys)
-		case yields > maxYields:
+		case yields > maxYields && !k.answer.Terms.ToQueue:
 			why = fmt.Sprintf("%d times", yields)
 		case c.isBlind(wait) || wait.to.Sub(wait.from) > linger/2: // or the others may be forgotten
 			c.report.Unjudged++

@@ -68,7 +68,7 @@ func (r *run) judgeYield(c *call) {
 		r.fail(RightYield, "%s, with priority %d, may not yield: %v", c, t.Priority, c.Err)
 	}
 	t.yieldedTo, t.yielded, t.mayHaveYielded = append(t.yieldedTo, &yield{y, r.Now}), max(t.yielded, c.yielded+1), t.mayHaveYielded+1
-	if t.yielded > mostYields {
+	if t.yielded > mostYields && !y.Queue {
 		r.fail(RightYield, "%s yields a fourth time", c)
 	}
 	if y.HeldUp.Holder.Seq != t.Seq || !r.heldUp(c, r.txn(y.HeldUp.Waiter.Seq), placeOf(y.HeldUp.Table)) {

@@ -183,7 +183,8 @@ func (h *Holder) queued(reply *wire.Reply) {
 	if c.isNext = reply.Early; c.isNext && c.progress == wire.Progress_RUNNING && !reply.Long && !reply.Aside && !reply.Deep && !c.Traced {
 		return // it is about to run, and to tell its other shards would only cost messages
 	}
-	c.progress, c.stuckOn, c.inQueue = progressOf(reply, c.txn.mayYield()), c.noteBlocker(reply), reply.LongQueue
+	c.stuckOn, c.inQueue = c.noteBlocker(reply), reply.LongQueue && reply.Blocker != nil
+	c.progress = progressOf(reply, c.txn.mayYield() || c.inQueue && c.txn.mayYieldToQueue())
 	if reply.Aside && c.stance == keeping {
 		c.stance = aside
 	}

@@ -53,7 +53,7 @@ func (h *Holder) progress(t *Txn) (worst progress) {
 	}
 	for c := range t.locking.all {
 		state, at := h.waitOf(c)
-		if isStuck(state) && t.mayYield() {
+		if isStuck(state) && (t.mayYield() || c.mayYieldToQueue()) {
 			return progress{state: wire.Progress_YIELDING, call: c.number}
 		}
 		if state > worst.state {

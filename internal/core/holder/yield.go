@@ -35,11 +35,16 @@ func (e *YieldError) Error() string {
 func (e *YieldError) Unwrap() error { return ErrYield }
 
 // maxYields keeps a transaction from starving: after so many, counting those of earlier attempts, it waits like any other.
+// A long queue is another matter, since it keeps its turn there. If it kept its locks too, others would wait as long as it does.
 const maxYields = 3
 
-func (t *Txn) mayYield() bool {
-	return t.MayYield && t.prepared == nil && t.yields < maxYields && t.Priority <= 0 && !t.isLarge()
+func (t *Txn) mayYield() bool { return t.yields < maxYields && t.mayYieldToQueue() }
+
+func (t *Txn) mayYieldToQueue() bool {
+	return t.MayYield && t.prepared == nil && t.Priority <= 0 && !t.isLarge()
 }
+
+func (c *Call) mayYieldToQueue() bool { return c.inQueue && c.absent == nil && c.txn.mayYieldToQueue() }
 
 // An obstacle is what an attempt gave way to: a holder's lock in a shard, or if there is no holder, the shard itself.
 type obstacle struct {
@@ -98,11 +103,11 @@ func (h *Holder) wantedBy(reply *wire.Reply) {
 
 // yield fails all the calls that are stuck, as one yield. It is for a waiter at br.
 func (h *Holder) yield(br *branch, heldUp deadlock.Wait) {
-	t := br.txn
+	t, toAny := br.txn, br.txn.mayYield()
 	t.yields++
 	for _, c := range t.locking.snapshot() {
 		state, at := h.waitOf(c)
-		if !isStuck(state) {
+		if !isStuck(state) || !toAny && !c.mayYieldToQueue() {
 			continue
 		}
 		if t.obstacle = h.shardAsObstacle(c, at); c.absent == nil && c.stuckOn != nil {

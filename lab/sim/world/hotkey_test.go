@@ -218,6 +218,28 @@ func TestThoseWhoYieldToALongQueueKeepTheirTurns(t *testing.T) {
 	}
 }
 
+// Three slow holders use up its yields, before it comes to a queue of a second.
+func TestAPaymentThatHasYieldedThreeTimesDoesNotKeepItsRowsInALongQueue(t *testing.T) {
+	t.Parallel()
+	d := newFeeBed()
+	merchant := func() holder.Request { return writes(0, 1, func() int64 { return d.Rand.Int64N(300) }) }
+	others := &runner{bed: d, draw: func() steps { return steps{{merchant()}} }}
+	payments := &runner{bed: d, draw: func() steps { return rowsThenFee(d.ownRows()) }}
+	unlucky := &runner{bed: d, draw: func() steps { return steps{{merchant()}, {fee(1)}, {fee(2)}, {fee(3)}, {fee(0)}} }}
+	others.arrive(6000)
+	payments.addCallers(feesPerSecond)
+	for table := 1; table <= 3; table++ {
+		slow := d.begin(d.anyClient())
+		slow.lock(table, keyspace.Exclusive, -1, func(error) { d.After(time.Duration(table)*300*time.Millisecond, slow.release) })
+	}
+	d.run(100 * time.Millisecond)
+	unlucky.transact(func() {})
+	d.run(2200 * time.Millisecond)
+	if unlucky.yields < 3 || len(unlucky.waits) != 1 || others.quantile(1) > 200*time.Millisecond {
+		t.Errorf("it yielded %d times, and committed after %v; the slowest bystander took %v", unlucky.yields, unlucky.waits, others.quantile(1))
+	}
+}
+
 func TestAHotKeyGoesToCallersThatHaveTimeToUseIt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

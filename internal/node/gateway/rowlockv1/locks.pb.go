@@ -974,7 +974,7 @@ type BeginRequest struct {
 	// Do not wait long while others wait for this transaction. If a call is stuck behind something long (a settlement,
 	// a lock held for 100 ms, a chain of waiters that ends in one, a shard that is away) and someone waits for a lock that the
 	// transaction holds, the call fails with a Yield. Undo the work, release, and begin again with retry_of and may_yield.
-	// A transaction never yields if its priority is above 0, it has locked 1,000 keys, or its work has yielded three times.
+	// A transaction never yields if its priority is above 0, or it has locked 1,000 keys. After three yields it yields only to a long queue.
 	// Without yields, 9,214 bystanders timed out in 25 s when one transfer in 1,000 waited for a settlement (journal/yielding.md). It
 	// is off by default because the caller must retry. Set it if yours does.
 	MayYield bool `protobuf:"varint,6,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
