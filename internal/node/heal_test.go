@@ -384,10 +384,10 @@ func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
 	if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: "7", Budget: new(70)}); err == nil {
 		t.Error("a setting was acknowledged")
 	}
-	// The shard changes hands until its new owner will not open it. No planned move goes past the margin, but a failover does.
+	// The shard changes hands until its new owner will not open it. No drain uses the last fifth of the margin, but failovers go past its end.
 	for client, serves := c.dial(), true; serves && c.owner(0, 0).Epoch < record.EpochMargin+10; {
 		before := c.owner(0, 0)
-		if i := index(before.Node); before.Epoch < record.EpochMargin {
+		if i := index(before.Node); before.Epoch < record.EpochMargin*4/5 {
 			c.must(errors.Join(c.admin.Drain(t.Context(), c.addr(i), api.Drain{}), c.admin.Drain(t.Context(), c.addr(i), api.Drain{Undo: true})))
 		} else {
 			c.must(c.Signal(i, syscall.SIGSTOP))

@@ -637,17 +637,17 @@ func TestCoordinatorsWithoutCapacityOwnNothing(t *testing.T) {
 	}
 }
 
-func TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+func TestAStopAfterTheLastDrainThatTheKeepersAllowAbortsNobody(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 1})
 	wantKept := c.holdEverywhere(1)
 	for _, n := range c.Nodes()[1:] {
 		c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(n.Dir, "node.json.new"), 0o700) == nil })
 	}
-	for c.owner(0, 0).Epoch < record.EpochMargin {
+	for moved := true; moved && c.owner(0, 0).Epoch < record.EpochMargin; {
 		owner := c.addr(index(c.owner(0, 0).Node))
-		c.must(c.admin.Drain(t.Context(), owner, api.Drain{}))
+		moved = c.admin.Drain(t.Context(), owner, api.Drain{}) == nil
 		c.must(c.admin.Drain(t.Context(), owner, api.Drain{Undo: true}))
 	}
 	wantKept()

@@ -121,6 +121,14 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 	return m, changed
 }
 
+const (
+	// epochsAsked is how many more than it needs a node asks for, so that it seldom has to.
+	epochsAsked = record.EpochMargin / 10
+	// epochsKept are not for moves that can wait. So while the keepers cannot write, any node can still open
+	// epochsAsked more for an owner that stops or fails.
+	epochsKept = 2 * epochsAsked
+)
+
 // An epochLimit is the highest epoch that an incarnation may open: one that no later raft group can use again.
 type epochLimit struct {
 	highest atomic.Uint64
@@ -131,7 +139,7 @@ func (l *epochLimit) allows(epoch uint64) bool {
 	return epoch <= max(l.highest.Load(), record.EpochMargin)
 }
 
-// raiseLimit returns nil once the limit is at least epoch, which is in the agent's map or next. It asks the keepers once in half a margin.
+// raiseLimit returns nil once the limit is at least epoch, which is in the agent's map or a little above.
 func (a *Agent) raiseLimit(ctx context.Context, epoch uint64) error {
 	if a.limit.allows(epoch) {
 		return nil
@@ -147,7 +155,7 @@ func (a *Agent) raiseLimit(ctx context.Context, epoch uint64) error {
 	}
 	m, _ := a.In.View.Map()
 	// An epoch from a while ago will do, and as a rule the disks have had that for long.
-	c := record.Checkpoint{Cluster: a.In.Cluster(), Coordinators: m.Coordinators, Epoch: epoch - record.EpochMargin/2}
+	c := record.Checkpoint{Cluster: a.In.Cluster(), Coordinators: m.Coordinators, Epoch: epoch + epochsAsked - record.EpochMargin}
 	if err := a.AwaitSaved(ctx, c); err != nil {
 		return err
 	}

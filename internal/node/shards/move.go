@@ -110,7 +110,11 @@ func (a *Agent) memoryOf(shard int) int64 {
 }
 
 func (a *Agent) offer(ctx context.Context, s record.Shard) error {
-	if err := a.checkAbleToOpen(ctx, s.Epoch+1); err != nil {
+	last := s.Epoch + 1
+	if !a.Stopping() {
+		last += epochsKept
+	}
+	if err := a.checkAbleToOpen(ctx, last); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
