@@ -23,7 +23,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [A client that is short of CPU stays slow after a stall](a-busy-client-stays-slow-after-a-stall.md) |
 |  | [A surge of single requests to the public API outlasts its cause](a-surge-of-single-requests-outlasts-its-cause.md) |
-|  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
@@ -47,11 +46,13 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
+|  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
 
 ## Ended by a changed rule
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A payment that has used up its yields keeps its rows for as long as it queues](a-payment-out-of-yields-keeps-its-rows-in-a-long-queue.md) |
 |  | [A heavy move to a node of 0.1.0 granted a key twice](a-heavy-move-to-0-1-0-granted-a-key-twice.md) |
 |  | [A setting that a node of 0.1.0 confirmed without a write can be replaced by one that is brought back](a-setting-that-0-1-0-confirmed-without-a-write-can-be-replaced.md) |
 | m11 | [Several old folders from before two moves can start a second cluster behind a partition](several-old-folders-can-start-a-second-cluster.md) |

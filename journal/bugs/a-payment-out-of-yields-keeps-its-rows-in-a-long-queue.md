@@ -1,6 +1,6 @@
 # A payment that has used up its yields keeps its rows for as long as it queues
 
-Ids: none (found later). State: ended by a changed rule.
+Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Found by** a simulated peak day in which the hot account's owner was slow for two seconds.
 

@@ -1,6 +1,6 @@
 # While the coordinators' disks stall, a shard's 101st move aborts its holders
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed as far as it can be. What is left is a limit.
 
 **Found by** a tester of the running system.
 
@@ -10,9 +10,13 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **Fix.** Both sides make sure during the offer that they may open the next epoch, and the move is off if that takes more than 0.5 s. The sender must too, since it opens that epoch if the move fails. `TestNothingThatAMajorityHasNotSavedIsReliedOn` used to pass the limit by planned moves, and now does so by failovers.
 
-**Cost.** At the limit a drain fails, and a node that is stopped still aborts its transactions. The question to the coordinators, once in 50 epochs, now comes before the freeze.
+**Cost.** Near the limit a drain fails. The question to the keepers, once in ten epochs, now comes before the freeze.
 
 **Test.** `TestAShardIsNotMovedToAnEpochThatCannotBeOpened` in `internal/node/move_test.go`.
 
-**Still open.** SIGTERM at the limit aborts the node's transactions, and its shard does not serve until the disks do. A new owner needs a new epoch, and one beyond the limit could be used again after a full stop, so that fences would fall. A larger margin only moves the limit: a start after a full stop must skip every epoch that may have been used, so only finitely many can be used between two saves. A standby needs a new epoch too.
-A move could keep its epoch and count on, but requests, leases and routes all tell owners apart by it, and that has not been tried. What remains is for the node not to stop, which would leave it to be killed, with the same result. `TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody` in `internal/node/move_test.go` shows it.
+**A stop at the limit** still aborted the node's transactions, because drains and moves for balance could use up the margin. Those can wait, so they now leave the last 20 epochs alone.
+Any node can open at least ten of them, for an owner that stops or fails. `TestAStopAfterTheLastDrainThatTheKeepersAllowAbortsNobody` in `internal/node/move_test.go` shows it.
+
+**The limit.** If over ten more of one shard's owners stop or fail while most keepers still cannot write, the shard waits for the disks, and its holders are aborted. Some such number must exist while each owner has an epoch of its own, as the contract says.
+After a full stop the disks are all that is known, so they determine the first epoch. Fences rise only if no owner has used that one. So only finitely many owners can follow one another between two saves.
+A move that kept its epoch would escape this, though a failover never could. We did not build that, since requests, leases, routes and the oldest live fence all go by the epoch.
