@@ -2,11 +2,11 @@
 
 - **Problem.** A wait that is not mirrored is known to its client and its owner. If both failed, a cycle through it stood until the client's lease ended. That was over half of the simulator's failures.
 - **Options.** Mirror a waiter once its client is silent, as before. Mirror whoever waits for a mirrored branch. Stream waits to the standby without waiting for it. Or use the copy that exists anyway, at the searchers.
-- **Choice.** The searchers keep an epoch's edges, and ask the next owner whether each waiter's client has come. If one has not, and its wait closes a cycle, that transaction is aborted.
+- **Choice.** The searchers keep an epoch's edges, and ask the next owner whether each waiter's client has come. If one has not, that owner checks the wait by its keys, and its cycle is tried like any other.
 - **Deciding number.** In seeds that are rich in such faults, 28 of about 58,000 had a late cycle or a late victim before, and 7 of about 116,000 with this change alone. Ten more of those were cut short by a fault of the simulator.
-- **Status.** It stands. Rule 12.7 is new. What no copy can cover is a known issue, [as shown below](#what-no-protocol-can-do).
+- **Status.** It stands. At first such a cycle aborted the lost waiter, under a rule 12.7 that is gone. What no copy can cover is [a limit](#what-no-protocol-can-do).
 
-*The code of what lost.* The mirroring of silent waiters is `owner/carry.go` at `353e763b`. The other two were only weighed.
+*The code of what lost.* The mirroring of silent waiters is `owner/carry.go` at `353e763b`. The abort of the lost waiter is `owner/lostwait.go` at `e592ee16`. The others were only weighed.
 
 ## The options
 
@@ -17,11 +17,33 @@
 | Stream waits, and do not wait | the same | A promotion can bring back a wait that had ended, and so make a live transaction the victim of no cycle. |
 | Keep the reports | a wait that was never reported | Nothing until an epoch ends. Then one lookup for each waiter and holder, every 100 ms until its client is back. |
 
-Reports are hints, so the last option has the third's danger. Two rules remove the harm. The one who pays is always the transaction whose wait was lost, whose client is out of touch. And it gets `ErrAborted`, which any fault may cause, and not `ErrDeadlock`, which says that the cycle was real. A prepared transaction cannot pay, so its waits are not kept.
+Reports are hints, so the last option has the third's danger. The first answer was to abort the transaction whose wait was lost, with `ErrAborted` and whatever its weight. That was a guess which only chose who suffered by it, and a settlement could lose to a payment. [The present answer](#a-true-verdict) checks the wait instead.
 
 A young wait used to go to the first searcher alone, which a zone can take with it. So one for a mirrored branch now goes to all at once. No other holder outlives its owner.
 
-Shadows are still carried by moves and standbys. They are exact, so their cycles get a true verdict, and the right victim.
+Shadows are still carried by moves and standbys, since they also show holders that come later.
+
+## A true verdict
+
+A lost hop makes two claims, and each is checked where it can be.
+
+| claim | who checks it | how it knows |
+| --- | --- | --- |
+| The holder is in the way. | the next owner, in its lock table | Each edge to a holder names its key or range. The searcher only keeps that, and hands it back. |
+| The call is still out. | the next owner, and the one where the cycle waits for that transaction | A client's `PROGRESS` says which of its calls have ended. Moves and standbys carry that. |
+
+So the hop is pinned and confirmed like any other, parts are recalled, and the weakest member gets `ErrDeadlock` with the whole cycle. A prepared transaction's wait needs no exception any more.
+
+With the keys alone, and the lowest open call in whatever `PROGRESS` was sent anyway, 3 of 18,700 seeds had a victim of a call that had returned. Each piece that followed has its scene in `lab/sim/world/lostwait_test.go`:
+
+| how the word was missed | what was added |
+| --- | --- |
+| Searchers other than the first get reports only every 20 ms. | The end of a wait for a mirrored holder goes to all at once. |
+| The shard that had been told then moved. | Streams carry it. |
+| The call had never been announced as waiting, so its end changed no progress. | A waiting call that fails always sends one. |
+| An earlier call was still out. No seed drew this. | 16 bits for the calls above the lowest. |
+
+The other design was to have the next owner restore the wait as a real shadow. That needs a new branch there, which `RESUME` would then take for locks that had survived. It was not built.
 
 ## What no protocol can do
 
@@ -33,7 +55,9 @@ A client fails. One of its calls has either not left it, or has reached only an 
 
 To announce each call to the transaction's other owners first would only move the moment: the client can fail before that. The default lease ends such a wait in 1.55 s. A failover begins a mirrored transaction's lease anew, because its client may use its second of pause just as the shard comes back. Then it is about 2.4 s.
 
-For the parts of one `LockAll` the argument is weaker. A part that has been granted is not yet held, so an owner could take it back without aborting anybody. That [was built once, and left out](bugs/a-cycle-through-a-part-that-was-given-back-is-not-seen.md). So that case is no physical limit.
+The end of a call can be lost in the same way. Let an owner report a wait, and then be cut off together with that client. In one run the call is withdrawn there, and in the other it is not. The survivors get the same messages, and the second run has a cycle that must end in 2 s. So the first has a victim too, although its owner had heard.
+
+For the parts of one `LockAll` the first argument fails, since each part could name the others. That stays [an open bug](bugs/a-cycle-through-a-part-that-was-given-back-is-not-seen.md).
 
 The oracle forgets a wait at a failover only if no audit found it older than 3 ms and one message's delay, at an owner that had a searcher, or once all the coordinators of that time have died. It counts again as soon as its client is in touch. Audits are 50 ms apart, so a single seed can miss a report that is late by less than that.
 
@@ -45,3 +69,4 @@ The oracle forgets a wait at a failover only if no audit found it older than 3 m
 - That a client which has resumed, and has not asked again in 0.3 s, must be deaf. A model-run review showed one that had nothing to repeat, since its isolated owner had confirmed the withdrawal (`TestAWaitThatEndedAtAnIsolatedOwnerClosesNoCycle`). No wait counts while its client is heard.
 - That no edge need lead to a victim. A standby that has missed the verdict brings it back, so those to a mirrored one now stay until its locks go (`TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack`).
 - That the weakest member could pay for a prepared one's lost wait. In seed 82043318 at `59b8f2a3` that aborted a healthy transaction, whose new branch had been taken for the holder's. Both are mended: only a branch that has survived counts.
+- That `streamHead` could pass on which calls have ended. It takes a copy that is still being filled to be up to date, so a grant was answered too soon. Two of 11,000 rich seeds showed that before it was merged.

@@ -12,7 +12,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
-|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
@@ -36,7 +35,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
-|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
 |  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |
 
@@ -44,6 +42,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -81,6 +80,14 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A wait that was lost with its owner aborted its own transaction, on a guess](a-lost-wait-aborted-its-own-transaction.md) |
+|  | [The idle limit counted the time of a call that had yet to return](the-idle-limit-counted-a-call-that-had-yet-to-return.md) |
+|  | [A client rested past the end of its lease](a-client-rested-past-its-lease.md) |
+|  | [A backlog of a few calls took seconds to leave](a-small-backlog-crawled.md) |
+|  | [A short lease ran out before an overloaded owner was dialled again](a-short-lease-ran-out-before-an-overloaded-owner-was-dialled.md) |
+|  | [An owner that could send but not hear put its failover off](a-deaf-owner-put-its-failover-off.md) |
+|  | [A part that would coarsen hid a dead client's cycle](a-part-that-would-coarsen-hid-a-cycle.md) |
+|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [`Release` through the public API reported a loss that came after it was asked for](a-release-through-the-public-api-reported-a-later-loss.md) |
 |  | [A busy client's `Release` reported locks as lost that had lasted until it was called](a-busy-clients-release-reported-a-later-loss.md) |
 |  | [Transactions in doubt kept new ones from a shard that was well](transactions-in-doubt-filled-a-healthy-shards-window.md) |

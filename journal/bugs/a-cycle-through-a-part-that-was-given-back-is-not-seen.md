@@ -22,4 +22,4 @@ One way was only weighed. To send no part until all its links are open would pas
 
 In the marked test both parts had in fact left, and one was refused unheard. Such a `TRY` now leaves a shadow, and that scene passes as `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard`. The marked test now cuts the client off from the other owner.
 
-**Why it stays open.** [No protocol can see a call of which no survivor knows](../lost-waits.md#what-no-protocol-can-do). To say that such a call is no wait would change the promise of 2 s, and that change has not been agreed. `TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft` checks that the lease does end it.
+**Why it stays open.** For a whole call that never left, this is [a limit of any protocol](../lost-waits.md#what-no-protocol-can-do). For a part it is not, since each part could carry the keys of all the others. That would multiply the bytes of every spanning call under a longer lease, and was not built. `TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft` checks that the lease does end it.

@@ -1,6 +1,6 @@
 # A promotion renews the lease of a cycle's member that was lost with its owner
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: a physical limit under rule 26.4, which the guarantees state.
 
 **Found by** [the model-run check from outside](../standbys-checked-from-outside.md), on real processes.
 
@@ -8,8 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** The member's call never left the zone, so nobody outside had its edge. Only its lease could end the cycle, and a promotion begins that anew. At the defaults the two add up to about 2.4 s.
 
-**What a fix needs.** The standby could count the failover against the lease of a client that has not resumed. But then a client's pause of a second, which must lose nothing, could cost a settlement that meets a failover. That has not been tried.
+**Why no protocol that keeps rule 26.4 can avoid it.** The survivors get [the same messages](../lost-waits.md#what-no-protocol-can-do) if that member makes no call, and rule 26.4 then gives it a whole lease at the next owner. So the cycle lasts for a failover and a lease, whatever is sent.
 
-**Test.** `TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner` in `lab/sim/world`.
+That rule is a choice. A standby could count the failover against the lease, but a client's pause of a second could then cost a settlement that meets a failover. To avoid that too, every mirrored client would have to renew its lease at its standbys. Neither was built.
 
-**Why it stays open.** [No protocol can see a call of which no survivor knows](../lost-waits.md#what-no-protocol-can-do). To say that such a call is no wait would change the promise of 2 s, and that change has not been agreed. `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease` checks that the lease does end it.
+**Test.** `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease` in `lab/sim/world` checks that the lease does end it. Its twin, which asked for 2 s and was marked as failing, is gone.

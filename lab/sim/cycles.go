@@ -274,7 +274,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 		if shown {
 			r.noteBlocker(n)
 		}
-		if reaped := !v.has(q.txn); v.open && (reaped || r.endedUntold(q, v)) {
+		if reaped := !v.has(q.txn); v.open && (reaped || r.lostItsLease(q, v)) {
 			q.blockers = slices.DeleteFunc(q.blockers, func(b blocker) bool { return b.shard == shard && !b.lost })
 		}
 		if r.isKnown(n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
@@ -289,14 +289,11 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 	}
 }
 
-// endedUntold reports whether an owner has rightly ended a wait without a word to its client, which has no connection:
-// it has refused it, or the lease of a prepared transaction has run out.
-func (r *run) endedUntold(q *request, v *view) bool {
-	if len(q.blockers) == 0 || slices.ContainsFunc(v.waits, func(w wait) bool { return w.call == q.call }) {
-		return false
-	}
+// lostItsLease is rule 27.2: the wait of a prepared transaction has ended with its client's lease.
+func (r *run) lostItsLease(q *request, v *view) bool {
 	c := q.txn.client
-	return r.mayBeOver(q) && v.node.Owner.Stats(v.node.Clock()).Refused > 0 || q.txn.stage != unprepared && r.outlasted(q.began, c.Host|v.node.Host, c.Lease)
+	return q.txn.stage != unprepared && !slices.ContainsFunc(v.waits, func(w wait) bool { return w.call == q.call }) &&
+		r.outlasted(q.began, c.Host|v.node.Host, c.Lease)
 }
 
 // A blocker is a need that an audit has found at an owner.
@@ -349,13 +346,27 @@ func (r *run) noteWithdrawn(t *txn, shard int, first, last uint64) {
 }
 
 // noteRefused follows an answer. A call that an owner has refused for a limit waits for nobody, whether or not its client hears that.
-func (r *run) noteRefused(c *world.Client, m *wire.Reply) {
+func (r *run) noteRefused(n *world.Node, c *world.Client, m *wire.Reply) {
 	if m.Status != wire.Status_OVER_MEMORY && m.Status != wire.Status_OVER_LIMIT {
 		return
 	}
+	r.refusals[n]++
 	for _, t := range r.open {
 		if a := t.asks[m.Id]; t.client == c && a != nil {
 			a.blockers = nil
+		}
+	}
+}
+
+// noteUntoldRefusals is noteRefused for the waits that have just ended with no answer, since their client has no connection.
+// Their owner must have counted a refusal for each, beyond those that are accounted for.
+func (r *run) noteUntoldRefusals(v *view, before []wait) {
+	for _, w := range before {
+		same := func(o wait) bool { return o.call == w.call && o.table == w.table }
+		if len(w.blockers) > 0 && !slices.ContainsFunc(v.waits, same) && r.cutOff(w.txn.client, r.Now) &&
+			v.node.Owner.Stats(v.node.Clock()).Refused > r.refusals[v.node] {
+			r.refusals[v.node]++
+			w.blockers = nil
 		}
 	}
 }

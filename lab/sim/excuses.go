@@ -143,14 +143,19 @@ func (r *run) calm(c *world.Client, since time.Duration) bool {
 
 // stalled reports whether a connection of c has been held up lately. If it was idle, that can be long after its fault began.
 func (r *run) stalled(c *world.Client, since time.Duration) bool {
-	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.A == c.Host && f.Held > max(0, since-aftermath) })
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return stalls(f, c, since) })
 }
 
 // cutOff reports whether c, or its way to some node, has had a fault since then. A node's own fault is none.
 func (r *run) cutOff(c *world.Client, since time.Duration) bool {
-	nodes := r.nodeHosts()
-	return c.Dead || r.stalled(c, since) || slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {
-		between := f.A&c.Host != 0 && f.B&nodes != 0 || f.B != world.Everyone && f.B&c.Host != 0 && f.A&nodes != 0
-		return between && felt(f, since, world.Everyone)
-	})
+	return c.Dead || slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return r.cutsOff(f, c, since) })
+}
+
+func (r *run) cutsOff(f *world.Fault, c *world.Client, since time.Duration) bool {
+	between := f.A&c.Host != 0 && f.B&r.nodeHosts() != 0 || f.B != world.Everyone && f.B&c.Host != 0 && f.A&r.nodeHosts() != 0
+	return between && felt(f, since, world.Everyone) || stalls(f, c, since)
+}
+
+func stalls(f *world.Fault, c *world.Client, since time.Duration) bool {
+	return f.A == c.Host && f.Held > max(0, since-aftermath)
 }

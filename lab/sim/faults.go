@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"rowlock/internal/net/wire"
@@ -221,6 +222,34 @@ func (r *run) ambushStandby(shard int) {
 		r.standbyAmbushes--
 		r.After(r.Between(0, 2*r.Latency), func() { r.harmStandby(shard) })
 	}
+}
+
+// ambushWait follows each step of a shard's owner. It strikes that, and a client that waits there for a mirrored holder, in either order.
+func (r *run) ambushWait(shard int) {
+	v := &r.views[shard]
+	if r.losses == 0 || len(v.edges) == 0 || r.Now > r.length || !r.OneIn(10) {
+		return
+	}
+	e := oneOf(r.Rand, v.edges...)
+	if !slices.Contains(v.mirrored, e.holder) {
+		return
+	}
+	r.losses--
+	n, c, d := v.node, e.txn.client, r.Between(3*time.Second, 5*time.Second)
+	soon := func(faults ...func()) {
+		r.After(r.Between(0, oneOf(r.Rand, 5*ms, 50*ms, 900*ms)), oneOf(r.Rand, faults...))
+	}
+	soon(
+		func() { r.Pause(&c.Process, d) },
+		func() { r.Partition(c.Host, ^c.Host, d) },
+		func() { r.replace(c) },
+	)
+	soon(
+		func() { r.Pause(&n.Process, d) },
+		func() { r.Restart(n, r.OneIn(2), d) },
+		func() { r.Partition(n.Host, world.Etcd, d) },
+		func() { r.loseUnanswered(shard) },
+	)
 }
 
 func (r *run) harmMove(from, to *world.Node) {

@@ -16,7 +16,7 @@ func (r *run) drawLease() time.Duration {
 	if !r.anyLease {
 		return holder.DefaultLease
 	}
-	if r.orderAmbushes > 0 && r.OneIn(2) {
+	if r.losses > 0 || r.orderAmbushes > 0 && r.OneIn(2) {
 		return 6 * time.Second // so that it does not end a cycle in time
 	}
 	return oneOf(r.Rand, holder.DefaultLease, holder.DefaultLease, wire.MinLease, wire.MaxLease,

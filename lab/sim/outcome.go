@@ -282,8 +282,6 @@ func (r *run) Ended(ended *holder.Txn) {
 	case t.releasing && errors.Is(t.cause, holder.ErrInvalid), t.killed, t.taken, errors.Is(t.cause, holder.ErrClosed):
 	case t.client.Reply.IdleLimitNs > 0 && strings.Contains(t.cause.Error(), "idle limit"):
 		r.judgeIdler(t)
-	case strings.Contains(t.cause.Error(), "did not ask again in time"):
-		r.judgeLostWaiter(t)
 	case !r.mayBeAborted(t):
 		r.fail(Justified, "%s: %v", t, t.cause)
 	default:

@@ -6,14 +6,17 @@ import (
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
 // A preparation is what the oracle knows of a transaction's part in rule 27.
 type preparation struct {
-	stage stage
-	taken bool          // some client has tried to attach it
-	heir  *world.Client // that is finishing it, or nil
+	stage  stage
+	taken  bool          // some client has tried to attach it
+	heir   *world.Client // that is finishing it, or nil
+	handle uint64        // by which the latest Attach names it
+	raced  bool          // a request of an earlier Attach has arrived since that began: rule 27.7
 }
 
 type stage uint8
@@ -60,7 +63,7 @@ func (r *run) finish(t *txn, heir *world.Client) {
 	must(attach.SetAttach(t.String()))
 	release.SetRelease()
 	whole := t.stage == prepared
-	t.taken = true
+	t.taken, t.handle, t.raced = true, attached.Seq, false
 	attach.Data = func() {
 		r.Logf("the Attach of %s returns %v", t, attach.Err)
 		if attach.Err == nil && t.lost != nil && t.stage != finishing {
@@ -72,7 +75,7 @@ func (r *run) finish(t *txn, heir *world.Client) {
 			r.checkErr(t, holder.ErrAborted)
 		} else if errors.Is(attach.Err, holder.ErrLimit) && r.Memory < ampleMemory {
 			r.killOne(t)
-		} else if whole && t.mustKeepItsLocks() && !t.releasing && r.calm(heir, began) && !r.closing[heir] {
+		} else if whole && !t.raced && t.mustKeepItsLocks() && !t.releasing && r.calm(heir, began) && !r.closing[heir] {
 			r.fail(Kept, "%s cannot attach %s: %v", heir.Name, t, attach.Err)
 		}
 		heir.After(0, func() {
@@ -84,6 +87,13 @@ func (r *run) finish(t *txn, heir *world.Client) {
 	}
 	release.Data = func() { t.heir = nil }
 	heir.Holder.Start(attached, attach, heir.Clock())
+}
+
+// delivered is for world.World.OnDelivery.
+func (r *run) delivered(m *wire.Request) {
+	if t := r.txn(m.Txn); m.Op == wire.Op_PREPARE && m.Prepared.Step != wire.Prepared_FIND && m.Txn != t.Seq && m.Txn != t.handle {
+		t.raced = true
+	}
 }
 
 // checkKept follows the loss of a lock. If a shard is being opened, that has yet to be judged.

@@ -44,6 +44,7 @@ type trouble struct {
 	ambushes, commitAmbushes, orderAmbushes, detours int
 	suddenMoves, moveOdds                            int // each comes straight after a step of the shard's owner, of one in so many
 	standbyFaults, standbyAmbushes                   int
+	losses                                           int // of an owner, with a client that waits there
 	surveys                                          bool
 }
 
@@ -66,6 +67,9 @@ func newProfile(random *rand.Rand) profile {
 	}
 	if p.cluster.Standbys && random.IntN(4) == 0 {
 		p.operations = append(p.operations, prepare, prepare)
+	}
+	if p.cluster.IdleLimit > 0 {
+		p.operations = append(p.operations, idle)
 	}
 	p.addTrouble(random)
 	if random.IntN(6) == 0 {
@@ -157,6 +161,12 @@ func (p *profile) enrich(random *rand.Rand) {
 	p.durableOdds, p.think = oneOf(random, 1, 2, 2, 5), 30*ms
 	p.length = warmUp + oneOf(random, 900*ms, 1500*ms, 2000*ms)
 	p.orderAmbushes, p.standbyFaults, p.faults = oneOf(random, 1, 2, 4), oneOf(random, 0, 1, 1, 3), oneOf(random, 0, 1, 2, 4, 8)
+}
+
+// narrow leaves little but one such loss, and leases that end no cycle in time.
+func (p *profile) narrow(random *rand.Rand) {
+	p.trouble = trouble{losses: 1, faults: rarely(random, 3, 1, 2), moves: rarely(random, 4, 1, 3), searchFaults: rarely(random, 6, 1)}
+	p.lasting, p.anyLease, p.timeouts, p.length = lasting{}, true, random.IntN(2) == 0, warmUp+1500*ms
 }
 
 func newTable(random *rand.Rand, place int) table {

@@ -15,7 +15,7 @@
 //	rowlock-lab sim --seeds 100000    names each seed that breaks one
 //	rowlock-lab sim --seed 42         prints every message and fault of that seed
 //
-// The seeds from 1,000,000,000 on are rich in faults that strike a cycle.
+// The seeds from 1,000,000,000 on are rich in faults that strike a cycle. Those from 2,000,000,000 on lose an owner together with a waiter's client.
 //
 // An oracle that cannot fail proves nothing. So testdata/planted holds bugs, each with the promise that it must be seen to break.
 package sim
@@ -101,6 +101,7 @@ type run struct {
 	greeted    map[*world.Client]time.Duration // when each last began a session
 	mayCoarsen map[lockID]*call                // the parts of calls that have several
 	toldLeft   map[*world.Client]uint64        // the shards that each has been told have left, and has not asked since
+	refusals   map[*world.Node]uint64          // for a limit, that each has been seen to make
 	workers    []int                           // by client: how many are still at work
 
 	slowRoute  *world.Fault
@@ -127,15 +128,18 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{
 		seed: seed, profile: newProfile(random),
-		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
+		closing: map[*world.Client]bool{}, refusals: map[*world.Node]uint64{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
 		toldLeft: map[*world.Client]uint64{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	if seed >= firstRichSeed {
 		r.enrich(random)
 	}
+	if seed >= 2*firstRichSeed {
+		r.narrow(random)
+	}
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
-	r.OnReport, r.OnOrder = r.reported, r.ordered
+	r.OnReport, r.OnOrder, r.OnDelivery = r.reported, r.ordered, r.delivered
 	defer func() {
 		switch p := recover().(type) {
 		case nil:

@@ -31,7 +31,7 @@ type recall struct {
 
 // ordered is for world.World.OnOrder. An owner cannot send RECALL to a client that has no connection, so the order counts.
 func (r *run) ordered(n *world.Node, o *wire.Order) {
-	if slices.ContainsFunc(o.Hops, func(h *wire.Hop) bool { return h.Lost != nil && (h.Seq == 0 || h.Lost.Waiter == nil) }) {
+	if slices.ContainsFunc(o.Hops, func(h *wire.Hop) bool { return h.Lost != nil && h.Lost.Claim == nil }) {
 		return // it is about no cycle
 	}
 	r.ambushOrder(n, o)
@@ -70,7 +70,7 @@ func (r *run) judgeVerdict(t *txn, shard int) {
 	r.checkReport(t, report)
 	var cycles [][]*edge
 	r.findCycles(report.Cycle, nil, 0, stands, func(c []*edge) { cycles = append(cycles, slices.Clone(c)) })
-	if len(cycles) == 0 {
+	if cycles = slices.DeleteFunc(cycles, r.hasEndedCall); len(cycles) == 0 {
 		r.fail(RealCycle, "%s is told: %v", t, report)
 	}
 	first := cycles[0]
@@ -110,7 +110,11 @@ func (r *run) findCycles(waits []deadlock.Wait, sofar []*edge, begin, end int, f
 	}
 	w := waits[len(sofar)]
 	for _, e := range r.txn(w.Waiter.Seq).waited {
-		if e.holder.Seq == w.Holder.Seq && e.table == placeOf(w.Table) && e.stoodSince(r.Now-oldestCycle) && max(begin, e.begin) < min(end, e.end) {
+		switch {
+		case e.holder.Seq != w.Holder.Seq || e.table != placeOf(w.Table):
+		case r.outlivesOwner(e):
+			r.findCycles(waits, append(sofar, e), begin, end, found)
+		case e.stoodSince(r.Now-oldestCycle) && max(begin, e.begin) < min(end, e.end):
 			r.findCycles(waits, append(sofar, e), max(begin, e.begin), min(end, e.end), found)
 		}
 	}
@@ -166,24 +170,29 @@ func (r *run) judgeVictim(t *txn) {
 	r.checkReport(t, report)
 }
 
-// judgeLostWaiter is rule 12.7. A wait of t has ended with its epoch. Its client could not repeat it, and it has led to t.
-func (r *run) judgeLostWaiter(t *txn) {
-	r.counts.Aborts++
-	lost := func(e *edge) bool {
-		return e.end != stands && (e.state != returned || e.ended == r.Now || r.cutOff(e.txn.client, e.since)) &&
-			r.views[e.shard].openedAt >= e.endedAt && !r.calm(e.txn.client, e.endedAt) && r.leadsTo(e.holder, t, e.since, map[*txn]bool{})
-	}
-	if !slices.ContainsFunc(t.waited, lost) || r.only(world.Moving, t.began-time.Second, world.Everyone) {
-		r.fail(Justified, "%s: %v", t, t.cause)
-	}
+// outlivesOwner reports whether e is of an earlier epoch, and its holder is in its way at the present owner, which its client has had trouble to reach.
+func (r *run) outlivesOwner(e *edge) bool {
+	v := &r.views[e.shard]
+	return slices.Contains(v.earlier, e) && !r.calm(e.txn.client, e.endedAt) && (e.metUntil >= r.Now-oldestCycle || v.meets(e))
 }
 
-// leadsTo follows the edges that have stood since then.
-func (r *run) leadsTo(from, to *txn, since time.Duration, seen map[*txn]bool) bool {
-	seen[from] = true
-	return slices.ContainsFunc(from.waited, func(e *edge) bool {
-		return e.stoodSince(since) && (e.holder == to || !seen[e.holder] && r.leadsTo(e.holder, to, since, seen))
-	})
+// hasEndedCall is rule 13.2, for such edges. A call that has returned counts only if its client has failed, and either its owner never heard
+// of that, or the word cannot have stayed where its transaction is waited for.
+func (r *run) hasEndedCall(cycle []*edge) bool {
+	for i, in := range cycle {
+		e := cycle[(i+1)%len(cycle)]
+		if e.stoodSince(r.Now-oldestCycle) || e.state != returned {
+			continue
+		}
+		untold := func(f *world.Fault) bool {
+			return f.Kind == world.Failover && f.From >= e.endedAt && f.A&r.views[in.shard].owners != 0 ||
+				f.From <= e.ended+r.Latency+r.Jitter && r.cutsOff(f, e.txn.client, e.ended)
+		}
+		if !r.cutOff(e.txn.client, e.ended) || !e.withEpoch && !slices.ContainsFunc(r.Faults, untold) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkGrace follows the loss of a lock.

@@ -23,9 +23,10 @@ type view struct {
 	sight
 	holds    []hold
 	edges    []*edge
-	stream   uint64 // the one that was named when it was last seen open
-	mirrored []*txn // and those that the standby had then
-	settled  bool   // with nothing under way to it
+	earlier  []*edge // of earlier epochs
+	stream   uint64  // the one that was named when it was last seen open
+	mirrored []*txn  // and those that the standby had then
+	settled  bool    // with nothing under way to it
 }
 
 func (v *view) served() bool { return v.open && v.node.Leased() }
@@ -134,10 +135,10 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 }
 
 // Replied is for world.Observer. It comes in the middle of a step, so the views are as they were before that.
-func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
+func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	switch t := r.txn(m.Txn); m.Kind {
 	case wire.Kind_ANSWER:
-		r.noteRefused(c, m)
+		r.noteRefused(n, c, m)
 		if call := r.mayCoarsen[lockID{c, m.Id}]; call != nil && m.Coarsened {
 			call.coarsened = true
 		}
@@ -159,11 +160,13 @@ func (r *run) Replied(_ *world.Node, c *world.Client, m *wire.Reply) {
 func (r *run) Opened(n *world.Node, shard int) {
 	v := &r.views[shard]
 	v.node, v.openedAt, v.owners = n, r.Now, v.owners|n.Host
+	v.earlier = nil
 	for _, t := range r.open {
 		if t.shards&(1<<shard) != 0 {
-			t.hosts |= n.Host
+			t.hosts, v.earlier = t.hosts|n.Host, append(v.earlier, t.waited...)
 		}
 	}
+	v.earlier = slices.DeleteFunc(v.earlier, func(e *edge) bool { return e.shard != shard || !e.holder.present })
 	was := *v
 	was.branches = slices.Clone(v.branches)
 	r.look(shard)
@@ -188,6 +191,7 @@ func (r *run) NodeStepped(n *world.Node) {
 			r.look(shard)
 			r.checkCopy(shard)
 			r.ambushStandby(shard)
+			r.ambushWait(shard)
 		}
 	}
 	r.killing = nil
@@ -205,10 +209,17 @@ func (r *run) look(shard int) {
 	if v.digest == s.digest && slices.Equal(v.waits, s.waits) && len(v.doomed) == len(s.doomed) {
 		return
 	}
+	v.earlier = slices.DeleteFunc(v.earlier, func(e *edge) bool {
+		if v.meets(e) {
+			e.metUntil = r.Now
+		}
+		return !e.holder.present && r.Now-e.metUntil > oldestCycle
+	})
 	v.sight, *s = *s, v.sight
 	r.version++
 	r.sumHolds(v)
 	r.findEdges(v)
+	r.noteUntoldRefusals(v, s.waits)
 	r.checkView(v)
 	for _, t := range v.doomed {
 		if !slices.Contains(s.doomed, t) {

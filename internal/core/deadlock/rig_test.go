@@ -92,6 +92,7 @@ func (r *rig) newShard() *shard {
 	s.reporter = edges.New(edges.Config{
 		Memory: r.memory, Slice: r.slice,
 		Branch: func(id deadlock.TxnID) *locktable.Branch { return s.branches[id] },
+		Ended:  func(*locktable.Branch, uint64) bool { return false },
 		Heard:  func(*locktable.Branch) (clock.Time, bool) { return cmp.Or(r.lastHeard, r.now), !r.disconnected },
 		Condemn: func(b *locktable.Branch, cycle *wire.Cycle, _ bool) {
 			t := r.txns[b.ID.Seq]

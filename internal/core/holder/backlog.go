@@ -173,6 +173,9 @@ func (h *Holder) replay(b *backlog, speedup float64) {
 	for b.at = h.now; b.len > 0; {
 		br := b.eldest()
 		b.reached = max(b.reached, br.dated.Add(-br.route.backlogs.longestGapTo(br)))
+		if h.now.Sub(br.route.backlogs.back) > runUp { // a trickle strains nobody, so it does not slow down with the replay
+			b.reached = max(b.reached, br.dated.Add(-time.Duration(speedup*float64(TickEvery/2))))
+		}
 		gap := max(br.dated.Sub(b.reached), 0)
 		if b.reached = b.reached.Add(min(gap, reach)); reach < gap {
 			return

@@ -6,6 +6,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // A Call is one thing that a transaction asks for. It is filled in by one of its Set methods, which need no
@@ -33,7 +34,8 @@ type Call struct {
 	name      string    // to prepare or attach
 	packing
 
-	txn      *Txn // nil once finished
+	txn      *Txn   // nil once finished
+	failedIn uint64 // the Seq of that, while it is in Holder.failed
 	state    callState
 	since    clock.Time     // when it began, or failed
 	place    place[*Call]   // in Txn.locking or Txn.others, and then perhaps in Holder.failed
@@ -207,6 +209,7 @@ func (h *Holder) fail(c *Call, err error) {
 		h.finish(c, err)
 		return
 	}
+	waited := c.op == lockOp && c.txn.locking.len <= wire.EndedWindow && (c.state == cancelling || c.firstIn((*part).isAtOwner) != nil)
 	h.stopAwaiting(c)
 	h.dropPeeks(c)
 	h.giveBackRounds(c)
@@ -217,8 +220,11 @@ func (h *Holder) fail(c *Call, err error) {
 	c.txn.forgetTableLocks(c.first, c.first)
 	c.state, c.since, c.Err, c.Picked = failing, h.now, err, nil
 	c.txn.others.push(&c.place, c) // only now may a floor pass it
-	h.leaveCounts(c)
-	h.report(c.txn)
+	if h.leaveCounts(c); waited {
+		h.reportEnd(c.txn)
+	} else {
+		h.report(c.txn)
+	}
 	h.step(c)
 }
 
@@ -241,6 +247,7 @@ func (h *Holder) finish(c *Call, err error) {
 	if err == nil {
 		t.heldUp = nil
 	} else if t.others.len >= h.slice() || t.state == active && t.locking.len >= h.slice() { // an ending has its own slices
+		c.failedIn = t.Seq
 		h.failed.push(&c.place, c)
 		return
 	}

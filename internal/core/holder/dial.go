@@ -40,7 +40,7 @@ func (l *Link) needsDial(now clock.Time) bool {
 		return l.silent(now)
 	}
 	patience := dialAfter
-	if l.overloaded {
+	if l.overloaded && l.leased.Sub(now) > silentAfter { // a short lease cannot spare that
 		patience = dialOverloadedAfter
 	}
 	return l.conn == nil || l.silent(now) && now.Sub(l.owedSince) > patience && !l.catchingUp(now)

@@ -172,6 +172,9 @@ func (h *Holder) Work(now clock.Time) {
 	for n := h.slice(); n > 0 && h.failed.len > 0; n-- {
 		c := h.failed.oldest()
 		c.place.leave()
+		if t := h.txns.get(c.failedIn); t != nil {
+			t.lastActive = now
+		}
 		h.env.Finished(c)
 	}
 }

@@ -88,3 +88,13 @@ func TestAHerdThatGathersSlowlyIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentOwnerThatWasOverloadedIsDialledInTimeForAShortLease(t *testing.T) {
+	r := newRig(t)
+	r.overloaded, r.config.Lease = true, 11*wire.LongAfter
+	r.connect()
+	r.lock(r.holding(0), 0)
+	if r.pass(8*wire.LongAfter, false); !r.link.needsDial(r.clock) {
+		t.Errorf("it is not dialled with %v left of the lease", r.link.leased.Sub(r.clock))
+	}
+}

@@ -41,6 +41,10 @@ const (
 
 func (p *part) isIdle() bool { return p.state <= shadowed }
 
+func (p *part) isAtOwner() bool {
+	return p.request != nil && (p.request.hasLeft() || p.request.repeated)
+}
+
 // before is the order in which every call waits, so that calls never deadlock over their parts alone.
 func (p *part) before(o *part) bool {
 	if p.coarsens != o.coarsens {
@@ -170,14 +174,14 @@ func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply)
 	case reply.Status == wire.Status_WOULD_COARSEN && c.op == pickOp:
 		c.takeAsPeek(p, reply.Picked)
 	case reply.Status == wire.Status_WOULD_COARSEN:
-		p.coarsens = true
+		if p.coarsens = true; c.op == lockOp && was == trying {
+			h.keepShadow(c, p)
+		}
 	case reply.Status == wire.Status_CONFLICT && c.op == lockOp:
 		if c.count[waiting] == 0 && (c.refused == nil || p.before(c.refused)) { // otherwise it is tried again after that wait
 			c.refused = p
 		}
-		if h.config.Lease > DefaultLease {
-			h.ask(c, p, wire.Manner_SHADOW) // its owner has kept one, which must be undone and repeated like any other
-		}
+		h.keepShadow(c, p)
 	case len(reply.Displaced) > 0:
 		c.displaced = nil
 		for _, b := range reply.Displaced {
@@ -187,6 +191,13 @@ func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply)
 		// It may name a key that has been displaced, and could not yet rely on the range. So it asks again.
 	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
 		h.turnDown(c, refusal(p.ask.table, reply))
+	}
+}
+
+// keepShadow follows a TRY that has failed. Under a longer lease its owner has kept a shadow, which must be undone and repeated like any other.
+func (h *Holder) keepShadow(c *Call, p *part) {
+	if h.config.Lease > DefaultLease {
+		h.ask(c, p, wire.Manner_SHADOW)
 	}
 }
 

@@ -17,7 +17,7 @@ func (h *Holder) NextTick() time.Duration {
 	}
 	for _, r := range h.wanted {
 		l := r.link
-		if l.owedSince != 0 && l.owedSince < h.now {
+		if l.owedSince != 0 && l.owedSince < h.now || l.leased.Sub(h.now) < wire.RenewEvery {
 			return TickEvery
 		}
 		rest = min(rest, l.renewed.Add(l.renewAfter(h.now)*4/3).Sub(h.now)) // so it is due then, even if the next reply promises more

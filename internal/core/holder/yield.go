@@ -123,7 +123,7 @@ func (h *Holder) yield(br *branch, heldUp deadlock.Wait) {
 // enforceIdleLimit ends a transaction that has kept others waiting for the whole limit, and made no call in that time.
 // An owner cannot judge that: a transaction that is quiet there may be busy, or waiting, somewhere else.
 func (h *Holder) enforceIdleLimit(t *Txn, limit, blocking time.Duration) {
-	if limit <= 0 || t.prepared != nil || t.locking.len+t.others.len > 0 {
+	if limit <= 0 || t.prepared != nil || t.locking.len+t.others.len+h.failed.len > 0 {
 		return
 	}
 	idleSince := t.lastActive

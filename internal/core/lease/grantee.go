@@ -177,14 +177,16 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 		g.noteDelay(g.due, now)
 	}
 	// Waiting for the late answer itself would put the longer lease off by a round trip, just when those are long.
-	// But only that answer justifies more than Long: the node may be deaf, and its successor must wait for what it is promised.
+	// But only that answer justifies more than one Long: the node may be deaf, and its successor must wait for what it is promised.
 	awaits := len(g.unanswered) > 0 && now.Sub(g.unanswered[0]) > g.Interval()
 	if g.answered() != 0 && len(g.unanswered) < asksPerLease {
 		g.unanswered = append(g.unanswered, now)
 	}
 	length := g.setting
-	if long || awaits || len(g.claims) == 0 {
+	if long || len(g.claims) == 0 {
 		length = max(length, Long)
+	} else if awaits {
+		length = max(length, Long+g.Interval()-now.Sub(g.unanswered[0]))
 	}
 	length += g.Interval() - g.intervalAmong(1)
 	if now < g.starvedUntil {

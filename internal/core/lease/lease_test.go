@@ -82,7 +82,11 @@ func TestAStarvedNodeTakesALongerLeaseForAWhile(t *testing.T) {
 
 func TestANodeThatHearsNothingAsksForNoMoreThanLong(t *testing.T) {
 	b := newBench()
-	if length := b.run(2 * time.Second); length != Long {
+	deaf := b.Due()
+	if b.run(Default); b.asked.Sub(deaf) < Long || b.asked.Sub(deaf) > Long+b.Interval() {
+		t.Errorf("it asks for a lease until %v after its first unanswered request", b.asked.Sub(deaf))
+	}
+	if length := b.run(2 * time.Second); length > Long {
 		t.Errorf("it asks for %v", length)
 	}
 }

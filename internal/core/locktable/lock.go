@@ -132,7 +132,7 @@ func (s *Shard) Lock(b *Branch, r *Request, now clock.Time) (res Result) {
 		w.askFor(r.Mode, r.Keys)
 		s.try(w, &res)
 	}
-	if r.LeavesShadow && r.Manner == wire.Manner_TRY && r.Shape != wire.Shape_PICK && res.Outcome == Conflict {
+	if r.LeavesShadow && r.Manner == wire.Manner_TRY && r.Shape != wire.Shape_PICK && (res.Outcome == Conflict || res.Outcome == WouldCoarsen) {
 		w.Manner, w.ask.Total = wire.Manner_SHADOW, 0
 		s.try(w, new(Result))
 	}

@@ -169,6 +169,8 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 		s.replayHead(b, e)
 	case len(e.Change) > 0:
 		return s.replayChange(b, e.Change)
+	case e.EndedCalls != 0:
+		b.wanted.ended = wire.EndedCalls(e.EndedCalls)
 	case e.End:
 		s.release(b)
 	default:
@@ -180,6 +182,7 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 func (s *shard) replayHead(b *branch, e *wire.Entry) {
 	in, h := &s.intake, e.Head
 	b.lease = time.Duration(h.LeaseNs) // another client may have attached it
+	b.wanted.ended = wire.EndedCalls(e.EndedCalls)
 	if h.Verdict != nil {
 		s.replayVerdict(b, clone(h.Verdict))
 	}

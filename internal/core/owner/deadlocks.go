@@ -187,6 +187,8 @@ func (s *shard) newReporter() *edges.Reporter {
 			}
 			return nil
 		},
+		Survived: func(b *locktable.Branch) bool { return !b.Doomed() && branchOf(b).began <= s.openedAt },
+		Ended:    func(b *locktable.Branch, call uint64) bool { return branchOf(b).wanted.ended.Has(call) },
 		Heard: func(b *locktable.Branch) (clock.Time, bool) {
 			ss := branchOf(b).session
 			return ss.lastHeard(), ss.Open()

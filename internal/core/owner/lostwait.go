@@ -9,32 +9,33 @@ import (
 )
 
 // A wait that no copy has (carry.go) is lost with its epoch, and only its client can ask again. The searchers keep what they had
-// been told of it, and ask the next owner whether that client has yet to come. If so, and if the wait closes a cycle, its transaction ends.
-// It gets no ErrDeadlock, since the owner before may have ended the wait at the last moment.
-const lostOnCycle = "it seems to be deadlocked through a wait whose shard changed its owner, and whose client did not ask again in time"
+// been told of it, and ask the next owner whether that client has yet to come. If so, the call still counts as waiting.
 
-// repeats is when a session last began to send its unanswered requests again. They have all come if it is heard after until.
-type repeats struct{ from, until clock.Time }
-
+// expectRepeats follows when a session begins to send its unanswered requests again. They have all come if it is heard after so long.
 func (ss *Session) expectRepeats(now clock.Time, within time.Duration) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	ss.repeats = repeats{now, now.Add(within)}
+	ss.repeating, ss.repeatMs = now, uint16(within.Milliseconds())
 }
 
-// judgeLost is edges.Config.JudgeLost. A holder's branch that has begun in this epoch has nothing of what was waited for.
-func (s *shard) judgeLost(hop *wire.Hop) wire.Finding_Standing {
-	switch b := s.branches[deadlock.TxnID{Client: hop.Client, Seq: hop.Seq}]; {
-	case hop.Seq != 0 && (b == nil || b.isEnding() || b.began > s.openedAt):
-		return wire.Finding_ENDED
-	case hop.Lost.Waiter == nil:
-		return wire.Finding_HELD
+// noteEnded tells the copies too, but no answer waits for that. No call has the number 0.
+func (s *shard) noteEnded(b *branch, ended wire.EndedCalls) {
+	if ended == b.wanted.ended || ended <= wire.EndedBelow(1) {
+		return
 	}
-	return s.judgeLostWaiter(deadlock.IDOf(hop.Lost.Waiter), hop.Lost.Call)
+	b.wanted.ended = ended
+	for _, st := range s.streams {
+		if m := st.members[b]; m != nil {
+			e := entryOf(b.id)
+			e.EndedCalls = uint64(ended)
+			s.enqueue(st, m, e)
+		}
+	}
 }
 
-func (s *shard) judgeLostWaiter(id deadlock.TxnID, call uint64) wire.Finding_Standing {
-	if b := s.branch(id); b != nil && (b.isEnding() || b.lastCall > s.openedAt || b.handle() != id) {
+// judgeLost is edges.Config.JudgeLost.
+func (s *shard) judgeLost(id deadlock.TxnID, call uint64) wire.Finding_Standing {
+	if b := s.branch(id); b != nil && (b.isEnding() || b.lastCall > s.openedAt || b.handle() != id || s.now.Sub(b.session.lastHeard()) > b.lease) {
 		return wire.Finding_ENDED
 	} else if b != nil && b.waitsIn(call) {
 		return wire.Finding_LAPSED // its edges may yet find no lock memory
@@ -43,8 +44,8 @@ func (s *shard) judgeLostWaiter(id deadlock.TxnID, call uint64) wire.Finding_Sta
 		ss.mu.Lock()
 		defer ss.mu.Unlock()
 		switch {
-		case ss.repeats.from < s.openedAt:
-		case ss.heard >= ss.repeats.until:
+		case ss.repeating < s.openedAt:
+		case ss.heard.Sub(ss.repeating).Milliseconds() >= int64(ss.repeatMs):
 			return wire.Finding_ENDED
 		case s.now.Sub(ss.heard) < wire.RenewEvery+wire.LongAfter: // it may have nothing to repeat
 			return wire.Finding_LAPSED

@@ -223,17 +223,14 @@ func (s *shard) replayPrepared(b *branch, p *wire.Prepared) bool {
 
 // breakCycle carries out a searcher's verdict. That falls on a prepared transaction only if all on its cycle are.
 func (s *shard) breakCycle(b *branch, cycle *wire.Cycle, overdue bool) {
-	switch {
-	case !b.isPrepared() && cycle == nil:
-		s.condemn(b, nil, lostOnCycle, overdue)
-	case !b.isPrepared():
+	if !b.isPrepared() {
 		s.condemn(b, cycle, "", overdue)
-	case cycle != nil:
-		s.noteDeadlock(cycle)
-		reply := s.newNotice(wire.Kind_CYCLE, b)
-		reply.Cycle = cycle
-		s.o.send(b.session, reply)
+		return
 	}
+	s.noteDeadlock(cycle)
+	reply := s.newNotice(wire.Kind_CYCLE, b)
+	reply.Cycle = cycle
+	s.o.send(b.session, reply)
 }
 
 // Prepared is what one shard knows of a prepared transaction.

@@ -52,19 +52,20 @@ type Session struct {
 	place  int           // in Owner.sessions, under the Owner's mutex
 	state  atomic.Int32  // it changes under the Owner's mutex and its own
 
-	mu       sync.Mutex
-	conn     Conn          // nil once closed
-	heard    clock.Time    // when its latest request was read
-	forgiven time.Duration // of an heir: how much of its client's silence heard leaves out, because the shard was away
-	repeats  repeats
-	theirs   clock.Time    // the least that the client's clock read then
-	echo     int64         // what that request said of it
-	distance time.Duration // likewise of its round trips
-	itsClock clock.Remote
-	credit   credit
-	first    *branch // of those that are bound to it
-	thin     int     // its transactions that have no branch yet, once for each shard
-	watched  bool    // expiry is set, or running
+	mu        sync.Mutex
+	conn      Conn          // nil once closed
+	heard     clock.Time    // when its latest request was read
+	forgiven  time.Duration // of an heir: how much of its client's silence heard leaves out, because the shard was away
+	repeating clock.Time    // see expectRepeats
+	theirs    clock.Time    // the least that the client's clock read then
+	echo      int64         // what that request said of it
+	distance  time.Duration // likewise of its round trips
+	itsClock  clock.Remote
+	credit    credit
+	first     *branch // of those that are bound to it
+	thin      int     // its transactions that have no branch yet, once for each shard
+	watched   bool    // expiry is set, or running
+	repeatMs  uint16
 }
 
 // NewSession returns the Session to pass to Receive with the requests that arrive on conn.

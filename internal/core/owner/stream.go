@@ -260,6 +260,6 @@ func (s *shard) headOf(b *branch, m *member) *wire.Entry {
 		h.Verdict = &wire.Verdict{GraceNs: int64(v.deadline.Sub(s.now)), Cycle: v.cycle, Text: v.reason, Freed: b.locks == nil}
 	}
 	e := entryOf(b.id)
-	e.Head = h
+	e.Head, e.EndedCalls = h, uint64(b.wanted.ended)
 	return e
 }

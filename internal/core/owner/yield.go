@@ -11,7 +11,8 @@ import (
 
 // wanting is what a branch keeps for that.
 type wanting struct {
-	stuckCall uint64         // the one that its client has said waits elsewhere
+	stuckCall uint64 // the one that its client has said waits elsewhere
+	ended     wire.EndedCalls
 	heldUp    *deadlock.Wait // what the latest WANTED for that has said
 	blocking  []blocking     // for the idle limits
 }
@@ -26,6 +27,7 @@ func (s *shard) noteProgress(b *branch, r *wire.Request) {
 		progress = wire.Progress_RUNNING
 	}
 	b.wanted.stuckCall = r.Call
+	s.noteEnded(b, wire.EndedCalls(r.EndedCalls))
 	s.locks.SetProgress(b.locks, progress, r.Call, s.now)
 }
 

@@ -592,6 +592,8 @@ type Request struct {
 	Call uint64 `protobuf:"varint,10,opt,name=call,proto3" json:"call,omitempty"`
 	// The transaction's lowest open call. All below it have succeeded, or their UNDO has gone before this request.
 	Floor uint64 `protobuf:"varint,11,opt,name=floor,proto3" json:"floor,omitempty"`
+	// PROGRESS: an EndedCalls. If the owner where one waited fails before the searchers hear of its end, no cycle leads through it from here.
+	EndedCalls uint64 `protobuf:"varint,93,opt,name=ended_calls,json=endedCalls,proto3" json:"ended_calls,omitempty"`
 	// The transaction holds locks or parts, or has other calls out. Otherwise it is a newcomer. Only a holder is sent QUEUED.
 	Holder bool `protobuf:"varint,12,opt,name=holder,proto3" json:"holder,omitempty"`
 	// What ranks the transaction as a victim, with priority. The weight is fixed when the call begins.
@@ -764,6 +766,13 @@ func (x *Request) GetCall() uint64 {
 func (x *Request) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Request) GetEndedCalls() uint64 {
+	if x != nil {
+		return x.EndedCalls
 	}
 	return 0
 }
@@ -1883,7 +1892,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\x8d\v\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xae\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1896,7 +1905,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04keys\x18\t \x01(\fR\x04keys\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x04R\x04call\x12\x14\n" +
-	"\x05floor\x18\v \x01(\x04R\x05floor\x12\x16\n" +
+	"\x05floor\x18\v \x01(\x04R\x05floor\x12\x1f\n" +
+	"\vended_calls\x18] \x01(\x04R\n" +
+	"endedCalls\x12\x16\n" +
 	"\x06holder\x18\f \x01(\bR\x06holder\x12\x12\n" +
 	"\x04born\x18\r \x01(\x10R\x04born\x12\x16\n" +
 	"\x06weight\x18\x0e \x01(\x03R\x06weight\x12\x14\n" +

@@ -88,7 +88,7 @@ const (
 	Order_CHECK Order_Step = 1
 	// See whether those of the CHECK with this id have stood ever since.
 	Order_CONFIRM Order_Step = 2
-	// Likewise, and if they have, make the holder of the last one a victim, with this cycle. There is none if a wait on it was lost.
+	// Likewise, and if they have, make the holder of the last one a victim, with this cycle.
 	Order_CUT Order_Step = 3
 	// The hops are a whole cycle. If they stand, recall the parts among them, or if there are none, make the last holder a victim.
 	Order_CUT_WHOLE Order_Step = 4
@@ -144,7 +144,7 @@ func (x Order_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Step.Descriptor instead.
 func (Order_Step) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4, 0}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Finding_Standing int32
@@ -199,7 +199,7 @@ func (x Finding_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Finding_Standing.Descriptor instead.
 func (Finding_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5, 0}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // An edge of the wait-for graph. It never changes. Its id, and the numbers of waits and claims, are unique in the shard's epoch.
@@ -215,10 +215,12 @@ type Edge struct {
 	Client uint64 `protobuf:"fixed64,6,opt,name=client,proto3" json:"client,omitempty"`
 	Seq    uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	// WAITS: the call, unless it is firm, so that its parts count as held; and what ranks the transaction as a victim.
-	Call          uint64 `protobuf:"varint,8,opt,name=call,proto3" json:"call,omitempty"`
-	Priority      int64  `protobuf:"zigzag64,9,opt,name=priority,proto3" json:"priority,omitempty"`
-	Weight        int64  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`
-	Born          int64  `protobuf:"fixed64,11,opt,name=born,proto3" json:"born,omitempty"`
+	Call     uint64 `protobuf:"varint,8,opt,name=call,proto3" json:"call,omitempty"`
+	Priority int64  `protobuf:"zigzag64,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	Weight   int64  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`
+	Born     int64  `protobuf:"fixed64,11,opt,name=born,proto3" json:"born,omitempty"`
+	// HELD: a searcher only keeps this, for a LostWait.
+	Wanted        *Need `protobuf:"bytes,12,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,91 @@ func (x *Edge) GetBorn() int64 {
 	return 0
 }
 
+func (x *Edge) GetWanted() *Need {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+// The keys of a claim.
+type Need struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Mode  uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Lo    []byte                 `protobuf:"bytes,3,opt,name=lo,proto3" json:"lo,omitempty"`
+	Hi    []byte                 `protobuf:"bytes,4,opt,name=hi,proto3" json:"hi,omitempty"`
+	// Only a range over all of it is in its way.
+	Cover         bool `protobuf:"varint,5,opt,name=cover,proto3" json:"cover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Need) Reset() {
+	*x = Need{}
+	mi := &file_rowlock_wire_search_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Need) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Need) ProtoMessage() {}
+
+func (x *Need) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_search_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Need.ProtoReflect.Descriptor instead.
+func (*Need) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Need) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Need) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Need) GetLo() []byte {
+	if x != nil {
+		return x.Lo
+	}
+	return nil
+}
+
+func (x *Need) GetHi() []byte {
+	if x != nil {
+		return x.Hi
+	}
+	return nil
+}
+
+func (x *Need) GetCover() bool {
+	if x != nil {
+		return x.Cover
+	}
+	return false
+}
+
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -350,7 +437,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[1]
+	mi := &file_rowlock_wire_search_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +449,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[1]
+	mi := &file_rowlock_wire_search_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +462,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{1}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -452,7 +539,7 @@ type Hop struct {
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[2]
+	mi := &file_rowlock_wire_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +551,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[2]
+	mi := &file_rowlock_wire_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +564,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hop) GetWait() uint64 {
@@ -522,19 +609,20 @@ func (x *Hop) GetLost() *LostWait {
 	return nil
 }
 
-// A wait of an earlier epoch. It is HELD while its holder is still there and its client has not come to ask again, and ENDED once either
-// is otherwise. It is LAPSED while that client may just be on its way. A hop that lacks the waiter or the holder asks only about the other.
+// A wait of an earlier epoch. It is ENDED once its client has come to ask again, and LAPSED while that may just be on its way.
+// A hop without a claim is on no cycle, and asks only whether its waiter or its holder is still worth keeping.
 type LostWait struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Waiter        *TxnID                 `protobuf:"bytes,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
 	Call          uint64                 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
+	Claim         *Need                  `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostWait) Reset() {
 	*x = LostWait{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	mi := &file_rowlock_wire_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +634,7 @@ func (x *LostWait) String() string {
 func (*LostWait) ProtoMessage() {}
 
 func (x *LostWait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	mi := &file_rowlock_wire_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +647,7 @@ func (x *LostWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWait.ProtoReflect.Descriptor instead.
 func (*LostWait) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LostWait) GetWaiter() *TxnID {
@@ -574,6 +662,13 @@ func (x *LostWait) GetCall() uint64 {
 		return x.Call
 	}
 	return 0
+}
+
+func (x *LostWait) GetClaim() *Need {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 type Order struct {
@@ -592,7 +687,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[4]
+	mi := &file_rowlock_wire_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +699,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[4]
+	mi := &file_rowlock_wire_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +712,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Order) GetShard() uint32 {
@@ -683,7 +778,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[5]
+	mi := &file_rowlock_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +790,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[5]
+	mi := &file_rowlock_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +803,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Finding) GetId() uint64 {
@@ -736,7 +831,7 @@ var File_rowlock_wire_search_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/search.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xbd\x02\n" +
+	"\x19rowlock/wire/search.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe9\x02\n" +
 	"\x04Edge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.rowlock.wire.Edge.KindR\x04kind\x12\x12\n" +
@@ -749,13 +844,20 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\bpriority\x18\t \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06weight\x18\n" +
 	" \x01(\x03R\x06weight\x12\x12\n" +
-	"\x04born\x18\v \x01(\x10R\x04born\"2\n" +
+	"\x04born\x18\v \x01(\x10R\x04born\x12*\n" +
+	"\x06wanted\x18\f \x01(\v2\x12.rowlock.wire.NeedR\x06wanted\"2\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WAITS\x10\x00\x12\t\n" +
 	"\x05NEEDS\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
-	"\x04HELD\x10\x03\"\xeb\x01\n" +
+	"\x04HELD\x10\x03\"f\n" +
+	"\x04Need\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x0e\n" +
+	"\x02lo\x18\x03 \x01(\fR\x02lo\x12\x0e\n" +
+	"\x02hi\x18\x04 \x01(\fR\x02hi\x12\x14\n" +
+	"\x05cover\x18\x05 \x01(\bR\x05cover\"\xeb\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -771,10 +873,11 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\x04R\x04part\x12\x14\n" +
 	"\x05shown\x18\x05 \x01(\bR\x05shown\x12*\n" +
-	"\x04lost\x18\x06 \x01(\v2\x16.rowlock.wire.LostWaitR\x04lost\"K\n" +
+	"\x04lost\x18\x06 \x01(\v2\x16.rowlock.wire.LostWaitR\x04lost\"u\n" +
 	"\bLostWait\x12+\n" +
 	"\x06waiter\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06waiter\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\x04R\x04call\"\xb5\x02\n" +
+	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
+	"\x05claim\x18\x03 \x01(\v2\x12.rowlock.wire.NeedR\x05claim\"\xb5\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -816,37 +919,40 @@ func file_rowlock_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rowlock_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rowlock_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rowlock_wire_search_proto_goTypes = []any{
 	(Edge_Kind)(0),        // 0: rowlock.wire.Edge.Kind
 	(Order_Step)(0),       // 1: rowlock.wire.Order.Step
 	(Finding_Standing)(0), // 2: rowlock.wire.Finding.Standing
 	(*Edge)(nil),          // 3: rowlock.wire.Edge
-	(*Report)(nil),        // 4: rowlock.wire.Report
-	(*Hop)(nil),           // 5: rowlock.wire.Hop
-	(*LostWait)(nil),      // 6: rowlock.wire.LostWait
-	(*Order)(nil),         // 7: rowlock.wire.Order
-	(*Finding)(nil),       // 8: rowlock.wire.Finding
-	(*TxnID)(nil),         // 9: rowlock.wire.TxnID
-	(*Cycle)(nil),         // 10: rowlock.wire.Cycle
-	(*Wait)(nil),          // 11: rowlock.wire.Wait
+	(*Need)(nil),          // 4: rowlock.wire.Need
+	(*Report)(nil),        // 5: rowlock.wire.Report
+	(*Hop)(nil),           // 6: rowlock.wire.Hop
+	(*LostWait)(nil),      // 7: rowlock.wire.LostWait
+	(*Order)(nil),         // 8: rowlock.wire.Order
+	(*Finding)(nil),       // 9: rowlock.wire.Finding
+	(*TxnID)(nil),         // 10: rowlock.wire.TxnID
+	(*Cycle)(nil),         // 11: rowlock.wire.Cycle
+	(*Wait)(nil),          // 12: rowlock.wire.Wait
 }
 var file_rowlock_wire_search_proto_depIdxs = []int32{
 	0,  // 0: rowlock.wire.Edge.kind:type_name -> rowlock.wire.Edge.Kind
-	3,  // 1: rowlock.wire.Report.edges:type_name -> rowlock.wire.Edge
-	8,  // 2: rowlock.wire.Report.finding:type_name -> rowlock.wire.Finding
-	6,  // 3: rowlock.wire.Hop.lost:type_name -> rowlock.wire.LostWait
-	9,  // 4: rowlock.wire.LostWait.waiter:type_name -> rowlock.wire.TxnID
-	1,  // 5: rowlock.wire.Order.step:type_name -> rowlock.wire.Order.Step
-	5,  // 6: rowlock.wire.Order.hops:type_name -> rowlock.wire.Hop
-	10, // 7: rowlock.wire.Order.cycle:type_name -> rowlock.wire.Cycle
-	2,  // 8: rowlock.wire.Finding.hops:type_name -> rowlock.wire.Finding.Standing
-	11, // 9: rowlock.wire.Finding.shown:type_name -> rowlock.wire.Wait
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 1: rowlock.wire.Edge.wanted:type_name -> rowlock.wire.Need
+	3,  // 2: rowlock.wire.Report.edges:type_name -> rowlock.wire.Edge
+	9,  // 3: rowlock.wire.Report.finding:type_name -> rowlock.wire.Finding
+	7,  // 4: rowlock.wire.Hop.lost:type_name -> rowlock.wire.LostWait
+	10, // 5: rowlock.wire.LostWait.waiter:type_name -> rowlock.wire.TxnID
+	4,  // 6: rowlock.wire.LostWait.claim:type_name -> rowlock.wire.Need
+	1,  // 7: rowlock.wire.Order.step:type_name -> rowlock.wire.Order.Step
+	6,  // 8: rowlock.wire.Order.hops:type_name -> rowlock.wire.Hop
+	11, // 9: rowlock.wire.Order.cycle:type_name -> rowlock.wire.Cycle
+	2,  // 10: rowlock.wire.Finding.hops:type_name -> rowlock.wire.Finding.Standing
+	12, // 11: rowlock.wire.Finding.shown:type_name -> rowlock.wire.Wait
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_search_proto_init() }
@@ -861,7 +967,7 @@ func file_rowlock_wire_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_search_proto_rawDesc), len(file_rowlock_wire_search_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

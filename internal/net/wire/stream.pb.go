@@ -231,7 +231,9 @@ type Entry struct {
 	// It holds for all of the client's branches, and comes only once the shard is frozen.
 	Silence *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Its waits, as the LOCKs for shadows. They replace the earlier ones, so an entry with nothing in it says that it has none.
-	Waits         []*Request `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`
+	Waits []*Request `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`
+	// As in its latest PROGRESS. It comes with a head, or alone.
+	EndedCalls    uint64 `protobuf:"varint,23,opt,name=ended_calls,json=endedCalls,proto3" json:"ended_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *Entry) GetWaits() []*Request {
 		return x.Waits
 	}
 	return nil
+}
+
+func (x *Entry) GetEndedCalls() uint64 {
+	if x != nil {
+		return x.EndedCalls
+	}
+	return 0
 }
 
 // What a branch has apart from its locks.
@@ -569,7 +578,7 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06missed\x18\x04 \x01(\bR\x06missed\x12\x1c\n" +
-	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\"\xe1\x01\n" +
+	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\"\x82\x02\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12&\n" +
@@ -577,7 +586,9 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
 	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12+\n" +
-	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\"\xaa\x02\n" +
+	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\x12\x1f\n" +
+	"\vended_calls\x18\x17 \x01(\x04R\n" +
+	"endedCalls\"\xaa\x02\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +

@@ -246,3 +246,19 @@ func TestAHolderInABacklogHoldsNobodyUp(t *testing.T) {
 		})
 	}
 }
+
+func TestAFewCallsLeaveTheirBacklogInHalfASecondAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	client, waiting := d.Clients[0], 25
+	d.Partition(client.Host, d.etcd.shards[0].owner.node.Host, 3*time.Second)
+	for key := range waiting {
+		client.After(time.Duration(key)*100*time.Millisecond, func() { d.begin(client).lock(0, keyspace.Exclusive, key, func(error) { waiting-- }) })
+	}
+	for waiting == 25 {
+		d.Step()
+	}
+	if d.run(500 * time.Millisecond); waiting > 0 {
+		t.Errorf("%d still wait", waiting)
+	}
+}

@@ -42,7 +42,7 @@ func (s lostWait) withdraw() {
 	c.After(0, func() { c.Holder.Withdraw(s.call, c.Clock()) })
 }
 
-func TestACycleThroughALostWaitEndsInTimeAndCostsOnlyItsOwnTransaction(t *testing.T) {
+func TestACycleThroughALostWaitEndsInTimeWithItsWeakestAsTheVictim(t *testing.T) {
 	for name, c := range map[string]struct {
 		keys  int
 		fault func(lostWait)
@@ -67,8 +67,8 @@ func TestACycleThroughALostWaitEndsInTimeAndCostsOnlyItsOwnTransaction(t *testin
 			c.fault(s)
 			s.wantCycleEnded(t, s.holder, s.held, 1)
 			s.run(20 * time.Second)
-			if err := s.waiter.Cause(); !errors.Is(err, holder.ErrAborted) || errors.Is(err, deadlock.Err) || s.holder.Cause() != nil {
-				t.Errorf("the waiter has ended with %v, and the holder with %v", err, s.holder.Cause())
+			if !errors.Is(s.holder.Cause(), deadlock.Err) || s.waiter.Cause() != nil {
+				t.Errorf("the waiter has ended with %v, and the holder with %v", s.waiter.Cause(), s.holder.Cause())
 			}
 		})
 	}
@@ -171,8 +171,10 @@ func TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack(t *testing.T) {
 	s.Pause(&s.waiter.client.Process, 20*time.Second)
 	s.Deafen(owner.Host, standby.Host|s.holder.client.Host, time.Minute)
 	s.After(100*time.Millisecond, s.failOver)
-	if s.wantCycleEnded(t, s.holder, s.held, 1); s.holder.Cause() != nil {
-		t.Errorf("the victim has not come back: %v", s.holder.Cause())
+	var judge *Node
+	s.onVerdict = func(n *Node, _ *Client) { judge = n }
+	if s.wantCycleEnded(t, s.holder, s.held, 1); judge != standby || !errors.Is(s.holder.Cause(), deadlock.Err) {
+		t.Errorf("the victim has not come back for a second verdict: %v", s.holder.Cause())
 	}
 }
 
@@ -195,4 +197,94 @@ func TestALostWaitOfAPreparedTransactionAbortsNobody(t *testing.T) {
 	if d.run(3 * time.Second); live.Cause() != nil && !errors.Is(live.Cause(), deadlock.Err) {
 		t.Error(live.Cause())
 	}
+}
+
+// The waiter's client is paused before it can reach the next owner. Then the holder waits for it.
+func TestALostWaitThatIsOverMakesNoVictim(t *testing.T) {
+	isolate := func(s lostWait) { s.Partition(s.etcd.shards[s.awaited].owner.node.Host, Etcd, time.Minute) }
+	for name, c := range map[string]struct{ before, after func(lostWait) }{
+		"it is withdrawn at an isolated owner": {before: isolate},
+		"an earlier call is still out": {before: func(s lostWait) {
+			s.take(s.begin(s.Clients[1]), s.held, 2)
+			s.withdraw()
+			s.waiter.lock(s.held, keyspace.Exclusive, 2, ignore)
+			s.run(20 * time.Millisecond)
+			*s.call = holder.Call{}
+			s.waiter.start(s.call, s.call.SetLock(64, keyspace.Table(s.awaited), keyspace.Exclusive, false, consecutive(1, 1)), ignore)
+			s.run(50 * time.Millisecond)
+			isolate(s)
+		}},
+		"its transaction is large": {before: func(s lostWait) {
+			c := new(holder.Call)
+			s.waiter.start(c, c.SetLock(64, keyspace.Table(s.held), keyspace.Exclusive, false, consecutive(2, keyspace.ManyKeys)), ignore)
+			s.run(20 * time.Millisecond)
+			isolate(s)
+		}},
+		"the shard of its lock then moves": {isolate, func(s lostWait) {
+			s.Move(s.held, s.etcd.shards[s.apart(3)[2]].owner.node, func(_, _ *Node) {})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLostWait(1)
+			c.before(s)
+			s.withdraw()
+			s.run(10 * time.Millisecond)
+			if s.Pause(&s.waiter.client.Process, 5*time.Second); c.after != nil {
+				c.after(s)
+			}
+			s.wantNoVictim(t)
+		})
+	}
+}
+
+func (s lostWait) wantNoVictim(t *testing.T) {
+	t.Helper()
+	s.holder.lock(s.held, keyspace.Exclusive, 1, ignore)
+	if s.run(6 * time.Second); s.waiter.Cause() != nil || s.holder.Cause() != nil {
+		t.Errorf("the waiter has ended with %v, and the holder with %v", s.waiter.Cause(), s.holder.Cause())
+	}
+}
+
+func TestALostWaitMakesNoVictimOnceItsHolderHasUnlockedTheKey(t *testing.T) {
+	s := newLostWait(1)
+	s.take(s.holder, s.awaited, 2)
+	s.Pause(&s.waiter.client.Process, 7*time.Second)
+	s.failOver()
+	s.run(2 * time.Second)
+	c := new(holder.Call)
+	s.holder.start(c, c.SetUnlock(64, keyspace.Table(s.awaited), 0, consecutive(1, 1)), func(err error) { must(0, err) })
+	s.run(time.Second)
+	s.wantNoVictim(t)
+}
+
+// Its client reaches no other owner. A searcher that is not first has just had a report, and would get the next in 20 ms.
+func TestAllSearchersHearAtOnceThatAWaitForAMirroredHolderHasEnded(t *testing.T) {
+	s := newLostWait(1)
+	s.run(50 * time.Millisecond)
+	s.Partition(s.waiter.client.Host, ^(s.waiter.client.Host | s.etcd.shards[s.awaited].owner.node.Host), 5*time.Second)
+	other := s.begin(s.Clients[1])
+	s.take(other, s.held, 2)
+	other.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.run(5 * time.Millisecond)
+	s.withdraw()
+	s.run(3 * time.Millisecond)
+	s.failOver()
+	s.wantNoVictim(t)
+}
+
+// The client dies before it hears that one part would coarsen, and so before it can ask for that again.
+func TestACycleThroughAPartThatWouldCoarsenEndsInTimeThoughItsClientDies(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	large, small := d.begin(d.AddClient(time.Minute)), d.begin(d.Clients[0])
+	d.run(time.Second)
+	tables, full := d.apart(2), new(holder.Call)
+	large.start(full, full.SetLock(64, keyspace.Table(tables[0]), keyspace.Exclusive, false, consecutive(2, 10_000)), ignore)
+	d.take(large, tables[1], 2)
+	d.take(small, tables[0], 1)
+	d.run(20 * time.Millisecond)
+	d.Deafen(^large.client.Host, large.client.Host, time.Minute)
+	lockBoth(large, tables[0], tables[1], 1, ignore)
+	d.run(20 * time.Millisecond)
+	d.Crash(&large.client.Process, true)
+	d.wantCycleEnded(t, small, tables[1], 2)
 }

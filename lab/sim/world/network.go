@@ -176,6 +176,9 @@ func (k *conn) request(b []byte) {
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", n.Name, k.client.Name, k.number, w.showRequest(k.client, r))
 	}
+	if n.world.OnDelivery != nil {
+		n.world.OnDelivery(r)
+	}
 	k.far.NoteWait(n.world.Now - k.up.arrived + n.world.Lateness)
 	if r.Epoch != 0 {
 		n.touch(int(r.Shard))

@@ -57,7 +57,6 @@ func TestACallThatHasSteppedAsideOnceHoldsUpNoKeyOutsideTheRange(t *testing.T) {
 
 // Rule 13.2. The owner is cut off from the standby, and confirms the withdrawal before it fails.
 func TestAMirroredWaitWhoseWithdrawalItsOwnerHasHeardMakesNoVictim(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBedWithStandbys()
 	tables, waiter, weaker := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	waiter.Durable, weaker.Durable, weaker.Priority = true, true, -1

@@ -68,6 +68,8 @@ type World struct {
 	// OnOrder and OnReport, unless nil, are shown what passes between searchers and owners, as it is sent.
 	OnOrder  func(to *Node, o *wire.Order)
 	OnReport func(from *Node, r *wire.Report)
+	// OnDelivery, unless nil, is shown each request as an owner reads it.
+	OnDelivery func(*wire.Request)
 
 	observer Observer
 	events   agenda.Agenda[time.Duration, event]

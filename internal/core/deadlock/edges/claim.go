@@ -184,8 +184,15 @@ func (r *Reporter) askNextHolding(c *claim) {
 }
 
 func (c *claim) isBlockedBy(h *held.Holding) (is bool) {
-	h.InTheWay(c.asNeed(), func(_ *held.Claim, l held.Lock) bool { is = c.counts(l); return !is })
+	c.stoppedBy(h, func(*held.Claim, held.Lock) bool { is = true; return false })
 	return is
+}
+
+// stoppedBy yields the locks of h, which may be nil, that give it an edge from c.
+func (c *claim) stoppedBy(h *held.Holding, yield func(*held.Claim, held.Lock) bool) {
+	if h != nil {
+		h.InTheWay(c.asNeed(), func(in *held.Claim, l held.Lock) bool { return !c.counts(l) || yield(in, l) })
+	}
 }
 
 // widen sees to it that an audience is told of n and of its claim's holders, if there have been any.

@@ -28,7 +28,9 @@
 //  7. CONFIRM and CUT succeed if no pin has broken, and the CHECK is less than [wire.PinLife] old.
 //  8. A hop that rests only on what the holder's waiting call has been granted is a part, and is recalled instead.
 //     It counts as held once its recall is [wire.Patience] old.
-//  9. No hop stands that leads to a victim.
+//  9. No hop stands that leads to a victim, or to a call that the holder's client has said is over.
+//  10. A hop may name a wait that has been lost with an earlier epoch. It stands while its holder is in the way of its claim,
+//     and its client has not come to repeat or withdraw it.
 //
 // # Example
 //

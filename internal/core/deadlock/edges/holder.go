@@ -37,6 +37,7 @@ type holdKey struct {
 
 func (h *hold) describe(m *wire.Edge) {
 	m.Kind, m.Claim, m.Client, m.Seq = wire.Edge_HELD, h.claim.number, h.holder.id.Client, h.holder.id.Seq
+	m.Wanted = h.wanted()
 }
 
 // A gain is a range that has been granted, and how far it has been compared with the claims.

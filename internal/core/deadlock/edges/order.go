@@ -27,11 +27,11 @@ type check struct {
 	inChecks list.Link[check]
 }
 
-// A pin is one hop. It is in the lists of its wait and both branches for as long as it has stood, and has none of them otherwise.
+// A pin is one hop. It is in the lists of its wait and both branches for as long as it has stood, and has only a standing otherwise.
 type pin struct {
 	standing                   wire.Finding_Standing
 	wait                       *wait
-	lost                       *wire.Hop // in place of all the rest
+	lost                       *lostWait // in place of wait and waiter
 	waiter, holder             *holder
 	part                       uint64
 	at                         clock.Time
@@ -59,9 +59,7 @@ func (f *Feed) Obey(o *wire.Order, now clock.Time) *wire.Finding {
 	case wire.Order_CUT_WHOLE, wire.Order_RECALL:
 		c := f.check(o, finding, now)
 		cycle := &wire.Cycle{Waits: finding.Shown, Length: uint32(len(o.Hops))}
-		if finding.Shown = nil; slices.ContainsFunc(c.pins, func(p pin) bool { return p.lost != nil }) {
-			cycle = nil
-		}
+		finding.Shown = nil
 		r.recall(c, now)
 		r.conclude(c, o.Step == wire.Order_CUT_WHOLE, finding, cycle)
 	}
@@ -78,8 +76,8 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 	r.checks.Push(c, &c.inChecks)
 	for i, hop := range o.Hops {
 		p := &c.pins[i]
-		if hop.GetLost() != nil {
-			p.lost, p.standing = hop, r.cfg.JudgeLost(hop)
+		if hop.GetLost() != nil && !keyspace.Mode(hop.Lost.Claim.GetMode()).Valid() {
+			p.standing = r.judgeEnd(hop)
 		} else if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
 			finding.Shown = append(finding.Shown, p.show(met))
 		}
@@ -93,29 +91,41 @@ func (r *Reporter) holderIn(hop *wire.Hop) *locktable.Branch {
 }
 
 func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
+	var lost *lostWait
+	if hop.GetLost() != nil {
+		lost = lostWaitOf(hop.Lost)
+	}
 	w, b := r.waits[hop.GetWait()], r.holderIn(hop)
-	if w == nil {
+	if w == nil && (lost == nil || r.cfg.JudgeLost(lost.waiter, lost.call) != wire.Finding_HELD) {
 		p.standing = wire.Finding_ENDED
 		return met
 	}
-	if b == nil || b.Doomed() || b == w.Branch {
+	if b == nil || b.Doomed() || w != nil && b == w.Branch || hop.Part != 0 && r.cfg.Ended(b, hop.Part) {
 		return met
 	}
 	h := r.holderOf(b)
-	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, at: now}
-	w.pins.Push(p, &p.inWait)
-	p.waiter.waiting.Push(p, &p.inWaiter)
-	h.pins.Push(p, &p.inHolder)
+	*p = pin{wait: w, lost: lost, holder: h, part: hop.Part, at: now}
+	if h.pins.Push(p, &p.inHolder); w != nil {
+		p.waiter = r.holderOf(w.Branch)
+		w.pins.Push(p, &p.inWait)
+		p.waiter.waiting.Push(p, &p.inWaiter)
+	}
 	if p.standing, met = p.look(); p.standing == wire.Finding_LAPSED {
-		r.breakPin(p, p.standing)
-		for i := range w.needs { // rule 4
-			for n := &w.needs[i]; n != nil; n = n.cover {
-				r.testHold(r.holds[holdKey{n.claim, h}])
-			}
+		if r.breakPin(p, p.standing); w != nil {
+			r.testEdges(w, h)
 		}
-		r.lookSoon(w)
 	}
 	return met
+}
+
+// testEdges is rule 4.
+func (r *Reporter) testEdges(w *wait, h *holder) {
+	for i := range w.needs {
+		for n := &w.needs[i]; n != nil; n = n.cover {
+			r.testHold(r.holds[holdKey{n.claim, h}])
+		}
+	}
+	r.lookSoon(w)
 }
 
 // A meeting is where a wait runs into a lock.
@@ -127,19 +137,27 @@ type meeting struct {
 
 // look reads off the lock table whether the holder is in the way of the wait.
 func (p *pin) look() (standing wire.Finding_Standing, met meeting) {
-	holding := p.holder.branch.Held.Holding(p.wait.Holding.Table.ID)
-	if holding == nil {
-		return wire.Finding_LAPSED, met
-	}
-	p.wait.StoppedBy(holding, func(in *held.Claim, l held.Lock) bool {
+	meet := func(in *held.Claim, l held.Lock) bool {
 		if p.isPart(l) {
 			standing = wire.Finding_PART
 			return true
 		}
 		standing, met = wire.Finding_HELD, meeting{in.Mode, overlap(in, l.Keys), in.Form == held.Coarsened || l.Form == held.Coarsened}
 		return false
-	})
+	}
+	if holding := p.holder.branch.Held.Holding(p.table()); p.lost != nil {
+		p.lost.stoppedBy(holding, meet)
+	} else if holding != nil {
+		p.wait.StoppedBy(holding, meet)
+	}
 	return standing, met
+}
+
+func (p *pin) table() keyspace.Table {
+	if p.lost != nil {
+		return p.lost.table
+	}
+	return p.wait.Holding.Table.ID
 }
 
 // isPart is rule 8. A part that has been granted again since its recall has not been recalled.
@@ -171,8 +189,13 @@ func overlap(c *held.Claim, r keyspace.Range) keyspace.Range {
 }
 
 func (p *pin) show(met meeting) *wire.Wait {
-	b := p.wait.Branch
-	shown := deadlock.Wait{Waiter: b.ID, Holder: p.holder.id, Label: b.Label, Table: p.wait.Holding.Table.ID, Mode: met.mode, Keys: met.keys, Gap: met.gap}.Wire()
+	w := deadlock.Wait{Holder: p.holder.id, Table: p.table(), Mode: met.mode, Keys: met.keys, Gap: met.gap}
+	if p.lost != nil {
+		w.Waiter = p.lost.waiter
+	} else {
+		w.Waiter, w.Label = p.waiter.id, p.wait.Branch.Label
+	}
+	shown := w.Wire()
 	shown.Lo, shown.Hi = shown.Lo[:min(len(shown.Lo), shownKeyLen)], shown.Hi[:min(len(shown.Hi), shownKeyLen)]
 	return shown
 }
@@ -190,10 +213,12 @@ func (r *Reporter) testPin(p *pin) {
 }
 
 func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
-	p.wait.pins.Remove(&p.inWait)
+	if p.wait != nil {
+		p.wait.pins.Remove(&p.inWait)
+		p.waiter.waiting.Remove(&p.inWaiter)
+		r.tidy(p.waiter)
+	}
 	p.holder.pins.Remove(&p.inHolder)
-	p.waiter.waiting.Remove(&p.inWaiter)
-	r.tidy(p.waiter)
 	r.tidy(p.holder)
 	*p = pin{standing: standing}
 }
@@ -202,10 +227,10 @@ func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
 func (r *Reporter) confirm(c *check, finding *wire.Finding) {
 	for i := range c.pins {
 		p := &c.pins[i]
-		if p.wait != nil {
+		if p.lost != nil && r.cfg.JudgeLost(p.lost.waiter, p.lost.call) != wire.Finding_HELD {
+			r.breakPin(p, wire.Finding_ENDED)
+		} else if p.holder != nil {
 			r.testPin(p)
-		} else if p.lost != nil {
-			p.standing = r.cfg.JudgeLost(p.lost)
 		}
 		finding.Hops = append(finding.Hops, p.standing)
 	}
@@ -255,7 +280,7 @@ func (r *Reporter) conclude(c *check, cut bool, finding *wire.Finding, cycle *wi
 
 func (r *Reporter) unpin(c *check) {
 	for i := range c.pins {
-		if p := &c.pins[i]; p.wait != nil {
+		if p := &c.pins[i]; p.holder != nil {
 			r.breakPin(p, wire.Finding_LAPSED)
 		}
 	}

@@ -33,12 +33,15 @@ type Config struct {
 
 	Branch  func(deadlock.TxnID) *locktable.Branch                  // or nil
 	Heard   func(*locktable.Branch) (at clock.Time, connected bool) // when its session's latest request was read
-	Condemn func(b *locktable.Branch, _ *wire.Cycle, overdue bool)  // it must doom the branch. There is no cycle to show if a wait was lost
+	Condemn func(b *locktable.Branch, _ *wire.Cycle, overdue bool)  // it must doom the branch
 	Recall  func(b *locktable.Branch, call uint64)
 	Pass    func(*locktable.Wait)
 	Refuse  func(*locktable.Wait) // for want of memory; it must end the wait
 
-	JudgeLost func(*wire.Hop) wire.Finding_Standing // see wire.LostWait
+	// These are for rule 10.
+	JudgeLost func(waiter deadlock.TxnID, call uint64) wire.Finding_Standing // see wire.LostWait
+	Survived  func(*locktable.Branch) bool                                   // it has come from the epoch before, and is not ending
+	Ended     func(b *locktable.Branch, call uint64) bool                    // its client has said so
 }
 
 // A Reporter is the locktable.Observer of one shard.

@@ -163,7 +163,7 @@ func (r *Reporter) report(w *wait, to audience) bool {
 }
 
 func outlivesOwner(n need) bool {
-	return n.claim.outlivesOwner || n.cover != nil && outlivesOwner(*n.cover)
+	return n.claim != nil && n.claim.outlivesOwner || n.cover != nil && outlivesOwner(*n.cover)
 }
 
 // setNeeds takes up the new claims before it lets go of the earlier ones, so that those in both keep their holders.
@@ -206,6 +206,9 @@ func (r *Reporter) withdraw(w *wait) {
 	}
 	for p := range w.pins.All {
 		r.breakPin(p, wire.Finding_ENDED)
+	}
+	if slices.ContainsFunc(w.needs, outlivesOwner) { // a searcher that missed its end would go on counting it
+		r.hurryEnd(&w.waits)
 	}
 	r.retract(&w.waits)
 	r.retract(&w.behind.edge)

@@ -41,7 +41,7 @@
 //
 //  10. The edges of an epoch outlast it, since a client that has failed too will not repeat its waits. The next owner is asked about each
 //     waiter and holder. A wait counts again if its client has not come to that owner within [wire.Patience], and is forgotten once it has.
-//  11. Nobody can confirm such a wait. So its own transaction is the weakest of any cycle through it, and is told of no deadlock.
+//     That owner checks such a hop by its keys, and the cycle is tried like any other.
 //
 // # Example
 //

@@ -2,7 +2,6 @@ package search
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -16,7 +15,7 @@ const (
 	mostUnanswered = int(wire.LongestDoubt / askEvery)
 )
 
-// A loss is what a source has once its feed no longer tells of it (rules 10 and 11).
+// A loss is what a source has once its feed no longer tells of it (rule 10).
 type loss struct {
 	successor  *source            // a later epoch, or nil
 	unsure     list.List[edge]    // the waits, unless the successor has said that they still count; and the holders
@@ -34,19 +33,18 @@ func (src *source) served() *source {
 
 // keep is for a source that has left its feed.
 func (s *Searcher) keep(src *source) {
-	src.feed.edges -= len(src.edges)
+	for id, e := range src.edges {
+		if e.kind == wire.Edge_BEHIND {
+			s.remove(src, id)
+		} else {
+			src.feed.edges -= e.size()
+		}
+	}
 	src.feed, src.loss = nil, &loss{}
 	s.lost = append(s.lost, src)
 	if s.counts.Edges > s.cfg.MaxEdges/2 {
 		s.forget(src)
 		return
-	}
-	for id, e := range src.edges {
-		if e.kind == wire.Edge_BEHIND || e.rank != nil && e.rank.isPrepared() { // which cannot be aborted, and no other may be for a guess
-			s.remove(src, id)
-		} else if e.rank != nil {
-			e.rank.priority = math.MinInt64
-		}
 	}
 	src.doubt()
 	s.forgetIfSpent(src)

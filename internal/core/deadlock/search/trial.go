@@ -124,7 +124,8 @@ func newTrial(cycle []*edge) *trial {
 			Wait: waits.ends[forward].name.number, Client: next.id.Client, Seq: next.id.Seq, Part: next.call, Shown: len(t.hops) < maxShown,
 		}})
 		if o := t.hops[len(t.hops)-1].order; waits.source.loss != nil {
-			o.Wait, o.Lost, o.Shown = 0, waits.rank.lostWait(), false
+			o.Wait, o.Lost = 0, waits.rank.lostWait()
+			o.Lost.Claim = held.wanted
 		}
 	}
 	return t
@@ -174,11 +175,7 @@ func (s *Searcher) advance(t *trial) {
 	}
 }
 
-// shown returns nil if a wait was lost.
 func (t *trial) shown() *wire.Cycle {
-	if slices.ContainsFunc(t.hops, func(h hop) bool { return h.order.Lost != nil }) {
-		return nil
-	}
 	cycle := &wire.Cycle{Length: uint32(len(t.hops))}
 	for _, h := range t.hops[:min(len(t.hops), maxShown)] {
 		cycle.Waits = append(cycle.Waits, h.shown)

@@ -1,0 +1,22 @@
+package wire
+
+// EndedCalls is some calls of a transaction that wait no more: all below a floor, and any of the EndedWindow from there on.
+type EndedCalls uint64
+
+// EndedWindow is how many concurrent calls are told apart.
+const EndedWindow = 16
+
+// EndedBelow returns those below floor.
+func EndedBelow(floor uint64) EndedCalls { return EndedCalls(floor << EndedWindow) }
+
+func (e EndedCalls) floor() uint64 { return uint64(e) >> EndedWindow }
+
+func (e EndedCalls) bit(call uint64) EndedCalls {
+	return 1 << (call - e.floor()) & (1<<EndedWindow - 1)
+}
+
+// With adds a call, if that lies in the window.
+func (e EndedCalls) With(call uint64) EndedCalls { return e | e.bit(call) }
+
+// Has is false for a call that is open, and may be for one that has ended.
+func (e EndedCalls) Has(call uint64) bool { return call < e.floor() || e&e.bit(call) != 0 }
