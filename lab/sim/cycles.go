@@ -198,7 +198,7 @@ func (r *run) outageSince(since time.Duration, shards uint64, mirrored bool) (un
 func (r *run) findNeeds() (needs []timedNeed) {
 	before, now := r.needs, map[need]time.Duration{}
 	add := func(n need, since time.Duration) {
-		if n.call.state != returned && n.call.txn != n.holder {
+		if n.call.state != returned && !n.call.failing && n.call.txn != n.holder {
 			needs = append(needs, timedNeed{n, since})
 		}
 	}
@@ -341,6 +341,16 @@ func (r *run) noteWithdrawn(t *txn, shard int, first, last uint64) {
 		if c.Number() >= first && c.Number() <= last {
 			c.blockers = slices.DeleteFunc(c.blockers, func(b blocker) bool { return b.shard == shard })
 			c.heldIn, c.withdrawn = r.shardsHeld(t), c.withdrawn|1<<shard
+		}
+	}
+}
+
+// noteFailing follows a client's word that calls wait no more. It may die before they have returned.
+func (r *run) noteFailing(t *txn, ended wire.EndedCalls) {
+	for _, c := range t.calls {
+		c.failing = c.failing || c.locks() && c.Number() != 0 && ended.Has(c.Number())
+		if c.failing && c.Err == nil {
+			r.fail(Visible, "%s is said to have ended", c)
 		}
 	}
 }

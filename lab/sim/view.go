@@ -105,6 +105,8 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	}
 	if t := r.txn(m.Txn); m.Op == wire.Op_UNDO {
 		r.noteWithdrawn(t, int(m.Shard), m.Call, m.LastCall)
+	} else if m.Op == wire.Op_PROGRESS && m.Txn == t.Seq {
+		r.noteFailing(t, wire.EndedCalls(m.EndedCalls))
 	} else if m.Op == wire.Op_PREPARE && m.Txn != t.Seq && m.Prepared.Step != wire.Prepared_FIND {
 		r.noteWithdrawn(t, int(m.Shard), 0, math.MaxUint64)
 	}
