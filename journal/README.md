@@ -3,7 +3,7 @@
 One file for each key decision. Each opens with five lines: the problem, the options, the choice, the deciding number, and whether it still stands.
 Then it names the commits that have the code of what lost, or says that there is none, and goes on to every option's numbers and the wrong guesses.
 A file keeps the words and the paths of its day; [the list at the end](#older-words) has the present words.
-All checks and reviews were model-run: a reviewer, a tester or a reader in these files is a model, and so is whoever did something "by hand".
+All checks and reviews were model-run.
 Figures here are those that the decision was made on, often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Where to begin
@@ -171,7 +171,7 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [protocol-versions](protocol-versions.md) | each side names a range, and a node that fits nowhere stays out |
 | [trust-model](trust-model.md) | who may do what |
 | [callers](callers.md) | charge everything to its caller, and take back what waits for it |
-| [attacking-the-callers](attacking-the-callers.md) | a second attacker: full memory, small nodes, forged messages |
+| [attacking-the-callers](attacking-the-callers.md) | a second model-run attack: full memory, small nodes, forged messages |
 | [words-and-constants](words-and-constants.md) | the field's words, times derived from the contract, and what has grown |
 | **Checking** | |
 | [promises](promises.md) | what the brief and the documents promised at 01b90d7, which every later check is held to |

@@ -8,7 +8,7 @@
 
 *The code of what lost.* The other options were not built, so they have no commit.
 
-Someone who had written neither package `callers` nor credit read both, and added eleven offences to `TestNoOffenceHarmsABystander`. They forge a link's messages about leases, credit, progress,
+A model that had written neither package `callers` nor credit read both, and added eleven offences to `TestNoOffenceHarmsABystander`. They forge a link's messages about leases, credit, progress,
 yields, watches and probes, send costly or overfull requests, and fill lock memory. The bystanders now also close a ring twice a second. They work in the shard that the forger attacks.
 
 ## The defects

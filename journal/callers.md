@@ -60,7 +60,7 @@ We did not find out why more lock memory is worse. A likely cause is that a larg
 
 ## An independent test
 
-Someone who had not written this played a hostile client with a certificate of its own, and a stranger, against `rowlock up` on loopback. A bystander held eight locks and ran
+A model that had not written this played a hostile client with a certificate of its own, and a stranger, against `rowlock up` on loopback. A bystander held eight locks and ran
 about 400 transactions a second. Most runs had a node on four cores with 64 MiB of lock memory, and took 4 to 25 s. Each figure is from one run on a busy machine,
 where the p99 before an offence was 2 to 4 ms, so small ratios mean nothing. The programs are not in the repository, but each defect has a test that failed first.
 

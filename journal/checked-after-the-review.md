@@ -1,10 +1,10 @@
 # Every promise, checked from outside after the review's fixes
 
 - **Problem.** A review of `01b90d7` reproduced about [a hundred bugs](bugs/README.md). After their fixes, do [the promises](promises.md) hold for real clients while nodes fail under load?
-- **Options.** Trust the project's own checkers, which had passed that commit, or have a reviewer who wrote none of the code run a black-box one. This is the second.
+- **Options.** Trust the project's own checkers, which had passed that commit, or have a model that wrote none of the code run a black-box one. This is the second.
 - **Choice.** The checker that the list names, unchanged and with none of its optional excuses, and small programs for what it leaves out. They are not kept in the repository.
-- **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost. A second reviewer found the same in 2.7 million more at `e677ad0`.
-- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced. [A later check](#checked-again-after-the-known-issues-were-worked-on) has newer verdicts, and [a third](#checked-again-after-the-testers-finds-were-worked-on) has the newest.
+- **Deciding number.** In 2.7 million transactions and 923 faults at `d9dc139`, no key was held twice, no fence fell and no setting was lost. A second model-run review found the same in 2.7 million more at `e677ad0`.
+- **Status.** It stands. P17, P37, P40, P44 and P90 broke, and are known issues; those of P17 and P90 were found here. P7 and P19 break for a `LockAvailable` that waits for a shard, which was found here too. P8 held only with its exception. An old node crashed once during a downgrade, and that is not fully traced. [A later check](#checked-again-after-the-known-issues-were-worked-on) has newer verdicts, and [a third](#checked-again-after-those-finds-were-worked-on) has the newest.
 
 *The code of what lost.* No design lost here. The [check before the release](checked-before-release.md) is the one before this.
 
@@ -26,7 +26,7 @@ Five nodes and six client processes each have a network namespace on one machine
 
 An upgrade is a copy of the checker with both builds. Half of the client processes and of the commands are old. The nodes go to the new build one by one and back, with their own etcd and with an external one.
 In the third, a mixed cluster also meets kills, a pause, resets, a move of a coordinator, and full stops with old and empty folders. `01b90d7` stands for release 0.1.0, whose protocol it speaks.
-The last run is the second reviewer's. It came before `a2496a8`, which changes snapshots, and it has no upgrade.
+The last run is the second model-run review's. It came before `a2496a8`, which changes snapshots, and it has no upgrade.
 
 ## What broke
 
@@ -40,7 +40,7 @@ The last run is the second reviewer's. It came before `a2496a8`, which changes s
 | P13 | `LockAvailable` stopped short of free keys with no error, in most scenarios. | Fixed. It held from `d9dc139` on, but for clients and public APIs of the old build. |
 | P8 | Three times a `TryLock` failed long after the last rival had gone. The checker filed one of them under P13. In the two that were traced, `Entries` shows that a call which had timed out had kept its keys. | [Fixed](bugs/a-failed-call-keeps-its-keys.md), and not seen from `d9dc139` on. |
 | P8 | Once at `d9dc139`, in a storm, a key that `LockAvailable` had not returned was still taken 0.2 ms later. Its table had served again 3 ms before. The busy upgrades had four more of that kind. | Rule 2 allows it, for a shard that is away or moving. The strong form does not hold. That the client still took the shard for away is inferred, not shown. |
-| P67 | At `d9dc139`, a `LockAvailable` yielded while one of its shards was paused, and was said to hold nobody up. | P67 held: another call had waited 98 ms for a key that this very call had taken, and the checker leaves those out. The second reviewer no longer had that history, but got such a yield in the simulator, and none without a rival. Yet the checker only assumes what rule 2 says, so it was not simply at fault: see the next row. |
+| P67 | At `d9dc139`, a `LockAvailable` yielded while one of its shards was paused, and was said to hold nobody up. | P67 held: another call had waited 98 ms for a key that this very call had taken, and the checker leaves those out. The second model-run review no longer had that history, but got such a yield in the simulator, and none without a rival. Yet the checker only assumes what rule 2 says, so it was not simply at fault: see the next row. |
 | P7, P19 | In the simulator at `e677ad0`, a `LockAvailable` on a sharded table kept the key of its first round while a later round waited for a paused shard. A rival for that key waited 1.3 s, until the call failed, or 0.2 s if the call could yield. | **Broken, and not fixed.** By rules 2 and 4, a call that waits for a shard holds none of its keys, and holds up nobody who wants the others. No key is held twice. `01b90d7` was not tried. |
 | P67 | At `f433078`, a call yielded after 78 ms to a shard that did not answer, with no fault. | Most likely too little CPU: a node logged just then that it was behind with its links. A call in the client's backlog counts as unanswered at once, as at `01b90d7`. Not seen on idle cores. |
 | P47, P79 | On busy cores, leases ran out during planned stops: 5 times at `f433078`, and 57 times in one upgrade. The examples that were read had a lease of 0.5 s. | Too little CPU: nodes logged that they were behind with those links. Not seen on idle cores. |
@@ -55,7 +55,7 @@ That the new nodes ran `b4a74eb` rests on the run's record: the logs name no ver
 The logs cannot show where the shard came from. They count moves, but name neither a shard nor its source. The panic names no shard either, and the clients' histories were not kept.
 The balancer takes from the fullest nodes, and among equals in the order of their names. If the other four had four shards each, which the logs do not show, one of the three came from the other old node and two from new ones.
 
-The stack fits a twin key: `Unlock` met an entry of the key tree that pointed past the end of its claim. Another reviewer gave the lock table of `01b90d7` over 400,000 random snapshots of the new build, and found no twins,
+The stack fits a twin key: `Unlock` met an entry of the key tree that pointed past the end of its claim. Another model-run review gave the lock table of `01b90d7` over 400,000 random snapshots of the new build, and found no twins,
 while a further move between two old tables readily made them. So a move between the two old nodes is the likely cause, and is not proven.
 [A later crash](#what-was-reported) at the same place, while all nodes were old, shows that such a move is enough.
 
@@ -94,7 +94,7 @@ Seed 4008802494 fails at `601aee2`. By its trace the oracle is at fault: a recov
 
 ## Checked again after the known issues were worked on
 
-A third reviewer, who wrote none of the code, repeated the check with new seeds. "The checker" is the unchanged one, with none of its optional excuses.
+A third model, which wrote none of the code, repeated the check with new seeds. "The checker" is the unchanged one, with none of its optional excuses.
 "The copy" has [three mends, stricter checks and more scenarios](#the-copy-of-the-checker). No key was held twice, no fence fell and no setting was lost in any run. No node of the new build crashed.
 
 | code | by | seed | scenarios | cores | transactions | faults | reported |
@@ -135,7 +135,7 @@ It has three mends. With them, the `storm` above holds.
 2. For P42, a lighter member may be spared if it has a long lease and a fault has touched it for 1.3 s or more (rule 14).
 3. For P44, a winner behind the public API is judged by the owner's `Waited`, and not by when its call returned.
 
-Another reader judged them from their code, and ran neither checker.
+Another model-run review judged them from their code, and ran neither checker.
 
 - **The first is confirmed.** It changes no check, and a caller acknowledges only what it has heard. But outside upgrades the copy no longer covers callers that do not acknowledge. The unchanged checker does.
 - **The second is rejected as written.** Rule 14 allows such a mend, but this one is wider. It takes any fault, also a node's, that began 1.3 s before the verdict, however short it was, and it lasts for up to 4 s after the cluster is well. So it would hide [a member that is passed over when it is back](bugs/a-member-that-is-back-is-passed-over-in-new-cycles.md). It should ask that this very client was silent for the default lease while the cycle stood. The copy's runs therefore say nothing of P42 for a lighter member with a long lease near a fault. The unchanged checker's runs are not affected.
@@ -180,7 +180,7 @@ Not tried this time: P15, P20, a release with no protocol in common, forged fram
 | 13 | A call is taken to wait unconfirmed if its client is silent, or if a sweep's link is overloaded or does not answer in 0.2 s. | The first follows from the choice of rule 12 over rule 14. The second is within P40's saved exception, but **wider than news that is one message old**: 0.2 s is a chosen figure, and the call may have returned long before. No run showed it. |
 | 14 | Asking again can add weight past 1,024 keys, after coarsening, or while lock memory is over 80% full. A silent member is passed over, and for up to 0.8 s after it is back. | The silent member and coarsened ranges were decided. Ranges that were asked for, full memory and those 0.8 s **weaken P42** beyond that. |
 
-Another reader then went through the weaker sentences. Each is now either justified, or an open bug for which the contract makes the whole promise again.
+Another model-run review then went through the weaker sentences. Each is now either justified, or an open bug for which the contract makes the whole promise again.
 
 | promise | what falls short | verdict |
 | --- | --- | --- |
@@ -194,9 +194,9 @@ Another reader then went through the weaker sentences. Each is now either justif
 | P42 | A member that is back is passed over for 0.8 s. | For a cycle that stood during its silence, that is the decision. For a later one it is [an open bug](bugs/a-member-that-is-back-is-passed-over-in-new-cycles.md). |
 | P65 | Nobody yields for a call in a tail. | [An open bug](bugs/nobody-yields-for-a-call-in-a-tail.md). |
 
-## Checked again after the testers' finds were worked on
+## Checked again after those finds were worked on
 
-A fourth reviewer, who wrote none of the code, repeated the check at `2084564a` with new seeds, on ten reserved cores of a busy machine. "The checker" is again the unchanged one, with none of its optional excuses.
+A fourth model, which wrote none of the code, repeated the check at `2084564a` with new seeds, on ten reserved cores of a busy machine. "The checker" is again the unchanged one, with none of its optional excuses.
 No key was held twice, no fence fell, no setting was lost and no node crashed in any run. P37 broke, in the way that is a known issue. P56 broke once, probably for lack of CPU. The checker's reports of P72 and P44 are its own mistakes.
 
 | code | by | seed | scenarios | transactions | faults | reported |
@@ -235,20 +235,20 @@ That breaks neither P72 nor api.md. P72 says that any request may be repeated, t
 An `Unlock` frees nothing in another table, so the copy cannot take back a key that the caller has given up. It does what a repeat would have done just before the `Unlock`. A repeated `LockAvailable` may take further keys, as api.md says.
 
 The 788 reports of the runs above, apart from the comparison, were traced in the histories. Each was a call whose only later rollbacks were `Unlock`s in other tables, and none came after `Release`.
-A program matched all but five, which had concurrent calls and were read by hand. In one of those the history does not say which of two `LockAvailable`s was copied, and the one that returned later is in another table.
-By hand, a single node also refused a late call after an `Unlock` in its own table, a late `LockAll` that named that table, a late call after a `RollbackTo` or `Release`, and one that came before its rollback. A later `Unlock` in a third table did not lift the refusals.
+A program matched all but five, which had concurrent calls and were read one by one by a model. In one of those the history does not say which of two `LockAvailable`s was copied, and the one that returned later is in another table.
+In a model-run trial, a single node also refused a late call after an `Unlock` in its own table, a late `LockAll` that named that table, a late call after a `RollbackTo` or `Release`, and one that came before its rollback. A later `Unlock` in a third table did not lift the refusals.
 
 The copy has one mend. For each transaction it remembers the number of the latest `RollbackTo` that succeeded, and of the latest such `Unlock` in each table. It sends the same late copies as before.
-It reports a success only if the copy's number is below that of the `RollbackTo`, or below that of the `Unlock` in any table that the call names. With it, P72 held in 1,719 observations. No second reader has judged this mend, and it has not been tried against a node that is wrong.
+It reports a success only if the copy's number is below that of the `RollbackTo`, or below that of the `Unlock` in any table that the call names. With it, P72 held in 1,719 observations. No second model-run review has judged this mend, and it has not been tried against a node that is wrong.
 
 ### What was not checked this time
 
 The commits after `2084564a` were not checked, and they include more fixes to yields and to calls that span shards. Thirteen of the checker's scenarios and its self-test were not run.
 There was no downgrade, no old Go client, and no upgrade with an external etcd or under other faults. The promises that the list marks as not checked were not tried, apart from that upgrade, and those that it marks as partly checked still are.
 
-### The testers of the running system
+### The model-run checks of the running system
 
-Three testers who wrote none of the code attacked `50c960f1` on real processes, each with loads and checks of their own. Seven more then tried to break the fixes, and read the changed tests and documents as second readers.
+Three models that wrote none of the code attacked `50c960f1` on real processes, each with loads and checks of their own. Seven more then tried to break the fixes, and read the changed tests and documents as a second review.
 The figures are from their reports, and were not reproduced here. Each find is as it stood at the commit tested. [The list of bugs](bugs/README.md) says what has become of it.
 
 | part | code | what ran | what held | what broke |
@@ -257,31 +257,31 @@ The figures are from their reports, and were not reproduced here. Each find is a
 | Clients | `50c960f1` | Fuzzers made 2.4 million successful calls in Go and JSON, with no check of exclusion. TypeScript clients made 85,890 commits and 300,438 holds under 111 faults. | Nothing was found in the Go client. In the TypeScript runs no holds overlapped, no fence fell and no work was repeated. | A late copy of a refused `Unlock` let two transactions hold one key (P1, P70, P72). pgfence let writes from triggers through, and an update was lost (P64). There were seven more bugs and four small ones, in the TypeScript library, the public API and pgfence. |
 | Operation | `50c960f1` with 0.1.0 | There were 1,119 planned operations and 223 with faults, all under load. They included upgrades and the way back, restores, a new CA and an external etcd. | The planned ones aborted nobody. Those with faults showed no double grant or fallen fence. One recovery lost a setting, by a known bug of 0.1.0. | An `init` straight after the nodes' start founded a second cluster, so that a key was held twice, or missed a backup, so that settings were lost and fences repeated (P1, P62, P77). There were ten smaller bugs in stops, disks, certificates and commands. |
 | Fixes to links and limits | `26964a4d` | There were 6,160 breaks of connections, 20,414 holds while links were closed, and 131 rounds of bursts. The checker ran 638,000 transactions under 47 faults. | No key was granted twice. The checker reported only P72, 75 times, and the cases that were read were of the kind judged above. | Three fixes had cost availability (P49 twice, P71). |
-| Fixes to operation | `26964a4d`, `69b58cf8` | The first tester's scripts ran again, with nine races of two `init`s, stalls of etcd of up to 30 s, and 1,941 listings during moves. | The six original cases that had been fixed held. | One fix made a stop hang for six minutes. Three were incomplete, and one of those still let a mistaken `init` found a second cluster. A stall of etcd during a move aborted holders, as it had before. |
+| Fixes to operation | `26964a4d`, `69b58cf8` | The first model-run check's scripts ran again, with nine races of two `init`s, stalls of etcd of up to 30 s, and 1,941 listings during moves. | The six original cases that had been fixed held. | One fix made a stop hang for six minutes. Three were incomplete, and one of those still let a mistaken `init` found a second cluster. A stall of etcd during a move aborted holders, as it had before. |
 | Fixes to the lock table | `74423022`, partly with 0.1.0 | There were about 68,000 waiting replacements, and 7,250 episodes and 8,850 groups of deadlocks under about 435 drains. | There was no double grant or crash. | Two fixes had caused new bugs (P47, P65), and two were incomplete (P37, P42). An older bug broke P7 and P19. |
 | Fixes to TypeScript, the public API and pgfence | `b613d6ff`, partly with 0.1.0 | There were 74,222 holds under 18 faults, 2,628 programs that vary the order of calls, and 2,815 concurrent `Install`s. | No key had two holders, and no lock was freed wrongly. | Two fixes had caused new bugs that need no fault, and two were incomplete. The `Install` of 0.1.0 brought pgfence's lost update back. A rollback could miss a call that had not been awaited. |
 | Fixes to yields | `74423022`, partly with 0.1.0 | There were about 7,700 scenes of yields, 3,500 of them under 132 drains, and three storms of 4,000 to 8,000 callers. | In those no yield was missed, no key was granted twice, and memory stayed under its limit. | One fix was off in most shards of a node with several cores (P67). Eight paused calls could hide a live waiter (P65). |
 | Fixes to verdicts | `69b58cf8`, `2084564a` | There were about 8,300 rings of 2 to 20 members, counting those on builds for comparison, and 11 runs of crowds. | There was no double grant, second victim, wrong victim or crash. | In three cases a cycle stood while a client with a long lease was cut off (P37, P38). |
 | Fixes to starvation, and second fixes to dials and stops | `2084564a` | There were 36 runs of writers among readers, 1,473 episodes, 2,041 groups of deadlocks, eight stops and 572 listings during moves. | There was no wrong grant. No stop aborted anyone, and every listing was exact. | Two fixes were incomplete: a slow dial still cost clients their locks (P49), and a table's gate could still keep a caller out (P16, P21). |
 
-In the first tester's run of the checker, six scenarios reported P8, P47, P56, P57, P67 or P79 while other loads shared their cores. They held on another seed without those loads, but too little CPU was not proved to be the cause. P37 and P44 were each reported once, in cases that the documents admit.
+In the first model-run check's run of the checker, six scenarios reported P8, P47, P56, P57, P67 or P79 while other loads shared their cores. They held on another seed without those loads, but too little CPU was not proved to be the cause. P37 and P44 were each reported once, in cases that the documents admit.
 
-The first tester did not cover P64, P74, P86, P87, P89 or P92 to P95, and covered P31, P32, P42, P57, P59, P68 and P91 only in part. The others tried P64 and P74, the upgrade in P87, the listings in P89 and the replacement of certificates in P94.
+The first model-run check did not cover P64, P74, P86, P87, P89 or P92 to P95, and covered P31, P32, P42, P57, P59, P68 and P91 only in part. The others tried P64 and P74, the upgrade in P87, the listings in P89 and the replacement of certificates in P94.
 No report covers P92, P93 or P95, or P86 beyond `init` and restores. None covers a release with no protocol in common, a real loss of power, or an external etcd with several members.
 
-The second readers judged three changes to the contract.
+Those model-run reviews judged three changes to the contract.
 
-| rule | the change | the second reader's verdict |
+| rule | the change | the second model-run review's verdict |
 | --- | --- | --- |
 | 17 | A transaction is aborted once one shard's doubts have held up a call of it for a whole lease. | **It is weaker, and it says so.** With round trips of 1.1 s and a lease of 3 s, six of six transactions were aborted. Before, none was, but one call hung. Nobody was aborted at round trips of up to 0.9 s. |
-| 24 | Nobody yields for a waiter whose client is paused or cut off. | **It weakens P65**, which has no such exception. The loss is small, since that waiter could not use the lock, but the reader asks that it be approved as an exception. It does not excuse hiding a live waiter. By reading, the sentence is also untrue of waiters behind the public API and of 0.1.0. |
+| 24 | Nobody yields for a waiter whose client is paused or cut off. | **It weakens P65**, which has no such exception. The loss is small, since that waiter could not use the lock, but the review asks that it be approved as an exception. It does not excuse hiding a live waiter. By reading, the sentence is also untrue of waiters behind the public API and of 0.1.0. |
 | 12 | A cycle through a silent client's part has a victim like any other. | **It promises more than `2084564a` does.** A cycle of two such parts had no victim, and neither had one whose `LockAll` had given back the later part, each in 12 of 12 scenes. Rule 2 still says without exception that a part is given back, and rule 14 does not mention the member that is passed over. The replaced test is stricter and sound. But the project's checker and simulator are looser here than the journal and the code. |
 
-The reader of the lock table's fixes also rejected three changes to the project's own checks as too loose: `mayHaveBeenOutBeside`, the history called "stale replacement", and `faultDelaysAnswer`. All three were then narrowed, and another reader confirmed that. That reader also confirmed the new sentences of rules 2 and 14, and narrowed two new excuses of the simulator.
+The model that read the lock table's fixes also rejected three changes to the project's own checks as too loose: `mayHaveBeenOutBeside`, the history called "stale replacement", and `faultDelaysAnswer`. All three were then narrowed, and another model-run review confirmed that. That review also confirmed the new sentences of rules 2 and 14, and narrowed two new excuses of the simulator.
 
-## Checked again after the third round of testers
+## Checked again after the third round of model-run checks
 
-Testers who wrote none of the code ran the unchanged checker, with no excuses. The figures are from their reports.
+Models that wrote none of the code ran the unchanged checker, with no excuses. The figures are from their reports.
 
 | code | seed | scenarios | transactions | faults | reported |
 | --- | --- | --- | --- | --- | --- |
@@ -296,7 +296,7 @@ No key was held twice, no fence fell, no setting was lost and no node crashed. N
 
 | promise | verdict |
 | --- | --- |
-| P72 | The checker asks too much, [as above](#a-late-call-after-an-unlock-in-another-table). A second reader has since accepted the mend. Two reports at `468078c2`, and one at `90bf4139`, were of concurrent calls and could not be decided. |
+| P72 | The checker asks too much, [as above](#a-late-call-after-an-unlock-in-another-table). A second model-run review has since accepted the mend. Two reports at `468078c2`, and one at `90bf4139`, were of concurrent calls and could not be decided. |
 | P24, P29 | The checker's own copy of a `LockAvailable`, which it does not record, evidently took more keys. |
 | P8 | Broken twice at `90bf4139` by a victim's `LockAll`, which has been fixed. The others are rule 2's exception for a shard that is away. |
 | P40 | **Broken**, by a cycle through the parts of a killed client with a long lease. It is a known issue. |
@@ -305,20 +305,20 @@ No key was held twice, no fence fell, no setting was lost and no node crashed. N
 | P5, P57 | The checker itself had stalled for 10.8 s, and neither came again with the same seed. |
 | P18, P47, P56, P67, P79 | **Broken in that run, very probably for lack of CPU, which is not proved.** None came again when those scenarios ran one at a time. |
 
-Three testers also attacked `90bf4139` with loads and checks of their own, and ten more then attacked the fixes.
+Three models also attacked `90bf4139` with loads and checks of their own, and ten more then attacked the fixes.
 
 | part | what ran | what broke |
 | --- | --- | --- |
 | Locks, queues and deadlocks | 810,873 transactions in 531 mixes, under 488 drains and 60 other faults | Thousands of readers' ranges stalled an owner (P47). A drain aborted far clients (P79). Grants reported too little (P29). There were three smaller breaches (P8, P28, P42). |
 | Clients and connectors | About 115,000 TypeScript transactions under faults, 22,518 transfers of the ledger, and TLS | pgfence lost an update, changed a row that was not locked, and read stale values. There were five bugs in TypeScript and the public API, and two smaller ones. |
 | Operation | Over 600 operations, with power losses, bad disks, an external etcd of three members, and 0.1.0 | A recovery that had failed took effect later, and a key was held twice (P1). There were five lesser bugs. |
-| The fixes | Each tester had about half an hour | Three more ways for a failed recovery to make a second cluster, a lost update through a rule, and about twenty regressions. One of those broke the upgrade from 0.1.0. Four fixes were undone for them, and one in part. |
+| The fixes | Each model had about half an hour | Three more ways for a failed recovery to make a second cluster, a lost update through a rule, and about twenty regressions. One of those broke the upgrade from 0.1.0. Four fixes were undone for them, and one in part. |
 
 Nobody attacked the last mends on real processes: the deadline of a recovery, the stop of the last two of five coordinators, the rounds of TypeScript's background releases, the common fence of a `LockAll`'s requests, and the last changes to `LockAvailable` and to pgfence's `Read`. The cases that had shown most of them were run again.
 
 ## The last check
 
-A tester who wrote none of the code ran all 52 scenarios of the unchanged checker on `840e251a`, with no excuses and seeds 81000 to 81003: 5,027,041 transactions under 2,339 faults. The figures here are from the testers' reports. No key was held twice, no fence fell and no setting was lost.
+A model that wrote none of the code ran all 52 scenarios of the unchanged checker on `840e251a`, with no excuses and seeds 81000 to 81003: 5,027,041 transactions under 2,339 faults. The figures here are from the reports of the model-run checks. No key was held twice, no fence fell and no setting was lost.
 
 | promise | reports | verdict |
 | --- | --- | --- |
@@ -327,19 +327,19 @@ A tester who wrote none of the code ran all 52 scenarios of the unchanged checke
 | P24 | 1 | The checker judged a correct range again after a rollback. |
 | P56, P57 | 3 and 78 | **Broken in one run** of `memory`, beside another load on the same cores. Three runs on idle cores had none. |
 
-The checker's own rules excused 9,364 observations for P18 and 795 for P88, which were not traced. That tester's own scripts showed P15 and P28 broken, as known. P59's wall clock, P86 and P95 were not checked, and P64, P87, P89 and P92 to P94 only in part.
+The checker's own rules excused 9,364 observations for P18 and 795 for P88, which were not traced. That model-run check's own scripts showed P15 and P28 broken, as known. P59's wall clock, P86 and P95 were not checked, and P64, P87, P89 and P92 to P94 only in part.
 
-After the last fix, another tester ran the 27 default scenarios on `fffc0d71`, and `rolls` as an upgrade from 0.1.0, with seeds 95000 to 95300: 2,547,965 transactions under 976 faults. No key was held twice, no fence fell, no setting was lost and no node crashed.
+After the last fix, another model ran the 27 default scenarios on `fffc0d71`, and `rolls` as an upgrade from 0.1.0, with seeds 95000 to 95300: 2,547,965 transactions under 976 faults. No key was held twice, no fence fell, no setting was lost and no node crashed.
 P72 was reported 434 times, of which four could not be traced, and P13 five times, through nodes of 0.1.0. **P88 [broke once](bugs/kill-returned-early-when-the-owner-died.md).**
 
-Three testers attacked `840e251a` with loads and checks of their own, and eight more then attacked the fixes.
+Three models attacked `840e251a` with loads and checks of their own, and eight more then attacked the fixes.
 
 | part | what ran | what broke |
 | --- | --- | --- |
 | Locks, queues and deadlocks | About 300,000 transactions, and 118,000 calls of `LockAvailable` against an oracle | A call coarsened or was refused far below the budget (P23, P28). Readers stalled an owner (P47). Grants reported wrongly in two ways (P29). |
 | Clients and connectors | About 450,000 runs in Go under 31 faults, 8,580 commits through pgfence, and hostile links and JSON | Five faults of TypeScript's liveness, and one wrong row from pgfence. |
 | Operation | About 1,200 operations, partly with TLS, 0.1.0 and an external etcd | **A key was held twice in three ways around `recover`** (P1). There were two lesser bugs. |
-| The fixes | Each tester had 15 to 30 minutes | **A key was held twice in a heavy move to 0.1.0, and in one more way around `recover`.** There were four older bugs of the lock table, and nine regressions. Five of those are mended, and one in part. Three stay, since the bugs that they replaced were worse. |
+| The fixes | Each model had 15 to 30 minutes | **A key was held twice in a heavy move to 0.1.0, and in one more way around `recover`.** There were four older bugs of the lock table, and nine regressions. Five of those are mended, and one in part. Three stay, since the bugs that they replaced were worse. |
 
 Nobody attacked the last repairs of TypeScript's lock timeout and releases, of `Unlock` among readers, or of a failed `LockAll`'s weight.
 

@@ -1,7 +1,7 @@
 # Every promise, checked from outside on the final code
 
 - **Problem.** Do the brief, the contract and the guarantees hold for real clients after the round's last fixes, on one machine and on separate ones?
-- **Options.** Run the project's own checkers again, or have a reviewer who did not write the code make another from the documents. This is the second.
+- **Options.** Run the project's own checkers again, or have a model that did not write the code make another from the documents. This is the second.
 - **Choice.** A recorder and a checker of their own, which use only the Go client and the `rowlock` command. They are not kept in the repository.
 - **Deciding number.** No promise of safety broke in 63 million transactions, of which 17 million ran on the final code, `8c4f4d2`.
 - **Status.** It stands. Five statements in the documents promised too much, and were mended. The targets for a failover are missed while a lease is lengthened, and a large backlog has taken 15 s to clear.

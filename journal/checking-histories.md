@@ -149,5 +149,5 @@ That led to `f2867dc`.
 ## Evidence by luck
 
 `TestPromisesHoldUnderFaults` demands evidence for each promise, and once failed with none for "a lost lock is always reported". Its plan pauses no client, and a running client lets go before its lock
-goes to another, so there had only ever been evidence by a race. That demand moved to two tests that force the case: one pauses a client, and one takes an owner down. A second reader found
+goes to another, so there had only ever been evidence by a race. That demand moved to two tests that force the case: one pauses a client, and one takes an owner down. A second model-run review found
 the first alone less strict than the old test, since it did not cross a change of owner, and specified the second.

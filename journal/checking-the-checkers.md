@@ -1,7 +1,7 @@
 # Checking the checkers: what they excused, never drew, and still cannot say
 
 - **Problem.** A hundred bugs had passed the simulator and the fault tests. Their fixes then changed those checkers too.
-- **Options.** Trust the changes, or have someone who made none of them read each, and try it against a planted bug.
+- **Options.** Trust the changes, or have a model that made none of them read each, and try it against a planted bug.
 - **Choice.** The second. The simulator also gets a family of seeds in which trouble lasts, and CI an audit under faults whose nodes have the race detector.
 - **Deciding number.** The check of victims catches a planted bug within 25 seeds that it had missed in 500. The new family found five bugs in its first 60,000 seeds.
 - **Status.** It stands. CI still holds real processes to 4 s for rule 12, and to only some of the audit's promises.

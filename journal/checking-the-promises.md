@@ -11,7 +11,7 @@
 ## The problem
 
 The other checkers were written beside the code, and can share its blind spots. `lab/audit` was written from the customer's requirements, the contract and
-the documents, before reading the lock manager. It uses only the public client, the public API and the command line. After each round of fixes, someone who wrote none of them lists the promises again,
+the documents, before reading the lock manager. It uses only the public client, the public API and the command line. After each round of fixes, a model that wrote none of them lists the promises again,
 runs it, and reads every change to a checker or a fault test. A run that fails is never repeated to get a pass.
 
 ## What is promised, and what checks it
@@ -81,7 +81,7 @@ Several faults at once excuse a cycle of any length, and so does a stall of the 
     audit --dir DIR                                              # with all the records, and the faults in record-faults.jsonl
 
 Each client reads the common clock every 20 ms, which places its events within 1 ms at the median and 2 ms at worst. Calls are widened by that and holds narrowed, so the shortest holds prove nothing.
-The faults are written by hand, and must list in `Down` the nodes that they end or cut off. A node's fault is taken to last until 4 s after it was undone, and to abort only on that node's shards. A stepped clock excuses nothing.
+The faults are written one by one, and must list in `Down` the nodes that they end or cut off. A node's fault is taken to last until 4 s after it was undone, and to abort only on that node's shards. A stepped clock excuses nothing.
 Our plan, for seven nodes of two cores: power loss of one node, twice, and of all seven; pauses of a node and of clients; four partitions of nodes, two of them one-way; a client cut off; a machine replaced; and four stepped clocks.
 A second cluster on the same machines is recorded for `rowlock check`.
 
@@ -110,7 +110,7 @@ But api.md said at this commit that "any later success means that the locks were
 **Seed 41.** A shard was lost just as 24 upgraders all waited for each other there, and they were aborted 3.1 s later. None of the cycles that the judge tried counts as late, so it goes on to try every order of the 24. It was stopped after 7 minutes.
 The same record was then judged with that search ended after 0.1 s, only where several faults at once excuse any cycle. That cut short those 24 and no others.
 
-**Both were mended in 13798f4, which a second reader checked.** With it, once each: seed 17 as above broke nothing (457,170 transactions, 31 faults; excused: 148 of 22,111 scenes and 11 waits on cycles), and `--lies` caught all 17.
+**Both were mended in 13798f4, which a second model-run review checked.** With it, once each: seed 17 as above broke nothing (457,170 transactions, 31 faults; excused: 148 of 22,111 scenes and 11 waits on cycles), and `--lies` caught all 17.
 
 - **The search is as strict.** It skips only holds that ended too soon for any cycle through them to be late. The flood's record shows the same 6 late waits, and seed 41's is now judged to the end in 52 s, with nothing broken.
 - **The exclusion was a false alarm.** The victim's trust had ended, its `Validate` failed, and `Release` promises nothing about the past (rule 16; no shard was lost, so rule 18 does not apply).
@@ -428,7 +428,7 @@ Nothing was granted for about 6 s, and transactions were aborted on both sides; 
 
 ## Earlier readings of changed tests
 
-Each was read by someone who did not write it, and many were tried on a planted bug. These were **less strict than before, or than they could be**; those to this check are [above](#mistakes-of-this-check).
+Each was read by a model that did not write it, and many were tried on a planted bug. These were **less strict than before, or than they could be**; those to this check are [above](#mistakes-of-this-check).
 
 | change | what got through | mended in |
 | --- | --- | --- |

@@ -58,7 +58,7 @@ No wait cures that, since the two see just what they would after a power cut.
 A node that neither disk knew of could still make a second quorum, and the check showed that too, with a cluster of three whose replacement joined after the cut.
 Requiring that the logs end within 100 entries of each other narrowed that, and did not cure it. Both guesses have given way to [a rule with a proof](heirs.md).
 A log can also end in a removal that was never committed, so an even number of voters counts as one more.
-`TestAnOldDiskAndAReplacedVoterStartNoSecondCluster` failed first. The same reader found that a member which gives up its disk forgets as much as a restart, which [the count of started nodes](#what-the-six-seconds-are-for) now allows for.
+`TestAnOldDiskAndAReplacedVoterStartNoSecondCluster` failed first. The same model-run review found that a member which gives up its disk forgets as much as a restart, which [the count of started nodes](#what-the-six-seconds-are-for) now allows for.
 
 ## A disk that names one voter
 
@@ -80,7 +80,7 @@ An only voter's old disk no longer starts behind its one partner, so the partner
 also kept its incarnation, and so never reached that code. A start from a disk now ends the incarnation.
 
 **A torn write.** Going on alone writes the partner's removal and then its commit. With only the first, the disk names one voter and etcd counts two, and nobody ever leads
-(`TestAVoterThatWasCutShortGoingOnAloneWaitsForAllAndThenLeads`, on a log written by hand). An only voter now commits its whole log at every start. That is safe because it was one of at most two.
+(`TestAVoterThatWasCutShortGoingOnAloneWaitsForAllAndThenLeads`, on a log that the test writes). An only voter now commits its whole log at every start. That is safe because it was one of at most two.
 
 Three [storms](#storms) passed afterwards, 606 faults in all: seed 8 on three nodes (100 faults), 12 on five (200) and 6 on three (300). In none did an only voter have to wait, so only the tests show the new rule at work.
 The storms that went a minute without healing were not run again, and nothing here helps them.
@@ -136,7 +136,7 @@ it commits its whole log and the partner's removal on its own disk, and goes on 
 Started with this rule, the folders of the stopped cluster served again by themselves.
 
 The first version took a *removed* voter with a longer log for a learner, and ignored it. But a leader can log that removal and be cut off, and the other two then commit without it.
-Now such a voter stops it (`TestOneOfTwoVotersDoesNotGoOnAloneBehindARemovedOne`, on logs written by hand), and that cluster may need a restore.
+Now such a voter stops it (`TestOneOfTwoVotersDoesNotGoOnAloneBehindARemovedOne`, on logs that the test writes), and that cluster may need a restore.
 
 Not covered: a partner that never answers again, which cannot be told from a partition; and, by reasoning only, a disk lost in the milliseconds in which a third voter's promotion is written but not known to be committed.
 

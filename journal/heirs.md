@@ -37,7 +37,7 @@ Say that at most one disk is old or empty. Let R be that newest roster, of three
 In the second, a bare majority does not start while a voter is missing and a node is silent. Otherwise the majorities overlap, and raft does the rest.
 
 With one more than a majority of the voters, silent nodes do not matter: any change of voters was on two of those disks. Both checks are `maySplit`.
-The proof is by hand, and takes raft as given. It leaves out a node that joins by a stale roster and is removed again, and a [disk that names one voter](coordinator-healing.md#a-disk-that-names-one-voter), which has a rule and a window of its own.
+The proof is informal, and takes raft as given. It leaves out a node that joins by a stale roster and is removed again, and a [disk that names one voter](coordinator-healing.md#a-disk-that-names-one-voter), which has a rule and a window of its own.
 
 ## What it costs
 
@@ -52,7 +52,7 @@ Some waits are gone: a cluster of three resumes however long one of the two was 
 Six [storms](coordinator-healing.md#storms) passed with it (b7dc036), of six that were run, three at a time on seven cores: 150 faults with seed 5 on four nodes (twice), 4 on five and 10 on seven; 300 with seeds 1 and 9 on seven.
 Their nodes always return, so they show that the rule heals, and not that it is safe.
 
-## What a second reader found
+## What a second model-run review found
 
 The same faults were put to real processes before the change (e483cff) and after it (760937c), once each, on a busy machine: kills, pauses, rolling restarts, drains and full stops, on 1 to 20 nodes.
 Four healed by themselves before, and now ask for `rowlock forget`. The status said so each time.

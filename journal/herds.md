@@ -39,7 +39,7 @@ Three seconds would be gentler still. But a call that has not been looked at has
 A transaction with no range and under 1,000 keys is not paced, for it may be handing over a hot key. Past that it is (0be594a): behind 9,000 exact keys the p99.9 went from 20 ms (one run) to 2.1 to 2.6 (three).
 A sharded table's settlement has few keys in each shard, and is not paced. [An owner that is swamped](overload.md#where-the-lease-went) paces small transactions too, and takes longer than a second if it must.
 
-**Four faults that a second reader found,** each now with a test (the first three since cd058df):
+**Four faults that a second model-run review found,** each now with a test (the first three since cd058df):
 
 - A dead client's waiters were paced too, after its lease had taken 1.5 s, so one on a cycle through it waited for over 2 s. They now go at once.
 - A call of the herd kept its window while another range had come to block it, so `TryLock` and `LockAvailable` were denied a free key (rule 10). They now have it looked at first.

@@ -81,7 +81,7 @@ locks to the transaction by scanning all that the session holds; I did not profi
 
 **That peer was misnamed.** It was called "PostgreSQL" everywhere, and the README said that PostgreSQL grows by 4,400 MiB for 8M keys. That is true only of its advisory locks,
 which no ledger would use for its own rows. It is now `postgres-advisory`, and `postgres-rows` locks 8M real rows with `SELECT ... FOR UPDATE`: in 4.0 s and 72 KiB as one statement,
-and 5.4 s and 104 KiB in statements of 1,000 ([the runs](earlier-runs-on-one-machine.md#postgresqls-real-row-locks)). The reviewer who found this measured 1.65 s and 64 KiB by hand; I did not find out why that was quicker.
+and 5.4 s and 104 KiB in statements of 1,000 ([the runs](earlier-runs-on-one-machine.md#postgresqls-real-row-locks)). The model that found this measured 1.65 s and 64 KiB in a run of its own; I did not find out why that was quicker.
 Either way rowlock saves no memory over a single PostgreSQL, and the README now says so.
 
 The echo shares rowlock's client and transport. It is therefore a floor for the server's work, and says nothing of

@@ -43,7 +43,7 @@ It also brought something that we had not looked for. Nobody ever reads what etc
 
 ## What it costs
 
-**A coordinator is no longer replaced at a new address by itself.** That is intended. It took heirs, `rowlock forget` and a proof by hand, and still asked for an operator in four cases. Now it is `rowlock move-coordinator`,
+**A coordinator is no longer replaced at a new address by itself.** That is intended. It took heirs, `rowlock forget` and an informal proof, and still asked for an operator in four cases. Now it is `rowlock move-coordinator`,
 which took 0.6 to 1.0 s in 14 moves at 4,000 transactions a second, and cost no node its lease. Until someone does that, three coordinators with one dead cannot survive the restart of another.
 
 **Every lock goes with the raft group.** Before, when two of three coordinators restarted within a lease, the other owners kept their locks. Now everyone is aborted, and the new group outwaits the old leases.

@@ -27,7 +27,7 @@ Three things differ. The audit no longer starts its cluster by `rowlock up`, nor
 The parts of the fault "several" now strike at once, where they came half a second apart. And on separate machines a dial that times out is tried once more,
 where it used to be excused if any other client had got through meanwhile.
 
-What is lost is independence. The audit was written from the documents by someone who had not read the code, and it found 16 bugs.
+What is lost is independence. The audit was written from the documents by a model that had not read the code, and it found 16 bugs.
 Its scenes keep that origin, but its judge is gone. Each later [check from outside](checked-from-outside.md) has to bring its own.
 
 ## The planted bugs
@@ -115,10 +115,10 @@ They showed while fault tests were run many times on a busy machine, and each wa
 
 ## A second reading
 
-A second reader, who had written none of this, compared the scenes, faults, limits and excuses of the two audits, and showed both of them eight of the bugs above. Both caught all eight.
+A second model, which had written none of this, compared the scenes, faults, limits and excuses of the two audits, and showed both of them eight of the bugs above. Both caught all eight.
 The scenes and their limits are the same. But the claim that nothing was lost did not quite hold: the checker that remained was looser in three places, and is now as strict in an audit as the removed one was.
 
-- **A victim's error without its cycle** (rule 15) passed. The new bug `no-cycle-told` was caught only by the removed audit, and is now caught by both. So is the reader's other bug, `try-is-a-victim`.
+- **A victim's error without its cycle** (rule 15) passed. The new bug `no-cycle-told` was caught only by the removed audit, and is now caught by both. So is the review's other bug, `try-is-a-victim`.
 - **A call that failed with `ErrLimit`** still explained another's wait for its keys, though it must leave nothing.
 - **One member of a crowd that stayed**, such as a settlement, excused every wait of a first call in its table for as long as it ran. An audit again allows only a second after the crowd.
   Other runs allow its last members 10 s, where the two false alarms above needed 1.2 and 3.8.

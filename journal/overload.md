@@ -64,7 +64,7 @@ Real runs were too noisy to tell the causes apart, so the simulator's nodes got 
    With 400 clients on 12 machines, this and the dearer probes together took the waiters from 8,000 to 1,500, and the longest cycle from 2.07 s to 0.91, in one run each.
 6. **Those who joined before the overload was known are refused after 2 s.** They had waited for up to 5.8 s in the simulator, and 8 s on real processes.
 
-A reader found four holes in the gate, each now a test in `gate_test.go`. The worst was that two calls at once passed both backlog and gate.
+A model-run review found four holes in the gate, each now a test in `gate_test.go`. The worst was that two calls at once passed both backlog and gate.
 
 ## A stall in the middle of a flood
 

@@ -56,4 +56,4 @@ The slower host was not tried again. The replay presumably lasts longer; that wa
 A call that arrives just after the shard is back stands in line for 0.75 to 2 s, and the line lasts one to six seconds, where a flood was over in about two. On a slower machine the margin is gone: with a fixed speedup of 3,
 on 8-core machines whose p99 before the fault was 2 to 3.8 ms, the ratio was 1.5 to 5.3 after a kill and 6.5 to 38 after a pause (five runs each).
 
-The first version gave up lost turns, so that a stall would not be followed by a burst. But calls that wait in a queue get no reply, and then only ticks bring turns: 1,600 a second. A reader found that; 9ca37ea bounds what is given up.
+The first version gave up lost turns, so that a stall would not be followed by a burst. But calls that wait in a queue get no reply, and then only ticks bring turns: 1,600 a second. A model-run review found that; 9ca37ea bounds what is given up.

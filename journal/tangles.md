@@ -144,7 +144,7 @@ Virtual time shows 3 to 7% more left unfinished, about as much as like variants 
 
 `TestAChainHasNoVictim` failed once, with every package's tests and two checkers running at once: 595 of its 1,000 members had been granted when its 10 s ended. That is 15 ms a member,
 where a quiet machine takes under one. Timing each step in place of the whole was tried and
-taken back: a second reader found that it would miss wake-ups that only a timer rescues. The test stands as it was, and CI now runs four packages at a time.
+taken back: a second model-run review found that it would miss wake-ups that only a timer rescues. The test stands as it was, and CI now runs four packages at a time.
 
 It was the probes. Under the race detector on two busy cores the failure repeats, and a profile shows the client relaying periodic probes, with each grant queued behind them
 but never by the 250 ms that made it back off. Now it times one request on each link, and charges itself in proportion to that lag, from 4 ms on. Three alternating runs:

@@ -13,7 +13,7 @@
 A review of the tests that went with the old design found one of safety that had no successor, `TestAnOldDiskOfTheOnlyVoterStartsNoSecondCluster`. The seeded schedules could not
 have shown the gap: they gave a single coordinator no bad disk, except in the schedules that had no moves.
 
-Following the documents by hand found the other. They said to change the number of coordinators by stopping a majority and recovering, and that a stopped node would follow if it returned.
+A model-run walk through the documents found the other. They said to change the number of coordinators by stopping a majority and recovering, and that a stopped node would follow if it returned.
 We stopped the only coordinator, recovered with three others, and started it again. Both clusters said `ready`, and both granted the same key. Three of three did the same.
 A coordinator asked only the coordinators on its own list, and none of those had heard.
 

@@ -4,7 +4,7 @@ Every check passed at 01b90d7, and a review of that commit then reproduced about
 how it was fixed, what that cost, and which test shows it. The ids are the review's. A bug without one was only suspected by the review, or was found later.
 
 An open bug has a line in the [known issues](../../docs/known-issues.md), and most have a test that is marked as expected to fail.
-The reviews, testers and readers that the files name were all models.
+All the checks and reviews that the files name were model-run.
 A file tells of the code of its time. Where that has since been replaced, its last paragraph says what is true now.
 
 ## Open, in whole or in part

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed, but for one case that is open.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system timed calls on an idle cluster over a route of 50 ms. 2,000 integers took 2 round trips, 10,000 took 7 and 100,000 took 65. Rule 2 promises one. It costs only time.
+**How it showed.** A model-run check of the running system timed calls on an idle cluster over a route of 50 ms. 2,000 integers took 2 round trips, 10,000 took 7 and 100,000 took 65. Rule 2 promises one. It costs only time.
 
 **Cause.** A part's next chunk leaves when the last has been answered with `STAGED`.
 

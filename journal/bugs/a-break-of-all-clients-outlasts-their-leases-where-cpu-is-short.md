@@ -10,7 +10,7 @@ Ids: none (found later). State: open.
 
 The clients make that far worse. Each goes on dialling every 80 ms while its first attempt stands in the owner's queue, and those attempts stand ahead of the `HELLO`s that would save the leases. In the simulator 200 clients made 1,976 connections, and the queue grew faster than it drained.
 
-**Fix.** One was tried and undone. If an attempt was accepted by the other kernel, and the one before it had been lost or refused, the client took the break to be over, and made no other for half a second. The simulator's 200 clients then made 200 connections, and lost nothing. But a tester of the running system put one client behind a proxy that was back 0.1 s before the way beyond it. The attempt that the proxy accepted led nowhere, and the next came too late: a break of under a second aborted 164 of 240 clients, against none before.
+**Fix.** One was tried and undone. If an attempt was accepted by the other kernel, and the one before it had been lost or refused, the client took the break to be over, and made no other for half a second. The simulator's 200 clients then made 200 connections, and lost nothing. But a model-run check of the running system put one client behind a proxy that was back 0.1 s before the way beyond it. The attempt that the proxy accepted led nowhere, and the next came too late: a break of under a second aborted 164 of 240 clients, against none before.
 
 The trial with real processes did not tell the two versions apart. With the node on one core beside 14 busy loops, a break of 0.95 s aborted the settlement in two runs of four before the fix, and in one of four after it. The node accepted under 410 connections in each, so that was no storm, but the case below.
 

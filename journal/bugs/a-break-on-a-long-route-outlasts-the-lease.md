@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: open.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** In the simulator an idle holder lost its lock to a partition of 0.9 s in five runs of five with round trips of 150 ms, and to one of 0.99 s in four of five with 100 ms. With 50 ms it lost none. Real clients behind a proxy did much the same, and with TLS some lost their locks to a break of 0.9 s at 80 ms. At 200 ms, a connection that died without a word often cost the locks though a new one worked at once, and with TLS it always did. A tester later measured lower thresholds with TLS: a dead connection cost 56 of 56 clients their locks at 180 ms, and none at 120 ms. A break of 0.99 s often did at 70 ms, once in 224 runs at 50 ms, and one of 0.95 s never up to 60 ms. Rule 17 makes no exception for distance.
+**How it showed.** In the simulator an idle holder lost its lock to a partition of 0.9 s in five runs of five with round trips of 150 ms, and to one of 0.99 s in four of five with 100 ms. With 50 ms it lost none. Real clients behind a proxy did much the same, and with TLS some lost their locks to a break of 0.9 s at 80 ms. At 200 ms, a connection that died without a word often cost the locks though a new one worked at once, and with TLS it always did. A model-run check later measured lower thresholds with TLS: a dead connection cost 56 of 56 clients their locks at 180 ms, and none at 120 ms. A break of 0.99 s often did at 70 ms, once in 224 runs at 50 ms, and one of 0.95 s never up to 60 ms. Rule 17 makes no exception for distance.
 
 **Cause.** The lease of 1.5 s counts from the last request that was answered, which can have left 0.2 s and a round trip before the break. After the break come up to 80 ms until the next dial, and three round trips until the welcome, or four with TLS. A silent connection is also given 0.6 s, and up to 0.3 s more for its distance, before the first dial.
 

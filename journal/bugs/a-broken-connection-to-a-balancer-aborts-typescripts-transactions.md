@@ -2,9 +2,9 @@
 
 Ids: none (found by reading). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it shows.** The client's address is a balancer of connections, and its connection is reset. The transactions that are open are aborted, although a caller that is back within a second should carry on. Later ones work, and no answer is wrong. A reader of [the fix for stalls](typescript-believed-another-node-behind-a-balancer.md) found it.
+**How it shows.** The client's address is a balancer of connections, and its connection is reset. The transactions that are open are aborted, although a caller that is back within a second should carry on. Later ones work, and no answer is wrong. A model-run review of [the fix for stalls](typescript-believed-another-node-behind-a-balancer.md) found it.
 
 **Cause.** gRPC opens the next connection by itself, and sends the waiting requests on it. If that reaches another node, the library cannot tell it from its own node after a restart.
 

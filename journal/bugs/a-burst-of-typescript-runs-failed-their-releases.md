@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** Of 5,000 runs that one client began at once, up to half ended in `ReleaseError`, with no fault. [The fix for dead connections](a-typescript-call-hung-on-a-dead-connection.md) had caused it. A tester of the running system found it.
+**How it showed.** Of 5,000 runs that one client began at once, up to half ended in `ReleaseError`, with no fault. [The fix for dead connections](a-typescript-call-hung-on-a-dead-connection.md) had caused it. A model-run check of the running system found it.
 
 **Cause.** A busy event loop looks like a silent connection. The library moved to a new one, and failed every `Release` that was out. It did not repeat them, because behind the backlog their leases seemed to be over. `RollbackTo` and `Unlock` took the same path.
 

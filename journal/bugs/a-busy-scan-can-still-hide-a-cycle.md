@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** A reader of the earlier fix found it. A transaction gave back rows that others waited for, in twelve tables of one shard at once, and made one `LockAll` after another with a part there. A cycle through it stood for over 2 s. With a single `LockAll` it was broken in time.
+**How it showed.** A model-run review of the earlier fix found it. A transaction gave back rows that others waited for, in twelve tables of one shard at once, and made one `LockAll` after another with a part there. A cycle through it stood for over 2 s. With a single `LockAll` it was broken in time.
 
 **Cause.** [Stamps follow the claim in the way](a-scan-that-gave-rows-back-hid-a-cycle.md), except where an older claim could come into the way. Then each row that was given back changed them, and a confirmation got through only between two of those. That was so while the holder had an unsettled part in the shard, and once the waiting call's need had changed.
 There were twins. All of a call's stamps changed whenever its replacement shrank, so a scan by the waiter's own transaction hid a cycle too. And each widening of the holder's range made a claim with a new count, if it had given a row back in any table meanwhile.

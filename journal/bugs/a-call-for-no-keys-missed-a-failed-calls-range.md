@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A transaction's only call in a shard coarsened and failed, which leaves the range. A call for no keys then reported nothing, while a rival was refused a key in that range. That broke P29.
 

@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **How it showed.** A client with a lease of 10 s held a key, and its round trips to the owner rose to 1.6 s. Its call for a free key had not returned after 100 s, and it kept its lock meanwhile. With round trips of 1.4 s the call took 14 s. The search for its twins found another way there: with locks at eight owners and round trips of 1.1 s, each owner was trusted for a moment after each answer, but never all of them at once.
 
-**Found by** a reader of the fix for the release.
+**Found by** a model-run review of the fix for the release.
 
 **Cause.** That of [the release that waited so](a-release-in-doubt-waits-while-its-route-is-too-slow.md): every reply renews the client's lease, and is too old to end the doubt. Only a release gave up. `Validate`, `RollbackTo` and `Unlock` waited for the same thing, and so did a call to an owner nearby.
 

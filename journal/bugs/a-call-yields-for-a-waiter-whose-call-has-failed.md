@@ -6,7 +6,7 @@ Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Cause.** A rollback fails its transaction's waiting calls at once, in the client. The owner keeps them in its queue until it has read the rollback, and meanwhile tells the holder that it is wanted. The holder's client checks that this word is newer than its own stuck call, but nobody asks the waiter's client. So the news can be as old as the waiter's link is slow, until the owner reaps that client.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **Fix.** The owner asks the waiter's client (`DOES_IT_WAIT`) and tells the holder only when that has answered (`IT_WAITS`). The question bears the holder's clock as the owner had last heard it, and so does the word to the holder. So a call yields only if it began before the question was asked, however slow the answer was. If an answer is 100 ms overdue, up to eight clients of other waiters are asked. At first this fix [worked only in the shards of a node's first owner](only-the-first-owner-asked-waiters.md), and [a paused client could hide other waiters](a-paused-clients-calls-hid-a-waiter.md), as [tens of thousands of its calls still can](a-waiter-among-very-many-paused-calls.md).
 

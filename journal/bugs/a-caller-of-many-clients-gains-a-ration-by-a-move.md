@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** A caller filled a node's lock memory as far as its ration allowed. After each move of the shard it took more, with new clients. After two moves another caller's transaction of one key was refused. A reader of the fix for clients found it.
+**How it showed.** A caller filled a node's lock memory as far as its ration allowed. After each move of the shard it took more, with new clients. After two moves another caller's transaction of one key was refused. A model-run review of the fix for clients found it.
 
 **Cause.** Scarce memory [is rationed](small-transactions-filled-lock-memory.md) by client and by caller. A snapshot named no callers, so what arrived counted against a caller only from each transaction's next call, and these made none.
 

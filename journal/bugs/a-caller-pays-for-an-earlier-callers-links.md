@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** The smallest node serves twenty callers of one table under TLS. After thirteen others had used every owner and released their transactions, it refused one of those twenty. A reader of the fix that charges for links found it.
+**How it showed.** The smallest node serves twenty callers of one table under TLS. After thirteen others had used every owner and released their transactions, it refused one of those twenty. A model-run review of the fix that charges for links found it.
 
 **Cause.** A new caller is given any idle client, with the links that it has, and a client dropped none until it had been idle for 10 s. So where clients passed from caller to caller, each came to have a link to every owner that any of them used.
 

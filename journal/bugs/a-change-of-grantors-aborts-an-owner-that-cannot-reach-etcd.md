@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** An owner's packets to etcd are dropped, and it keeps its shards. Then `rowlock move-coordinator` succeeds, the owner's lease lapses, and all its holders are aborted. With an external etcd, SIGTERM at a node that grants leases does the same. The status names the owner beforehand.
 

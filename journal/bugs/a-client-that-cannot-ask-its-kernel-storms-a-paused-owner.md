@@ -4,13 +4,13 @@ Ids: none (found later). State: fixed, but for one case that is open.
 
 **How it showed.** Ten clients whose dialer wraps its connections made well over a hundred while their owner paused for 2 s. With 200 such clients on [a thin path](../dial-storms.md#trials), a pause of a second aborted a settlement in every run.
 
-**Found by** a reader of [the first fix for that storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md).
+**Found by** a model-run review of [the first fix for that storm](clients-dialled-a-paused-owner-until-their-leases-ran-out.md).
 
 **Cause.** A client spared a silent owner only if its kernel showed that what is sent is acknowledged. It can ask only on Linux, and only about a plain TCP connection.
 
 **Fix.** Such a client dials after 0.6 s and every 80 ms, as before, but only until an attempt is accepted. That shows on any system that the other kernel is there, so it keeps [the slow pace](a-transparent-proxy-passes-for-the-nodes-kernel.md) from then on (`mayHelpUnseen` in `driver/dial.go`). A client whose lease is shorter than the default dials as before.
 
-The first fix also waited until a request had gone unanswered for a second, which did better on the thin path. Testers of the running system broke it twice. With a dialer that takes 0.3 s, as a tunnel may, one dead connection aborted 40 clients of 40. Beginning earlier by as long as the last dial took did not help if that had been quick. A dead connection is the more ordinary fault, so that wait is gone, and **on the thin path a pause can still abort a settlement,** as it did in one trial of four.
+The first fix also waited until a request had gone unanswered for a second, which did better on the thin path. Model-run checks of the running system broke it twice. With a dialer that takes 0.3 s, as a tunnel may, one dead connection aborted 40 clients of 40. Beginning earlier by as long as the last dial took did not help if that had been quick. A dead connection is the more ordinary fault, so that wait is gone, and **on the thin path a pause can still abort a settlement,** as it did in one trial of four.
 
 The trial on the thin path was run again, with clients that did not ask their kernel:
 

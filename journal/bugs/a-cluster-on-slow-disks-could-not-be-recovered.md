@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Each `fsync` took 1.1 s. The cluster served, but every `rowlock recover` was refused because the new coordinator's disk was slow.
 

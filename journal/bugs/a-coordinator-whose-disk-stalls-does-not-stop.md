@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A write of its checkpoint hung. The node handed its shards over, and nobody was aborted, but it still ran after 40 s.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. [A fix for cancelled calls](a-victim-of-a-call-that-its-caller-has-cancelled.md) had caused it, and was never released.
+**Found by** a model-run check of the running system. [A fix for cancelled calls](a-victim-of-a-call-that-its-caller-has-cancelled.md) had caused it, and was never released.
 
 **How it showed.** Two healthy callers in HTTP/2 deadlocked across two shards. With a round trip of 300 ms the victim heard after 2.1 to 2.35 s, and with 450 ms after up to 3.4 s, against rule 12. Event loops that were busy in slices of 400 ms had the same effect. From 450 ms on, the victim also had at most 0.22 s to undo, and at times the winner had its key before it knew, against rule 15. Its trust had ended by then, so no key was held twice.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** Two clients with leases of 30 s were each cut off from one owner, where a cancelled `LockAll` had left a part. Each transaction then asked for the other's part, at an owner that heard it. Both waited until their deadlines, which breaks rule 12. A tester of the running system found it.
+**How it showed.** Two clients with leases of 30 s were each cut off from one owner, where a cancelled `LockAll` had left a part. Each transaction then asked for the other's part, at an owner that heard it. Both waited until their deadlines, which breaks rule 12. A model-run check of the running system found it.
 
 **Cause.** A member that holds no key for good may have made just one call, and rule 2 then forbids that it be a victim. So `strandedRoles` in `deadlock/plan.go` spares it, and a cycle whose members are all spared is skipped. These have made two calls, but no owner knows that.
 

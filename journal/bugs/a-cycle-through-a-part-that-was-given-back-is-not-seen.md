@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: open.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A client with a lease of 30 s called `LockAll` for x and y, which two others held, and was cut off. The holder of x released, so that part was granted unheard. The holder of y then asked for x, and waited while the cut lasted, which breaks rule 12. A tester of the running system found it.
+**How it showed.** A client with a lease of 30 s called `LockAll` for x and y, which two others held, and was cut off. The holder of x released, so that part was granted unheard. The holder of y then asked for x, and waited while the cut lasted, which breaks rule 12. A model-run check of the running system found it.
 
 **Cause.** A later part that has to wait too is given back (`holder/span.go`), and stays as a passive part only if its transaction holds something else. So only the silent client knows that its call needs y. No owner has that edge, and no sweep sees a cycle. The same is so if the client fails before that part has left, as when it has no link to its owner yet.
 

@@ -9,7 +9,7 @@ Ids: none (found later). State: ended by a changed rule, not fixed.
 **Cause.** An owner counts a lease, and a client's silence, from when a request arrives (`renew` in `owner/client.go`). The cycle ends only when that lease does.
 
 **Fix.** One was made in commit c978016f, and undone. A request that a stall had held up for over 0.3 s earned that much less lease, and its reply promised that much less. That ended these cycles in time under the default lease.
-But a tester of the running system showed that it reaped live clients. In the burst that ends a stall, the early requests lose their delay and the later ones the time for which the client has heard nothing, so none earns a whole lease.
+But a model-run check of the running system showed that it reaped live clients. In the burst that ends a stall, the early requests lose their delay and the later ones the time for which the client has heard nothing, so none earns a whole lease.
 After two stalls of 0.9 and 1 s, 5 of 270 clients were aborted where none had been, and after stalls of 1 and 1.2 s, 90 of 160. That is worse than a late cycle. To have the client renew at once when a silence ends was not tried.
 
 Under a longer lease the cycle ends when the client turns silent. To count that too from when the request was sent was tried. It ended these cycles in time, but in 4 of 4,000 seeds of two families the simulator then found a false, a second or a stronger victim (7044001140, 6044000727, 7044001678 and 6044001559). In each an owner had paused for 0.8 s beside a client whose route was slow. So it was taken out.

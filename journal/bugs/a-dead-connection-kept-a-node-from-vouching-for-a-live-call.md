@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. [The fix for cancelled waiters](a-yield-for-a-call-that-its-caller-has-cancelled.md) had caused it.
+**Found by** a model-run check of the running system. [The fix for cancelled waiters](a-yield-for-a-call-that-its-caller-has-cancelled.md) had caused it.
 
 **How it showed.** A firewall forgot the connection on which a TypeScript transaction waited. The library moved to a new one, and the transaction asked again there. The holder then got stuck, and had not yielded after 50 s, against rule 22.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it shows.** One of a client's addresses drops packets. `run` succeeds at the next, and `close` returns, but the process exits only when the kernel gives the dial up, which took 133 s. No lock is affected. `process.exit()` after `close` avoids it.
 

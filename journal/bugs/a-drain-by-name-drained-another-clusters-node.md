@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A coordinator was dead, and its address had gone to a node of another cluster. `rowlock drain` with the coordinator's name drained that node, and reported success.
 

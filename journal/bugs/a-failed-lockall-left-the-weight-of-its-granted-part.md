@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A `LockAll` had two requests for one table: 5,000 free keys, and one that another transaction held. It timed out. Its transaction then held two keys and weighed 5,002, so in a cycle with one of 3,000 keys that one was the victim. That broke rule 14, with no fault.
 

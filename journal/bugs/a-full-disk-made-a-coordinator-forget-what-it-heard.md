@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was suspected by reading, and then shown by a test. A coordinator of a second cluster whose folder could not be written did not give way when it heard of the real one. One that was told of a later checkpoint before a plan said that it had listened, and the plan was made from the old checkpoint.
 

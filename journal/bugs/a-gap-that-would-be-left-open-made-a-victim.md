@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. A reader of the fix found the second case.
+**Found by** a model-run check of the running system. A model-run review of the fix found the second case.
 
 **How it showed.** A table had a budget of 100,000 and the policy `keep-gaps`. A job held a key elsewhere, and its `LockAll` of two requests of 60,000 keys waited for one holder. A second took a key in a gap, and the first released. The job went on waiting for the second, which asked for the job's key and got `ErrDeadlock`. There was no fault. That breaks rule 13.
 

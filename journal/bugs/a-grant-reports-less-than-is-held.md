@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A `LockAll` named a table twice, with 6,000 keys each time. The first grant reported 6,000 entries and no range, although the second request had coarsened both. A call for no keys, or a `LockAvailable` with a limit of 0, reported nothing at all. A `LockTable` on a sharded table was never among the ranges. That broke P29, with no fault. The locks themselves were right.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was suspected from reading, and a test confirmed it. A transaction has more than 16 ranges in a table. A concurrent call's range absorbs some of the lowest, or is among them and fails.
 `Grant.Ranges` then had fewer than 16, or none, which says that there are no more.

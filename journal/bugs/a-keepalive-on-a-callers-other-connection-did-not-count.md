@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A caller in HTTP/1 had 3,000 transactions with a lease of 500 ms, and sent its `KeepAlive`s on two connections in turn. The node was paused for 550 ms. When it resumed it aborted up to 1,093 of them, though a `KeepAlive` had been written early in the pause.
 

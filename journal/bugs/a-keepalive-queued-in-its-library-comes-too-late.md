@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** Others had all of a node's turns for 4 s. A caller that used Go's `net/http` sent 25 MB of requests on its one connection, and then a `KeepAlive` every 100 ms. Its transaction, whose lease was 3 s, was aborted. grpc-go kept its own. A reader of the fix for dead callers found it.
+**How it showed.** Others had all of a node's turns for 4 s. A caller that used Go's `net/http` sent 25 MB of requests on its one connection, and then a `KeepAlive` every 100 ms. Its transaction, whose lease was 3 s, was aborted. grpc-go kept its own. A model-run review of the fix for dead callers found it.
 
 **Cause.** When a lease ends, the node pings the connection and handles all that precedes the answer. `net/http` answers the ping ahead of the requests that it has yet to write, so the node finds no renewal. This came with [the fix for dead callers on busy connections](a-busy-connection-keeps-a-dead-callers-locks.md). The test passes on the code before it, which excused the time in which the node did not read.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A transaction locked one key 21 times, with a `RollbackTo` or an `Unlock` in between. In a cycle with one that had 10 keys, the latter was the victim. That breaks P42, with no fault.
 So it was when a transaction scanned the same 10,100 rows four times, and the other held 20,001 keys.

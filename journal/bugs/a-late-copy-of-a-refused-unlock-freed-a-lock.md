@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** An `Unlock` of the public API was delayed on a connection that broke. Its repeat was refused, because a call in that table was out, so the caller went on relying on the key. Then the first copy arrived and freed it. A rival got the key, and `Validate` passed for both. A tester of the running system found it.
+**How it showed.** An `Unlock` of the public API was delayed on a connection that broke. Its repeat was refused, because a call in that table was out, so the caller went on relying on the key. Then the first copy arrived and freed it. A rival got the key, and `Validate` passed for both. A model-run check of the running system found it.
 
 **Cause.** The gateway remembered a rollback only when it succeeded, and the reason for a refusal can pass.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed, but for one case that is open.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A `LockAll` asked for 10,001 exclusive keys in one table and 20,000 shared ones in another. It failed with `ErrLimit`, and the first table's range stayed. Rule 2 allows that range (P8), but rule 9 says that such a call changes nothing (P28).
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** With 128 MiB of lock memory and 1,500 open transactions, an `Unlock` of 465 KiB got `UNAVAILABLE`. The TypeScript library repeated it for 3 s, and then aborted the transaction. Before [the fix for late copies](a-late-copy-of-a-refused-unlock-freed-a-lock.md) it got `RESOURCE_EXHAUSTED` at once, and the transaction lived on.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** A client with a lease of 30 s was paused for 1.7 s, and a sweep passed its waiting call over. A stronger transaction closed a new cycle with that call 0.1 s after the client was back, and was aborted. The weaker could have been told, so that breaks rule 14. A reader of the fix found it.
+**How it showed.** A client with a lease of 30 s was paused for 1.7 s, and a sweep passed its waiting call over. A stronger transaction closed a new cycle with that call 0.1 s after the client was back, and was aborted. The weaker could have been told, so that breaks rule 14. A model-run review of the fix found it.
 
 **Cause.** [Sweeps go on passing it over for 0.8 s](a-member-that-came-back-went-on-being-passed-over.md), in case the verdict in its place has been lost (`outranks` in `owner/rollcall.go`). The cycle that stood during its silence needs that, or it would stand for over 2 s. But the mark was on the transaction, and so covered every cycle.
 

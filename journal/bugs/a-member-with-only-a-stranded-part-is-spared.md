@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the checkers, which excused it.
+**Found by** a model-run review of the checkers, which excused it.
 
 **How it showed.** A client with a lease of 30 s was cut off from one owner, where a cancelled `LockAll` had left a part. Its transaction then waited at an owner that heard it, for one with a higher priority, which asked for that part and was made the victim. Rule 14 says so, but P42 has no such exception. The weaker could be told, and had made two calls, so P41 did not protect it.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** 3,000 transactions held the same 400 keys `Shared`, each taken in two calls whose keys interleave. Their owner got SIGTERM. No other node could take the shard in time, and after 39 s all were aborted. That broke P79, with no fault.
 

@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
-**How it showed.** A reader of the code suspected it, and a test of the lock table confirmed it. One transaction has 4,000 `LockAll` calls out, each with a granted part for the same key, and 4,000 more calls that name that key and wait for another.
+**How it showed.** A model-run review of the code suspected it, and a test of the lock table confirmed it. One transaction has 4,000 `LockAll` calls out, each with a granted part for the same key, and 4,000 more calls that name that key and wait for another.
 Their shard takes 3 s to move, and stands still meanwhile. The time grows with the product of the two numbers. The import runs beside its node's other work, so other shards are served.
 
 **Cause.** Each provisional part has a record of its own. `Import` plans every waiting call afresh, and both `alreadyHeld` and the search for an obstacle go through all the records of a key. Each call pays the same when it first comes, but then in a step of its own.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A paused client had a lease of 60 s, and its transaction was killed. Its owner got SIGTERM 2.5 s later. The locks went after 6.9 s, where 5 s are promised. Without the move it took 4.2 s.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found by reading). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was never seen. At a million fences a second in one shard it takes three months without a move or a restart, and then all transactions on the node would have been aborted.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** The first half showed in [the scrape during a move](a-scrape-during-a-move-ended-the-node.md). The second was found by reading: the node would have gone on granting from a lock table that had been left halfway through a step.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a reader of the checkers, which excused it.
+**Found by** a model-run review of the checkers, which excused it.
 
 **How it showed.** A client with a lease of 30 s was paused during a `LockAll`. One part had been set aside, and the other waited for a second transaction, which then asked for the first part and was aborted. A waiting call holds none of its keys (P7), so that victim waited for no holder, and P40 has no exception for it. P41 is kept: a transaction that has made just one call is never the victim.
 

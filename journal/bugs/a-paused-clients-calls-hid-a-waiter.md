@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** When an answer was overdue, the owner sought other clients to ask among eight calls for each key, and 512 in all. It took those for the front of the queue, but the index gives the newest first. And all of them can be of one client.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **Fix.** The owner looks at both ends of each key's queue, and then at all the calls in between. Beyond 512 for each holder, an owner looks at up to 65,536 in 100 ms. [That bound still hid a waiter](a-waiter-among-very-many-paused-calls.md).
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Idle holders had only the present owner as a seed. A drain aborted all of them at round trips of 400 ms or more under the default lease, and at 150 ms under a lease of 0.5 s. That breaks P79, with no fault.
 

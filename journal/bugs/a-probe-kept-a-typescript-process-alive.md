@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** With a lease of 20 s, `release` rejected after 3 s, and the process exited after 22 s. The earlier fix, which sends such attempts in rounds, held only if the node's machine still took connections.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** One folder of three turned read-only while the nodes were down. That node ended at each start, and the other two waited for it. With a full disk they started without it, as the guarantees say of both.
 

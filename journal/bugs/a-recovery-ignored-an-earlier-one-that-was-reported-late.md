@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A recovery failed as its new coordinator was paused. During the next, the only other node that knew of it was paused for a second. That one succeeded, the first coordinator went on, and one key was held twice, for good.
 

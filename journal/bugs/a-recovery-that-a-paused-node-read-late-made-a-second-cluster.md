@@ -2,16 +2,16 @@
 
 Ids: none (found later). State: fixed, but for the last case, which was ended by a changed rule.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** `rowlock recover` named a paused node, and timed out. The operator recovered the cluster onto another. When the first node went on, it read the old request and founded its own cluster, although the other was in reach. One key was held twice, for good.
 
 **Cause.** The caller had hung up, so every greeting failed at once, and that was taken for nobody being in reach. The node's answers to itself, and the handing out, do not depend on the request. A pause during the greetings makes everyone look silent too.
 
 **Fix.** A recovery reserves nobody and hands out nothing once its request has ended, or its reservations have taken over 6 s. After those it greets the silent nodes again. It fails if one now has a quorum or a later checkpoint, and reserves the others.
-A reader of the fix noticed that a node which reaches no other, and does not hear that its caller has gone, still carried the request out, however late. So the command now first reads the node's clock, and sends nothing to one that is silent. The request has a deadline by that clock, which is never after the command's timeout, and at most 20 s away. The node checks it on arrival, and again before it hands anything out.
+A model-run review of the fix noticed that a node which reaches no other, and does not hear that its caller has gone, still carried the request out, however late. So the command now first reads the node's clock, and sends nothing to one that is silent. The request has a deadline by that clock, which is never after the command's timeout, and at most 20 s away. The node checks it on arrival, and again before it hands anything out.
 
-A reader of that fix saw that a node's clock starts again with its process, so that a restart lengthened the deadline. The request now also names the process, and another refuses it.
+A model-run review of that fix saw that a node's clock starts again with its process, so that a restart lengthened the deadline. The request now also names the process, and another refuses it.
 
 **Cost.** A recovery takes half a second more beside a silent node. The command makes one more request, and that and the recovery have a new field each. Both must reach the same node, so `--addr` should not name a load balancer. A node of 0.1.0 ignores the deadline, and its command sets none.
 

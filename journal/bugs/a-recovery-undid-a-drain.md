@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A node was drained for other work, and the cluster was then recovered. The same process owned 21 shards again, although a drain lasts until a restart or `--undo`.
 

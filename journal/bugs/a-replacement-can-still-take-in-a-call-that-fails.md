@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** It is what remains of [a failed call's key in another call's range](a-failed-calls-key-stays-in-another-calls-range.md), and a reader of that fix found it. One call has been granted, and its caller has not heard so.
+**How it showed.** It is what remains of [a failed call's key in another call's range](a-failed-calls-key-stays-in-another-calls-range.md), and a model-run review of that fix found it. One call has been granted, and its caller has not heard so.
 Another call of that transaction coarsens in the same table. Then the first fails, and its keys stay inside the range until `Release`. No key is held twice. The case of [a replacement that has waited](a-replacement-that-waited-took-in-a-call-that-failed.md) is fixed.
 
 **Cause.** If the first call's keys fill the limit, the second may have no room unless those are coarsened. Beside 64 or more unsettled calls, [hardly any room](each-call-beyond-a-full-budget-made-a-replacement.md) counts as none.

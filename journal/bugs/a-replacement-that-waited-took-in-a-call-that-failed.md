@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
-**How it showed.** A reader of [an earlier fix](a-failed-calls-key-stays-in-another-calls-range.md) found it. One call waits for a replacement. Another call of that transaction is granted a far key, and its caller does not hear so.
+**How it showed.** A model-run review of [an earlier fix](a-failed-calls-key-stays-in-another-calls-range.md) found it. One call waits for a replacement. Another call of that transaction is granted a far key, and its caller does not hear so.
 The replacement is granted, the other call fails, and the range reaches to its key until `Release`. That breaks rules 2 and 7. No key is held twice.
 
 **Cause.** A client says which calls have returned with its next request, so at the end of a wait the owner does not know. It took every revocable grant to have returned, since rule 7 wants a replacement to cover what was gained meanwhile.

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** TypeScript called `lock`, and then `rollbackTo` without awaiting it. In 20 of 500 runs the key was still held after both had returned. A tester of the running system found it.
+**How it showed.** TypeScript called `lock`, and then `rollbackTo` without awaiting it. In 20 of 500 runs the key was still held after both had returned. A model-run check of the running system found it.
 
 **Cause.** The gateway shut out earlier calls only once the rollback was over. And a call that it had admitted could begin in its client after the rollback.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system found it, in [an earlier fix](a-scan-makes-a-waiting-lockall-hold-a-part.md) that was never released. With a budget of 4 million, a `LockAll` of two requests of 2.4 million keys waited for a replacement, and its transaction locked one key after another in that table and rolled back. The owner stood still for up to 2.4 s at a time, and bystanders lost their leases with no fault.
+**How it showed.** A model-run check of the running system found it, in [an earlier fix](a-scan-makes-a-waiting-lockall-hold-a-part.md) that was never released. With a budget of 4 million, a `LockAll` of two requests of 2.4 million keys waited for a replacement, and its transaction locked one key after another in that table and rolled back. The owner stood still for up to 2.4 s at a time, and bystanders lost their leases with no fault.
 
 **Cause.** Each step of the scan brought a look at the waiting part. That held and let go of all the keys which it remembered, in one step.
 

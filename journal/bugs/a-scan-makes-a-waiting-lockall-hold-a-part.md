@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** A reader of an earlier fix found it. Two requests of a `LockAll` pass the budget only together, and wait for a settlement. Other calls of the transaction keep rolling back, taking ranges or writing in the other mode in that table. A `TryLock` then finds the keys of one request taken, against rules 2 and 10. If the transaction has been on a cycle, a call that waits is held up too, for at most 2 s. This is what was left of [the keys that were held outside the range](a-waiting-lockall-holds-keys-outside-the-range.md).
+**How it showed.** A model-run review of an earlier fix found it. Two requests of a `LockAll` pass the budget only together, and wait for a settlement. Other calls of the transaction keep rolling back, taking ranges or writing in the other mode in that table. A `TryLock` then finds the keys of one request taken, against rules 2 and 10. If the transaction has been on a cycle, a call that waits is held up too, for at most 2 s. This is what was left of [the keys that were held outside the range](a-waiting-lockall-holds-keys-outside-the-range.md).
 
 **Cause.** After such a change the owner could not tell whether the call still needed the replacement, since it no longer had the keys that were given back. So the client had to ask for them again. It then kept one part for 2 s, because [endless swapping hides a cycle](a-scan-beside-a-waiting-lockall-hid-a-cycle.md).
 

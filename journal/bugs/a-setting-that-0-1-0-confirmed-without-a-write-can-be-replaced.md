@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was found by reading, and then shown with a binary of 0.1.0. The coordinators start from old folders, in which a table's budget is 50, while the node that knows of 70 is out of reach. An operator sets that budget to 50 through a node of 0.1.0.
 The late node then [brings its setting back](a-late-node-does-not-bring-lost-settings-back.md), and the budget is 70, although 50 was confirmed last.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was found by reading. The coordinators start from old folders, and a late node brings a setting back. They start from old folders again, and a node that had only the setting as it was brought back does not write it again.
 Likewise, if two lost histories have both set a table, the first to turn up wins, even if it is the older.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed as far as it can be. What is left is a limit.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Two coordinators of three could not write, and two owners were drained in turn. At the 101st move the shard's holders were aborted, and it did not serve until the disks did.
 

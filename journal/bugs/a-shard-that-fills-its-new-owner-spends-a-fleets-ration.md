@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** Ten large transactions moved to an owner that they filled to 95.5%. Another client with the same certificate was then refused, though there was room for short transactions. A reader of the fix found it.
+**How it showed.** Ten large transactions moved to an owner that they filled to 95.5%. Another client with the same certificate was then refused, though there was room for short transactions. A model-run review of the fix found it.
 
 **Cause.** Since [snapshots name callers](a-caller-of-many-clients-gains-a-ration-by-a-move.md), all the scarce memory that a shard takes by arriving counted against its callers at once. Above 95% that is more than a caller's ration, even if it had taken no scarce memory anywhere.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** `run` threw `ReleaseError` for work that had committed under its locks. A tester of the running system found it.
+**How it showed.** `run` threw `ReleaseError` for work that had committed under its locks. A model-run check of the running system found it.
 
 **Cause.** A transaction got no KeepAlives once `release` had been called, and the `Release` waited on the old connection until the lease was over.
 

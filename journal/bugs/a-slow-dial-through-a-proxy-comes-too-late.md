@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: open.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A client's dialer took 0.33 or 0.44 s, and returned a plain connection to a proxy. That connection died beyond the proxy. 48 clients of 60 were aborted, and none with quick dials.
 

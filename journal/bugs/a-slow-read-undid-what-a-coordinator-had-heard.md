@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was found by reading, and shown in a unit test. A coordinator that heard of a later checkpoint during a read from the quorum, and kept it in memory only, went back to the one that it had read. One whose disk is full has only that memory to tell the others what it knows.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A node was drained, and etcd was paused for 3 s just after the first move had been planned. The holders of one to six shards were aborted, in eight runs of ten. With a stall at a blind moment of the drain it was three runs of 37.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** The disk of one coordinator stalled, and its log was there. From the next failover on no shard moved, while the status said `ready`. A healthy node that got SIGTERM gave up after 8 s, and its holders were aborted.
 

@@ -14,4 +14,4 @@ Ids: none (found later). State: fixed.
 
 **Test.** `TestAStarvedReplacementHoldsUpNoRangeWhileItsAnswerIsLate` in `internal/core/locktable/policy_test.go`.
 
-On real nodes a tester saw only about one queued range pass for each late answer, since that range is then an obstacle and the question is asked afresh. The others go on waiting, which is part of the open bug above.
+On real nodes a model-run check saw only about one queued range pass for each late answer, since that range is then an obstacle and the question is asked afresh. The others go on waiting, which is part of the open bug above.

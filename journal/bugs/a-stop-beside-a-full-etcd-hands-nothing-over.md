@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Another application filled a shared etcd. `rowlock status` said `ready`, so a rolling upgrade went ahead. A node that got SIGTERM gave up after 8 s and its holders were aborted, though etcd was mended well within its lease.
 

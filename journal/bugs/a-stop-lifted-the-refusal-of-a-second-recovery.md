@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A recovery had failed on a node's stalled disk, and [the next was refused](a-recovery-that-had-failed-took-effect-later.md). That node got SIGTERM, and within 2 s the second recovery succeeded without naming it. The write then ended, the node started again, and one key was held twice.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Of two nodes with capacity, one was drained and the other got SIGTERM. It gave up after 8 s, which aborted 64 holders. The drained node was then given all shards anyway, empty.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a reader of the checkers, which excused it.
+**Found by** a model-run review of the checkers, which excused it.
 
 **How it showed.** The weakest member of a cycle had a lease of 30 s, and its client was paused. The other was the victim. Rule 14 says so, but P42 has no such exception. The same happened to a dead client with the default lease whose two shards each moved twice, which rule 14 does not allow either.
 
@@ -12,7 +12,7 @@ Ids: none (found later). State: ended by a changed rule, not fixed.
 
 Under the default lease there were three causes, and they are mended without shortening any lease that a client can have been promised.
 
-- Every move adds 2% for the drift of clocks, so even one ordinary move left a dead client its locks for a few milliseconds after it had turned silent. Now a client with the default lease is not silent if it will be reaped within 1.75 s of when it was heard (`reapedInTime` in `owner/rollcall.go`), which still keeps rule 12. That had room for six moves, and a reader of the checkers found that seven in a row still made the stronger member the victim. An owner now passes on what an earlier one has promised without its own 2% (`leaseLeftOf` in `owner/move.go`). One such allowance covers any two clocks, so they need not add up.
+- Every move adds 2% for the drift of clocks, so even one ordinary move left a dead client its locks for a few milliseconds after it had turned silent. Now a client with the default lease is not silent if it will be reaped within 1.75 s of when it was heard (`reapedInTime` in `owner/rollcall.go`), which still keeps rule 12. That had room for six moves, and a model-run review of the checkers found that seven in a row still made the stronger member the victim. An owner now passes on what an earlier one has promised without its own 2% (`leaseLeftOf` in `owner/move.go`). One such allowance covers any two clocks, so they need not add up.
 - An owner that had never heard from a client allowed it the longest promise of any, 2 s, in a heavy move. A snapshot now says which lease the client has.
 - The snapshot of a heavy move allows every client a whole lease from when the shard opens, since the last owner goes on renewing it after the snapshot is made. With the first two fixes, a heavy move 0.1 s after the death spared the stronger member, and one from 0.2 to 1.5 s after it did not. To wait for the reaping then would take the cycle up to 3 s. To stop renewing for a client that is not heard at the freeze would abort one that was only paused for a second. So the last owner now sends a second message once it has stopped vouching (`LastLeases` in `owner/move.go`). It has what an ordinary snapshot would say of each client at that instant, and is safe for the same reason: no later reply covers the shard, and the next owner counts from when it opens it. On real processes, with a drain 0.3, 0.6, 0.9 and 1.2 s after the weaker fell silent, the stronger was the victim all four times before, and now is granted within 1.6 s.
 

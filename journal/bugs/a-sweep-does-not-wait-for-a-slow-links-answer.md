@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** A rollback failed A's waiting call. B began to wait for A afterwards, and was aborted, which breaks rule 13. In one scene A's round trip was about 0.6 s. In the other its owner was overloaded, and its withdrawal was held up for 0.4 s. Both have sweeps running all the time, as a tangle elsewhere would. A reader of the fix found it.
+**How it showed.** A rollback failed A's waiting call. B began to wait for A afterwards, and was aborted, which breaks rule 13. In one scene A's round trip was about 0.6 s. In the other its owner was overloaded, and its withdrawal was held up for 0.4 s. Both have sweeps running all the time, as a tangle elsewhere would. A model-run review of the fix found it.
 
 **Cause.** A sweep waited only 0.2 s for the answer to its [roll call](a-victim-of-a-call-that-had-returned.md), and not at all for an overloaded link. It then took the call to wait, if the link had delivered anything lately (`attendance` in `owner/rollcall.go`). What it delivered may have been sent before the call returned. This is not the limit of news that is one message old: A's client could have been asked well within the 2 s of rule 12.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it shows.** A statement of this release's pgfence sets off a trigger that changes a row of a table which only 0.1.0 has installed. The change commits, and the row's holder can overwrite it, as in 0.1.0. A tester of the running system found it.
+**How it shows.** A statement of this release's pgfence sets off a trigger that changes a row of a table which only 0.1.0 has installed. The change commits, and the row's holder can overwrite it, as in 0.1.0. A model-run check of the running system found it.
 
 **Cause.** That table has only the old guard, which counts no rows and lets everything pass during a statement of pgfence.
 

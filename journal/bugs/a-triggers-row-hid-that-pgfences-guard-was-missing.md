@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** Only 0.1.0 had installed a table, whose trigger changed one row of a guarded table for each of its own. The package did not refuse it, and the holder of that row overwrote a committed update. A tester of the running system found it.
+**How it showed.** Only 0.1.0 had installed a table, whose trigger changed one row of a guarded table for each of its own. The package did not refuse it, and the holder of that row overwrote a committed update. A model-run check of the running system found it.
 
 **Cause.** [The check for a missing guard](the-last-releases-install-weakened-pgfences-guard.md) looked for a count below zero. The uncounted own row and the trigger's row cancelled out.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** The packets of one connection were dropped, as a firewall does that has lost its entry. A `lock` never returned, and its transaction was renewed all the while, so rivals waited too. A tester of the running system found it.
+**How it showed.** The packets of one connection were dropped, as a firewall does that has lost its entry. A `lock` never returned, and its transaction was renewed all the while, so rivals waited too. A model-run check of the running system found it.
 
 **Cause.** Only KeepAlives moved to a new connection. Nothing watched the old one any more.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A batch job had four loops of `run`, and nothing else that kept Node alive. A firewall reset its connection once. In 17 of 40 jobs the process ended at once, with no error and its work undone.
 

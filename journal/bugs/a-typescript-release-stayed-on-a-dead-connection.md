@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A firewall cut a caller off for 4 s, and dropped its old connection for good. `release` rejected after 3 s, as documented. The node could be reached from then on, but the key came free only when the lease of 20 s was over.
 

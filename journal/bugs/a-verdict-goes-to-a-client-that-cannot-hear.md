@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** Packets from the nodes to a client with a lease of 30 s were dropped, and 0.1 s later a cycle closed of which its transaction was the weaker member. Sweeps were running for other reasons. Nobody was told, and the other member waited while the cut lasted, in 6 of 10 scenes. A tester of the running system found it.
+**How it showed.** Packets from the nodes to a client with a lease of 30 s were dropped, and 0.1 s later a cycle closed of which its transaction was the weaker member. Sweeps were running for other reasons. Nobody was told, and the other member waited while the cut lasted, in 6 of 10 scenes. A model-run check of the running system found it.
 
 **Cause.** A sweep did without the victim's answer to its roll call if the victim's link had delivered anything lately (`attendance` in `owner/rollcall.go`). A client that cannot hear goes on sending. The verdict withdrew its call and was lost, so no edge was left when the client turned silent.
 

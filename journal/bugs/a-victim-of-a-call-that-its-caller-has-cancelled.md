@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a reader of the fix.
+**Found by** a model-run review of the fix.
 
 **How it shows.** A caller of the public API cancels a waiting call while its requests are delayed. The holder then asks for a key of that caller, and one of them is the victim of a deadlock, though the two waits never stood together for their callers. That is against rule 13, and costs a retry.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A `LockAll` failed with `ErrDeadlock`. At a round trip of 20 ms, a rival's `TryLock` that began afterwards still met its part in another table, nine times in ten. That broke P8, with no fault.
 

@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** An owner [seeks a client that answers](a-paused-clients-calls-hid-a-waiter.md) among a bounded number of waiters, so that the search cannot stall it. It always starts from the same place. The bound is shared, so many stuck holders reach it with fewer paused calls: each looks at 512 for certain, and together at 65,536 more.
 
-**Found by** a reader of the fix.
+**Found by** a model-run review of the fix.
 
 **Fix.** When that search gives up, it is turned round (`owner/seek.go`). The owner goes through the waiting calls of the clients that answer, in slices, and reads whom they wait for. One such pass serves all stuck holders, and skips a paused client in one look.
 

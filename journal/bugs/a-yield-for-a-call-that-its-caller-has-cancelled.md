@@ -6,7 +6,7 @@ Ids: none (found later). State: ended by a changed rule, not fixed.
 
 **Cause.** An owner [asks the waiter's client](a-call-yields-for-a-waiter-whose-call-has-failed.md) whether it still waits. Behind the public API that client is a node, which answered from what it had heard. And a call that had just left that node counted as its own proof, however long it had taken to get there.
 
-**Found by** a reader of the fix.
+**Found by** a model-run review of the fix.
 
 **Fix.** The node passes the question on as a ping of HTTP/2, on [the connection of that call](a-dead-connection-kept-a-node-from-vouching-for-a-live-call.md). The answer follows all that the caller has written. It pings twice, since a library may answer ahead of a cancellation that it has yet to write. It then lets the cancelled calls be withdrawn, and only then answers the owner. A call that a node passes on is no longer its own proof.
 

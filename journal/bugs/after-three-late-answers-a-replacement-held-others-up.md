@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system found it, in [an earlier fix](a-replacement-that-waited-took-in-a-call-that-failed.md) that was never released. A client with a long lease had answered three questions about its replacement late, and did not hear the fourth for 6 s. A call for a key in a gap was neither granted nor yielded in that time, though others waited for its transaction (rule 22).
+**How it showed.** A model-run check of the running system found it, in [an earlier fix](a-replacement-that-waited-took-in-a-call-that-failed.md) that was never released. A client with a long lease had answered three questions about its replacement late, and did not hear the fourth for 6 s. A call for a key in a gap was neither granted nor yielded in that time, though others waited for its transaction (rule 22).
 
 **Cause.** So that a slow route would not starve it, a replacement gave up its reservation for a late answer only three times. Those behind it wait for no holder, so they are never stuck. The simulator excused every call in that table while a fault delayed the answer.
 

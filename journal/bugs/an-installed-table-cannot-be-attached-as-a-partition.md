@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it shows.** `ATTACH PARTITION` fails with `trigger "rowlock_guard_rows" ... already exists` if both tables have been installed. It worked with 0.1.0. Nothing is lost. A tester of the running system found it.
+**How it shows.** `ATTACH PARTITION` fails with `trigger "rowlock_guard_rows" ... already exists` if both tables have been installed. It worked with 0.1.0. Nothing is lost. A model-run check of the running system found it.
 
 **Cause.** PostgreSQL copies the parent's row trigger to the partition under the same name.
 

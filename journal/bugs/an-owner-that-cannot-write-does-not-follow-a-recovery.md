@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** The cluster was recovered while one owner's disk was full. That node stayed in the old cluster, and its status advised `rowlock recover`, although the successor was ready and in reach.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** An owner was in the coordinators' `--join`. All nodes stopped on release 0.1.0 and started on this one, one coordinator with an empty folder. The cluster waited for that owner, although it answered with its own folder.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A large `Lock` was overtaken in the node by a small `Unlock` of another table, and failed with `INVALID_ARGUMENT`, in 146 of 200 runs. A tester of the running system found it.
+**How it showed.** A large `Lock` was overtaken in the node by a small `Unlock` of another table, and failed with `INVALID_ARGUMENT`, in 146 of 200 runs. A model-run check of the running system found it.
 
 **Cause.** A call had to name the latest number of all rollbacks and unlocks.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** At nodes with 128 MiB of lock memory, a TypeScript `unlock` of 0.6 MB never returned, and its transaction kept its locks. [The fix for late copies](a-late-copy-of-a-refused-unlock-freed-a-lock.md) had caused it. A tester of the running system found it.
+**How it showed.** At nodes with 128 MiB of lock memory, a TypeScript `unlock` of 0.6 MB never returned, and its transaction kept its locks. [The fix for late copies](a-late-copy-of-a-refused-unlock-freed-a-lock.md) had caused it. A model-run check of the running system found it.
 
 **Cause.** A rollback that found no room for its body always got `UNAVAILABLE`. The library repeated it until the lease was over, which its KeepAlives prevented.
 

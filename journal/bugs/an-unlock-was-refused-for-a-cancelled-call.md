@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A TypeScript `lock` was ended by its signal, and the next statement, an `unlock` in that table, was refused in over half of the runs. A tester of the running system found it.
+**How it showed.** A TypeScript `lock` was ended by its signal, and the next statement, an `unlock` in that table, was refused in over half of the runs. A model-run check of the running system found it.
 
 **Cause.** For its caller a cancelled call returns at once, while the node still withdraws it at the owner.
 

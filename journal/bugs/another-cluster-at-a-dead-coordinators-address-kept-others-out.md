@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** One of five coordinators was dead, and a coordinator of another cluster had its address. A second was restarted, and never voted again: `error validating peerURLs`. A third restart lost the quorum.
 

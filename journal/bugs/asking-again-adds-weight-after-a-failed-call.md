@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system found it. A transaction held a range and had named 2,000 keys in it. A call for 2,000 others in the range, and one that somebody else held, failed. It asked again for the first 2,000, and they counted twice. A transaction of 3,000 keys was then the victim in its place, against rules 1 and 14.
+**How it showed.** A model-run check of the running system found it. A transaction held a range and had named 2,000 keys in it. A call for 2,000 others in the range, and one that somebody else held, failed. It asked again for the first 2,000, and they counted twice. A transaction of 3,000 keys was then the victim in its place, against rules 1 and 14.
 Keys that were upgraded inside a range and then rolled back, unlocked or revoked also counted twice when they were asked for again.
 
 **Cause.** A key went into the sketch when its call was planned, but counted only at the grant. The sketch knows how many of its keys have counted, and not which. So after a failure any key that was named again used up the difference. An upgraded key counted as an exact one, and nothing remembered it once its record had gone.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a tester of the running system, as [the same bug for any call](asking-again-adds-weight-after-a-failed-call.md).
+**Found by** a model-run check of the running system, as [the same bug for any call](asking-again-adds-weight-after-a-failed-call.md).
 
 **How it showed.** A transaction held a range under a budget of 100,000. A call named more than 10,000 new keys inside it, and failed. Asking again for keys that had counted then added weight, up to the number that the call had named beyond 10,000. That breaks rules 1 and 14.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** It is what is left of [asking again within the budget](asking-again-adds-weight-within-the-budget.md), and a reader of that fix found it. Lock memory is so full that short transactions are refused.
+**How it showed.** It is what is left of [asking again within the budget](asking-again-adds-weight-within-the-budget.md), and a model-run review of that fix found it. Lock memory is so full that short transactions are refused.
 A transaction that has a range asks twice for one key inside it, and the key counts twice. That breaks rules 1 and 14.
 From 80% full, a large call may also have no room to [keep its keys apart until it is granted](asking-again-adds-weight-after-a-failed-call.md). If it then fails, asking again can add their weight.
 

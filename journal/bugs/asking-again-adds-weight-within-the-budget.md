@@ -4,7 +4,7 @@ Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
-**How it showed.** A reader of [the earlier fix](asking-again-inside-a-range-adds-weight.md) found it. A locked a range, and then 2,000 keys inside it twice. It weighed 2,418, and B, with 2,200 keys, was the victim. And with lock memory 81% full, a transaction that asked 21 more times for one key of its range went from a weight of 3 to 24. Both break rules 1 and 14.
+**How it showed.** A model-run review of [the earlier fix](asking-again-inside-a-range-adds-weight.md) found it. A locked a range, and then 2,000 keys inside it twice. It weighed 2,418, and B, with 2,200 keys, was the victim. And with lock memory 81% full, a transaction that asked 21 more times for one key of its range went from a weight of 3 to 24. Both break rules 1 and 14.
 There were two twins. A key that had been named inside a range counted again when it was upgraded. So did one that was locked while the range's grant was still revocable.
 
 **Cause.** The sketch knew only 1,024 keys exactly. It was admitted to memory as the growth of the largest transactions is, and a key that it had no room for counted as new. It was told of absorbed keys when a range was granted, which may be before that absorbs them.

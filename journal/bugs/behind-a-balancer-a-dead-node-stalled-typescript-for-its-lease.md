@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. [The fix for broken connections](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) had caused it.
+**Found by** a model-run check of the running system. [The fix for broken connections](a-broken-connection-to-a-balancer-aborts-typescripts-transactions.md) had caused it.
 
 **How it showed.** A transaction's node was killed, and the balancer led to a live one. With a lease of 30 s, `lock` and `run` hung for 28 s, in spite of `noWait` or a `lockTimeoutMs` of 200. At the node's own address the call fails at once.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it shows.** A transaction has a lease of 10 s, and the way from the balancer to its node is cut for 3 s. The library aborts it after 1.9 s. Its `Release` goes to another node, so its locks stay until the lease is over. No answer is wrong. A tester of the running system found it.
+**How it shows.** A transaction has a lease of 10 s, and the way from the balancer to its node is cut for 3 s. The library aborts it after 1.9 s. Its `Release` goes to another node, so its locks stay until the lease is over. No answer is wrong. A model-run check of the running system found it.
 
 **Cause.** Once only other nodes have answered for 1.5 s, [the library takes its own to have restarted](typescript-believed-another-node-behind-a-balancer.md).
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** The smallest node has room for more than ten callers that use six owners under TLS. Twenty went through the same tables in step, and each released its transaction when it was refused. None reached the last table. A reader of the fix that charges for links found it.
+**How it showed.** The smallest node has room for more than ten callers that use six owners under TLS. Twenty went through the same tables in step, and each released its transaction when it was refused. None reached the last table. A model-run review of the fix that charges for links found it.
 
 **Cause.** A caller pays for a link before its first call at an owner. So all are admitted, and the room is spent before any has all its links. One that was refused kept its links until it had had no transaction for 10 s, so to retry at once freed nothing. That the room is bounded is no bug: [the guide](../../docs/api.md#limits) has the limit, which is 25 callers of 64 owners with TLS at the default.
 

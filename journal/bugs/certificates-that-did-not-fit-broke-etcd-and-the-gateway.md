@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Two nodes had a new `tls.crt` beside the old `tls.key`. They logged that they kept the certificates in use, and were `ready`. But `Begin` of the public API failed there as an invalid call. And once their raft connections had broken, those could not be made again, so the death of the third coordinator stopped the cluster.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A table had a budget of 72,000 and the policy `keep-gaps`. Seven transactions held thousands of keys, and made concurrent `LockAll`s of 112,000 keys in three to five requests. On four shared cores, cycles stood for 3 to 10 s in 5 of 34 groups. At an eighth of that size none of 55 did. When it was run again, one stood for 20 s.
 

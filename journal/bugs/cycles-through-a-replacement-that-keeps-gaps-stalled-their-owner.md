@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A table had the policy `keep-gaps`. A job held 10,000 keys, and waited for 1,000 more that short transactions held. Each of those then asked for one of the job's keys.
 Nearly 900 were aborted because their lease ran out, where all should have got `ErrDeadlock`. There was no fault. Under a budget of a million, 30 cycles were enough. No release had this bug.
@@ -14,7 +14,7 @@ That stands until the next look, or until a search for held gaps would be shown 
 
 To keep the plan until any holder of the table changes was weighed. Each victim's release is such a change.
 
-**What is open.** A second tester had five workers come and go in the lowest gaps, under a budget of 300,000. Of 700 transactions on cycles, 483 to 633 lost their lease in four runs of four. Before the fix for the false victim, that happened in one of four. That fix stays, since a false victim is worse and needed no raised budget. An edge may need no new plan if its gap lies beyond all that the search is shown, which has not been tried.
+**What is open.** A second model-run check had five workers come and go in the lowest gaps, under a budget of 300,000. Of 700 transactions on cycles, 483 to 633 lost their lease in four runs of four. Before the fix for the false victim, that happened in one of four. That fix stays, since a false victim is worse and needed no raised budget. An edge may need no new plan if its gap lies beyond all that the search is shown, which has not been tried.
 
 **Cost.** The plan's ranges are charged to lock memory, and with none left each edge to a gap is planned. A change among the first few hundred holders of gaps still costs one plan at the next such edge.
 

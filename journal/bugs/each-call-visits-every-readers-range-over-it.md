@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed where the ranges share a span, otherwise open.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it shows.** One client had 10,000 or 15,000 transactions that each held `LockTable` or an overlapping range in the mode `Shared`, and as many writers that kept asking there. Its transactions were aborted in six runs of six, with no fault. With 3,000 ranges none was. Other clients kept their locks.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: ended by a changed rule, not fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A transaction held 1,000 keys, and called `LockRange` over them. If the connection broke while the answer was on its way, that call reported 1,002 entries and not 2. A concurrent `Lock` of another key reported the range, and 1,003 entries and not 3. That broke P29. The locks were right, and so was the next call's report.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** One of five coordinators was dead, and two more crashed and came back. Nothing was granted any more, and the status only said that it waited for an election.
 

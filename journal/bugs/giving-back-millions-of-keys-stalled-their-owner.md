@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Under a raised budget, a `LockAll` had two requests of 4 million keys in one table. The second waited, so the first was given back. The owner answered nobody for 2 to 4 s, and an idle bystander lost its lease. That breaks rule 11. No release had this bug.
 

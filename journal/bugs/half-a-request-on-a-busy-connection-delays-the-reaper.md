@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** A caller sent the head of a `KeepAlive` and stopped. It shared its connection, as behind a proxy that passes requests on as they come, and the others always had a request waiting for a turn. Its locks outlasted its lease until the node gave up that request, which it does after 30 s. A reader of the fix for dead callers found it.
+**How it showed.** A caller sent the head of a `KeepAlive` and stopped. It shared its connection, as behind a proxy that passes requests on as they come, and the others always had a request waiting for a turn. Its locks outlasted its lease until the node gave up that request, which it does after 30 s. A model-run review of the fix for dead callers found it.
 
 **Cause.** A lease ends once [all that was sent in time has been heard](a-busy-connection-keeps-a-dead-callers-locks.md). A body that has not come was given up only if the node had nothing else to do for that connection. Otherwise it may be the node that holds it up, since all bodies of a connection share one window, and one socket.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** An external etcd and the three seeds came back empty while three other nodes still served. A script started the seeds and ran `init` at once, which should have refused. It founded a second cluster, and a key was held twice, in three runs of four. In the same way it missed a backup in a node that it did not name, in five runs of eight, so a setting was lost and a fence repeated. With a pause of a few seconds before `init`, neither happened.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Only one node of a healthy cluster, which was no coordinator, had a certain address in its `--join`. An empty node started there with no other seed, and a mistaken `init` founded a second cluster of the same name, in four runs of four.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Each of 30 open transactions locked and unlocked 9,000 rows, and kept one. Their shard had 9.9 MB of lock memory, and a drain failed because it was too heavy to move. With 300 of them and 64 MiB of lock memory, a bystander's call failed with `ErrLimit`. That broke P79 and rule 25, with no fault. No release had this bug.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was found by reading, and the test shows it. If a shard moved to a standby between the reading of the map and the question to its old owner, no node that was asked had the transaction.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** 64 transactions each held a key while a node was drained and undrained. 15 of 1,087 answers lacked some of them, and did not say `INCOMPLETE`. 81 had more than 64 rows.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** 150 long transactions each held a row of their own in one table. Each of their statements locked three of 12 rows of another table, and rolled back to a savepoint.
 A new transaction asked for a row of the first table that nobody had named. In 5 of 7 runs it was still outside after 60 s.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Under a raised budget, a job held a range and asked for 4 million keys in it. Its owner answered nobody for nearly 2 s, and an idle bystander lost its lease. That breaks rule 11. No release had this bug.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A move of n1 to n4 was under way. `rowlock move-coordinator n3 n4` waited for it and succeeded, although n3 was still a coordinator.
 

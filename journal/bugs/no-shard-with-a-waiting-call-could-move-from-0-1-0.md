@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** In an upgrade, drains failed with "malformed snapshot", and SIGTERM aborted the holders. It was never released.
 

@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** [The fix for a jam that outlived its cause](a-jam-outlives-its-cause.md) brought it. A call in a tail has no claims in any index, and that is where a holder's waiters are looked up (`meetWaiters` in package `locktable`). By reading, a holder of the hot key itself is not told either, if its mode conflicts with a call in the tail and with none at the front.
 
-**Found by** a reader of that fix.
+**Found by** a model-run review of that fix.
 
 **Fix.** A call in a tail has one claim, in a layer of its own (`table.inTails`). No call searches that layer, and no holder that turns long wakes those in it, which were the causes of the jam. It is read only to learn whether someone waits for a holder: when that reports that it would yield, and in each round of blocking notices. So it also finds a holder that took its key, or a range around it, after the call had joined the tail.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** n3 was dead while it was moved to n4. Later n2 was lost, and the cluster was recovered onto other nodes. Then n3 started as it had been left, n2 empty, and n1 from a copy from before the move. They served the old cluster, and a key was held twice. That broke P76, although the operator had kept every promise.
 

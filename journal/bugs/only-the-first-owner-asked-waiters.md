@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** A node greets its further owners with a copy of the client's `HELLO`. That copy was made field by field, and left out the new `says_it_waits`. So those owners took every client for one of 0.1.0, which is not asked. The tests of the fix had one owner on each node.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **Fix.** The whole message is copied. No other new field is dropped in this way: requests and replies are passed on whole, a sweep's reply has no new field of its own, and a client's driver rebuilds no message.
 

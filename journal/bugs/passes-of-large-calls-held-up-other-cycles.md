@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Two nodes could not reach each other, and large calls at one of them kept passing. Unrelated rings of two across those nodes stood for up to 6 s, also under the default budget. That broke P37.
 

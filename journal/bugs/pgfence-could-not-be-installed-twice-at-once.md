@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system called `Install` from four connections at once, and 155 of 240 calls failed with "tuple concurrently updated".
+**How it showed.** A model-run check of the running system called `Install` from four connections at once, and 155 of 240 calls failed with "tuple concurrently updated".
 
 **Cause.** `create or replace function` takes no lock that would make a second one wait.
 

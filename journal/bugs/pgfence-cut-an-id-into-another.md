@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** The key column was `varchar(8)`. B locked the id `ACCT00017`, which had no row. Its `Read` returned the row `ACCT0001`, which A held, and its update of that committed.
 

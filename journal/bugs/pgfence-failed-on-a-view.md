@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** `Read` through a view of a guarded table failed with `column "tableoid" does not exist`. It had worked with 0.1.0. Nothing was lost.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system locked a row's old and new keys in a sharded table, and changed the key with `Stamp.Update`. For 15 of 50 rows, every later `Read` failed as stale.
+**How it showed.** A model-run check of the running system locked a row's old and new keys in a sharded table, and changed the key with `Stamp.Update`. For 15 of 50 rows, every later `Read` failed as stale.
 
 **Cause.** The row kept the fence of its old key's shard. Fences of different shards cannot be compared, and the new shard's were lower.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A table had a rule that turns a delete into an update, or a view had one for updates. A was paused past its lease. Its write waited for B's commit, and then passed. 0.1.0 has the bug too.
 

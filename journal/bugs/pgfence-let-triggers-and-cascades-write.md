@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system guarded two tables, and had a trigger on one keep a total in the other. A held the total's lock and had read 0.
+**How it showed.** A model-run check of the running system guarded two tables, and had a trigger on one keep a total in the other. A held the total's lock and had read 0.
 B changed a line through pgfence, and the trigger added 100 to the total without a lock. A's write of 1 then passed. `ON DELETE CASCADE` and `SET NULL` did the same.
 
 **Cause.** One setting opened the guard of all tables, for everything that happened during a statement of pgfence.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A table and one that inherits from it both had a row with the id 1, and neither had 2. `Read` of both ids returned those two rows with no error. `Update` then committed, and the second value went nowhere. It takes a key that is not unique.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** An operator had left the trigger `rowlock_guard_rows` disabled on one table, as after a backfill. A trigger of that table changed a row of another guarded table without a lock. That committed, and the row's holder overwrote it. By the same cause, the change passed if the disabled guard was the other table's.
 

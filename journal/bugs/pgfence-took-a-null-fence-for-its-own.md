@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** The table had its column `fence` before `Install`, with no default, as after `CREATE TABLE AS`. While A was paused, B deleted a row and inserted it again. A's write then passed.
 

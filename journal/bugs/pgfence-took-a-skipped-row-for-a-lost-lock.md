@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** The table had `suppress_redundant_updates_trigger`. An update to the value that a row already had failed as stale, and `Run` tried it again until its context ended. A second `Read` under one grant said `ErrNoRow`.
 

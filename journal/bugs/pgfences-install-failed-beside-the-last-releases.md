@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** While a process of 0.1.0 kept calling `Install`, about one in a hundred of this release's failed with `tuple concurrently updated`. A tester of the running system found it.
+**How it showed.** While a process of 0.1.0 kept calling `Install`, about one in a hundred of this release's failed with `tuple concurrently updated`. A model-run check of the running system found it.
 
 **Cause.** Both replaced `rowlock_fence` and `rowlock_all`, and 0.1.0 does not take the advisory lock.
 

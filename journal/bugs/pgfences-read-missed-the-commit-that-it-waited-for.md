@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A was paused between its fenced writes and `COMMIT`. B got the key, and its `Read` waited in PostgreSQL until A had committed. A subquery among its columns then gave a value from before that commit, under a good stamp. If A had deleted the row and inserted it again, the error was `ErrNoRow`.
 

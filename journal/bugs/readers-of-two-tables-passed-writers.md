@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** 13 writers and 3 readers all made the same `LockAll` on two sharded tables, and no other call. A writer was not granted in 60 s, while the readers had over 1,300 grants.
 It depended on how the keys hashed.

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A connection had a transaction, and also carried 2,000 requests a second for `/healthz`, each with a header of 5 KB and a deadline of 1 s. After 8 s its process was paused. A rival waited 71 s for its lock at an idle node, where it used to wait 4 s. A tester of the running system found it.
+**How it showed.** A connection had a transaction, and also carried 2,000 requests a second for `/healthz`, each with a header of 5 KB and a deadline of 1 s. After 8 s its process was paused. A rival waited 71 s for its lock at an idle node, where it used to wait 4 s. A model-run check of the running system found it.
 
 **Cause.** It came with [reading ahead](a-keepalive-queued-in-its-library-comes-too-late.md). A request that is not about locks is a step, and a caller gets 200 of those a second. The node took in all the rest, which the library used to give up unsent, and the reaper waited until they had been handled.
 

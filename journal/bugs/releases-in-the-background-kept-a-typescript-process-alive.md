@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Four transactions with a lease of 20 s were released 370 ms apart, while their node was silent or a balancer led only to others. Each `release` rejected after 3 s, but the process ran for another 17 s. With one transaction it ran for 2 s, and `close` ended it at once.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** 5,000 `run`s with a lease of 60 s were at work at a node that was killed. Ten other transactions of the process, at a healthy node, were aborted, and after 45 s at most 210 of the runs had succeeded.
 

@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** With 128 MiB of lock memory and 1,500 open transactions, an `unlock` of 465 KiB failed for 3 s, and `run` began again, without end. Before [the fix for late copies](a-late-copy-of-a-refused-unlock-freed-a-lock.md) it got `limit` at once. A tester of the running system found it.
+**How it showed.** With 128 MiB of lock memory and 1,500 open transactions, an `unlock` of 465 KiB failed for 3 s, and `run` began again, without end. Before [the fix for late copies](a-late-copy-of-a-refused-unlock-freed-a-lock.md) it got `limit` at once. A model-run check of the running system found it.
 
 **Cause.** [The check for a body that can never fit](an-unlock-that-never-fitted-was-repeated-for-ever.md) knew only the bytes read so far, and a busy node ran out of room before those were enough. And the library gave up with `unavailable`, which `run` retries.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** An owner's packets to etcd were dropped, while its other port worked. A new budget was confirmed, and the owner coarsened by the old one for as long as the fault lasted. `rowlock status` said `ready`.
 

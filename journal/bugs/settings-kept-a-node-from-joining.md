@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was found by reading. In the test a setting changes between each read of the map and the write that follows, and the node never joins. Real processes beside an etcd on the same machine still got through.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** In rings of two, the weaker member had a lease of 30 s and stopped hearing just before its ring closed. With three or more such rings at once, 13 of 522 stood for 2.00 to 2.04 s (rule 12). One at a time, the slowest took 1.57 s.
 

@@ -12,9 +12,9 @@ Ids: m11. State: ended by a changed rule, not fixed.
 
 Only something that does not go back with a folder can help: an operator's word at every full start, certificates that the old machines lack, or a changed flag. The part that could be mended is in [the fixed bug](one-old-folder-started-a-second-cluster.md): it now takes two old folders, and the second cluster gives way when they meet. It does not if an operator has meanwhile made as many moves in it, or has run `rowlock recover` on it.
 
-**A changed `--join`.** A tester pointed out that the operator is told to put each new coordinator in the old one's place in every `--join`, and that this does not go back with a data folder. So a coordinator now saves its seeds whenever it starts a member of etcd. If its `--join` has since lost a coordinator that its folder lists, a start after a full stop waits for the seeds that it has gained. That is rule 13 of package `membership`. It does not wait for a seed that was only added, since a cluster that grows would then wait for an owner. It is no help if the flags go back too, as with a snapshot of a whole machine, or if the folders were written by release 0.1.0.
+**A changed `--join`.** A model-run review pointed out that the operator is told to put each new coordinator in the old one's place in every `--join`, and that this does not go back with a data folder. So a coordinator now saves its seeds whenever it starts a member of etcd. If its `--join` has since lost a coordinator that its folder lists, a start after a full stop waits for the seeds that it has gained. That is rule 13 of package `membership`. It does not wait for a seed that was only added, since a cluster that grows would then wait for an owner. It is no help if the flags go back too, as with a snapshot of a whole machine, or if the folders were written by release 0.1.0.
 
-**Cost.** `node.json` and greetings have a new field. A full stop takes an operator if a coordinator's address has left `--join` before it was moved, the node with that `--join` has not voted since, and a seed that it has gained is silent or empty. The status names that seed, and the operator starts it or takes it out again. A tester showed that documented steps can lead there: a move, an edit of `--join`, a move back and a loss of power. So can new names for the same nodes, or an edit at an only coordinator. That tester also showed that the wait does not come if `--join` has other names for the coordinators, or was edited before the copies were made.
+**Cost.** `node.json` and greetings have a new field. A full stop takes an operator if a coordinator's address has left `--join` before it was moved, the node with that `--join` has not voted since, and a seed that it has gained is silent or empty. The status names that seed, and the operator starts it or takes it out again. A model-run check showed that documented steps can lead there: a move, an edit of `--join`, a move back and a loss of power. So can new names for the same nodes, or an edit at an only coordinator. That model-run check also showed that the wait does not come if `--join` has other names for the coordinators, or was edited before the copies were made.
 
 **Test.** `TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster` in `internal/node/coordinators_test.go` shows the open case. `TestOldFoldersWaitForTheCoordinatorsThatTheirJoinNowNames` beside it, and `TestOnlyASeedThatHasTakenACoordinatorsPlaceIsWaitedFor` in `internal/cluster/membership/decide_test.go`, are for a changed `--join`.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. Its twins were found by reading.
+**Found by** a model-run check of the running system. Its twins were found by reading.
 
 **How it showed.** One transaction locked a key, and then took savepoints in a loop for 27 minutes. `RollbackTo` its latest savepoint returned nil, so did `Validate`,
 and another client was granted that key.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** It was found by reading. Since a node outlives its member of etcd, a member that panicked was replaced within seconds, and every test went on to pass.
 

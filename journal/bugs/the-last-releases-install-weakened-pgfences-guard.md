@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A process of 0.1.0 called `Install` for some other table, as one does that restarts during an upgrade. After that [a trigger could again write without a fence](pgfence-let-triggers-and-cascades-write.md), and a committed update was lost. A tester of the running system found it.
+**How it showed.** A process of 0.1.0 called `Install` for some other table, as one does that restarts during an upgrade. After that [a trigger could again write without a fence](pgfence-let-triggers-and-cascades-write.md), and a committed update was lost. A model-run check of the running system found it.
 
 **Cause.** Both releases replaced the function `rowlock_guard`, which all tables shared, and a trigger of that name. The old function counts no rows, and a count below zero passed.
 

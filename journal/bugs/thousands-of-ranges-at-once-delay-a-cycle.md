@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it shows.** A transaction holds 5,000 keys, has upgraded one, and makes 2,400 `LockRange`s at once over a round trip of 20 ms. All return. If its next call closes a cycle, `ErrDeadlock` comes after 2.3 to 2.9 s, which breaks P37, with no fault. With 100 ranges it takes 0.12 s.
 A next call for a free key takes 2.4 s, and so does a `Release` behind that. Those two took 0.2 s or less until calls were made to wait for ranges to be kept, so that their counts are right. The cycle stood as long before that, and why was not traced.

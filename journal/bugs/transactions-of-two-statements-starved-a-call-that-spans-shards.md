@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed. [Two further cases](a-call-that-spans-shards-can-still-starve.md) have their own file.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A tester of the running system had 32 workers each lock one row of a sharded table and then another. A `LockTable` among them was not granted in 90 s.
+**How it showed.** A model-run check of the running system had 32 workers each lock one row of a sharded table and then another. A `LockTable` among them was not granted in 90 s.
 Nor was a `Lock` of 40 keys, or a `LockAll` in two whole tables. No fault was needed.
 
 **Cause.** The call keeps its earlier parts while it waits for a worker, whose second row lies in one of those. To end that cycle the call gave back all its parts.

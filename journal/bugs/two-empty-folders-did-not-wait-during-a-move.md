@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** By reading, and then in a test. After a full stop during a move, the coordinators started although two of the three on the new list had empty folders. A setting or an epoch that only those two had saved was lost.
 

@@ -14,7 +14,7 @@ Ids: none (found later). State: fixed, but for the last case, which was ended by
 
 **Test.** `TestOfTwoInitsAtOnceWithDifferentCoordinatorsOneFails` in `internal/node/founding_test.go`.
 
-**One node in common.** A reader of the fix saw that both commands still succeeded if they reached a node in common, but each had another as its first by name. On real processes, with the two coordinators cut off from each other, that left two clusters in six runs of six.
+**One node in common.** A model-run review of the fix saw that both commands still succeeded if they reached a node in common, but each had another as its first by name. On real processes, with the two coordinators cut off from each other, that left two clusters in six runs of six.
 
 So `init` now claims every node in reach before it hands anything out. A node has one claim at a time, which names the command's first node and is saved in `init.json`. No clock ends it, since a command can be paused, and a disk can stall, for any time. A later command replaces a claim only after it has cancelled that at its first node, which refuses if it has taken the checkpoint or is writing it, and otherwise never takes it. A command that fails withdraws its own claims if it can, so it can be repeated at once. `internal/node/bootstrap/claim.go` has the argument. The same six runs now leave one cluster each.
 

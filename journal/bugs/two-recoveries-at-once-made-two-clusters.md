@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
 **How it showed.** By reading, and then in three runs of three. Two `rowlock recover` commands that named different coordinators ran at the same moment. Both succeeded, each with a new ID, and the nodes were split between two clusters.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A function's first `Send` to a server timed out on a table's lock. It sent the batch again, and later returned an error. So did `Do`, but the row had committed. The ledger itself never goes on after a failed `Send`.
 

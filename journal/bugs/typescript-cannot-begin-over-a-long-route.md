@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Through a proxy with a round trip of 0.75 or 0.8 s, `begin` failed with `unavailable` after 1.5 s, and so did three more tries. At 0.7 s it succeeded. [The guarantees](../../docs/guarantees.md#the-lease) say that a client is served up to about 0.8 s.
 

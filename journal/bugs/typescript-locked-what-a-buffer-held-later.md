@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** A caller that filled one buffer for several calls, without awaiting each, got the last key several times and the others not at all. A tester of the running system found it.
+**How it showed.** A caller that filled one buffer for several calls, without awaiting each, got the last key several times and the others not at all. A model-run check of the running system found it.
 
 **Cause.** A request kept the caller's bytes, and was encoded later.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. It came with [the bound on repeats of Release](repeats-of-release-took-a-typescript-process-whole-event-loop.md).
+**Found by** a model-run check of the running system. It came with [the bound on repeats of Release](repeats-of-release-took-a-typescript-process-whole-event-loop.md).
 
 **How it showed.** At a round trip of 0.2 s, most of 2,500 releases failed across a break of 0.9 s, and `close` left up to 1,492 keys locked for their lease. While another node was down, 3,000 releases in the background took 12 s after their own node was back, and an awaited release failed behind such a queue. No lock was wrong.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** Work had locked a key and validated, and was committing. The client was closed, as a handler of SIGTERM would do, and another process was granted the key. The work returned, and `run` resolved. So did `release` after `begin`.
 

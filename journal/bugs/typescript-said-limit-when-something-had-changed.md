@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** `limit` means that the call changed nothing. But an `unlock` of over 1 MiB aborted its transaction, and a `lockAll` whose answer passed 4 MiB held its keys. A tester of the running system found it.
+**How it showed.** `limit` means that the call changed nothing. But an `unlock` of over 1 MiB aborted its transaction, and a `lockAll` whose answer passed 4 MiB held its keys. A model-run check of the running system found it.
 
 **Cause.** The library took only `invalid` for a refusal of an unlock. And gRPC refuses a long answer with the code that a node uses for its limits.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** A transaction waited in `lock`, with another's `txn.signal` as the call's signal. The other was killed. The first was then aborted too, with the other's reason, and lost its locks.
 

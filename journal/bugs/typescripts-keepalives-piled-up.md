@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
-**How it showed.** One client with about 20,000 open transactions lost most of them. A tester of the running system found it.
+**How it showed.** One client with about 20,000 open transactions lost most of them. A model-run check of the running system found it.
 
 **Cause.** All handles were sent every 100 ms, whether or not the last round had been answered. Once a round took longer than that, the queue grew until none was answered in time.
 

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system. It came with [the library's own count of the timeout](typescripts-lock-timeout-did-not-end-a-call-at-a-silent-node.md).
+**Found by** a model-run check of the running system. It came with [the library's own count of the timeout](typescripts-lock-timeout-did-not-end-a-call-at-a-silent-node.md).
 
 **How it showed.** A call failed with `unavailable`, so that `run` repeated its work, if it had waited behind a savepoint, if the process had computed for 2 s before the request could leave, or if packets were dropped for 0.8 s. No lock was wrong.
 

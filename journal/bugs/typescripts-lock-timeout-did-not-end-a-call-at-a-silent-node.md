@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** With `lockTimeoutMs: 200`, and the caller's node paused or its packets dropped, `lock` returned only when the whole lease was over: after 10 s under a lease of 10 s.
 

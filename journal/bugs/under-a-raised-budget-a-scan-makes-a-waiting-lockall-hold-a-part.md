@@ -2,9 +2,9 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a reader of the code.
+**Found by** a model-run review of the code.
 
-**How it showed.** It is what is left of [the same bug at any budget](a-scan-makes-a-waiting-lockall-hold-a-part.md), which a reader of an earlier fix found. The requests of a `LockAll` for one table pass the budget only together, and those that it has given back have over 40,000 keys. Other calls of its transaction roll back, take ranges or write in the other mode in that table. The call then holds one request's keys while it waits, against rules 2 and 10.
+**How it showed.** It is what is left of [the same bug at any budget](a-scan-makes-a-waiting-lockall-hold-a-part.md), which a model-run review of an earlier fix found. The requests of a `LockAll` for one table pass the budget only together, and those that it has given back have over 40,000 keys. Other calls of its transaction roll back, take ranges or write in the other mode in that table. The call then holds one request's keys while it waits, against rules 2 and 10.
 
 **Cause.** The owner did not remember so many keys, so after such a change it forgot the replacement, and the client had to ask again. The client keeps a part after two of those swaps, for 2 s. Each swap also counts as a long wait, and after three the call can keep the part until it returns.
 At any budget, the owner also dropped the replacement when the keys that were given back no longer fitted by themselves, as when they fill the budget and the scan takes one more.

@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** The first node's disk stalled for 7 s while `rowlock up` founded its cluster. The command printed nothing and never served, in four runs of four. So did the next on that folder, and one after a Ctrl-C at that moment.
 

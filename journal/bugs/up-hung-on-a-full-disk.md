@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** With no room in one node's folder, `rowlock up` printed nothing and never ended, in four runs of four. It used to fail at once.
 

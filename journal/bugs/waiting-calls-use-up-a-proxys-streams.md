@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it shows.** Behind nginx, which allows 128 streams on a connection by default, 130 or more calls of one client waited for a holder. After about 4 s all failed with `unavailable`. No lock was lost. With `http2_max_concurrent_streams 10000`, or without the proxy, all were granted.
 

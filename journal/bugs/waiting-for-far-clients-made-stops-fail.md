@@ -2,7 +2,7 @@
 
 Ids: none (found later). State: fixed.
 
-**Found by** a tester of the running system.
+**Found by** a model-run check of the running system.
 
 **How it showed.** One client at a round trip of 750 ms had a transaction at a node that got SIGTERM. When two standbys were stopped just after it, the node stopped without a hand-over, and all 512 near holders of its shard were aborted.
 With 1,024 shards, a single stop took longer than the 120 s that the unit and the manifests allow. A near client counted as far too, if it had once dialled during a pause. That broke P79 and P80, with no fault. No release had this bug.
@@ -13,4 +13,4 @@ With 1,024 shards, a single stop took longer than the 120 s that the unit and th
 
 **Cost.** A planned move can again abort a far client. That is the lesser bug, since it harms only that client, and a longer lease avoids it.
 
-**Test.** None was added, since the code that waited is gone. The tester's cases were run again on real processes.
+**Test.** None was added, since the code that waited is gone. The model-run check's cases were run again on real processes.
