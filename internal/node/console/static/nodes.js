@@ -30,6 +30,7 @@ function card(node, calls, most) {
     title: [`${node.name} at ${node.addr}` + (node.zone ? ` in zone ${node.zone}` : ''), role(node), `standby of ${node.standby_of.length} shards`, ...facts].join('\n'),
   },
   html('div', {}, html('b', {}, node.name), html('small', {}, role(node))),
+  html('div', {}, html('small', {}, node.zone ? `zone ${node.zone}` : ''), html('small', {}, `standby of ${node.standby_of.length}`)),
   s && [html('div', {}, small.slice(0, 2)), bar(calls / most.calls, 'blue'), html('div', {}, small.slice(2)), bar(s.memory / most.memory, 'violet')]);
 }
 
