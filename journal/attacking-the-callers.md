@@ -71,3 +71,45 @@ c1bc516 has no `--public-api`, so 76044e9 was applied to it. Old and new alterna
 | the slowest, ms | 20, 21, 29 | 365, 334, 293 | 46, 60, 17 | **403, 238, 510** |
 
 So it is no slower at the p99, within the noise of this machine. Fewer than one transaction in a thousand is still held back. The likely cause is a `KeepAlive` that falls between two of its grants, and promises in full.
+
+## What the test of offences showed later
+
+`TestNoOffenceHarmsABystander` has an offender do these things, one at a time and together. Meanwhile others hold locks, take more, deadlock and scrape `/metrics`, in Go, gRPC and JSON.
+
+- **It stalls.** It leaves requests or handshakes unfinished, leaves answers or scrapes unread, sends malformed or cancelled requests or pings without end,
+  opens links that it does not read, and takes all the transactions and waiting calls that it can get.
+- **It floods.** On hundreds of connections it sends whole requests as fast as the node takes them. Some are costly, some have thousands of parts or huge answers, and some are questions of gRPC reflection.
+- **It forges.** On links of its own making it lies about its lease, credit and progress, ties knots of deadlocks, sends the largest requests that there are, and fills lock memory.
+
+This is what held on a node with four cores. The times were measured on an earlier core. In the first four rows nobody else lost a lock, `/metrics` answered, the others' deadlocks were broken in under half a second, and the node stayed within [its memory](../docs/operations.md#size-it).
+
+| the offender has | and it | then the others |
+| --- | --- | --- |
+| its own certificate, or the others' | stalls | are refused nothing, and their p99 stays within three times its usual |
+| its own certificate | floods or forges on links | are refused nothing, unless it fills lock memory and they need more than their ration. Their p99 rises up to five times, to about 15 ms |
+| its own certificate | floods the public API | are refused nothing. **Their p99 rises up to 25 times,** to about 70 ms |
+| its own certificate | does all of it at once, for a minute | can get `ErrLimit` if it fills lock memory. **Their p99 rises to 0.1 s in Go and 0.2 s in the public API.** |
+| the others' certificate | floods | **are promised nothing.** A flood cannot be told from their own load. Most of their new transactions can be refused, and they can lose their locks |
+
+Three floods were tried only by themselves, for 3 s: reflection, wide calls of large transactions, and wide calls over long ranges. Nobody lost a lock or was refused, and the others' p99 reached 0.2 s.
+That flood of reflection has 200 connections, which did no harm before its questions took turns either. Against a larger one, all that is tested is that each question waits for a turn (`TestEachQuestionOfReflectionWaitsForATurn`).
+
+A flood of 100 streams was also tried only by itself. On four cores nobody failed in 14 runs, and the others' p99 reached 0.16 s. Where the node, the offender and the others shared two cores, it passed 0.8 s, and the node sometimes closed the others' connections.
+
+These offences need no flood, or are tested in simulated time. None of them cost another caller a lock.
+
+| the offender | what held | test |
+| --- | --- | --- |
+| has the calls of its client in the node hold up that client | no two callers share one | `TestNoTwoCallersShareAClient` |
+| hoards links while others' links break, or die silently | all the others come back | `TestTheRoomOfBrokenLinksIsKeptForTheirCaller`, `TestALinkThatReplacesASilentOneTakesItsRoom` |
+| fills lock memory with small transactions, on one client or a thousand | another caller connects, and its short transactions are served | `TestAClientLeavesMemoryForOthers`, `TestACallerWithManyClientsLeavesMemoryForOthers` |
+| sends two large batches that overlap | no step of the node is as large as a batch | `TestLargeBatchPassesAWaiterForTheSameKeys` |
+| repeats one handle 10,000 times in a `KeepAlive` | it is renewed once | `TestAKeepAliveTakesNoLongerForRepeatingATransactionOfManyShards` |
+| fills the room for calls from a stream, or never acknowledges its answers | it is refused, or its stream ends, and another stream is served | `TestAStreamThatFillsTheRoomForCallsCanStillFinish`, `TestAStreamWhoseCallerNeverAcknowledgesIsEnded` |
+| knows the name of another's stream | it cannot resume it, at that node or through another | `TestOnlyItsOwnCallerResumesAStream` |
+| is an admin that has a node send requests for it | they are refused | `TestAnAdminCannotBorrowANodesCertificate` |
+| is another site's page | its requests are refused, at etcd's ports too. The tests send a browser's headers, and use no browser | `TestOtherOriginsAreRefused`, `TestNoBrowserPassesAtEtcdsPorts` |
+
+**Smaller nodes protect less.** With two cores nobody loses a lock either, but the others' p99 reaches 0.6 s, and stalls alone take it far past three times its usual.
+With one core the Go client keeps its locks. A caller of the public API that needs more than its share of that core finds that its `KeepAlive`s wait behind its own calls.
+Its trust then lapses. It keeps its locks, since a `KeepAlive` that was written to its connection in time counts however late it is read. So serve the public API from nodes with two cores or more, which are not overcommitted.

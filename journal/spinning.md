@@ -118,3 +118,12 @@ In one round the host took about three cores. Spinning ended by itself: the node
 
 A spinning node works for about 28 µs of a transaction, half of that in writes. The rest is looking. In the generator each lookout adds 28 µs.
 Sleeping does not give that back, since wake-ups take its place. What would is larger batches, and so longer waits. The p99 was put first.
+
+## What it cost in the night, once it was on by default
+
+This is `rowlock bench night --duration 12s --no-day`, with four nodes on one 32-core AMD EPYC virtual machine:
+
+| | median, ms | p99, ms | the nodes' cores | the generator's, with its clients |
+| --- | --- | --- | --- | --- |
+| by default | 0.23 | 1.0 | 3.5 | 7.7 |
+| with `--no-spin --no-client-spin` | 0.62 | 2.0 | 2.2 | 5.6 |
