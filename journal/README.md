@@ -8,26 +8,29 @@ Figures here are those that the decision was made on, often from a busy machine.
 
 ## Where to begin
 
-Read [the architecture](../docs/architecture.md) first. Then these, in this order, tell why the system has its shape. The [index](#index) has all, by subject.
+Read [the architecture](../docs/architecture.md) first. The core has been written three times, and these are the key decisions of the third, which is the present one.
 
-1. [the-third-core](the-third-core.md): why the core was written anew, and under which changed rules.
-2. [records](records.md) and [queues-by-age](queues-by-age.md): how one shard keeps its locks, and who is served next.
-3. [yielding](yielding.md) and [jams](jams.md): why a bystander does not wait for a settlement, or for a crowd.
-4. [searchers](searchers.md): how the coordinators find deadlocks without the clients.
-5. [a-clients-state](a-clients-state.md) and [a-nodes-state](a-nodes-state.md): the two halves of the protocol, and what happens under more load than a node can serve.
-6. [leases-from-memory](leases-from-memory.md) and [keepers](keepers.md): why a lock is never held twice, a failover is quick, and there is only one cluster.
-7. [simulator](simulator.md) and [missing-a-lost-lock](missing-a-lost-lock.md): how all that is checked, and how the checks once missed a bug.
+| decision | start with | then |
+| --- | --- | --- |
+| The protocol has fewer mechanisms, under a changed contract. | [the-third-core](the-third-core.md) | [a-clients-state](a-clients-state.md), [a-nodes-state](a-nodes-state.md), [the-contract-audited](the-contract-audited.md) |
+| The data path has no pointers, and a fast path for short transactions. | [trial-of-the-data-path](trial-of-the-data-path.md) | [records](records.md), [thin-grants](thin-grants.md), [spinning](spinning.md) |
+| The coordinators find deadlocks, without the clients. | [searchers](searchers.md) | [lost-waits](lost-waits.md) |
+| Queues go by age, and nobody waits long while holding others up. | [queues-by-age](queues-by-age.md) | [long-queues](long-queues.md), and the earlier [yielding](yielding.md) and [jams](jams.md) |
+| Only long transactions are mirrored to a standby. | [trial-of-standbys](trial-of-standbys.md) | [mirroring](mirroring.md), [placing-standbys](placing-standbys.md), [prepared-transactions](prepared-transactions.md) |
+| There is one cluster, and it replaces its own coordinators. | [trial-of-the-coordinators](trial-of-the-coordinators.md) | [keepers](keepers.md), [seats](seats.md), and the earlier [leases-from-memory](leases-from-memory.md) |
+| Clients refuse an overload, and relays batch packets. | [admission](admission.md) | [the-brief-on-its-machines](the-brief-on-its-machines.md) |
+| The public API is one stream. | [one-stream-for-a-caller](one-stream-for-a-caller.md) | [surges-of-single-requests](surges-of-single-requests.md) |
+| A simulator and a checker of real processes judge all that. | [the-oracle-of-the-third-core](the-oracle-of-the-third-core.md) | [one-checker](one-checker.md), [the-bugs-that-were-open](the-bugs-that-were-open.md) |
 
-Most files were written for the second core, whose last commit is ae9974d2. The index marks those about its mechanisms.
-*Gone* means that the third core has no such mechanism. *Carried over* means that it keeps the idea, in new code, so that names and figures differ.
+The index has [every entry of the present core](#index), and then [those of the earlier ones](#index-of-the-earlier-cores).
 
 ## Why several machines
 
 One core can do the customer's locking: 40,000 transactions a second take a fifth of one when their messages come in batches. The reasons are elsewhere.
 
 - **Messages.** From 200 database nodes, links are too thin to batch, and each of 160,000 requests a second costs a system call or two and a wake-up. That is what fills a machine.
-- **Failure.** Lock state is not replicated, because consensus on every lock would cost more than all the rest (in a trial before this design, not kept here, etcd as a lock service did 3,100 transactions a second where Redis
-  did 80,400). So a lost machine aborts whoever held locks on it, and that must be a small part of the ledger.
+- **Failure.** Short transactions' locks are not replicated, because consensus on every lock would cost more than all the rest (in a trial before this design, not kept here, etcd as a lock service did 3,100 transactions a second where Redis
+  did 80,400). So a lost machine aborts those that held locks on it, and that must be a small part of the ledger.
 - **Memory.** Shared keys cannot be coarsened, and each node has 2 GB.
 
 Splitting the tables is what makes the rest hard: a cycle has no one place where it can be seen, and a lock must be proved gone before it is granted again.
@@ -58,32 +61,95 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 
 ## Index
 
+These entries were written for the present core.
+
 | | |
 | --- | --- |
 | [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |
 | **The lock table** | |
-| [exact-keys](exact-keys.md) | *gone:* a hash table, an ordered tree, and sorted runs |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |
-| [queues](queues.md) | *carried over:* nobody starves, and a range blocks nothing outside itself |
-| [hot-keys](hot-keys.md) | replaced: first come, first served |
-| [jams](jams.md) | *carried over:* holders go first, and newcomers need a permit |
 | [queues-by-age](queues-by-age.md) | queues go by the age of calls; any lock of 100 ms is long, and gates are told which still move |
-| [hotspots](hotspots.md) | *carried over:* a jam among a few keys gets a gate of its own |
-| [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
 | [long-queues](long-queues.md) | whoever must queue for a hot key for long waits on that key alone, may yield, and keeps its turn |
 | [hot-keys-far-away](hot-keys-far-away.md) | in a crowd a call waits at one key, so that overloaded keys stay busy and cost the others little |
-| [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |
-| [keeping-gaps](keeping-gaps.md) | *carried over:* one covering range, or several |
 | [increments](increments.md) | a mode for credits, so the modes are no longer in one order |
-| [four-modes](four-modes.md) | *carried over:* PostgreSQL's strengths from one table, and which writing mode is coarsened |
-| [unlock](unlock.md) | *carried over:* keys leave a claim in place |
-| [lock-memory](lock-memory.md) | *carried over:* whom to refuse |
-| [sharded-limit](sharded-limit.md) | *carried over:* guess high, and count only when refused |
 | [porting-scenes-of-calls](porting-scenes-of-calls.md) | what the scenes of calls and grants found in the third core, and which of them changed |
 | [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
 | [lost-waits](lost-waits.md) | the searchers keep the waits of a lost owner; which cycles no protocol can see |
+| **Failures** | |
+| [trial-of-standbys](trial-of-standbys.md) | three ways to outlive an owner, in a model |
+| [trial-of-the-coordinators](trial-of-the-coordinators.md) | keepers and five seats in a model, and why etcd stays |
+| [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
+| [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
+| [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
+| [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
+| [pacing-a-pile](pacing-a-pile.md) | a replay follows the client's round trips, and standbys go by load |
+| [keepers](keepers.md) | up to 15 nodes hold the record, and every start, recovery and init needs their promises |
+| [seats](seats.md) | the cluster adds, replaces and removes its coordinators, and what that needed of the proof of leases |
+| [the-map-over-lease-links](the-map-over-lease-links.md) | only coordinators watch etcd, waking them cost more than answering, and slow ones get no extra work |
+| [a-thousand-owners](a-thousand-owners.md) | what all nodes ask of a coordinator is bounded, and retries no longer feed an overload |
+| [the-peak-day](the-peak-day.md) | the peak day as a recorded workload, who counts as live, and what its first runs showed |
+| [mirroring](mirroring.md) | only long transactions are mirrored, their answers wait for the standby, and the core makes every decision about it |
+| [placing-standbys](placing-standbys.md) | the controller nominates a standby in another zone, the owner names it; the loss of an owner or a zone, measured |
+| [prepared-transactions](prepared-transactions.md) | a name has a home shard, each branch lists the others, and nodes clear what can no longer be attached |
+| **Speed** | |
+| [trial-of-the-data-path](trial-of-the-data-path.md) | the roofline, and a prototype that came near it |
+| [a-nodes-state](a-nodes-state.md) | one owner, with a mutex for each shard and session; credit as a window of bytes |
+| [the-lobby](the-lobby.md) | a client works on about 1,000 calls, and a pile waits outside them |
+| [the-clients-cpu](the-clients-cpu.md) | callers that were woken together share a write, and a batch prefetches |
+| [admission](admission.md) | a client refuses new transactions when calls pile up that wait for no lock |
+| [thin-grants](thin-grants.md) | an uncontended short transaction is one slot, and becomes a branch only when something must look at it |
+| [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
+| [the-brief-on-its-machines](the-brief-on-its-machines.md) | relays, and the brief's load on 200 one-core machines |
+| [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
+| [spinning](spinning.md) | where the night's slowest 1% went; busy nodes and clients keep threads awake while cores are free |
+| [riding-releases](riding-releases.md) | on a busy link a release shares the next request's packet |
+| [spinning-as-a-switch](spinning-as-a-switch.md) | replaced: a simpler spin, which halved the median and left the p99 |
+| [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
+| **Users and operators** | |
+| [a-stuck-holder](a-stuck-holder.md) | idle limits of tables, alerts that timeouts cannot hide, and metrics of the busiest tables |
+| [embedding](embedding.md) | a node inside a program or a test, its start in 55 ms, and the ways to install |
+| [stamps-apart-from-rows](stamps-apart-from-rows.md) | a read must fire no trigger, so its stamp is in a table of its own |
+| [cheap-fences-in-postgresql](cheap-fences-in-postgresql.md) | a fenced read and write of one row cost three plain updates, with any number of partitions |
+| [pinning-the-cluster](pinning-the-cluster.md) | storage accepts the grants of one cluster id, until an operator moves the pin |
+| [one-stream-for-a-caller](one-stream-for-a-caller.md) | the public API in order and in batches, across broken connections |
+| [surges-of-single-requests](surges-of-single-requests.md) | what a node does when the public API's requests come too fast |
+| **Checking** | |
+| [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |
+| [the-oracle-of-the-third-core](the-oracle-of-the-third-core.md) | judging by calls, with no excuse for a client; what it found |
+| [standbys-in-the-simulator](standbys-in-the-simulator.md) | the oracle's allowances narrowed to the contract; standbys, zones and prepared transactions |
+| [judging-the-third-design](judging-the-third-design.md) | a check changes only as far as its rule has |
+| [ci-in-lanes](ci-in-lanes.md) | groups of packages side by side on cores of their own, and what two cores cannot carry |
+| [checked-from-outside-again](checked-from-outside-again.md) | the black-box check of the third core and the keepers, and each change to its checker |
+| [standbys-checked-from-outside](standbys-checked-from-outside.md) | the same for standbys, zones, seats and prepared transactions: it found four bugs |
+| [thin-grants-and-relays-checked-from-outside](thin-grants-and-relays-checked-from-outside.md) | the same after the work on speed: it found five bugs |
+| [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
+| [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and a first count of its open bugs |
+| [the-bugs-that-were-open](the-bugs-that-were-open.md) | each of the 73 bugs that were open at ae9974d2: fixed, ended by a changed rule, or open |
+| [the-contract-audited](the-contract-audited.md) | which changed rules were approved, and which are open bugs |
+
+## Index of the earlier cores
+
+These entries were written up to ae9974d2, the last commit of the second core, so their names and figures are of that time.
+*Gone* means that the present core has no such mechanism, and *carried over* that it keeps the idea in new code. *Replaced* marks a decision that a later one overturned.
+
+| | |
+| --- | --- |
+| **The lock table** | |
+| [exact-keys](exact-keys.md) | *gone:* a hash table, an ordered tree, and sorted runs |
+| [queues](queues.md) | *carried over:* nobody starves, and a range blocks nothing outside itself |
+| [hot-keys](hot-keys.md) | replaced: first come, first served |
+| [jams](jams.md) | *carried over:* holders go first, and newcomers need a permit |
+| [hotspots](hotspots.md) | *carried over:* a jam among a few keys gets a gate of its own |
+| [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
+| [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |
+| [keeping-gaps](keeping-gaps.md) | *carried over:* one covering range, or several |
+| [four-modes](four-modes.md) | *carried over:* PostgreSQL's strengths from one table, and which writing mode is coarsened |
+| [unlock](unlock.md) | *carried over:* keys leave a claim in place |
+| [lock-memory](lock-memory.md) | *carried over:* whom to refuse |
+| [sharded-limit](sharded-limit.md) | *carried over:* guess high, and count only when refused |
+| **Deadlocks** | |
 | [finding-cycles](finding-cycles.md) | *gone:* probes, not detectors |
 | [tangles](tangles.md) | *gone:* a sweep on demand, and a cap on probes |
 | [credit-for-probes](credit-for-probes.md) | *gone:* a slow client says how many probes it can read |
@@ -95,29 +161,16 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | **Failures** | |
 | [leases-on-the-link](leases-on-the-link.md) | *carried over:* every reply is a renewal |
 | [doubt](doubt.md) | *carried over:* a release in doubt waits for the owner, and doubt ends with the lease |
-| [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
-| [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
-| [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
-| [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
-| [pacing-a-pile](pacing-a-pile.md) | a replay follows the client's round trips, and standbys go by load |
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
 | [leases-finished](leases-finished.md) | a node voids a late verdict, grantors vouch for each other without etcd, and one delay lengthens a lease only a little |
 | [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |
 | [named-coordinators](named-coordinators.md) | an operator names them, and etcd never starts from a disk |
-| [keepers](keepers.md) | up to 15 nodes hold the record, and every start, recovery and init needs their promises |
-| [seats](seats.md) | the cluster adds, replaces and removes its coordinators, and what that needed of the proof of leases |
-| [the-map-over-lease-links](the-map-over-lease-links.md) | only coordinators watch etcd, waking them cost more than answering, and slow ones get no extra work |
-| [a-thousand-owners](a-thousand-owners.md) | what all nodes ask of a coordinator is bounded, and retries no longer feed an overload |
-| [the-peak-day](the-peak-day.md) | the peak day as a recorded workload, who counts as live, and what its first runs showed |
 | [the-only-coordinator](the-only-coordinator.md) | it is never moved, and coordinators that were given up ask their seeds before they start |
 | [coordinator-healing](coordinator-healing.md) | replaced: never trust a disk while there is a choice |
 | [short-gaps](short-gaps.md) | replaced: call an election when a voter returns, so that healing fits between faults |
 | [heirs](heirs.md) | replaced: coordinators agree beforehand who may replace them |
 | [many-nodes](many-nodes.md) | nobody rereads the map; replaced: renewals share a transaction |
-| [mirroring](mirroring.md) | only long transactions are mirrored, their answers wait for the standby, and the core makes every decision about it |
-| [placing-standbys](placing-standbys.md) | the controller nominates a standby in another zone, the owner names it; the loss of an owner or a zone, measured |
-| [prepared-transactions](prepared-transactions.md) | a name has a home shard, each branch lists the others, and nodes clear what can no longer be attached |
 | [planned-moves](planned-moves.md) | *carried over:* freeze, stage, swap |
 | [heavy-moves](heavy-moves.md) | *gone:* move a shard outside the mutex, and vouch for a heavy one until it has arrived |
 | [placement](placement.md) | by count, until load says otherwise |
@@ -126,7 +179,6 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [the-link](the-link.md) | frames on TCP, or a gRPC stream |
 | [running-a-node](running-a-node.md) | *carried over:* one polling thread; replaced: one mutex |
 | [a-nodes-cores](a-nodes-cores.md) | *gone:* several owners behind the same links |
-| [a-nodes-state](a-nodes-state.md) | one owner, with a mutex for each shard and session; credit as a window of bytes |
 | [a-clients-cores](a-clients-cores.md) | more holders, but only while one cannot keep up |
 | [one-reader](one-reader.md) | one goroutine reads all of a client's links, and a node no longer spins; where the lost throughput went |
 | [large-steps](large-steps.md) | *carried over:* make the work unnecessary, slice the rest, and count every step |
@@ -136,35 +188,19 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [one-line-for-a-shard](one-line-for-a-shard.md) | *carried over:* retries and holders wait in the backlog too |
 | [credit](credit.md) | *carried over:* the owner says how much may be sent; replaced: one pool for all links |
 | [credit-by-wait](credit-by-wait.md) | *carried over:* links are read fairly, and each one's credit follows its own wait |
-| [the-lobby](the-lobby.md) | a client works on about 1,000 calls, and a pile waits outside them |
-| [the-clients-cpu](the-clients-cpu.md) | callers that were woken together share a write, and a batch prefetches |
-| [admission](admission.md) | a client refuses new transactions when calls pile up that wait for no lock |
 | [fewer-frames](fewer-frames.md) | *gone:* one release for a node. Committing within `HeldUntil` stands |
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
-| [thin-grants](thin-grants.md) | an uncontended short transaction is one slot, and becomes a branch only when something must look at it |
-| [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
-| [the-brief-on-its-machines](the-brief-on-its-machines.md) | relays, and the brief's load on 200 one-core machines |
-| [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
-| [spinning](spinning.md) | where the night's slowest 1% went; busy nodes and clients keep threads awake while cores are free |
-| [riding-releases](riding-releases.md) | on a busy link a release shares the next request's packet |
-| [spinning-as-a-switch](spinning-as-a-switch.md) | replaced: a simpler spin, which halved the median and left the p99 |
-| [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |
 | [fencing-in-sql](fencing-in-sql.md) | stamp first; replaced: let one trigger judge |
-| [stamps-apart-from-rows](stamps-apart-from-rows.md) | a read must fire no trigger, so its stamp is in a table of its own |
-| [cheap-fences-in-postgresql](cheap-fences-in-postgresql.md) | a fenced read and write of one row cost three plain updates, with any number of partitions |
-| [pinning-the-cluster](pinning-the-cluster.md) | storage accepts the grants of one cluster id, until an operator moves the pin |
 | [a-ledger-on-three-servers](a-ledger-on-three-servers.md) | fences as a package, two-phase commit, and where PostgreSQL alone wins |
 | [typescript-client](typescript-client.md) | over the public API; it found first grants held back by 0.4 s |
 | [gateway-lease](gateway-lease.md) | the public API's two times |
-| [one-stream-for-a-caller](one-stream-for-a-caller.md) | the public API in order and in batches, across broken connections |
-| [surges-of-single-requests](surges-of-single-requests.md) | what a node does when the public API's requests come too fast |
 | [looking-at-a-live-node](looking-at-a-live-node.md) | without stalling it |
 | [showing-jams-and-yields](showing-jams-and-yields.md) | when a closed gate is worth telling of, and whose word to take |
 | [tracing-waits](tracing-waits.md) | the owner names the blocker as a traced wait begins |
@@ -175,19 +211,12 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [words-and-constants](words-and-constants.md) | the field's words, times derived from the contract, and what has grown |
 | **Checking** | |
 | [promises](promises.md) | what the brief and the documents promised at 01b90d7, which every later check is held to |
-| [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | a tenth of the peak rate, a slower start, and a few new limits |
 | [simulator](simulator.md) | *carried over:* an oracle that sees everything |
-| [the-oracle-of-the-third-core](the-oracle-of-the-third-core.md) | judging by calls, with no excuse for a client; what it found |
-| [standbys-in-the-simulator](standbys-in-the-simulator.md) | the oracle's allowances narrowed to the contract; standbys, zones and prepared transactions |
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
-| [judging-the-third-design](judging-the-third-design.md) | a check changes only as far as its rule has |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins, many runs and starved cores: what two searches found, and what remains |
-| [a-stuck-holder](a-stuck-holder.md) | idle limits of tables, alerts that timeouts cannot hide, and metrics of the busiest tables |
-| [embedding](embedding.md) | a node inside a program or a test, its start in 55 ms, and the ways to install |
-| [ci-in-lanes](ci-in-lanes.md) | groups of packages side by side on cores of their own, and what two cores cannot carry |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |
 | [checking-queues](checking-queues.md) | holding real processes to the rules of queues and yielding |
 | [one-checker](one-checker.md) | one recorder, checker and driver for real processes, and the planted bugs that show nothing was lost |
@@ -196,13 +225,6 @@ On a busy machine it collapsed and did not recover: see [backlogs](backlogs.md).
 | [checked-before-release](checked-before-release.md) | every promise again on the final code, on one machine and on ten |
 | [checking-the-checkers](checking-the-checkers.md) | seeds in which trouble lasts, nodes with the race detector, and what CI still cannot require |
 | [checked-after-the-review](checked-after-the-review.md) | every promise again after the fixes of a hundred bugs, with upgrades, TLS, pgfence and TypeScript |
-| [checked-from-outside-again](checked-from-outside-again.md) | the black-box check of the third core and the keepers, and each change to its checker |
-| [standbys-checked-from-outside](standbys-checked-from-outside.md) | the same for standbys, zones, seats and prepared transactions: it found four bugs |
-| [thin-grants-and-relays-checked-from-outside](thin-grants-and-relays-checked-from-outside.md) | the same after the work on speed: it found five bugs |
-| [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
-| [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and a first count of its open bugs |
-| [the-bugs-that-were-open](the-bugs-that-were-open.md) | each of the 73 bugs that were open at ae9974d2: fixed, ended by a changed rule, or open |
-| [the-contract-audited](the-contract-audited.md) | which changed rules were approved, and which are open bugs |
 
 ## Older words
 
@@ -222,3 +244,4 @@ The [glossary](../docs/glossary.md) defines the present ones.
 *Heir*, *scout*, *ease*, *strained*, *swamped* and *yardstick* belonged to mechanisms that are gone, and the files on those explain them. So did these, which `git show ae9974d2:docs/glossary.md` defines:
 *allowance*, *back pointer* (earlier *crumb*), *blocking notice* (*nudge*), *credit queue* (a link's *gate*), *fork*, *lead-only* (*aloof*), *piggyback* (*rider*), *probe* (its report was a *story*), *provisional*, *revocable*,
 *roll call*, *sketch*, *sweep*, and a record's id (*tenure*).
+`git show af3e32ab:docs/glossary.md` defines the third core's internal terms, such as *tail*, *lobby*, *permit* and *knot*.

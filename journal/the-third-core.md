@@ -13,7 +13,7 @@ This entry has the decisions that cross packages. Those within one are in [recor
 
 ## What the trials had shown
 
-Two throwaway programs came first, and neither is kept here.
+Throwaway programs came first, and none is kept here. Those for [the data path](trial-of-the-data-path.md), [standbys](trial-of-standbys.md) and [the coordinators](trial-of-the-coordinators.md) have their own entries.
 
 A deterministic model of the protocol ran 402,000 seeds with undo, spanning calls, searchers, standbys and prepared transactions together. These designs lost in it:
 
@@ -25,8 +25,18 @@ A deterministic model of the protocol ran 402,000 seeds with undo, spanning call
 | clients assert their locks again after a failover | it revives transactions that were lost |
 | reporting only the waits of holders | 26 cycles stood for over 2 s, where word of a second call was lost |
 
-A prototype of the data path, with no detection, fairness or failover, spent 1.4 µs on a transaction with a pointer-free hash table, 4.0 with a Go map and 6.9 with a B-tree.
-Fixed frames saved only 0.09 µs a call over vtprotobuf. A mutex for each shard cost 7.7 µs with 200 clients, where loops that own their shards cost 20.
+Each rule was then weakened in turn, to see whether it earns its place. These are from 600 seeds for each variant:
+
+| simpler rule | seeds that failed |
+| --- | --- |
+| an undo cuts off all later records, whatever their call | 230 held a key twice |
+| a call relies on the records of calls that are still open | 124 held a key twice |
+| edges are recorded once, when a call joins a queue | 152 had a cycle of over 2 s |
+| a place in a queue is no edge | 65 had a cycle of over 2 s |
+| a cycle is not checked at its owners before the verdict | 5 had a false victim |
+| a granted part is never recalled | 294 had a victim through such a part |
+
+Two bugs of the model showed in only one seed each, so rarer ones may have remained. Its longest cycle through one failover took 1.93 s.
 
 ## A session is one connection
 
