@@ -30,7 +30,17 @@ behind those, and nobody would stamp the rows of the paused writer: the test of 
 
 ## Measured
 
-[The example's page](../examples/ledger/README.md) has the table. Each of its cells is three runs, taken in turn.
+Twelve tellers transfer beside the settlements, for at least 5 s. Each cell has the lowest and the highest of three runs, taken in turn, on 12 cores of a virtual machine whose other cores were busy.
+The command is `go run ./examples/ledger -faults 0 -duration 5s`, with the flags of the row and the column.
+The runs had `pgfence` stamp each row in place. Its table of stamps [costs about a quarter more](stamps-apart-from-rows.md).
+
+| | rowlock | `-without rowlock`, with a timeout of 2 s | and with `-lock-timeout 20ms` |
+| --- | --- | --- | --- |
+| 100,000 accounts, at full speed: `-late 0 -busy 100000` | 3,000 to 3,300 a second, p99 9 ms | **11,500 to 12,200 a second, p99 4 ms** | not run: nothing waits |
+| 100 busy accounts, at full speed: `-late 0` | 2,200 to 2,900 a second, p99 10 to 17 ms | 220 to 2,200 a second, p99 6 ms to 2 s; the worst took 2 to 8 s | **8,900 to 9,400 a second, p99 5 to 6 ms** |
+| the same at 1,000 a second: `-late 0 -rate 1000` | p99 9 to 73 ms | p99 8 ms to 1.9 s | p99 6 to 48 ms |
+| the same, while three more tellers pay into settled accounts: `-rate 1000` | **p99 9 to 10 ms** | p99 0.3 to 2 s | p99 15 to 19 ms |
+| the quickest settlement of a million rows | 2.4 to 3.6 s | **0.3 to 0.4 s** | 0.3 to 0.5 s |
 
 - We expected a win under contention, and there is one only against a long timeout. With `lock_timeout` at 20 ms, PostgreSQL alone did 8,900 to 9,400 transfers a second
   among 100 accounts, against 2,200 to 2,900. Every transaction there is a millisecond long, so a timeout is nearly as good as a detector.

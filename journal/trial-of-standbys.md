@@ -20,7 +20,7 @@ Each figure is from 200 seeds. The gap is the median of a bystander's longest ca
 | all | 16 | 11 ms | 711 ms | A failed standby stalls everyone. |
 | clients assert again | 8 | 1,457 ms | 1,711 ms | In 141 of 1,600 seeds with overlapping faults, a transaction came back after others had had its keys. |
 
-The chosen design broke no rule in 100,000 seeds. Each of 30 ways to weaken its rules did. The rarest took 4,400 seeds to fail three times: a promoted standby that goes on acknowledging.
+The chosen design broke no rule in 100,000 seeds. Each of 31 ways to weaken its rules did. The rarest took 4,400 seeds to fail three times: a promoted standby that goes on acknowledging.
 
 ## A shorter lease does not close the gap
 

@@ -6,7 +6,7 @@ Ids: none (found later). State: fixed.
 
 **Found by** the simulator.
 
-**Cause.** Such a replacement prefers to leave open the gaps that others hold, so it changes as they come and go. If the new one does not include the old, [the stamp of each edge to it](../../internal/core/locktable/stamp.go) changes, and every confirmation that is under way fails. Each change costs a search, which shows only where a search takes long.
+**Cause.** Such a replacement prefers to leave open the gaps that others hold, so it changes as they come and go. If the new one does not include the old, the stamp of each edge to it changes, and every confirmation that is under way fails. Each change costs a search, which shows only where a search takes long.
 
 **Fix.** A call [remembers the stamps of two of its edges](a-scan-that-renews-all-its-claims-hides-a-cycle.md). When its replacement changes, it keeps one if that holder is in the way of the new replacement too, and forgets it otherwise.
 
