@@ -43,7 +43,7 @@
 //     Its scope is then the key that stops it. If that holder has only stood in moving queues, gates count both as blocked.
 //  8. Under rules 6 and 7 a call steps aside, and gives back its parts in other tables. That is a retreat if it is its first, or
 //     is for a lock that was granted since its last. After 3 retreats rule 7 no longer narrows its scope, and after 16 nor does
-//     a range that was asked for. A coarsened range always does.
+//     a range that was asked for. A coarsened range always does. Once 64 short ranges have passed it meanwhile, later ranges wait for it.
 //  9. A newcomer first passes the table's gate, which keeps it outside while the table is jammed.
 //  10. A call passes one that waits for its own transaction anyway. An upgrade is the usual case.
 //     A call that has been told to [Shard.Pass] ignores all reservations.

@@ -52,7 +52,7 @@ const mostSeen = 32
 // plainlyFree is the short way for an arrival that meets no reservation.
 func (w *Wait) plainlyFree(need []held.Claim) bool {
 	x := &w.holding.table.index
-	free := !x.has(reservedKeys|reservedRange) || len(need) == 1 && onlyFewKeys(need) && !x.mayHave(need[0].Keys)
+	free := !x.has(reservedKeys|reservedRange|barring(need)) || len(need) == 1 && onlyFewKeys(need) && !x.mayHave(need[0].Keys)
 	if free {
 		w.Branch.shard.store.Conflicts(w.Holding, need, func(*held.Claim, held.Lock) bool {
 			free = false
@@ -209,6 +209,9 @@ func (w *Wait) findKeysAhead(need []held.Claim, o *obstacle) {
 	for _, q := range w.binding(need) {
 		for i := 0; i < len(need) && x.has(q.roles); i++ {
 			x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
+				if q.roles == confinable && !e.wait.barsRanges() {
+					return next
+				}
 				if w.holdsUp(e.wait) {
 					return w.passQueue(&q, e, &need[i])
 				}

@@ -35,7 +35,7 @@ func (w *Wait) noteUpgrade(o *obstacle) {
 }
 
 // binding returns the searches for the reservations of exact keys that w must leave alone.
-func (w *Wait) binding(need []held.Claim) (q [2]search) {
+func (w *Wait) binding(need []held.Claim) (q [3]search) {
 	q[0] = search{roles: reservedKeys, except: w.Branch, before: w}
 	if w.goesFirst(need) {
 		q[0].roles = overdue
@@ -43,6 +43,7 @@ func (w *Wait) binding(need []held.Claim) (q [2]search) {
 	if w.givesWay(need) {
 		q[0].roles, q[1] = q[0].roles&^ahead, search{roles: ahead, except: w.Branch}
 	}
+	q[2] = search{roles: barring(need), except: w.Branch, before: w}
 	return q
 }
 
@@ -147,15 +148,28 @@ func (s *Shard) countPassesByRange(w *Wait, c *held.Claim) {
 	x, grant := &w.holding.table.index, s.nextSerial()
 	x.meet(c, &search{roles: confinable, except: w.Branch, before: w}, func(e *entry, _ keyspace.Range) step {
 		v := e.wait
-		if v.scope.extent != inRange || v.scope.coarse || v.cause.long() || e.class&reservedKeys != 0 || v.passedBy == grant {
-			return next
-		}
-		if v.passedBy, v.passedAside = grant, v.passedAside+1; v.passedAside == s.config.Bounds.Passes {
-			v.retreats = max(v.retreats, wire.RetreatsForRanges+1)
-			s.wake(v)
+		if v.standsAsideForShortRange() && !v.barsRanges() && e.class&reservedKeys == 0 && v.passedBy != grant {
+			v.passedBy, v.passedAside = grant, v.passedAside+1
 		}
 		return next
 	})
+}
+
+func (w *Wait) standsAsideForShortRange() bool {
+	return w.scope.extent == inRange && !w.scope.coarse && !w.cause.long()
+}
+
+// barring returns the role of the entries, if any, that stop need if their wait barsRanges.
+func barring(need []held.Claim) class {
+	if len(need) > 0 && need[0].Form == held.Explicit {
+		return confinable
+	}
+	return 0
+}
+
+// barsRanges reports whether later ranges must leave alone even the keys that w does not reserve. Calls for keys need not.
+func (w *Wait) barsRanges() bool {
+	return w.passedAside >= w.Branch.shard.config.Bounds.Passes && w.standsAsideForShortRange()
 }
 
 func (s *Shard) countPass(w *Wait, grant uint64) {

@@ -40,7 +40,7 @@ func TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens(t *testing.T) {
 
 // Rule 10.3. The call steps aside just once, for the range over its first key. Others pass it at its second.
 func TestACallThatHasSteppedAsideOnceHoldsUpNoKeyOutsideTheRange(t *testing.T) {
-	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.begin(d.Clients[1]).lockRange(3, keyspace.Shared, 100, 110, ignore)
 	d.run(5 * time.Millisecond)
