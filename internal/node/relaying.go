@@ -47,11 +47,14 @@ func (n *node) findSpares(_ context.Context, at record.Place) ([]record.Owner, e
 	m, _ := in.View.Map()
 	var neighbours []relays.Neighbour
 	var own float64
-	for _, member := range service.MemberList().Members {
-		if load, _ := service.Burden(member.ID); member.Place == at {
+	members := service.MemberList().Members
+	for _, member := range members {
+		owns := len(m.Owned(member.ID)) > 0
+		awaitsShards := !owns && member.Capacity > 0 && len(members) <= len(m.Shards)
+		if load := service.Burden(member.ID).Load(); member.Place == at {
 			own += load
-		} else if member.Zone == at.Zone && mayRelay(member, m) {
-			neighbours = append(neighbours, relays.Neighbour{Owner: member.Owner(), Owns: len(m.Owned(member.ID)) > 0, Load: load})
+		} else if member.Zone == at.Zone && mayRelay(member, m) && !awaitsShards {
+			neighbours = append(neighbours, relays.Neighbour{Owner: member.Owner(), Owns: owns, Load: load})
 		}
 	}
 	return relays.Choose(neighbours, own), nil

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/gctune"
@@ -72,6 +73,7 @@ func (n *node) stats() api.Stats {
 // measureLoads tells the controller, through the lease's requests, each shard's calls a second, and the garbage collector how busy the node is.
 func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
+	var steal stealMeter
 	for clock.Sleep(ctx, time.Second) == nil {
 		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
@@ -82,7 +84,7 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 				loads[uint32(s.Shard)] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
 			}
 		}
-		n.lease.SetLoads(loads, srv.Lateness())
+		n.lease.SetBurden(record.Burden{Loads: loads, Lateness: srv.Lateness(), Stolen: steal.measure(len(loads) > 0)})
 		before, then = after, now
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -134,8 +135,8 @@ func (t *trace) stretchOf(c *tracedCall) stretch {
 		text += fmt.Sprintf("\n      its table then: %v", pace)
 	}
 	if c.took() > leastStraggle && len(holds) > 0 {
-		text += fmt.Sprintf("\n      key %v had %d holders meanwhile, for %v:\n", holds[0].key, len(holds), round(held))
-		text += strings.TrimSuffix(abridge(holds, t.describeHold), "\n")
+		text += fmt.Sprintf("\n      key %v had %d holders meanwhile, for %v. The slowest turns:", holds[0].key, len(holds), round(held))
+		text += t.slowestTurns(c, holds)
 	}
 	return stretch{c.took(), fmt.Sprintf("%s, %s, that returned %v", which, why, c.answer.Outcome), c, text}
 }
@@ -160,8 +161,24 @@ func (h hold) kind() string {
 	return fmt.Sprint("others that got ", last.answer.Outcome)
 }
 
+// slowestTurns counts a turn from the release before it. A slow route, or a holder that is slow to hear of its grant, leaves the key idle.
+func (t *trace) slowestTurns(c *tracedCall, holds []hold) (text string) {
+	turns, lines, before := counts[int]{}, make([]string, len(holds)), &tracedTxn{release: c.asked(), released: c.asked()}
+	for i, h := range holds {
+		turns[i] = int(h.txn.release.Sub(before.release))
+		lines[i] = fmt.Sprintf("\n        idle for %v (the release took %v), then %s", round(h.from.Sub(before.release)), round(before.released.Sub(before.release)), t.describeHold(h))
+		before = h.txn
+	}
+	for _, i := range turns.most()[:min(len(turns), 8)] {
+		text += lines[i]
+	}
+	return text
+}
+
 func (t *trace) describeHold(h hold) string {
-	text := fmt.Sprintf("        %s for %v", t.when(h.from), round(h.lasted()))
+	got := h.txn.calls[h.call]
+	text := fmt.Sprintf("%s for %v at %s (asked %v before, queued for %v)", t.when(h.from), round(h.lasted()),
+		strings.TrimSuffix(filepath.Base(t.paths[got.ask.Source]), history.Suffix), round(got.took()), round(got.answer.Waited))
 	if terms := h.txn.calls[0].ask.Terms; terms != nil && terms.Retry {
 		text += fmt.Sprintf(", a retry with %d yields", terms.Yields)
 	}
@@ -169,7 +186,7 @@ func (t *trace) describeHold(h hold) string {
 		longest := slices.MaxFunc(later, func(a, b *tracedCall) int { return cmp.Compare(a.took(), b.took()) })
 		text += fmt.Sprintf(", which spent %v %s", round(longest.took()), t.describe(longest))
 	}
-	return text + "\n"
+	return text
 }
 
 func (t *trace) describe(c *tracedCall) string {

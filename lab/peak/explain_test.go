@@ -16,6 +16,7 @@ func TestALateBystanderIsBlamedOnThePaymentThatHeldItsRow(t *testing.T) {
 	late := []*straggler{{Due: time.Second, Begun: time.Second, Ended: 5 * time.Second, Attempts: []rowlock.TxnID{{Client: 1, Seq: 1}}}}
 	bystander, payment, row := history.TxnID{Client: 1, Seq: 1}, history.TxnID{Client: 2, Seq: 1}, []keyspace.Key{keyspace.Int(7)}
 	trace := newTrace(late)
+	trace.paths = []string{"generator-0.history"}
 	for second, events := range [][]history.Event{
 		0: {{Kind: history.Played, Note: dawn},
 			{Kind: history.Ask, Txn: payment, Call: 1, Mode: keyspace.Exclusive, Keys: row}, {Kind: history.Answer, Txn: payment, Call: 1},

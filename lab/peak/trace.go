@@ -14,6 +14,7 @@ import (
 // A trace is what a history says about some stragglers: their calls, who held their keys meanwhile, and how their tables fared.
 type trace struct {
 	dawn     clock.Time
+	paths    []string                     // by source
 	attempts map[history.TxnID]*tracedTxn // the stragglers'
 	open     map[history.TxnID]*tracedTxn
 	wanted   map[row][]*tracedCall // by the stragglers' open calls
@@ -93,6 +94,7 @@ func (t *trace) read(ctx context.Context, dir string) error {
 		return err
 	}
 	defer merge.Close()
+	t.paths = merge.Paths
 	for ctx.Err() == nil {
 		e, err := merge.Next()
 		if e == nil {

@@ -56,7 +56,7 @@ type controller struct {
 	reviewed       clock.Time // when better standbys were last looked for
 	shards         []history
 	cordoned       map[string]clock.Time // by ID: until when, after a move to it failed
-	slow           map[string]clock.Time // by ID: until when
+	slow           map[string]slowness   // by name, since a restart does not change the machine
 }
 
 // roundEvery is how often the controller looks at the balance. That is as often as the members are read. A failover does not wait for it.
@@ -66,7 +66,7 @@ const roundEvery = 100 * time.Millisecond
 func Run(in *placement.Incarnation, service *granting.Service, log *slog.Logger) {
 	now, cluster := clock.Now(), in.Cluster()
 	c := &controller{in: in, service: service, cluster: cluster, log: log, lastRound: now, membersChanged: now, moved: now,
-		shards: make([]history, cluster.Shards), cordoned: map[string]clock.Time{}, slow: map[string]clock.Time{}}
+		shards: make([]history, cluster.Shards), cordoned: map[string]clock.Time{}, slow: map[string]slowness{}}
 	for ctx := service.Context(); ctx.Err() == nil; {
 		if err := c.round(ctx); err != nil {
 			log.Debug("a controller's round failed", "err", err)
@@ -88,6 +88,7 @@ type round struct {
 	listed   int64                    // the map's version when they were read
 	index    map[string]int           // by ID
 	fit      []bool                   // by index: it asks for its lease on time, and its node has no newer incarnation
+	burdens  []record.Burden          // by index
 	fitNodes int
 	floor    uint64
 	// forgotten is the highest record.Member.Forgotten, and at most floor.
@@ -173,18 +174,18 @@ func (c *controller) observe(memberList placement.MemberList, m *placement.Map, 
 	}
 	for _, m := range r.members {
 		fit := c.service.Fit(m.ID) && m.Joined == newest[m.Addr]
-		r.fit = append(r.fit, fit)
+		r.fit, r.burdens = append(r.fit, fit), append(r.burdens, c.service.Burden(m.ID))
 		if fit {
 			r.fitNodes++
 		}
 	}
 	weight := 1 - math.Exp(-r.now.Sub(c.lastRound).Seconds()/smoothing.Seconds())
 	for i, s := range m.Shards {
-		if _, ok := r.index[s.Owner.ID]; ok {
-			c.shards[i].load += weight * (c.service.Load(s.Owner.ID, i) - c.shards[i].load)
+		if owner, ok := r.index[s.Owner.ID]; ok {
+			c.shards[i].load += weight * (r.burdens[owner].Loads[uint32(i)] - c.shards[i].load)
 		}
 	}
-	c.reviewSlowness(r, c.service.Burden)
+	c.reviewSlowness(r)
 	c.lastRound = r.now
 	return r
 }

@@ -77,6 +77,9 @@ func (c *controller) place(r round) map[int]placement.Change {
 	if len(moves) == 0 {
 		moves = placeOnDrained(r, nodes, shards)
 	}
+	if len(moves) == 0 && len(c.slow) > 0 {
+		moves = balance.Evacuate(c.markStarved(r, nodes), shards)
+	}
 	// An unfit node's shards will soon be orphans, and those fill the emptiest nodes without any move.
 	if len(moves) == 0 && r.fitNodes == len(nodes) && r.now.Sub(c.membersChanged) > joinWait {
 		moves = balance.ByCount(nodes, shards)

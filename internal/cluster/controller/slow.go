@@ -12,52 +12,96 @@ import (
 
 // A machine can lose half of its CPU to other tenants. Its load then looks like any other's, while its callers wait for seconds.
 // So a node that reads its packets far later than most counts as a smaller one, and its lighter shards move away.
-// journal/the-peak-day.md has the figures.
+// Its heaviest may be what has made it slow, and would do so to one node after another. So that moves only if the machine is starved.
+// journal/slow-machines.md has the figures.
 const (
 	// SlowLateness is from when a node is short of time even though its clients are paced.
 	SlowLateness = 8 * time.Millisecond
+	// With so much of its time stolen, half of that is enough.
+	starvedFrom = 0.15
 
 	slowCapacity = 0.25 // so that one with two or three shards keeps one
 	slowFor      = time.Minute
-	slowOneIn    = 6 // more would overload the rest
+	slowOneIn    = 5 // more would overload the rest
 )
 
-// reviewSlowness marks the latest of the busy nodes, if it stands out.
-func (c *controller) reviewSlowness(r round, burden func(id string) (load float64, lateness time.Duration)) {
-	maps.DeleteFunc(c.slow, func(id string, until clock.Time) bool {
-		_, alive := r.index[id]
-		return until < r.now || !alive
-	})
-	var all []time.Duration
-	var worst time.Duration
-	var slowest record.Member
-	for _, m := range r.members {
-		if load, lateness := burden(m.ID); load >= balance.Busy {
-			if all = append(all, lateness); lateness > worst && c.slow[m.ID] == 0 {
-				worst, slowest = lateness, m
-			}
+type slowness struct {
+	until   clock.Time
+	starved bool
+}
+
+// reviewSlowness marks the node whose lateness costs most, if it stands out.
+func (c *controller) reviewSlowness(r round) {
+	maps.DeleteFunc(c.slow, func(_ string, s slowness) bool { return s.until < r.now })
+	usual, busy := usualLateness(r.burdens)
+	worst, cost := balance.Nobody, 0.0
+	for i, b := range r.burdens {
+		known, marked := c.slow[r.members[i].Name]
+		isNews := !marked && b.Lateness >= SlowLateness || !known.starved && b.Stolen >= starvedFrom && b.Lateness >= SlowLateness/2
+		if own := b.Load() * b.Lateness.Seconds(); isNews && b.Load() >= balance.Busy && b.Lateness >= 2*usual && own > cost {
+			worst, cost = i, own
 		}
 	}
-	if slices.Sort(all); worst < SlowLateness || worst < 2*all[len(all)/2] || len(c.slow)*slowOneIn >= len(all) {
+	if worst == balance.Nobody {
 		return
 	}
-	c.slow[slowest.ID] = r.now.Add(slowFor)
-	go c.log.Warn("a node is slow: giving it fewer shards for a minute", "slow", slowest.Name, "lateness", worst, "usual", all[len(all)/2])
+	name, b := r.members[worst].Name, r.burdens[worst]
+	if _, marked := c.slow[name]; marked || len(c.slow)*slowOneIn < busy || c.pardonOne(r.now) {
+		c.slow[name] = slowness{r.now.Add(slowFor), b.Stolen >= starvedFrom}
+		go c.log.Warn("a node is slow: giving it fewer shards for a minute", "slow", name, "lateness", b.Lateness, "usual", usual, "stolen_percent", int(100*b.Stolen))
+	}
+}
+
+func usualLateness(burdens []record.Burden) (median time.Duration, busy int) {
+	var all []time.Duration
+	for _, b := range burdens {
+		if b.Load() >= balance.Busy {
+			all = append(all, b.Lateness)
+		}
+	}
+	if slices.Sort(all); len(all) > 0 {
+		median = all[len(all)/2]
+	}
+	return median, len(all)
+}
+
+// pardonOne makes room for another, unless even the first has only just been marked.
+func (c *controller) pardonOne(now clock.Time) (pardoned bool) {
+	first := slices.MinFunc(slices.Collect(maps.Keys(c.slow)), func(a, b string) int { return int(c.slow[a].until.Sub(c.slow[b].until).Milliseconds()) })
+	if pardoned = c.slow[first].until.Sub(now) < slowFor-loadWait; pardoned {
+		delete(c.slow, first)
+	}
+	return pardoned
 }
 
 func (c *controller) capacityOf(m record.Member) float64 {
-	if c.slow[m.ID] != 0 {
+	if _, slow := c.slow[m.Name]; slow {
 		return slowCapacity * m.Capacity
 	}
 	return m.Capacity
 }
 
-// cordonSlow is for moves by load. A node's heaviest shard may be what has made it slow, and would do so to one after another.
+// markStarved is for an evacuation, which prefers the machines that have their cores to themselves.
+func (c *controller) markStarved(r round, nodes []balance.Node) []balance.Node {
+	nodes = slices.Clone(nodes)
+	for i, m := range r.members {
+		s, slow := c.slow[m.Name]
+		if nodes[i].Starved = s.starved; slow || r.burdens[i].Stolen >= starvedFrom {
+			nodes[i].Cordoned = true
+		} else {
+			nodes[i].Capacity *= 1 - 2*r.burdens[i].Stolen
+		}
+	}
+	return nodes
+}
+
+// cordonSlow is for ordinary moves by load.
 func (c *controller) cordonSlow(r round, nodes []balance.Node) []balance.Node {
 	nodes = slices.Clone(nodes)
-	for id := range c.slow {
-		i := r.index[id]
-		nodes[i].Capacity, nodes[i].Cordoned = r.members[i].Capacity, true
+	for i, m := range r.members {
+		if _, slow := c.slow[m.Name]; slow {
+			nodes[i].Capacity, nodes[i].Cordoned = m.Capacity, true
+		}
 	}
 	return nodes
 }

@@ -68,8 +68,7 @@ type member struct {
 	hangUp context.CancelFunc
 	news   notify.Signal
 	quorum bool
-	loads  map[uint32]float64
-	late   time.Duration
+	burden record.Burden
 }
 
 // New returns a Service that promises nothing until it is run. Retire and Supersede must be able to reach it from before then.
@@ -251,28 +250,14 @@ func (s *Service) Heard(addr string) clock.Time {
 	return s.heard[addr]
 }
 
-// Load returns the calls a second that an incarnation last reported for a shard.
-func (s *Service) Load(id string, shard int) float64 {
+// Burden returns what an incarnation last reported.
+func (s *Service) Burden(id string) record.Burden {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m := s.members[id]; m != nil {
-		return m.loads[uint32(shard)]
+		return m.burden
 	}
-	return 0
-}
-
-// Burden returns the calls a second of all the shards of an incarnation, and its lateness, as it last reported them.
-func (s *Service) Burden(id string) (load float64, lateness time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	m := s.members[id]
-	if m == nil {
-		return 0, 0
-	}
-	for _, calls := range m.loads {
-		load += calls
-	}
-	return load, m.late
+	return record.Burden{}
 }
 
 // Controls reports whether this is the first grantor on the list that is fit, as far as it can tell.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 )
@@ -119,7 +120,7 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	defer s.mu.Unlock()
 	s.follow()
 	now := clock.Now()
-	m.quorum, m.loads, m.late, s.heard[m.Addr] = r.Quorum, r.Loads, time.Duration(r.LatenessNs), now
+	m.quorum, m.burden, s.heard[m.Addr] = r.Quorum, record.Burden{Loads: r.Loads, Lateness: time.Duration(r.LatenessNs), Stolen: r.Stolen}, now
 	if !s.stranded(m, r) {
 		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
 	}

@@ -100,6 +100,8 @@ type LeaseRequest struct {
 	Loads map[uint32]float64 `protobuf:"bytes,7,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// How late it reads its clients' packets, if it has many clients.
 	LatenessNs int64 `protobuf:"varint,15,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`
+	// The share of its machine's time that the host has lately given to others.
+	Stolen float64 `protobuf:"fixed64,16,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	// Unless 0, this is no request for a lease, but for the records of the map that have changed after that version.
 	ChangesAfter  int64 `protobuf:"varint,8,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -188,6 +190,13 @@ func (x *LeaseRequest) GetLoads() map[uint32]float64 {
 func (x *LeaseRequest) GetLatenessNs() int64 {
 	if x != nil {
 		return x.LatenessNs
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetStolen() float64 {
+	if x != nil {
+		return x.Stolen
 	}
 	return 0
 }
@@ -462,7 +471,7 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\xf1\x02\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\x89\x03\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x12\n" +
@@ -472,7 +481,8 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\x06quorum\x18\x06 \x01(\bR\x06quorum\x12;\n" +
 	"\x05loads\x18\a \x03(\v2%.rowlock.wire.LeaseRequest.LoadsEntryR\x05loads\x12\x1f\n" +
 	"\vlateness_ns\x18\x0f \x01(\x03R\n" +
-	"latenessNs\x12#\n" +
+	"latenessNs\x12\x16\n" +
+	"\x06stolen\x18\x10 \x01(\x01R\x06stolen\x12#\n" +
 	"\rchanges_after\x18\b \x01(\x03R\fchangesAfter\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +

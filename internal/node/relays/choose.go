@@ -21,7 +21,7 @@ func Choose(neighbours []Neighbour, load float64) (chosen []record.Owner) {
 	for _, i := range rand.Perm(len(neighbours)) {
 		if n := neighbours[i]; !n.Owns {
 			chosen = append(chosen, n.Owner)
-		} else if n.Load < load/2 {
+		} else if n.Load < load/3 {
 			owners = append(owners, n)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"rowlock/internal/cluster/record"
 )
 
-func TestOwnersRelayOnlyForOneTwiceAsBusyThatLacksSpareNodes(t *testing.T) {
+func TestOwnersRelayOnlyForOneThreeTimesAsBusyThatLacksSpareNodes(t *testing.T) {
 	spare, idle, light, busy := record.Owner{ID: "spare"}, record.Owner{ID: "idle"}, record.Owner{ID: "light"}, record.Owner{ID: "busy"}
-	owners := []Neighbour{{busy, true, 6000}, {light, true, 4000}, {idle, true, 0}}
+	owners := []Neighbour{{busy, true, 4000}, {light, true, 3000}, {idle, true, 0}}
 	if got := Choose(append(owners, Neighbour{Owner: spare}), 10_000); !slices.Equal(got, []record.Owner{spare, idle, light}) {
 		t.Errorf("with one spare node, it chose %v", got)
 	}

@@ -18,7 +18,8 @@ import (
 
 const (
 	giveUpAfter = 2 * wire.LongestBreak // of silence, the dial's included
-	askAgain    = 2 * time.Second       // for the list of spare nodes, which goes by loads that are up to a second old
+	askAgain    = 10 * time.Second      // for the list of spare nodes
+	askSooner   = 2 * time.Second       // if that was empty, since it goes by loads that are up to a second old
 )
 
 // Config is what an owner needs from its node.
@@ -53,7 +54,7 @@ type keeper struct {
 	trunks  map[string]*trunk // by their relays' incarnations
 	untried []record.Owner
 	answer  chan []record.Owner // nil unless one is awaited
-	asked   clock.Time
+	nextAsk clock.Time
 }
 
 type trunk struct {
@@ -78,7 +79,7 @@ func (k *keeper) adjust(ctx context.Context, wanted int) {
 		}
 		return t.ctx.Err() != nil
 	})
-	if len(k.trunks) < wanted && (k.asked == 0 || now.Sub(k.asked) >= askAgain) {
+	if len(k.trunks) < wanted && now >= k.nextAsk {
 		k.askForSpares(ctx)
 	}
 	for ; len(k.trunks) < wanted && len(k.untried) > 0; k.untried = k.untried[1:] {
@@ -114,7 +115,9 @@ func (k *keeper) askForSpares(ctx context.Context) {
 	select {
 	case spares, answered := <-k.answer:
 		if k.answer = nil; answered {
-			k.untried, k.asked = spares, clock.Now()
+			if k.untried, k.nextAsk = spares, clock.Now().Add(askAgain); len(spares) == 0 {
+				k.nextAsk = clock.Now().Add(askSooner)
+			}
 		}
 	case <-time.After(lookEvery / 2):
 	}

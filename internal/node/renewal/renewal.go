@@ -45,8 +45,7 @@ type Renewer struct {
 
 	mu        sync.Mutex
 	grantee   lease.Grantee
-	loads     map[uint32]float64
-	lateness  time.Duration
+	burden    record.Burden
 	links     map[string]*link // by the coordinator's address
 	pull      pull
 	nextReply chan struct{} // closed at the next reply; nil unless somebody waits for that
@@ -94,11 +93,11 @@ func (r *Renewer) Claim(shard int, epoch uint64, inherited bool) (pending <-chan
 // Forget stops asking for a shard's lease.
 func (r *Renewer) Forget(shard int) { r.with(func(g *lease.Grantee) { g.Forget(shard) }) }
 
-// SetLoads gives the shards' calls a second and the node's lateness, which each request carries to the controller.
-func (r *Renewer) SetLoads(loads map[uint32]float64, lateness time.Duration) {
+// SetBurden gives what each request carries to the controller.
+func (r *Renewer) SetBurden(b record.Burden) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.loads, r.lateness = loads, lateness
+	r.burden = b
 }
 
 // Left returns what remains of the lease.
@@ -139,7 +138,7 @@ func (r *Renewer) Run(in *placement.Incarnation) {
 		r.with(func(g *lease.Grantee) {
 			now := clock.Now()
 			request := g.Ask(r.wantsLong.Load(), now)
-			request.Quorum, request.Loads, request.LatenessNs = in.HasQuorum(), r.loads, int64(r.lateness)
+			request.Quorum, request.Loads, request.LatenessNs, request.Stolen = in.HasQuorum(), r.burden.Loads, int64(r.burden.Lateness), r.burden.Stolen
 			timer.Reset(clock.ToBeat(g.Due().Sub(now)))
 			if !r.serverIsStuck(now) {
 				r.sendAll(request)
