@@ -35,7 +35,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
-|  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
 |  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |
 
 ## Physical limits
@@ -80,6 +79,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
 |  | [A wait that was lost with its owner aborted its own transaction, on a guess](a-lost-wait-aborted-its-own-transaction.md) |
 |  | [The idle limit counted the time of a call that had yet to return](the-idle-limit-counted-a-call-that-had-yet-to-return.md) |
 |  | [A client rested past the end of its lease](a-client-rested-past-its-lease.md) |
