@@ -45,6 +45,12 @@ type Txn struct {
 
 func init() {
 	driver.Unwrap = func(txn any) (*driver.Driver, *holder.Txn) { return txn.(*Txn).driver, txn.(*Txn).state() }
+	driver.Rewrap = func(txn any, spent *holder.Txn) {
+		if spent != nil {
+			txn.(*Txn).recycle(spent)
+		}
+		txn.(*Txn).giveBack()
+	}
 	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(context.Background(), call, false) }
 	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }

@@ -46,9 +46,10 @@ func (f *Flight) end() {
 func Launch(flights ...*Flight) {
 	for i, f := range flights {
 		f.Call.txn, f.Call.flight = f.Txn, f
-		f.Driver.enqueue(f.Call)
-		if i+1 == len(flights) || flights[i+1].Driver != f.Driver {
-			f.Driver.takeTurn()
+		d := f.Driver // f may land, and be reused, as soon as it is in the inbox
+		d.enqueue(f.Call)
+		if i+1 == len(flights) || flights[i+1].Driver != d {
+			d.takeTurn()
 		}
 	}
 }

@@ -9,6 +9,9 @@ import (
 // Unwrap returns what is inside a *rowlock.Txn. That package sets it, so that the gateway can do what is no part of the client's API.
 var Unwrap func(txn any) (*Driver, *holder.Txn)
 
+// Rewrap says that a result of Unwrap is used no more. If none is, and a release has left the state Spent, that serves another transaction.
+var Rewrap func(txn any, spent *holder.Txn)
+
 // Admit is what a *rowlock.Txn does before each call for locks. Unless it fails, Call.Settle must follow.
 var Admit func(txn any, call *Call) error
 

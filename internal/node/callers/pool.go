@@ -222,12 +222,14 @@ func (a *account) mayReserve(bytes int64, k kind, leaves int64) error {
 
 // Grow adds to a charge. It fails with ErrFull if a reservation would pass its ceiling, or if it is the charge's own
 // connection that would have to be closed to make room.
-func (c *Charge) Grow(bytes int64) error {
+func (c *Charge) Grow(bytes int64) error { return c.grow(bytes, begunLeaves) }
+
+func (c *Charge) grow(bytes, leaves int64) error {
 	a := c.account
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
 	if c.kind != revocable {
-		if err := a.mayReserve(bytes, c.kind, begunLeaves); err != nil {
+		if err := a.mayReserve(bytes, c.kind, leaves); err != nil {
 			return err
 		}
 	} else if a.hangUp == nil {
@@ -342,20 +344,16 @@ func (c *Charge) excuseLateness() {
 // Transaction reserves memory that outlives the request and its connection, until it is freed. It fails with ErrFull.
 // c is a request's, or itself the result of Transaction.
 func (c *Charge) Transaction(bytes int64) (*Charge, error) {
-	return c.lasting(bytes, transactions, newLeaves)
-}
-
-func (c *Charge) lasting(bytes int64, k kind, leaves int64) (*Charge, error) {
 	a := c.account
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
 	if a.hangUp == nil && c.kind != transactions {
 		return nil, net.ErrClosed
-	} else if err := a.mayReserve(bytes, k, leaves); err != nil {
+	} else if err := a.mayReserve(bytes, transactions, newLeaves); err != nil {
 		return nil, err
 	}
 	lasting := &Charge{account: a}
-	lasting.set(bytes, k)
+	lasting.set(bytes, transactions)
 	a.pool.makeRoom(nil)
 	return lasting, nil
 }

@@ -33,14 +33,11 @@ func (c *Charge) Progressed(others ...*Charge) {
 	}
 }
 
-// Call reserves memory for a call that outlives its connection, until it is freed. c is the result of Transaction, and must last
-// as long. One that helps its transaction to finish may go further than one that asks for more. It fails with ErrFull.
-func (c *Charge) Call(bytes int64, finishes bool) (*Charge, error) {
-	if finishes {
-		return c.lasting(bytes, calls, begunLeaves)
-	}
-	return c.lasting(bytes, calls, newLeaves)
-}
+// Calls returns an empty reservation for calls that outlive their connection. It must be freed, before c, which is the result of Transaction.
+func (c *Charge) Calls() *Charge { return &Charge{account: c.account, kind: calls} }
+
+// GrowForNew is Grow for a further transaction or call, which may not go as far as what has begun.
+func (c *Charge) GrowForNew(bytes int64) error { return c.grow(bytes, newLeaves) }
 
 // Dial pays for a connection that the node makes for the request, and for its file. It is a step.
 func (c *Charge) Dial(bytes int64) error {

@@ -272,14 +272,15 @@ func (cs *clients) payInFull(c *client, footprint int64, request *callers.Charge
 
 // lend takes what c's links lack from the room for calls. One client at a time may borrow, and so is sure to finish. Otherwise
 // callers that start together could spend the room with some links each, and all be refused their next one in the same instant.
-func (cs *clients) lend(c *client, bytes int64) (err error) {
-	if c.loan != nil {
-		err = c.loan.Grow(bytes - c.borrowed)
-	} else if c.loan, err = c.charge.Call(bytes, true); err != nil {
-		cs.lent.Store(false)
+func (cs *clients) lend(c *client, bytes int64) error {
+	if c.loan == nil {
+		c.loan = c.charge.Calls()
 	}
+	err := c.loan.Grow(bytes - c.borrowed)
 	if err == nil {
 		c.borrowed = bytes
+	} else if c.borrowed == 0 {
+		cs.repay(c)
 	}
 	return err
 }

@@ -8,12 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"rowlock"
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
-	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
@@ -24,7 +23,7 @@ type intake struct {
 
 	mu              sync.Mutex // a carrier that has been replaced may still be at work
 	lastID, lastTxn uint64
-	scratch         pb.Command      // nothing may keep it beyond takeOne
+	decoder         decoder         // nothing may keep its command beyond takeOne
 	keys            [32]rowlock.Key // nor these
 	ready           []*command      // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
@@ -35,7 +34,7 @@ type intake struct {
 type command struct {
 	id       uint64
 	arrived  clock.Time
-	charge   *callers.Charge    // nil if its transaction's covers it
+	paid     int64              // to stream.calls
 	lockCall                    // of which only the session and the flight are set, unless it is for locks
 	cancel   context.CancelFunc // for one that has a goroutine instead of a flight
 
@@ -44,6 +43,24 @@ type command struct {
 	releases  bool
 	savepoint uint32
 	heldBack  *pb.Answer
+
+	cancelled bool // guarded by stream.mu
+}
+
+var spareCommands = sync.Pool{New: func() any {
+	c := new(command)
+	c.Landed = func() { c.session.stream.land(c) }
+	return c
+}}
+
+// recycle follows c's answer. One that a timer or a cancellation may yet withdraw must not have become another by then.
+func (c *command) recycle() {
+	if c.Timeout == 0 && !c.cancelled {
+		landed := c.Landed
+		*c = command{}
+		c.Landed = landed
+		spareCommands.Put(c)
+	}
 }
 
 // longestTurn is when a batch lets other callers' go first.
@@ -65,15 +82,24 @@ func (in *intake) take(commands []byte, turn *callers.Charge) {
 		in.keepPace()
 		turn.TakeTurn()
 		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; {
-			var next []byte
-			next, commands = cutCommand(commands)
-			in.takeOne(ctx, next)
-			turn.TakeTurn() // in case the command has had to wait
+			commands = in.takeFew(ctx, commands, turn)
 		}
 		in.launch()
 		st.deliver()
 		turn.EndTurn()
 	}
+}
+
+// takeFew returns the rest. To read the clock after each command would add a tenth to its cost.
+func (in *intake) takeFew(ctx context.Context, commands []byte, turn *callers.Charge) []byte {
+	const few = 8
+	for i, end := 0, max(0, len(commands)-shortBody); i < few && len(commands) > end; i++ {
+		var next []byte
+		next, commands = cutCommand(commands)
+		in.takeOne(ctx, next)
+		turn.TakeTurn() // in case the command has had to wait
+	}
+	return commands
 }
 
 // keepPace waits while the owners work off a pile of the caller's calls. A call is started several times as fast as it is served,
@@ -91,28 +117,23 @@ func (in *intake) keepPace() {
 }
 
 func (in *intake) takeOne(ctx context.Context, encoded []byte) {
-	st, asked, c := in.stream, &in.scratch, &command{arrived: arrivalOf(ctx).at}
-	defer in.scratch.Reset()
-	cost := commandCost + int64(len(encoded))*bodyByteCost
-	var err error
+	st, c := in.stream, spareCommands.Get().(*command)
+	defer in.decoder.reset()
+	cost, lastField := commandCost+int64(len(encoded))*bodyByteCost, protowire.MaxValidNumber
+	var full error
 	if len(encoded) > shortBody {
-		c.charge, err = st.payer.Call(cost, false)
+		if full = in.pay(c, cost, false); full != nil {
+			lastField = txnField
+		}
 	}
-	if err = exhausted(err); err == nil && asked.UnmarshalVT(encoded) != nil {
-		err = errMalformed
-	}
-	if err != nil {
-		var head wire.CommandHead
-		_ = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, &head) // without an id it is skipped
-		asked = &pb.Command{Id: head.Id, Txn: head.Txn}
-	}
+	asked, err := in.decoder.decode(encoded, lastField)
 	if asked.Id <= in.lastID {
-		c.free()
+		st.calls.Shrink(c.paid)
 		return
 	}
 	begins := asked.Txn > in.lastTxn
-	c.id, in.lastID, in.lastTxn = asked.Id, asked.Id, max(in.lastTxn, asked.Txn)
-	if err == nil {
+	c.id, c.arrived, in.lastID, in.lastTxn = asked.Id, arrivalOf(ctx).at, asked.Id, max(in.lastTxn, asked.Txn)
+	if err = cmp.Or(full, err); err == nil {
 		err = in.start(ctx, c, asked, begins, cost)
 	}
 	if err != nil {
@@ -198,10 +219,8 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 		in.addInts(&c.requests[0], asked.Ints)
 	}
 	more, err := c.admit(ctx)
-	if err == nil && c.charge != nil {
-		err = exhausted(c.charge.Grow(more))
-	} else if err == nil {
-		err = in.pay(c, cost+more, false)
+	if err == nil {
+		err = in.pay(c, cost+more, c.paid > 0)
 	}
 	if err == nil {
 		err = c.pack()
@@ -229,12 +248,19 @@ func (in *intake) addInts(r *rowlock.Request, ints []int64) {
 	}
 }
 
-// pay reserves room for a command that has to wait, unless it has done so for its length.
-func (in *intake) pay(c *command, cost int64, finishes bool) (err error) {
-	if c.charge == nil {
-		c.charge, err = in.stream.payer.Call(cost, finishes)
+// pay brings the room that is reserved for a command up to its cost.
+func (in *intake) pay(c *command, cost int64, begun bool) error {
+	grow := in.stream.calls.GrowForNew
+	if begun {
+		grow = in.stream.calls.Grow
 	}
-	return exhausted(err)
+	if cost > c.paid {
+		if err := grow(cost - c.paid); err != nil {
+			return exhausted(err)
+		}
+		c.paid = cost
+	}
+	return nil
 }
 
 // startOther is for the commands of a transaction that ask for no lock.
@@ -308,7 +334,7 @@ func setValidate(call *driver.Call) error {
 
 // fly has the driver make a call that is not for locks.
 func (in *intake) fly(c *command, cost int64, set func(*driver.Call) error) error {
-	c.Flight = c.session.newFlight()
+	c.session.board(&c.Flight)
 	err := set(c.Call)
 	if err == nil && cost > 0 {
 		err = in.pay(c, cost, true)
@@ -322,7 +348,6 @@ func (in *intake) fly(c *command, cost int64, set func(*driver.Call) error) erro
 }
 
 func (in *intake) queue(c *command) {
-	c.Landed = func() { in.stream.land(c) }
 	in.ready, in.flights = append(in.ready, c), append(in.flights, &c.Flight)
 }
 
@@ -364,16 +389,13 @@ func (in *intake) cancel(id uint64) {
 	}
 	in.stream.mu.Lock()
 	c := in.stream.out[id]
+	if c != nil {
+		c.cancelled = true
+	}
 	in.stream.mu.Unlock()
 	if c != nil && c.cancel == nil {
 		c.Abandon(context.Canceled)
 	} else if c != nil {
 		c.cancel()
-	}
-}
-
-func (c *command) free() {
-	if c.charge != nil {
-		c.charge.Free()
 	}
 }

@@ -36,6 +36,7 @@ func (st *stream) finish() {
 		}
 	}
 	st.gateway.sessions.removeStream(st)
+	st.calls.Free()
 	st.payer.Free()
 }
 
@@ -109,9 +110,12 @@ func (l *landing) tell(c *command, t trust) {
 }
 
 func (st *stream) reply(c *command, a *pb.Answer, err error) {
-	c.free()
+	if c.paid > 0 {
+		st.calls.Shrink(c.paid)
+	}
 	a.Id = c.id
 	st.answer(a, err)
+	c.recycle()
 }
 
 // renew brings trust for each transaction that has locks, and a verdict for each that has ended. It promises no more than a grant does,

@@ -24,7 +24,8 @@ type lockRequest interface {
 type lockCall struct {
 	driver.Flight
 	session  *session
-	asked    lockRequest
+	asked    lockRequest // after pack only its type counts: a stream reuses its memory
+	noWait   bool
 	requests []rowlock.Request
 	single   [1]rowlock.Request // the memory of those, unless it is a LockAll
 	admitted bool
@@ -32,7 +33,9 @@ type lockCall struct {
 
 func (c *lockCall) open(s *session, asked lockRequest) (err error) {
 	if c.requests, err = c.requestsFrom(asked); err == nil {
-		c.Flight, c.session, c.asked = s.newFlight(), s, asked
+		r, mayTry := asked.(interface{ GetNoWait() bool })
+		c.session, c.asked, c.noWait = s, asked, mayTry && r.GetNoWait()
+		s.board(&c.Flight)
 	}
 	return err
 }
@@ -107,15 +110,10 @@ func (c *lockCall) fill(shards int) error {
 	case *pb.LockTableRequest:
 		return c.Call.SetTable(shards, q.Table, q.Mode)
 	}
-	if c.noWait() {
+	if c.noWait {
 		return c.Call.SetTryRange(shards, q.Table, q.Mode, q.Keys[0], q.Keys[1])
 	}
 	return c.Call.SetRange(shards, q.Table, q.Mode, q.Keys[0], q.Keys[1])
-}
-
-func (c *lockCall) noWait() bool {
-	r, has := c.asked.(interface{ GetNoWait() bool })
-	return has && r.GetNoWait()
 }
 
 // outcome returns a grant for each request, and the keys that LockAvailable has picked. They must not be told before session.promiseAll.
@@ -152,7 +150,7 @@ func (c *lockCall) failure() error {
 		if err = c.Why; errors.Is(err, context.DeadlineExceeded) {
 			err = c.Call.StoppedBy.Explain(err)
 		}
-	} else if y, yields := errors.AsType[*rowlock.YieldError](err); yields && c.noWait() {
+	} else if y, yields := errors.AsType[*rowlock.YieldError](err); yields && c.noWait {
 		// It yields only to a shard that is away. The code of a yield would say that another has the key.
 		err = fmt.Errorf("%w: shard %d does not answer, and others wait for this transaction", rowlock.ErrUnavailable, y.Shard)
 	} else if yields {
@@ -166,5 +164,5 @@ func (c *lockCall) close() {
 		c.session.answered(c.requests)
 		c.session.client.countAsking(c.requests, -1)
 	}
-	c.Call.Free()
+	c.session.disembark(&c.Flight)
 }

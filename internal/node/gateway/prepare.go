@@ -23,7 +23,7 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 		return nil, fmt.Errorf("%w: %w", rowlock.ErrInvalid, err)
 	}
 	begin := &pb.BeginRequest{LeaseMs: r.LeaseMs, LockTimeoutMs: r.LockTimeoutMs}
-	return g.begin(ctx, begin, at, func(s *session, opts []rowlock.TxnOption) (*rowlock.Txn, error) {
+	return g.begin(ctx, begin, at, func(ctx context.Context, s *session, _ *pb.BeginRequest) (*rowlock.Txn, error) {
 		s.shards = s.client.Shards()
 		s.holds.Store(true)
 		if err := s.grow(int64(s.shards) * shardCost); err != nil {
@@ -32,6 +32,6 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 		if err := g.clients.reach(ctx, s.client, []rowlock.Request{{Table: rowlock.Sharded(0)}}); err != nil {
 			return nil, err
 		}
-		return s.client.Attach(ctx, r.Name, opts...)
+		return s.client.Attach(ctx, r.Name, s.relay)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"rowlock"
@@ -24,21 +25,40 @@ type trust struct {
 	err       error
 }
 
+// A survey asks one driver for the trust of several sessions.
+type survey struct {
+	sessions []*session
+	trusts   [64]trust
+	step     func(*holder.Holder, clock.Time)
+}
+
+var spareSurveys = sync.Pool{New: func() any {
+	v := new(survey)
+	v.step = func(h *holder.Holder, now clock.Time) {
+		for i, s := range v.sessions {
+			_, state := driver.Unwrap(s.txn)
+			until, err := h.HeldUntil(state, now)
+			v.trusts[i] = trust{now, until, err}
+			driver.Rewrap(s.txn, nil)
+		}
+	}
+	return v
+}}
+
 // withTrust calls promise for each session. They share the turns of their drivers.
 func withTrust(sessions []*session, promise func(i int, t trust)) {
-	const mostInATurn = 64
-	trusts := make([]trust, min(len(sessions), mostInATurn))
-	for done := 0; done < len(sessions); {
-		rest, n := sessions[done:], 0
+	v := spareSurveys.Get().(*survey)
+	defer spareSurveys.Put(v)
+	for done := 0; done < len(sessions); v.sessions = nil {
+		rest, n := sessions[done:], 1
+		for n < min(len(rest), len(v.trusts)) && rest[n].client == rest[0].client {
+			n++
+		}
 		d, _ := driver.Unwrap(rest[0].txn)
-		d.With(func(h *holder.Holder, now clock.Time) {
-			for ; n < min(len(rest), len(trusts)) && rest[n].client == rest[0].client; n++ {
-				_, state := driver.Unwrap(rest[n].txn)
-				until, err := h.HeldUntil(state, now)
-				trusts[n] = trust{now, until, err}
-			}
-		})
-		for _, t := range trusts[:n] {
+		driver.Rewrap(rest[0].txn, nil)
+		v.sessions = rest[:n]
+		d.With(v.step)
+		for _, t := range v.trusts[:n] {
 			promise(done, t)
 			done++
 		}

@@ -44,11 +44,6 @@ type attempt struct {
 	state   holder.Txn
 }
 
-func (a *attempt) retry(txn *rowlock.Txn) {
-	_, state := driver.Unwrap(txn)
-	state.Retry(&a.state)
-}
-
 func newRegistry() *registry {
 	return &registry{streams: map[string]*stream{}, live: map[string]*session{}, finished: map[string]*session{}, attempts: map[string]*attempt{}}
 }

@@ -137,8 +137,9 @@ func (s *session) setRollback(call *driver.Call, r rollback) error {
 }
 
 func (s *session) undo(ctx context.Context, r rollback) error {
-	f := s.newFlight()
-	defer f.Call.Free()
+	var f driver.Flight
+	s.board(&f)
+	defer s.disembark(&f)
 	if err := s.setRollback(f.Call, r); err != nil {
 		return err
 	}

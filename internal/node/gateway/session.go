@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,8 +52,9 @@ type session struct {
 	ended      error
 	reaped     bool // its locks were released before its caller asked
 	interest   interest
-	charge     *callers.Charge
-	shards     int // how many the charge has paid for
+	charge     *callers.Charge // its own, or its stream's
+	paid       int64           // to that
+	shards     int             // how many it has paid for
 	named      namedTables
 	savepoints []holder.Savepoint
 	rollbacks  rollbacks
@@ -75,10 +77,12 @@ const (
 )
 
 // An opener returns the transaction of a new session.
-type opener func(*session, []rowlock.TxnOption) (*rowlock.Txn, error)
+type opener func(context.Context, *session, *pb.BeginRequest) (*rowlock.Txn, error)
 
-func beginAnew(s *session, opts []rowlock.TxnOption) (*rowlock.Txn, error) {
-	return s.client.Begin(opts...), nil
+func beginAnew(ctx context.Context, s *session, r *pb.BeginRequest) (*rowlock.Txn, error) {
+	s.txn = s.client.Begin(s.relay)
+	s.configure(ctx, r)
+	return s.txn, nil
 }
 
 func millis(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -93,18 +97,17 @@ func (g *Gateway) begin(ctx context.Context, r *pb.BeginRequest, at place, open 
 	if err := wire.CheckLease(s.lease); err != nil {
 		return nil, fmt.Errorf("%w: %w", rowlock.ErrInvalid, err)
 	}
-	opts := s.options(ctx, r)
 	arrived.payer.Heard() // it renews nothing, and may wait for a connection
-	if s.charge, err = arrived.payer.Transaction(txnCost); err != nil {
-		return nil, exhausted(err)
-	}
-	if s.client, err = g.clients.take(ctx); err != nil {
-		s.charge.Free()
+	if err := s.pay(arrived.payer); err != nil {
 		return nil, err
 	}
-	if s.txn, err = open(s, opts); err != nil {
+	if s.client, err = g.clients.take(ctx); err != nil {
+		s.refund()
+		return nil, err
+	}
+	if s.txn, err = open(ctx, s, r); err != nil {
 		g.clients.giveBack(s.client)
-		s.charge.Free()
+		s.refund()
 		return nil, err
 	}
 	s.mu.Lock()
@@ -121,34 +124,46 @@ func (g *Gateway) begin(ctx context.Context, r *pb.BeginRequest, at place, open 
 	return s, nil
 }
 
-func (s *session) options(ctx context.Context, r *pb.BeginRequest) []rowlock.TxnOption {
-	label := r.GetLabel()
-	label = string([]byte(label[:min(len(label), wire.MaxLabel)])) // a copy, which lets go of a long one
-	opts := []rowlock.TxnOption{rowlock.WithPriority(int(r.GetPriority())), rowlock.WithLabel(label), rowlock.WithYield(r.GetMayYield()), s.relay}
-	if r.GetDurable() {
-		opts = append(opts, rowlock.WithDurable())
+// configure comes before any call for locks.
+func (s *session) configure(ctx context.Context, r *pb.BeginRequest) {
+	_, state := driver.Unwrap(s.txn)
+	defer driver.Rewrap(s.txn, nil)
+	state.Priority, state.MayYield, state.Durable = int64(r.GetPriority()), r.GetMayYield(), r.GetDurable()
+	if label := r.GetLabel(); label != "" {
+		rowlock.WithLabel(strings.Clone(label[:min(len(label), wire.MaxLabel)]))(s.txn) // the copy lets go of a long one
 	}
 	if r.GetRetryOf() == "" {
-		return opts
+		return
 	} else if earlier, _ := s.gateway.sessions.find(ctx, r.RetryOf); earlier != nil {
 		s.yielded.Store(earlier.yielded.Load())
-		return append(opts, rowlock.WithRetryOf(earlier.txn))
+		rowlock.WithRetryOf(earlier.txn)(s.txn)
 	} else if earlier := s.gateway.sessions.findAttempt(ctx, r.RetryOf); earlier != nil {
 		s.yielded.Store(earlier.yielded)
-		return append(opts, earlier.retry)
+		state.Retry(&earlier.state)
 	}
-	return opts
 }
 
-// newFlight returns one whose Call must be freed.
-func (s *session) newFlight() driver.Flight {
-	d, state := driver.Unwrap(s.txn)
-	return driver.Flight{Driver: d, Txn: state, Call: driver.NewCall()}
+// board gives f a new Call. disembark must follow.
+func (s *session) board(f *driver.Flight) {
+	f.Driver, f.Txn = driver.Unwrap(s.txn)
+	f.Call = driver.NewCall()
+	f.Call.Spent = false // it may never be filled in
+}
+
+// disembark lets the holder's state serve another transaction after a plain release, unless a retry needs it.
+func (s *session) disembark(f *driver.Flight) {
+	var spent *holder.Txn
+	if f.Call.Spent && !s.yielded.Load() {
+		spent = f.Txn
+	}
+	driver.Rewrap(s.txn, spent)
+	f.Call.Free()
 }
 
 // relay tells the gateway's client what it cannot see of the caller.
 func (s *session) relay(txn *rowlock.Txn) {
 	_, state := driver.Unwrap(txn)
+	defer driver.Rewrap(txn, nil)
 	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
 }
 
@@ -275,7 +290,7 @@ func (s *session) forget(failed bool) {
 	if s.reaper != nil {
 		s.reaper.Stop()
 	}
-	s.charge.Free()
+	s.refund()
 	s.expires, s.savepoints, s.named = forgotten, nil, namedTables{}
 	s.rollbacks.refused, s.rollbacks.unlocked = nil, nil
 }
@@ -283,8 +298,9 @@ func (s *session) forget(failed bool) {
 func (s *session) release(ctx context.Context, r *pb.ReleaseRequest) error {
 	called, _ := s.beginRelease(r, arrivalOf(ctx).at)
 	callers.ChargeOf(ctx).Heard()
-	f := s.newFlight()
-	defer f.Call.Free()
+	var f driver.Flight
+	s.board(&f)
+	defer s.disembark(&f)
 	f.Call.SetRelease()
 	f.Call.Called = called
 	return s.released(f.Driver.Do(ctx, f.Txn, f.Call))
@@ -347,7 +363,29 @@ func (s *session) grow(bytes int64) error {
 	if bytes == 0 {
 		return nil
 	}
-	return exhausted(s.charge.Grow(bytes))
+	err := s.charge.Grow(bytes)
+	if err == nil {
+		s.paid += bytes
+	}
+	return exhausted(err)
+}
+
+func (s *session) pay(request *callers.Charge) (err error) {
+	if s.paid = txnCost; s.stream == nil {
+		s.charge, err = request.Transaction(txnCost)
+	} else {
+		s.charge, err = s.stream.payer, s.stream.payer.GrowForNew(txnCost)
+	}
+	return exhausted(err)
+}
+
+func (s *session) refund() {
+	if s.stream == nil {
+		s.charge.Free()
+	} else {
+		s.charge.Shrink(s.paid)
+	}
+	s.paid = 0
 }
 
 // savepoint returns a number from 1, so that a forgotten field is refused.

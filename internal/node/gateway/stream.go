@@ -31,7 +31,8 @@ type stream struct {
 	gateway *Gateway
 	name    string // the node's, a slash and a secret
 	who     certs.Identity
-	payer   *callers.Charge // its own memory. Its transactions and calls are charged to the same caller, whoever carries it.
+	payer   *callers.Charge // for itself and its transactions, whoever carries it
+	calls   *callers.Charge // for its commands
 
 	heard    atomic.Int64 // the clock.Time of the latest sign of its caller
 	handling atomic.Int32 // messages that have been read, and keep their caller waiting
@@ -68,7 +69,7 @@ func (g *Gateway) openStream(ctx context.Context) (*stream, error) {
 		return nil, exhausted(err)
 	}
 	st := &stream{
-		gateway: g, name: url.QueryEscape(g.node) + "/" + rand.Text(), who: arrivalOf(ctx).who, payer: payer, keeper: payer,
+		gateway: g, name: url.QueryEscape(g.node) + "/" + rand.Text(), who: arrivalOf(ctx).who, payer: payer, calls: payer.Calls(), keeper: payer,
 		landings: notify.New(), sessions: map[uint64]*session{}, out: map[uint64]*command{},
 	}
 	st.intake.stream = st
