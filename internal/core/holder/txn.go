@@ -26,9 +26,9 @@ type Txn struct {
 	Durable  bool // it is mirrored from its first lock
 	// Persistent says that a failure will be retried, so the retry had better wait for the shard that was missing before it locks anything.
 	Persistent bool
-	// RelayedAnswer is set if the transaction is held for another process.
-	// It returns until when the answer to a call was last kept from that process, which was not idle meanwhile.
-	RelayedAnswer func() clock.Time
+	// RelayedAnswer is until when the answer to a call was last kept from the process for which the transaction is held.
+	// That was not idle meanwhile.
+	RelayedAnswer clock.Time
 	Data          any // the caller's
 
 	state       txnState

@@ -127,9 +127,7 @@ func (h *Holder) enforceIdleLimit(t *Txn, limit, blocking time.Duration) {
 		return
 	}
 	idleSince := t.lastActive
-	if t.RelayedAnswer != nil {
-		idleSince = max(idleSince, t.RelayedAnswer())
-	}
+	idleSince = max(idleSince, t.RelayedAnswer)
 	if min(blocking, h.now.Sub(idleSince)) >= limit {
 		h.abort(t, fmt.Errorf("it sat idle for %v, the idle limit, while others waited for it", limit))
 	}

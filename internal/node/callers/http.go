@@ -162,6 +162,7 @@ type answerWriter struct {
 	paid    int // the longest write, since the handler is done with each before the next
 	written int
 	flushed bool
+	watcher *time.Timer
 }
 
 // smallWrite is included in requestCost.
@@ -199,7 +200,11 @@ func (w *answerWriter) Flush() {
 // watch closes the connection unless it is stopped in time. A deadline on the socket is not enough,
 // since an HTTP/2 caller can read its socket and yet give a stream no window.
 func (w *answerWriter) watch() *time.Timer {
-	return time.AfterFunc(patience, func() { w.conn.account.close(unread) })
+	if w.watcher == nil {
+		w.watcher = time.AfterFunc(patience, func() { w.conn.account.close(unread) })
+	}
+	w.watcher.Reset(patience)
+	return w.watcher
 }
 
 // Hijack is for the connection on which a node gets its lease. It is reserved for as long as its handler runs.

@@ -47,12 +47,3 @@ func (c *Charge) Dial(bytes int64) error {
 	}
 	return c.Grow(max(bytes, a.pool.fileBytes))
 }
-
-// GiveWay waits for a turn if many others do, and passes it on.
-func (c *Charge) GiveWay() {
-	const many = 16
-	if c.account.pool.turns.waiting.Load() >= many {
-		c.TakeTurn()
-		c.EndTurn()
-	}
-}

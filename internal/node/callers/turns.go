@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -19,7 +18,6 @@ import (
 type turns struct {
 	mu      sync.Mutex
 	free    int
-	waiting atomic.Int64
 	callers queue
 
 	oneCore bool       // no core can be set aside for leases and links, so the only turn makes way for them
@@ -102,9 +100,7 @@ func (c *Charge) TakeTurn() {
 		// turn, and a flood of those would otherwise get dozens for each of an honest caller's.
 		began := clock.Now()
 		c.beginQueueing()
-		t.waiting.Add(1)
 		c.turnBegan = <-granted
-		t.waiting.Add(-1)
 		c.endQueueing(clock.Now().Sub(began))
 	}
 	if t.oneCore && c.turnBegan.Sub(t.yielded) >= transport.YieldEvery {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,15 @@ type batch struct {
 	fields   []byte
 	received uint64
 	commands int
+}
+
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) recycle() {
+	if cap(b.fields) <= 2*mergeBytes {
+		*b = batch{fields: b.fields[:0]}
+		spareBatches.Put(b)
+	}
 }
 
 // The numbers of the fields of pb.Commands.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,7 +35,7 @@ const mergeBytes = 16 << 10
 // So a caller may try several connections together, and choose the first that answers.
 type carrier struct {
 	rpc      *connect.BidiStream[batch, encoded]
-	body     io.Closer
+	body     io.ReadCloser
 	in       *bufio.Reader   // of that
 	request  *callers.Charge // the writer's
 	reader   *callers.Charge // takes the turns, and pays for the message that is being read
@@ -78,7 +77,9 @@ func carried(next http.Handler) http.Handler {
 }
 
 func (c *carrier) Read(p []byte) (int, error) {
-	c.reader.EndTurn()
+	if c.in.Buffered() == 0 {
+		c.reader.EndTurn()
+	}
 	n, err := c.in.Read(p)
 	if n == 0 {
 		return 0, err
@@ -87,13 +88,12 @@ func (c *carrier) Read(p []byte) (int, error) {
 		return 0, exhausted(err)
 	}
 	if c.reading += int64(n) * undecodedByteCost; c.stream != nil {
-		c.stream.handling.Add(1)
-		defer c.stream.handling.Add(-1)
-		defer c.stream.hear()
+		c.stream.hear()
 	}
 	if c.message += n; c.message > mergeBytes {
-		c.showLife()        // or on a slow route the caller would give the connection up, and start the message again
-		c.reader.TakeTurn() // in which to split the message, if it is whole
+		c.reader.EndTurn()
+		c.showLife()  // or on a slow route the caller would give the connection up, and start the message again
+		c.awaitTurn() // in which to split the message, if it is whole
 	}
 	return n, err
 }
@@ -149,31 +149,46 @@ func endOf(ctx context.Context) error {
 func (c *carrier) read(handle func(*batch) error) error {
 	defer c.reader.EndTurn()
 	for {
-		b, err := c.receive()
-		if err != nil {
+		b := spareBatches.Get().(*batch)
+		if err := c.receive(b); err != nil {
 			return err
 		}
 		if err := handle(b); err != nil {
 			return err
 		}
+		b.recycle()
 		c.reader.Shrink(c.reading)
 		c.reading = 0
-		runtime.Gosched() // net/http passes frames on one by one, and would otherwise wake this goroutine for each
 	}
 }
 
 // receive merges the messages that have come together. A batch costs several system calls, however few commands its caller has put in it.
-func (c *carrier) receive() (*batch, error) {
-	_, _ = c.in.Peek(1) // Receive meets the error again
-	merged := &batch{fields: make([]byte, 0, c.in.Buffered())}
+func (c *carrier) receive(merged *batch) error {
+	if c.in.Buffered() == 0 {
+		// This waits for bytes and leaves them, so those that come during the wait for a turn are merged too. Receive meets any error again.
+		if _, err := c.body.Read(nil); err == nil {
+			c.awaitTurn()
+		}
+		_, _ = c.in.Peek(1)
+	}
 	for more := true; more; more = len(merged.fields) < mergeBytes && c.hasMessage() {
 		c.message = 0
 		if err := c.rpc.Conn().Receive(merged); err != nil {
-			return nil, err
+			return err
 		}
 		c.request.Progressed(c.reader, c.keeper)
 	}
-	return merged, nil
+	return nil
+}
+
+// awaitTurn is for bytes that have come. Their caller is not silent meanwhile.
+func (c *carrier) awaitTurn() {
+	if st := c.stream; st != nil {
+		st.handling.Add(1)
+		defer st.handling.Add(-1)
+		defer st.hear()
+	}
+	c.reader.TakeTurn()
 }
 
 func (c *carrier) hasMessage() bool {
@@ -238,7 +253,6 @@ func (c *carrier) write(ctx context.Context) error {
 		if <-c.due; ctx.Err() != nil {
 			return nil
 		}
-		c.request.GiveWay() // More answers gather meanwhile. The caller's next commands then come together too.
 	}
 	return err
 }

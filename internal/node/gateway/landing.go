@@ -1,39 +1,39 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/prefetch"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
 // land is called by the driver, and so leaves the work to finish.
-func (st *stream) land(c *command) {
+func (st *stream) land(commands ...*command) {
 	st.mu.Lock()
-	st.landed = append(st.landed, c)
+	st.landed = append(st.landed, commands...)
 	st.mu.Unlock()
 	st.landings.Send()
 }
 
 // finish answers the commands that have landed, for as long as the stream lasts.
 func (st *stream) finish() {
-	look := time.NewTicker(lingerFor)
+	var tidy atomic.Bool
+	look := time.AfterFunc(lingerFor, func() { // a select on timers would cost more than the rest of a small round
+		tidy.Store(true)
+		st.landings.Send()
+	})
 	defer look.Stop()
-	var again <-chan time.Time
 	for l := (&landing{stream: st}); !st.isOver(); st.deliver() {
-		select {
-		case <-st.landings:
-		case <-again:
-			l.successes, l.heldBack, again = l.heldBack, nil, nil
-		case <-look.C:
-			*l = landing{stream: st, heldBack: l.heldBack}
+		if <-st.landings; tidy.CompareAndSwap(true, false) {
+			*l = landing{stream: st}
 			st.compact()
+			look.Reset(lingerFor)
 		}
-		if l.conclude(); len(l.heldBack) > 0 && again == nil {
-			again = time.After(holdBackFor)
-		}
+		l.conclude()
 	}
 	st.gateway.sessions.removeStream(st)
 	st.calls.Free()
@@ -57,8 +57,12 @@ func (l *landing) conclude() {
 	st.mu.Lock()
 	l.landed, st.landed = st.landed, l.landed[:0]
 	st.mu.Unlock()
-	for _, c := range l.landed {
-		if c.mostTrust > 0 && c.Call.Err == nil {
+	for i, c := range l.landed {
+		if i+2 < len(l.landed) {
+			l.landed[i+1].prefetch()
+			prefetch.All(l.landed[i+2])
+		}
+		if c.heldBack != nil || c.mostTrust > 0 && c.Call.Err == nil {
 			l.successes = append(l.successes, c)
 		} else {
 			st.concludeWithoutTrust(c)
@@ -68,10 +72,20 @@ func (l *landing) conclude() {
 		l.sessions = append(l.sessions, c.session)
 	}
 	withTrust(l.sessions, func(i int, t trust) { l.tell(l.successes[i], t) })
+	if held := l.heldBack; len(held) > 0 {
+		l.heldBack = nil
+		time.AfterFunc(holdBackFor, func() { st.land(held...) })
+	}
 	clear(l.landed)
 	clear(l.successes)
 	clear(l.sessions)
 	l.successes, l.sessions = l.successes[:0], l.sessions[:0]
+}
+
+func (c *command) prefetch() {
+	prefetch.All(c.Call)
+	prefetch.All(c.Txn)
+	prefetch.All(c.session)
 }
 
 func (st *stream) concludeWithoutTrust(c *command) {
@@ -104,9 +118,10 @@ func (l *landing) tell(c *command, t trust) {
 		l.stream.reply(c, answer, err)
 		return
 	}
-	if l.heldBack = append(l.heldBack, c); c.heldBack == nil {
+	if c.heldBack == nil {
 		c.heldBack = proto.CloneOf(&pb.Answer{Grants: answer.Grants, Keys: answer.Keys})
 	}
+	l.heldBack = append(l.heldBack, c)
 }
 
 func (st *stream) reply(c *command, a *pb.Answer, err error) {

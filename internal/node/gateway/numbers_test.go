@@ -10,7 +10,7 @@ import (
 // A refusal would tell the caller that nothing has been freed.
 func TestACopyOfTheLastPossibleRollbackIsNotRefused(t *testing.T) {
 	const last = math.MaxUint32
-	s := &session{savepoints: make([]holder.Savepoint, 1), rollbacks: rollbacks{done: last, begun: last}}
+	s := &session{savepoints: make([]holder.Savepoint, 1), requests: &requests{rollbacks: rollbacks{done: last, begun: last}}}
 	if err := s.rollBack(t.Context(), rollback{number: last, savepoint: 1}); err != nil {
 		t.Error(err)
 	}

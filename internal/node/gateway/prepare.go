@@ -32,6 +32,6 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 		if err := g.clients.reach(ctx, s.client, []rowlock.Request{{Table: rowlock.Sharded(0)}}); err != nil {
 			return nil, err
 		}
-		return s.client.Attach(ctx, r.Name, s.relay)
+		return s.client.Attach(ctx, r.Name)
 	})
 }

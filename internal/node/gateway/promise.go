@@ -112,7 +112,7 @@ func (s *session) holdsBack(covered bool, err error) bool {
 	if covered || err != nil && !inDoubt(err) {
 		return false
 	}
-	s.heldBack.Store(int64(clock.Now().Add(holdBackFor))) // its caller is not idle
+	s.with(func(_ *holder.Holder, state *holder.Txn, now clock.Time) { state.RelayedAnswer = now.Add(holdBackFor) })
 	return true
 }
 

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"rowlock"
-	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/certs"
@@ -144,22 +143,21 @@ func (r *registry) remember(queue *[]string, keep int, handle string, s *session
 // forgetThoseOf turns the finished sessions of a client that is closing into attempts.
 // Each session would keep the client's memory, for which nobody pays any more.
 func (r *registry) forgetThoseOf(c *client) {
-	var sessions []*session
+	sessions := map[string]*session{}
 	r.mu.Lock()
 	for _, handle := range r.failed {
 		if s := r.finished[handle]; s != nil && s.client == c {
-			sessions = append(sessions, s)
+			sessions[handle] = s
 		}
 	}
 	r.mu.Unlock()
-	for _, s := range sessions {
+	for handle, s := range sessions {
 		a := &attempt{who: s.who, yielded: s.yielded.Load()}
-		d, state := driver.Unwrap(s.txn)
-		d.With(func(*holder.Holder, clock.Time) { a.state.Retry(state) })
+		s.with(func(_ *holder.Holder, state *holder.Txn, _ clock.Time) { a.state.Retry(state) })
 		r.mu.Lock()
-		if r.finished[s.handle] != nil {
-			delete(r.finished, s.handle)
-			r.attempts[s.handle] = a
+		if r.finished[handle] != nil {
+			delete(r.finished, handle)
+			r.attempts[handle] = a
 		}
 		r.mu.Unlock()
 	}

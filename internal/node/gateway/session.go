@@ -26,7 +26,7 @@ import (
 type session struct {
 	gateway *Gateway
 	place
-	handle             string         // empty in a stream
+	*requests                         // nil in a stream
 	who                certs.Identity // only that certificate's holder can use the handle
 	client             *client
 	txn                *rowlock.Txn
@@ -38,17 +38,11 @@ type session struct {
 	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
 	holds atomic.Bool
 
-	heldBack atomic.Int64 // the clock.Time until which an answer was last held back
-
-	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
-	rolling sync.Mutex
-
 	mu         sync.Mutex
 	expires    clock.Time
-	routes     callers.Routes // of the requests that have set expires
-	reaper     *time.Timer    // nil until watch
-	trusted    trust          // the latest that a promise has rested on
-	promised   clock.Time     // the caller may trust its locks until then
+	reaper     *time.Timer // nil until watch
+	trusted    trust       // the latest that a promise has rested on
+	promised   clock.Time  // the caller may trust its locks until then
 	ended      error
 	reaped     bool // its locks were released before its caller asked
 	interest   interest
@@ -57,8 +51,17 @@ type session struct {
 	shards     int             // how many it has paid for
 	named      namedTables
 	savepoints []holder.Savepoint
-	rollbacks  rollbacks
-	calls      map[*lockCall]context.Context // the single requests that have been launched
+}
+
+// requests is what a session needs if its calls come one by one. Its mutex guards the last three.
+type requests struct {
+	handle string
+	// rolling is held during a rollback, so that a repeat cannot run on after the first has been acknowledged.
+	rolling sync.Mutex
+
+	routes    callers.Routes // of those that have set expires
+	rollbacks rollbacks
+	calls     map[*lockCall]context.Context // that have been launched
 }
 
 // A place is where a session is in a stream. It is zero for one that has a handle instead.
@@ -80,7 +83,7 @@ const (
 type opener func(context.Context, *session, *pb.BeginRequest) (*rowlock.Txn, error)
 
 func beginAnew(ctx context.Context, s *session, r *pb.BeginRequest) (*rowlock.Txn, error) {
-	s.txn = s.client.Begin(s.relay)
+	s.txn = s.client.Begin()
 	s.configure(ctx, r)
 	return s.txn, nil
 }
@@ -117,7 +120,7 @@ func (g *Gateway) begin(ctx context.Context, r *pb.BeginRequest, at place, open 
 		s.stream.add(s)
 		return s, nil
 	}
-	s.handle = rand.Text()
+	s.requests = &requests{handle: rand.Text()}
 	s.renew(ctx)
 	s.watch()
 	g.sessions.add(s)
@@ -160,11 +163,11 @@ func (s *session) disembark(f *driver.Flight) {
 	f.Call.Free()
 }
 
-// relay tells the gateway's client what it cannot see of the caller.
-func (s *session) relay(txn *rowlock.Txn) {
-	_, state := driver.Unwrap(txn)
-	defer driver.Rewrap(txn, nil)
-	state.RelayedAnswer = func() clock.Time { return clock.Time(s.heldBack.Load()) }
+// with runs step in the driver's turn.
+func (s *session) with(step func(*holder.Holder, *holder.Txn, clock.Time)) {
+	d, state := driver.Unwrap(s.txn)
+	defer driver.Rewrap(s.txn, nil)
+	d.With(func(h *holder.Holder, now clock.Time) { step(h, state, now) })
 }
 
 // resume returns the session that a request names, and renews its lease.
@@ -202,9 +205,9 @@ func (s *session) expiry(now clock.Time) clock.Time {
 // reprieve returns for how long the reaper has nothing to do. A renewal that was sent in time counts, however long it lies
 // behind others on any of its connections. That brings no trust, which still ends with s.expires. s.mu is held.
 func (s *session) reprieve() time.Duration {
-	now, heardThrough := clock.Now(), s.routes.HeardThrough
-	if s.stream != nil {
-		heardThrough = s.stream.heardThrough
+	now, heardThrough := clock.Now(), s.stream.heardThrough
+	if s.stream == nil {
+		heardThrough = s.routes.HeardThrough
 	}
 	left := s.expiry(now).Sub(now)
 	if left > 0 || heardThrough(s.expires) {
@@ -248,8 +251,7 @@ func (s *session) forfeit(cause error) error {
 
 // leave follows forfeit, since such a release must not free a prepared transaction's locks.
 func (s *session) leave(cause error) {
-	d, state := driver.Unwrap(s.txn)
-	d.With(func(h *holder.Holder, now clock.Time) { h.Leave(state, cause, now) })
+	s.with(func(h *holder.Holder, state *holder.Txn, now clock.Time) { h.Leave(state, cause, now) })
 }
 
 // takeAway does at once what the end of the lease would, but for the release.
@@ -292,7 +294,9 @@ func (s *session) forget(failed bool) {
 	}
 	s.refund()
 	s.expires, s.savepoints, s.named = forgotten, nil, namedTables{}
-	s.rollbacks.refused, s.rollbacks.unlocked = nil, nil
+	if s.stream == nil {
+		s.rollbacks.refused, s.rollbacks.unlocked = nil, nil
+	}
 }
 
 func (s *session) release(ctx context.Context, r *pb.ReleaseRequest) error {
@@ -397,7 +401,8 @@ func (s *session) savepoint() (uint32, error) {
 	} else if err := s.grow(savepointCost); err != nil {
 		return 0, err
 	}
-	d, state := driver.Unwrap(s.txn)
-	d.With(func(*holder.Holder, clock.Time) { s.savepoints = append(s.savepoints, state.Savepoint()) })
+	s.with(func(_ *holder.Holder, state *holder.Txn, _ clock.Time) {
+		s.savepoints = append(s.savepoints, state.Savepoint())
+	})
 	return uint32(len(s.savepoints)), nil
 }

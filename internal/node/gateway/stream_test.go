@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -220,6 +221,14 @@ func TestAResumedStreamLosesNothingAndRepeatsNothing(t *testing.T) {
 				t.Error("a key is free")
 			}
 		})
+	}
+}
+
+func TestStreamsThatHaveNothingToSayKeepNoTurn(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{})
+	for range runtime.GOMAXPROCS(0) + 1 {
+		openStream(t, locks).do(renewal())
 	}
 }
 
