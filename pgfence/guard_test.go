@@ -144,6 +144,14 @@ func TestGuards(t *testing.T) {
 			b.must(b.delete(b.read(2)))
 			b.wantStale(b.write(7, kept, lost))
 		},
+		"an update of one row lets no function change another in its place, nor a trigger the same again": func(b bank) {
+			b.exec(`create function other() returns bigint language sql as 'update accounts set balance = 0 where id = 2 returning 7::bigint';
+				create function again() returns trigger language plpgsql as 'begin update accounts set balance = 0 where id = 1; return null; end';
+				create trigger again after update on accounts for each row when (new.balance = 8) execute function again()`)
+			b.wantRefused("a function", b.update("balance = other()", 1))
+			b.wantRefused("a trigger", b.update("balance = 8", 1))
+			b.wantBalances(10, 20)
+		},
 		"no ids are no error, and change nothing": func(b bank) {
 			for _, ids := range [][]int64{nil, {}} {
 				_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), ids, "balance", pgx.RowTo[int64])

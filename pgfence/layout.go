@@ -17,6 +17,8 @@ type layout struct {
 	home               string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
 	kind               kind
 	keyType, arrayType uint32
+	namesRows          bool         // an update of one row can be as in sql/single.sql
+	closing            string       // the statement that follows it
 	opening, unstamp   string       // statements that each write sends along, in case it needs them
 	forgotten          *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
 }
@@ -47,7 +49,7 @@ func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	l := layout{forgotten: new(atomic.Bool)}
 	var lacksColumns bool
-	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType, &lacksColumns)
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType, &l.namesRows, &lacksColumns)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)
@@ -58,6 +60,7 @@ func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 	}
 	s := Stamp[ID]{table: t, layout: l}
 	l.opening, l.unstamp = s.openOne("UPDATE", "$3::"+t.KeyType), s.unstamp()
+	l.closing = s.closeOne()
 	conn.PgConn().CustomData()[t.cacheKey()] = l
 	return l, nil
 }

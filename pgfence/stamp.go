@@ -48,7 +48,7 @@ func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layou
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
-	if s.single() && s.layout.kind != view {
+	if s.single() && s.layout.namesRows {
 		s.updateOne(batch, set, args)
 		return
 	}
@@ -62,11 +62,11 @@ func (s Stamp[ID]) update(set string, args []any) string {
 // updateOne is explained in sql/single.sql.
 func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 	t, l := s.table, s.layout
-	update := fmt.Sprintf("update %s set %s, fence = %srowlock_open_one($%d, %s, %s, fence, rowlock_mine) from %s",
-		t.Name, set, l.home, len(args)+3, l.relation(), l.text(t.Key), s.rows(len(args)+1))
-	batch.Queue(s.noteChanges(update), append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
-	batch.Queue(fmt.Sprintf("select %[1]srowlock_close(%[1]srowlock_check_one($1, $2, $3, $4, $5), $6, $2, $3)", l.home),
-		l.opening, t.Name, s.cluster, s.keys, s.fences[0], s.layout.unstamp)
+	update := fmt.Sprintf(`update %s set %s, fence = %srowlock_open_one($%d::text::regclass, tableoid, ctid, %s, fence, rowlock_mine) from %s
+		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
+		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
+	batch.Queue(update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
+	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.

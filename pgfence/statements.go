@@ -114,6 +114,14 @@ func (s Stamp[ID]) openOne(operation, id string) string {
 	return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockOne(id))
 }
 
+// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp.
+func (s Stamp[ID]) closeOne() string {
+	return fmt.Sprintf(`select case when current_setting('rowlock.new_key', true) <> '' then %[1]srowlock_stamp_one($1::text::regclass, $2, 'UPDATE',
+			split_part(current_setting('rowlock.row'), '(', 1)::oid, current_setting('rowlock.key'), current_setting('rowlock.written')::bigint, $4) end,
+		case when current_setting('rowlock.new_key', true) is distinct from 'same' then %[1]srowlock_close_one($5, $6, $1, $2, $3, $4) end,
+		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true)`, s.layout.home)
+}
+
 // unstamp is for the rows that a write has given the new keys in parameter 3.
 func (s Stamp[ID]) unstamp() string {
 	return fmt.Sprintf("select %s from %s", s.stampAll("NEW KEY"),
@@ -132,10 +140,6 @@ func (s Stamp[ID]) selectColumns(columns string) string {
 
 // noteChanges has an UPDATE or a DELETE tell rowlock_close how many rows it has changed, and their new keys.
 func (s Stamp[ID]) noteChanges(sql string) string {
-	if s.single() {
-		return fmt.Sprintf(`%s returning set_config('rowlock.changed', '1', true),
-			set_config('rowlock.new_keys', case when %[2]s <> rowlock_id then array[%[2]s]::text else '' end, true)`, sql, s.table.Key)
-	}
 	return fmt.Sprintf(`with changed as (%s returning rowlock_id, %s as rowlock_key)
 		select set_config('rowlock.changed', count(*)::text, true),
 			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)

@@ -18,11 +18,15 @@ begin
 end $$;
 
 -- rowlock_need_write is the condition of the guard for each row. That is tested as soon as a row has changed, whereas the trigger
--- fires when the statement ends. So a writer without a fence is refused at its first row.
-create or replace function rowlock_need_write(relation oid) returns boolean language plpgsql as $$
+-- fires when the statement ends. So a writer without a fence is refused at its first row. single.sql sets rowlock.row.
+create or replace function rowlock_need_write(relation oid, place tid) returns boolean language plpgsql as $$
 begin
-    if current_setting('rowlock.unfenced', true) <> '' then
+    if current_setting('rowlock.row', true) = concat(relation, place) then
+        return false;
+    elsif current_setting('rowlock.unfenced', true) <> '' then
         return true;
+    elsif current_setting('rowlock.checked', true) <> '' then -- a write of one row has set this off, and may lack a guard itself
+        perform @home@.rowlock_guarded_tables(current_setting('rowlock.checked')::oid, null::text);
     end if;
     raise object_not_in_prerequisite_state using message = format('UPDATE or DELETE on table %s has no fence', relation::regclass),
         hint = 'Lock the rows in rowlock, and change them with package pgfence.';
@@ -53,7 +57,7 @@ create or replace function rowlock_count(relation oid, guard name) returns void 
 declare
     ignored text;
 begin
-    if @home@.rowlock_need_write(relation)
+    if @home@.rowlock_need_write(relation, null)
         and (current_setting('rowlock.last_table') <> relation::text or guard <= current_setting('rowlock.last_guard', true)::name) then
         ignored := set_config('rowlock.unfenced', (current_setting('rowlock.unfenced')::bigint + 1)::text, true)
             || set_config('rowlock.last_table', relation::text, true) || set_config('rowlock.last_guard', guard, true);

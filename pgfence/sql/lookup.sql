@@ -12,14 +12,17 @@ with recursive tree(id) as (
             where ev_class = tree.id and ev_type = '1'
     ) as below(id)
 ), guard as (
-    select tgfoid from tree, lateral (
-        select tgfoid from pg_trigger where tgrelid = tree.id and starts_with(tgname, 'rowlock_guard_rows') order by tgname desc limit 1
+    select guards.* from tree, lateral (
+        select tgfoid, pg_get_triggerdef(oid) like '%old.ctid%' as knows_places from pg_trigger
+        where tgrelid = tree.id and starts_with(tgname, 'rowlock_guard_rows') order by tgname desc limit 1
     ) as guards limit 1
 )
 select (select case when pg_function_is_visible(oid) then '' else pronamespace::regnamespace || '.' end from pg_proc where oid = tgfoid),
     case when relkind = 'p' then 'partitioned' when relkind = 'v' then 'view'
         when relhassubclass or has_column_privilege(top.oid, 'tableoid', 'select') then 'plain' else 'some columns' end,
     key.oid, key.typarray,
+    knows_places and relkind <> 'v' and (select count(*) = 2 from pg_attribute
+        where attrelid = top.oid and attname in ('tableoid', 'ctid') and has_column_privilege(attrelid, attnum, 'select')),
     has_any_column_privilege(top.oid, 'update') and exists (
         select from pg_attribute, unnest('{select, update}'::text[]) as privilege
         where attrelid = top.oid and (attname = 'fence' or attname = 'tableoid' and privilege = 'select' and relhassubclass)

@@ -26,33 +26,25 @@ begin
 end $$;
 
 -- An UPDATE of one row locks it by itself, and has its stamp checked afterwards. That spares a statement, and its plan.
--- rowlock_open_one gives the row's new fence, and notes what RETURNING could not show. If the UPDATE waits for another,
--- PostgreSQL calls it again with the row that it has then locked. What the guard has counted until then must stay counted.
-create or replace function rowlock_open_one(top text, relation oid, key text, written bigint, mine bigint) returns bigint language plpgsql as $$
-declare
-    ignored text := set_config('rowlock.old', array[relation::text, key, coalesce(written, 0)::text]::text, true)
-        || set_config('rowlock.unfenced', coalesce(nullif(current_setting('rowlock.unfenced', true), ''), '-1'), true)
-        || set_config('rowlock.changed', '0', true) || set_config('rowlock.last_table', '', true)
-        || set_config('rowlock.checked', top::regclass::oid::text, true);
+-- Nothing is counted: it names the version of the row that it replaces, and the guard refuses the change of any other.
+--
+-- rowlock_open_one does that, gives the row's new fence, and notes what RETURNING could not show. If the UPDATE waits for another,
+-- PostgreSQL calls it again with the row that it has then locked.
+create or replace function rowlock_open_one(top regclass, relation oid, place tid, key text, written bigint, mine bigint) returns bigint language plpgsql as $$
 begin
-    if written > mine then -- before a constraint can object to what a later holder has written
-        return @home@.rowlock_fence(written, mine, true);
-    end if;
-    return mine;
+    return case when written > mine then @home@.rowlock_fence(written, mine, true) -- before a constraint can object to what a later holder has written
+        when num_nulls(set_config('rowlock.row', concat(relation, place), true), set_config('rowlock.key', key, true),
+            set_config('rowlock.written', coalesce(written, 0)::text, true), set_config('rowlock.checked', top::oid::text, true)) = 0 then mine end;
 end $$;
 
--- rowlock_check_one comes between that UPDATE and rowlock_close, and returns the number of rows to expect.
--- If the row was not changed, the statement that opens any other write tells whether the lock has been lost.
-create or replace function rowlock_check_one(opening text, top text, cluster text, id text, mine bigint) returns bigint language plpgsql as $$
-declare
-    old text[];
-    ignored text;
+-- rowlock_close_one follows that UPDATE if it has changed no row, or the row's key. In the first case, the statement that opens
+-- any other write tells whether the lock has been lost.
+create or replace function rowlock_close_one(opening text, unstamp text, top text, cluster text, id text, mine bigint) returns void language plpgsql as $$
 begin
-    if current_setting('rowlock.unfenced', true) <> '' and current_setting('rowlock.changed', true) = '1' then
-        old := current_setting('rowlock.old');
-        ignored := @home@.rowlock_stamp_one(top::regclass, cluster, 'UPDATE'::text, old[1]::oid, old[2], old[3]::bigint, mine);
+    if current_setting('rowlock.new_key', true) <> '' then
+        execute unstamp using top, cluster, current_setting('rowlock.new_key');
     else
         execute opening using top, cluster, id, mine, 1::bigint;
+        perform @home@.rowlock_close(1, unstamp, top, cluster);
     end if;
-    return 1;
 end $$;

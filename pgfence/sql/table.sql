@@ -12,7 +12,7 @@ begin
         select distinct writer, privilege, needed
         from (select attacl from pg_attribute where attrelid = guarded and not attisdropped union all select relacl from pg_class where oid = guarded) as acls(acl),
             aclexplode(acl), coalesce(pg_get_userbyid(nullif(grantee, 0)), 'public') as writer,
-            (values ('select', 'tableoid'), ('select', 'fence'), ('update', 'fence')) as needs(privilege, needed)
+            (values ('select', 'tableoid'), ('select', 'ctid'), ('select', 'fence'), ('update', 'fence')) as needs(privilege, needed)
         where privilege_type = 'UPDATE' and not has_column_privilege(writer, guarded, needed, privilege)
     loop
         execute format('grant %s (%s) on %s to %I', missing.privilege, missing.needed, guarded, missing.writer);
@@ -46,11 +46,11 @@ begin
         end if;
         for trigger_name in
             with guards as (select * from pg_trigger where tgrelid = guarded and starts_with(tgname, 'rowlock_guard_rows'))
-            select tgname from guards where tgqual is null and tgparentid = 0 -- of an earlier release
+            select tgname from guards where pg_get_triggerdef(oid) not like '%old.ctid%' and tgparentid = 0 -- of an earlier release
             union all select 'rowlock_guard_rows' || suffix where not exists (select from guards)
         loop
             execute format('create or replace trigger %I after update or delete on %s for each row '
-                'when (@home@.rowlock_need_write(old.tableoid)) execute function @home@.rowlock_counting_guard()', trigger_name, guarded);
+                'when (@home@.rowlock_need_write(old.tableoid, old.ctid)) execute function @home@.rowlock_counting_guard()', trigger_name, guarded);
         end loop;
         for trigger_name in select tgname from pg_trigger where tgrelid = guarded and starts_with(tgname, 'rowlock_guard_') and tgenabled not in ('O', 'A') loop
             execute format('alter table %s enable trigger %I', guarded, trigger_name);
