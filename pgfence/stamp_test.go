@@ -79,6 +79,7 @@ func TestStamps(t *testing.T) {
 		},
 		"serializable transactions on different rows both commit": func(b bank) {
 			b.exec("insert into accounts select id, 0 from generate_series(21, 10000) id; analyze accounts")
+			b.read(2) // or if no scene has pinned the database yet, the second would wait for the first one's pin
 			var open []pgx.Tx
 			for _, id := range []int64{1, 10000} {
 				tx, err := b.db.BeginTx(b.Context(), pgx.TxOptions{IsoLevel: pgx.Serializable})
