@@ -48,6 +48,7 @@ type webConn struct {
 	pings   pings
 	writing sync.Mutex // the server and the pings share the stream
 	written writtenFrames
+	updates heldUpdates
 
 	// These are for HTTP/1, where a request's head is parsed as it comes, before any handler can charge for it.
 	footprint int64 // what the connection costs without one
@@ -337,12 +338,14 @@ func (c *webConn) Write(b []byte) (int, error) {
 	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	n, err := c.write(b)
+	_, err := c.write(c.updates.join(b, c.written.atGap()))
 	if c.written.follow(b); err == nil && c.written.atGap() && c.pings.takeDue() {
 		_, err = c.write([]byte(pingRequest))
 	}
-	c.chargeBodies()
-	return n, err
+	if c.chargeBodies(); err != nil {
+		return 0, err
+	}
+	return len(b), nil
 }
 
 func (c *webConn) write(b []byte) (int, error) {
