@@ -288,3 +288,24 @@ func TestACycleThroughAPartThatWouldCoarsenEndsInTimeThoughItsClientDies(t *test
 	d.Crash(&large.client.Process, true)
 	d.wantCycleEnded(t, small, tables[1], 2)
 }
+
+func TestAYoungWaitGoesToAllSearchersWhenItsKeyPassesToAMirroredHolder(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	waiter := d.begin(d.AddClient(time.Minute))
+	d.nameStandbys()
+	tables, short, durable := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	durable.Durable = true
+	d.take(waiter, tables[0], 1)
+	d.take(short, tables[1], 1)
+	d.take(durable, tables[1], 2)
+	for _, x := range []*txn{durable, waiter} {
+		x.lock(tables[1], keyspace.Exclusive, 1, ignore)
+		d.run(20 * time.Millisecond)
+	}
+	short.release()
+	d.run(30 * time.Millisecond)
+	d.Pause(&waiter.client.Process, 20*time.Second)
+	d.Pause(&d.Nodes[0].first.coordinator.Process, time.Minute)
+	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, true)
+	d.wantCycleEnded(t, durable, tables[0], 1)
+}

@@ -154,7 +154,9 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 		return false
 	}
 	h := &hold{holdKey: holdKey{c, r.holderOf(b)}}
-	h.of, r.holds[h.holdKey], c.outlivesOwner = h, h, c.outlivesOwner || b.Held.Mirrored
+	if h.of, r.holds[h.holdKey] = h, h; b.Held.Mirrored && !c.outlivesOwner {
+		r.spread(c)
+	}
 	c.holds.Push(h, &h.inClaim)
 	h.holder.holds.Push(h, &h.inHolder)
 	if r.publish(&h.edge, c.audience); c.holds.Len() > r.cfg.Slice {
@@ -167,6 +169,15 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 		}
 	}
 	return true
+}
+
+// spread is for a claim that has got its first mirrored holder. The waits of a long queue are left to their age.
+func (r *Reporter) spread(c *claim) {
+	if c.outlivesOwner = true; c.needs.Len() <= maxTested {
+		for n := range c.needs.All {
+			r.lookSoon(n.wait)
+		}
+	}
 }
 
 func (r *Reporter) dropHold(h *hold) {
