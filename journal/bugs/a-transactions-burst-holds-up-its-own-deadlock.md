@@ -1,6 +1,6 @@
 # A cycle through a transaction stands until its owner has read that transaction's burst of calls
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed, but for a physical limit.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -33,4 +33,16 @@ For the largest bursts, all that is left is to fail calls without knowing of a c
 
 **Test.** `TestManyCallsAtOnceHoldUpNoDeadlockOfTheirOwnTransaction`, `TestNorDoTheyIfItIsTheVictim`, `TestNorDoTheyIfItOutgrowsAVerdictMeanwhile` and `TestNorOneThatOnlyTheOrderOfAQueueHasMade`, and for the open cases `TestNorDoTheyIfItsCallOnTheCycleComesAfterThem` and `TestNorDoTheyIfItMustAskAgainForThousandsOfKeys`, in `lab/sim/world/window_test.go`.
 
-**In the third core.** A call's weight is fixed when it begins (rule 14.2), so no victim asks again. That case ended by a changed rule: `TestAVictimDoesNotOutgrowItsVerdictInABurst`. A cycle through a call behind the burst is still open: `TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst`. Both are in `lab/sim/world`.
+**In the third core.** A call's weight is fixed when it begins (rule 14.2), so no victim asks again. That case ended by a changed rule: `TestAVictimDoesNotOutgrowItsVerdictInABurst`.
+
+**The call behind the burst.** A client now sends the keys ahead. Once a burst has lasted for 250 ms, it `PEEK`s at them, 1,500 to a request, and moves the calls that will wait to the front (`holder/burst.go`). That takes no lock and leaves nothing at the owner. A shadow of all those keys would have had to follow each call's end and weight.
+
+| calls ahead of the one on the cycle | 5,000 | 20,000 | 50,000 | 100,000 |
+| --- | --- | --- | --- | --- |
+| seconds to the victim's error, before | 1.01 | 4.01 | 10.03 | 20.04 |
+| now | 0.30 | 0.42 | 0.67 | 1.48 |
+
+The burst itself takes up to 1% longer. These are simulated, at 0.2 ms for a message of any size, which flatters a `PEEK`. A real owner was not timed.
+
+What is left is a burst whose keys alone take 2 s to read, as argued above. So is one with 2 s of calls that all wait, though there the argument needs a larger burst than this design does.
+`TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst` in `lab/sim/world` and `TestTheCallsOfABurstThatWillWaitGoFirstButPassNoUnlock` in `internal/core/holder` are the tests.

@@ -110,7 +110,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	} else if m.Op == wire.Op_PREPARE && m.Txn != t.Seq && m.Prepared.Step != wire.Prepared_FIND {
 		r.noteWithdrawn(t, int(m.Shard), 0, math.MaxUint64)
 	}
-	if m.Op != wire.Op_LOCK || m.Frame > 0 || len(m.Keys) == 0 { // that only asks what is held
+	if m.Op != wire.Op_LOCK || m.Frame > 0 || m.Call == math.MaxUint64 || len(m.Keys) == 0 { // those only ask what is held
 		return
 	}
 	if v := &r.views[m.Shard]; v.open && m.Epoch == v.node.OpenedUnder(int(m.Shard)).Epoch && !r.disturbed(r.Now-time.Second, c.Host|r.nodeHosts()) { // so no LEFT is under way

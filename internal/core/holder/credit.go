@@ -150,6 +150,7 @@ func (h *Holder) takeTurn(br *branch) {
 	}
 	if br.unsent.len > 0 {
 		l.begun.push(&br.inLine, br)
+		h.lookAhead(br)
 	}
 }
 

@@ -45,6 +45,7 @@ type session struct {
 	quickest   time.Duration     // of its round trips
 	owedSince  clock.Time        // 0 unless an answer is due and nothing has come
 	resuming   map[uint64]*route // by the id of each RESUME that is out
+	ahead      lookahead
 	renewal
 	window
 }

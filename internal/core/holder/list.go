@@ -26,6 +26,25 @@ func (l *list[T]) push(p *place[T], member T) {
 	l.len++
 }
 
+// pushFront is push for the other end.
+func (l *list[T]) pushFront(p *place[T], member T) {
+	if p.leave(); l.first == nil {
+		l.push(p, member)
+		return
+	}
+	*p = place[T]{next: l.first, in: l, member: member}
+	l.first.prev, l.first = p, p
+	l.len++
+}
+
+// following returns the zero value after the last.
+func (p *place[T]) following() (member T) {
+	if p.next != nil {
+		member = p.next.member
+	}
+	return member
+}
+
 func (p *place[T]) leave() {
 	l := p.in
 	if l == nil {

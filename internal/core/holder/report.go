@@ -35,11 +35,15 @@ func (h *Holder) askForReport(c *Call, a *ask, br *branch) {
 	h.sendFor(c, q)
 }
 
-// describeReport names no call that there is, since a LOCK replaces what its call has.
 func describeReport(m *wire.Request, q *request) {
 	t := q.branch.txn
-	m.Table, m.Manner, m.Mode = uint64(q.report.table), q.manner, uint32(q.report.mode)
-	m.Call, m.Floor = math.MaxUint64, t.locking.oldest().first
+	describePeek(m, t, q.report.table, q.report.mode)
+	m.Floor = t.locking.oldest().first
+}
+
+// describePeek names no call that there is, since a LOCK replaces what its call has.
+func describePeek(m *wire.Request, t *Txn, table keyspace.Table, mode keyspace.Mode) {
+	m.Table, m.Manner, m.Mode, m.Call = uint64(table), wire.Manner_PEEK, uint32(mode), math.MaxUint64
 	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
 }
 

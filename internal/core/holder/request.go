@@ -229,7 +229,9 @@ func (h *Holder) forget(q *request) {
 // takeBack makes all the requests of br unsent, in their order, and appends the calls whose LOCKs had left.
 func (h *Holder) takeBack(br *branch, calls []*Call) []*Call {
 	br.route.stalled.push(&br.inLine, br)
-	br.told = progress{}
+	if br.told = (progress{}); br.route.link.ahead.branch == br {
+		br.route.link.ahead = lookahead{}
+	}
 	for q := range br.unsent.all {
 		br.out.push(&q.inBranch, q)
 	}
@@ -268,6 +270,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	q := h.out.get(reply.Id)
 	if q == nil {
 		h.resumed(l, reply)
+		h.peeked(l, reply)
 		return
 	}
 	h.prefetchAfter(q.id)

@@ -429,7 +429,6 @@ func (s *burst) canTakeAll(table keyspace.Table, keys int64) (granted bool) {
 
 // The call on the cycle goes over the link that the burst fills, and comes after it.
 func TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	s := newBurst()
 	defer s.Close()
