@@ -79,6 +79,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
+|  | [Keys that were freed during a count got a call refused](keys-freed-during-a-count-refused-a-call.md) |
+|  | [Two spanning calls over a slow route recalled each other for half a minute](recalled-calls-took-turns-for-half-a-minute.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [A young wait was lost with its owner and the first searcher](a-young-wait-was-lost-with-the-first-searcher.md) |
 |  | [A wait that was lost with its owner aborted its own transaction, on a guess](a-lost-wait-aborted-its-own-transaction.md) |

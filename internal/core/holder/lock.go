@@ -229,12 +229,21 @@ func (h *Holder) recalled(reply *wire.Reply) {
 				c.stance = recalled
 			}
 			if c.state == asking {
-				h.giveBackHeld(c, func(*part) bool { return true })
-				h.step(c)
+				h.heedRecall(c)
 			}
 			return
 		}
 	}
+}
+
+// heedRecall has a call that waits nowhere begin again at its first part. If it tried them all, it could take the later ones
+// from the rival that is granted the first, and the two would be recalled in turn.
+func (h *Holder) heedRecall(c *Call) {
+	if c.count[held] > 0 && c.count[waiting] == 0 && c.op == lockOp {
+		c.refused = c.firstIn(func(*part) bool { return true })
+	}
+	h.giveBackHeld(c, func(*part) bool { return true })
+	h.step(c)
 }
 
 func (c *Call) waitEnded(reply *wire.Reply) {

@@ -117,7 +117,47 @@ func TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce(t *testing.T) {
 	r.reply(&wire.Reply{Kind: wire.Kind_RECALL, Txn: txn.Seq, Call: tries[0].Call})
 	r.confirm(r.want("undo 0")...)
 	r.answer(tries[1], &wire.Reply{Status: conflict})
-	r.want("wait 1")
+	r.want("wait 0")
+}
+
+// Its rival is about to be granted the first part, and needs the second too.
+func TestACallThatIsRecalledWhileItTriesKeepsNoLaterPart(t *testing.T) {
+	r := newRig(t)
+	txn := r.begin()
+	r.lock(txn, 0, 1)
+	tries := r.want("try 0", "try 1")
+	r.grant(tries[0])
+	r.reply(&wire.Reply{Kind: wire.Kind_RECALL, Txn: txn.Seq, Call: tries[0].Call})
+	r.grant(tries[1])
+	r.confirm(r.want("undo 0")...)
+	r.confirm(r.want("undo 1")...)
+	r.want("wait 0")
+}
+
+func TestACallIsNotRefusedForKeysThatWereFreedWhileItWasCounted(t *testing.T) {
+	const limit = 2
+	r := newRig(t)
+	txn, table := r.begin(), keyspace.Sharded(1)
+	var in [shards][]keyspace.Key
+	for n := range int64(64) {
+		shard := table.ShardOf(keyspace.Int(n), shards)
+		in[shard] = append(in[shard], keyspace.Int(n))
+	}
+	lock := func(keys ...keyspace.Key) *Call {
+		return r.start(txn, func(c *Call) { _ = c.SetLock(shards, table, keyspace.Exclusive, false, keys) })
+	}
+	lock(in[0][0], in[1][0])
+	tries := r.want("try 0", "try 1")
+	r.answer(tries[0], &wire.Reply{Fence: 1, Weight: 1, Entries: 1})
+	r.answer(tries[1], &wire.Reply{Status: wire.Status_OVER_MEMORY})
+	undo := r.want("undo 0")
+
+	c := lock(in[2][:limit]...)
+	r.answer(r.want("wait 2")[0], &wire.Reply{Status: wire.Status_OVER_LIMIT, Entries: limit})
+	count := r.want("peek 2")[0]
+	r.answer(undo[0], &wire.Reply{Retained: []*wire.Retained{{Table: uint64(table)}}})
+	r.answer(count, &wire.Reply{Entries: limit})
+	r.wantOpen(c)
 }
 
 func TestACallFailsIfItsShadowIsRefused(t *testing.T) {

@@ -42,8 +42,8 @@ type count struct {
 	demand  int64  // Txn.demand as it began
 
 	// Of a sharded table.
-	beside int // see tally.beside
-	added  int // how much of that is not held yet
+	entries, beside int // of its tally, as it began
+	added           int // how much of that is not held yet
 }
 
 func (t *Txn) recountOf(table keyspace.Table) *recount {
@@ -183,7 +183,7 @@ func (h *Holder) peek(r *recount) {
 		all.frames = []frame{{shard: r.table.Shard(len(h.routes)), mode: keyspace.Shared}}
 	}
 	if all.divide(&ask{table: r.table}, 0); y != nil {
-		r.total, r.beside = y.entries+y.beside(), y.beside()
+		r.total, r.entries, r.beside = y.entries+y.beside(), y.entries, y.beside()
 	}
 	for i := range r.counter.parts { // a PEEK would end its shadows unseen
 		if p := &r.counter.parts[i]; p.state == shadowed && p.ask.table == r.table { // an UNDO in another could cut short a PEEK there
@@ -238,7 +238,7 @@ func (h *Holder) endCount(r *recount) {
 		}
 	case n.calls > 1:
 		r.mostCalls = n.calls / 2
-	case stillAdmitted < n.admitted || y != nil && y.beside() < n.beside:
+	case stillAdmitted < n.admitted || y != nil && (y.entries < n.entries || y.beside() < n.beside):
 	// It may be the doing of a call that has failed, or of keys that have been freed since. So it is counted again.
 	case y == nil && !n.counter.keepsRoom: // it may only ask again for what is held
 		a := n.counter.askIn(r.table)
