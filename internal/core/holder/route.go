@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
@@ -199,7 +200,7 @@ func (h *Holder) missing(br *branch) {
 		if t.state != active || t.prepared != nil {
 			lasted = min(lasted, t.lastedUntil)
 		}
-		h.lose(br, fmt.Errorf("shard %d lost its state, or no longer has its locks", br.route.shard))
+		h.lose(br, h.causeOfLoss(br.route))
 		t.lastedUntil = lasted
 	case asked:
 		br.weigh(0)
@@ -209,6 +210,15 @@ func (h *Holder) missing(br *branch) {
 			}
 		}
 	}
+}
+
+// causeOfLoss goes by the client's clock, since an owner keeps nothing of a branch whose lease has run out.
+func (h *Holder) causeOfLoss(r *route) error {
+	if h.now < r.leased {
+		return fmt.Errorf("shard %d lost its state, or no longer has its locks", r.shard)
+	}
+	return fmt.Errorf("shard %d no longer has its locks: the client reached it %v after its lease there ran out",
+		r.shard, h.now.Sub(r.leased).Round(time.Millisecond))
 }
 
 func (h *Holder) openIfResumed(r *route) {
