@@ -29,6 +29,8 @@ Dialling earlier beside a silent connection was not tried. By the sums above it 
 
 That comes before it can hear again if R is over 0.4 s, and clients are served over routes of twice that. Between 80 ms and 0.4 s the argument does not hold, and it is the present handshake and the margin of rule 12 that leave no room.
 
-**Cost.** None.
+**Since then** cycles no longer wait for leases, and [a far client's is stretched to 1.85 s](../a-flood-with-breaks.md). That is a changed rule. A partition of 0.99 s now costs none of eight simulated holders its lock at 130 ms. With 1.90 s that held up to 160 ms, but such a client's cycle could then pass 2 s.
+
+**Cost.** A far client's locks outlast its death by 0.35 s more.
 
 **Test.** `TestABreakOnALongRouteLosesNothing` in `lab/sim/world/route_test.go`.

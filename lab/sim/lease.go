@@ -58,6 +58,9 @@ func (r *run) auditDoubt() {
 		}
 		for shard := range r.views {
 			patience := c.Lease
+			if c.Stretched != 0 && r.Now-c.Stretched <= slow(wire.StretchedLease)+noticed && patience >= holder.DefaultLease {
+				patience = max(patience, wire.StretchedLease)
+			}
 			if t.toldCopied[shard] != 0 || r.toldLeft[c]&(1<<shard) != 0 {
 				patience = max(patience, longestDoubt)
 			}

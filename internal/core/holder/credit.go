@@ -13,8 +13,7 @@ import (
 // A window is the flow control of a session. Branches with keys to send stand in four lines, which take turns.
 type window struct {
 	credit, spent uint64
-	overloaded    bool          // as the node last said
-	pace          time.Duration // likewise
+	pace          time.Duration // as the node last said
 
 	begun     list[*branch] // their transactions may hold what others want, so they have most of the turns
 	newcomers list[*branch]

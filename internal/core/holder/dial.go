@@ -19,8 +19,8 @@ const (
 	// A silent node is dialled when an answer has been due for so long. A connection costs it far more than a call,
 	// so hundreds of clients that took a slow one for silent would keep it too busy ever to answer.
 	dialAfter = 2 * silentAfter
-	// One that has said that it is overloaded is likelier to be slow. By this time the longest break is over, which leaves as much of the lease.
-	dialOverloadedAfter = wire.LongestBreak - wire.LongAfter
+	// One that has said that it is overloaded is likelier to be slow. Its stretched lease leaves time to wait out the longest break.
+	dialOverloadedAfter = wire.LongestBreak + wire.RenewEvery
 	// When a connection has been broken for this long, a dial that fails is repeated almost at once.
 	lastChance = DefaultLease / 2
 )

@@ -25,14 +25,15 @@ type Link struct {
 	session
 	dialling
 
-	sent      clock.Time     // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
-	echo      clock.Time     // when the latest left that the node has read
-	advanced  clock.Time     // when that last changed
-	stirred   clock.Time     // when the first of the present run of late replies came, or 0
-	roundTrip time.Duration  // the shortest since it was last measured: see echoed
-	unread    list[*request] // the LOCKs that may wait, until the node has read them
-	echoAsked clock.Time     // see askForEcho
-	shedUntil clock.Time     // see sheddingPatience
+	sent       clock.Time     // when the latest request left; each is at least a nanosecond after the last, so that echoes show progress
+	echo       clock.Time     // when the latest left that the node has read
+	advanced   clock.Time     // when that last changed
+	stirred    clock.Time     // when the first of the present run of late replies came, or 0
+	roundTrip  time.Duration  // the shortest since it was last measured: see echoed
+	unread     list[*request] // the LOCKs that may wait, until the node has read them
+	echoAsked  clock.Time     // see askForEcho
+	overloaded bool           // as the node last said, perhaps in an earlier session
+	shedUntil  clock.Time     // see sheddingPatience
 }
 
 // A session is what a link has of its present connection.
@@ -104,12 +105,15 @@ func (h *Holder) message(op wire.Op) *wire.Request {
 	return &h.scratch
 }
 
+// A connection that was slow to make, as through a tunnel, will be as slow to replace as one over a long route.
+const tripsToConnect = 5
+
 // write puts m on the connection.
 func (h *Holder) write(l *Link, m *wire.Request) {
 	l.sent = max(h.now, l.sent+1)
 	m.Sent = int64(l.sent)
 	m.ShortTrust, l.short = l.short, false
-	if far := max(l.quickest, l.roundTrip); far >= wire.LongAfter/2 {
+	if far := max(l.quickest, l.roundTrip, l.slowness/tripsToConnect); far >= wire.LongAfter/2 {
 		m.DistanceNs = int64(far)
 	}
 	l.spent += m.Cost()

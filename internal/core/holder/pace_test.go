@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -96,5 +97,31 @@ func TestASilentOwnerThatWasOverloadedIsDialledInTimeForAShortLease(t *testing.T
 	r.lock(r.holding(0), 0)
 	if r.pass(8*wire.LongAfter, false); !r.link.needsDial(r.clock) {
 		t.Errorf("it is not dialled with %v left of the lease", r.link.leased.Sub(r.clock))
+	}
+}
+
+func TestACallAtAnOverloadedOwnerIsNotGivenUpForAnAbsenceBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.overloaded = true
+	r.holding(0)
+	r.Disconnected(r.link, r.conn, errors.New("broken"), r.clock)
+	c := r.lock(r.begin(), 0)
+	if route := &r.routes[0]; !c.awaitsQueue(route, r.clock.Add(giveUpAfter)) || c.awaitsQueue(route, r.clock.Add(giveUpAtLast)) {
+		t.Errorf("the call does not get %v", giveUpAtLast)
+	}
+}
+
+func TestAClientWhoseConnectionWasSlowToMakeSaysThatItIsFar(t *testing.T) {
+	for took, far := range map[time.Duration]bool{wire.Tick: false, silentAfter: true} {
+		r := newRig(t)
+		r.Disconnected(r.link, r.conn, errors.New("broken"), r.clock)
+		r.conn = new(script)
+		r.Connected(r.addr, r.conn, took, r.clock)
+		r.want("hello 0")
+		r.reply(&wire.Reply{Kind: wire.Kind_WELCOME, Cluster: &wire.Cluster{Id: "c", Shards: shards}, Routes: r.served()})
+		r.lock(r.begin(), 0)
+		if said := r.want("wait 0")[0].DistanceNs; said > 0 != far {
+			t.Errorf("after a dial of %v its distance is %v", took, time.Duration(said))
+		}
 	}
 }

@@ -45,6 +45,11 @@ func (r *route) awayTooLong(now clock.Time) bool {
 	return r.isAway(now) && r.downSince != 0 && now.Sub(r.downSince) >= patience
 }
 
+// awaitsQueue gives each call its own time at an overloaded owner, whose queue and a break can add up to a long absence.
+func (c *Call) awaitsQueue(r *route, now clock.Time) bool {
+	return r.link != nil && r.link.overloaded && now.Sub(c.since) < giveUpAtLast
+}
+
 // awaitsFailover is true of a mirrored transaction, which would have to start again if its call failed.
 func (br *branch) awaitsFailover(now clock.Time) bool {
 	return br.txn.Mirrored() && now.Sub(max(br.route.downSince, br.route.kept)) < wire.LongestDoubt
@@ -170,7 +175,7 @@ func (h *Holder) giveUp(c *Call, br *branch) (gaveUp bool) {
 	if !mayWait && br.isHolderInBacklog() {
 		h.hurry(br)
 	}
-	if gaveUp = !mayWait && br.route.awayTooLong(h.now) && !br.awaitsFailover(h.now); gaveUp {
+	if gaveUp = !mayWait && br.route.awayTooLong(h.now) && !br.awaitsFailover(h.now) && !c.awaitsQueue(br.route, h.now); gaveUp {
 		h.refuse(c, br.route, br.route.unavailable())
 	} else if !mayWait || t.locking.len > 1 { // another call can take its right to wait away
 		h.watch(t)

@@ -44,7 +44,11 @@ func (h *Holder) extendTrust(l *Link, r *wire.Reply) (regained bool) {
 	read := min(echo+clock.Time(r.LateNs), h.now)
 	l.renewed, l.trusted = max(l.renewed, read), max(l.trusted, trust)
 	if trust > echo {
-		l.leased, l.promise = max(l.leased, trust, read.Add(clock.Discount(h.config.Lease))), trust.Sub(echo)
+		lease := h.config.Lease
+		if r.Stretched {
+			lease = max(lease, wire.StretchedLease)
+		}
+		l.leased, l.promise = max(l.leased, trust, read.Add(clock.Discount(lease))), trust.Sub(echo)
 		asked := r.Kind == wire.Kind_PONG || r.Kind == wire.Kind_ANSWER && r.WaitedNs == 0
 		l.short = l.short || asked && h.now.Sub(echo) > l.promise/2
 	}

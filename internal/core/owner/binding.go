@@ -60,7 +60,7 @@ const tripsToResume = 5
 
 // leaseElsewhere returns the lease that a shard's next owner is to give the branches of ss.
 func (ss *Session) leaseElsewhere() time.Duration {
-	return max(ss.lease, 2*wire.RenewEvery+tripsToResume*ss.distance)
+	return max(ss.presentLease(), 2*wire.RenewEvery+tripsToResume*ss.distance)
 }
 
 func (ss *Session) link(b *branch) {
@@ -100,7 +100,17 @@ func (o *Owner) unbind(b *branch) {
 
 func (ss *Session) isEmpty() bool { return ss.first == nil && ss.thin == 0 }
 
-func (ss *Session) end() clock.Time { return ss.heard.Add(ss.lease + reapGrace) }
+func (ss *Session) end() clock.Time { return ss.heard.Add(ss.presentLease() + reapGrace) }
+
+// presentLease counts from heard. It keeps what any reply has promised, since the client may have read no later one.
+// A lease that is shorter than the default is not meant to outlast a break, and is never stretched.
+func (ss *Session) presentLease() time.Duration {
+	slowAt := clock.Time(ss.client.slowAt.Load())
+	if slowAt == 0 || ss.lease < wire.DefaultLease {
+		return ss.lease
+	}
+	return max(ss.lease, wire.StretchedLease-max(ss.heard.Sub(slowAt), 0))
+}
 
 // expire frees a slice of the branches of ss, if its lease has ended. A client that comes back in the middle keeps those that are left,
 // each of which has lasted without a break.

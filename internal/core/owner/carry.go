@@ -27,11 +27,11 @@ const (
 func (s *shard) shadowsOf(b *branch, room int64) (locks []*wire.Request) {
 	left := mostCarriedWaits
 	for w := range b.locks.Waits {
-		frames, before := w.Shadow(mostCarriedKeys), len(locks)
-		if frames == nil || !frames[0].Holder && w.Manner != wire.Manner_SHADOW && !b.mirrored {
+		if !w.Holder() && w.Manner != wire.Manner_SHADOW && !b.mirrored || !w.HasShadow(mostCarriedKeys) {
 			continue
 		}
-		for _, r := range frames {
+		before := len(locks)
+		for _, r := range w.Shadow(mostCarriedKeys) {
 			locks = append(locks, &wire.Request{
 				Id: r.ID, Table: uint64(r.Table), Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Total: uint32(r.Total),
 				Shape: r.Shape, Manner: r.Manner, Mode: uint32(r.Mode), Keys: keyspace.Pack(nil, r.Keys), More: r.More,

@@ -13,6 +13,7 @@ import (
 type client struct {
 	id       uint64
 	branches atomic.Int64 // for Config.MaxTxns
+	slowAt   atomic.Int64 // the clock.Time when it was last heard from afar, or by a node that was overloaded
 
 	// The Owner's mutex guards the rest.
 	sessions   int

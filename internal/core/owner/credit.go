@@ -33,7 +33,11 @@ const (
 	// A link is overloaded once its requests have kept being late for longer than a stall or a burst explains.
 	overloadedAfter    = 250 * time.Millisecond
 	overloadRemembered = time.Second
+	// Its window then grows so many times more slowly. Hundreds of clients have a pile to send, and would double theirs in the same lull.
+	overloadedGrowth = 16
 )
+
+func (o *Owner) overloaded(now clock.Time) bool { return now < clock.Time(o.overloadedUntil.Load()) }
 
 // A credit is one session's, in the units of wire.Request.Cost.
 type credit struct {
@@ -66,10 +70,13 @@ func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overl
 		c.period, c.spentThen, c.proven = now, c.spent, (c.spent-c.spentThen)/uint64(since/provenPeriod)
 	}
 	if waited <= targetWait || cost == 0 {
-		if waited > busyWait && cost < shortCall && c.window > busyWindow {
+		switch {
+		case waited > busyWait && cost < shortCall && c.window > busyWindow:
 			c.window -= cost / 2
-		} else {
-			c.window = min(c.window+cost, max(c.proven, usualWindow), c.most)
+		case now < c.overloadedUntil:
+			c.widen(cost / overloadedGrowth)
+		default:
+			c.widen(cost)
 		}
 		return false
 	}
@@ -81,8 +88,10 @@ func (c *credit) spend(cost uint64, waited time.Duration, now clock.Time) (overl
 		used := min(c.window, 2*max(c.proven, c.spent-c.spentThen)+wire.CallCost) // to narrow what was never used would change nothing
 		c.window, c.narrowed = min(max(used*uint64(targetWait)/uint64(waited), leastWindow), c.most), now
 	}
-	return c.narrowed.Sub(c.lateSince) >= overloadedAfter
+	return now < c.overloadedUntil || c.narrowed.Sub(c.lateSince) >= overloadedAfter
 }
+
+func (c *credit) widen(by uint64) { c.window = min(c.window+by, max(c.proven, usualWindow), c.most) }
 
 func (c *credit) tell(heard clock.Time) uint64 {
 	c.told, c.toldAt = c.spent+c.window, heard

@@ -122,3 +122,15 @@ func TestALinkThatComesToAnOverloadedNodeBeginsWithOneRequest(t *testing.T) {
 		t.Errorf("its credit is %d; %+v", credit, r.Stats(r.now))
 	}
 }
+
+func TestALullDoesNotDoubleTheWindowOfAnOverloadedLink(t *testing.T) {
+	p := newRig(t, Config{}).overload()
+	before := p.session.credit.window
+	p.session.NoteWait(0)
+	for txn := range before / wire.CallCost {
+		p.ok(lockOf(1000+txn, 1, int64(txn)))
+	}
+	if after := p.session.credit.window; after <= before || after > before+before/8 {
+		t.Errorf("a round trip took the window from %d to %d", before, after)
+	}
+}

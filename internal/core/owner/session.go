@@ -102,6 +102,9 @@ func (o *Owner) renewLocked(ss *Session, r *wire.Request, now clock.Time) {
 	} else if r.ShortTrust {
 		raise(&o.slowUntil, now.Add(slowRemembered))
 	}
+	if (ss.distance > 0 || o.overloaded(now)) && ss.distance <= wire.StretchedUpTo {
+		raise(&ss.client.slowAt, ss.heard)
+	}
 }
 
 func (o *Owner) send(ss *Session, r *wire.Reply) {
@@ -122,7 +125,7 @@ func (o *Owner) sendLocked(ss *Session, r *wire.Reply) {
 func (o *Owner) stamp(ss *Session, r *wire.Reply) {
 	r.Echo, r.Credit, r.Trust = ss.echo, ss.credit.tell(ss.heard), 0
 	r.Overloaded, r.PaceNs = ss.heard < ss.credit.overloadedUntil, o.pacer.pace.Load()
-	if ss.Relayed {
+	if r.Stretched = ss.presentLease() == wire.StretchedLease; ss.Relayed {
 		r.PaceNs = 0
 	}
 	if r.LateNs = int64(ss.theirs) - ss.echo; r.LateNs < int64(wire.Tick/4) {

@@ -61,7 +61,7 @@ type ShardStats struct {
 
 // Stats takes time in proportion to the shards, not the locks.
 func (o *Owner) Stats(now clock.Time) Stats {
-	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: now < clock.Time(o.overloadedUntil.Load())}
+	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: o.overloaded(now)}
 	for _, s := range o.shards {
 		s.look(now, func() { s.addTo(&stats) })
 	}

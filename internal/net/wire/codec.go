@@ -116,6 +116,9 @@ func (a *Brief) Append(b []byte, stamp *Reply) []byte {
 		b = appendVarint(b, 40, 1)
 	}
 	b = appendVarint(b, 41, uint64(stamp.LateNs))
+	if stamp.Stretched {
+		b = appendVarint(b, 42, 1)
+	}
 	b = appendVarint(b, 61, uint64(a.Room))
 	return appendVarint(b, 80, uint64(stamp.PaceNs))
 }

@@ -12,7 +12,7 @@
 // # Sessions
 //
 //  1. A session is one connection. Each request renews it, and it ends a lease after the last. Its branches end with it,
-//     unless RESUME has bound them to a later one.
+//     unless RESUME has bound them to a later one. A reply says if that lease is stretched.
 //  2. Each reply says until when the client may trust the session's locks. That is within the node's own lease, and at most
 //     [MaxTrust] after the last request. A node without a lease serves no request.
 //  3. A client sends a shard's requests only to a node that has said that it serves that epoch. LEFT and VICTIM precede every

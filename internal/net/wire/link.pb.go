@@ -1152,6 +1152,8 @@ type Reply struct {
 	Overloaded bool `protobuf:"varint,40,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The node read that request at least so long after echo, and the session's lease counts from then. It is left out if short.
 	LateNs int64 `protobuf:"varint,41,opt,name=late_ns,json=lateNs,proto3" json:"late_ns,omitempty"`
+	// The client is far away, or the node is overloaded. So that lease is at least wire.StretchedLease.
+	Stretched bool `protobuf:"varint,42,opt,name=stretched,proto3" json:"stretched,omitempty"`
 	// The node is full of packets. A newcomer's LOCK is to leave with another request, or this long after the last.
 	PaceNs int64  `protobuf:"varint,80,opt,name=pace_ns,json=paceNs,proto3" json:"pace_ns,omitempty"`
 	Id     uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
@@ -1290,6 +1292,13 @@ func (x *Reply) GetLateNs() int64 {
 		return x.LateNs
 	}
 	return 0
+}
+
+func (x *Reply) GetStretched() bool {
+	if x != nil {
+		return x.Stretched
+	}
+	return false
 }
 
 func (x *Reply) GetPaceNs() int64 {
@@ -1964,7 +1973,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"pool_token\x18\n" +
 	" \x01(\fR\tpoolToken\x12\x16\n" +
-	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xfc\t\n" +
+	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\x9a\n" +
+	"\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x10R\x04echo\x12\x14\n" +
@@ -1973,7 +1983,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18( \x01(\bR\n" +
 	"overloaded\x12\x17\n" +
-	"\alate_ns\x18) \x01(\x03R\x06lateNs\x12\x17\n" +
+	"\alate_ns\x18) \x01(\x03R\x06lateNs\x12\x1c\n" +
+	"\tstretched\x18* \x01(\bR\tstretched\x12\x17\n" +
 	"\apace_ns\x18P \x01(\x03R\x06paceNs\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12,\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x14.rowlock.wire.StatusR\x06status\x12\x14\n" +

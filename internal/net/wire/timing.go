@@ -22,6 +22,9 @@ const (
 	// RenewEvery is how often an idle session is renewed at the least. A break that begins just before a renewal
 	// then still leaves 300 ms in which to connect again.
 	RenewEvery = 200 * time.Millisecond
+	// StretchedLease takes the default's place where that is too little: on a long route, and at an overloaded node.
+	// It is the longest that still ends a dead client's cycles in time, if a round trip to it takes no more than StretchedUpTo.
+	StretchedLease, StretchedUpTo = CycleBound - 3*LongAfter/2, 2 * LongAfter
 
 	// LongestDoubt is how long a client waits to hear of locks that may have outlived their owner. It covers a failover that
 	// must first wait for etcd to elect a leader, and for a restarted coordinator's forgotten promises.

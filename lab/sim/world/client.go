@@ -13,11 +13,12 @@ import (
 // A Client is a process that runs a holder, as package driver does.
 type Client struct {
 	Process
-	Holder *holder.Holder
-	Lease  time.Duration
-	Reply  wire.Reply              // the one being handled
-	Heard  map[Hosts]time.Duration // when each machine's last reply came
-	Spoke  map[*Node]time.Duration // from when each node would count its lease
+	Holder    *holder.Holder
+	Lease     time.Duration
+	Reply     wire.Reply              // the one being handled
+	Stretched time.Duration           // when a reply last said that its lease is, or 0
+	Heard     map[Hosts]time.Duration // when each machine's last reply came
+	Spoke     map[*Node]time.Duration // from when each node would count its lease
 	// Sought is when it last dialled each node while it had never reached it, or had been cut off from it since.
 	Sought map[*Node]time.Duration
 

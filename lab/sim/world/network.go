@@ -198,7 +198,9 @@ func (k *conn) reply(b []byte) {
 	if w := c.world; w.Trace != nil {
 		w.Logf("%s <- %s #%d  %s", c.Name, k.node.Name, k.number, w.showReply(c, r))
 	}
-	c.Heard[k.node.Host] = c.world.Now
+	if c.Heard[k.node.Host] = c.world.Now; r.Stretched {
+		c.Stretched = c.world.Now
+	}
 	c.Holder.Receive(k.near, (*clientEnd)(k), r, c.Clock())
 	if r.Kind == wire.Kind_VICTIM {
 		c.world.observer.ClientStepped(c) // while it can still see which verdict that was

@@ -456,16 +456,25 @@ func TestTwoCallsDoNotKeepGivingWayToEachOther(t *testing.T) {
 func TestABreakOnALongRouteLosesNothing(t *testing.T) {
 	suite.KnownIssue(t)
 	t.Parallel()
+	breakOnARoute(t, 200*time.Millisecond, 900*time.Millisecond)
+}
+
+func TestAStretchedLeaseOutlastsABreakOnARouteAcrossAContinent(t *testing.T) {
+	t.Parallel()
+	breakOnARoute(t, 130*time.Millisecond, 990*time.Millisecond)
+}
+
+func breakOnARoute(t *testing.T, roundTrip, length time.Duration) {
 	const table = 3
 	for seed := uint64(1); seed <= 8; seed++ {
 		d := newBed(seed, time.Millisecond)
 		x := d.begin(d.Clients[0])
 		d.take(x, table, 1)
-		d.slowRoute(x.client, table, 200*time.Millisecond, Forever)
+		d.slowRoute(x.client, table, roundTrip, Forever)
 		if d.run(5 * time.Second); x.Cause() != nil {
 			t.Fatalf("the scene has gone wrong: %v", x.Cause())
 		}
-		d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, 900*time.Millisecond)
+		d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, length)
 		if d.run(5 * time.Second); x.Cause() != nil {
 			t.Errorf("seed %d: %v", seed, x.Cause())
 		}

@@ -13,8 +13,8 @@ import (
 const (
 	// silentAfter is when a client has missed a renewal.
 	silentAfter = wire.RenewEvery * 3 / 2
-	// One whose connection has ended gets as long as a break can take, since its RESUME will withdraw the waits. To report thousands
-	// and take them back would stall the owner just when leases have no time to spare. The rest of wire.CycleBound does for a check and a recall.
+	// One that may not be heard, because its connection has ended or the node is overloaded, gets as long as a break can take. To report thousands
+	// of waits would stall the owner just when leases have no time to spare. The rest of wire.CycleBound does for a check and a recall.
 	goneAfter = wire.DefaultLease - wire.LongAfter
 )
 
@@ -27,9 +27,9 @@ func (r *Reporter) leaveOut(w *wait, now clock.Time) bool {
 	if w.reported != nil || w.followed || w.Holder() || w.Manner == wire.Manner_SHADOW {
 		return false
 	}
-	heard, connected := r.cfg.Heard(w.Branch)
+	heard, audible := r.cfg.Heard(w.Branch)
 	silent := heard.Add(goneAfter)
-	if connected {
+	if audible {
 		silent = heard.Add(silentAfter)
 	}
 	if silent <= now {

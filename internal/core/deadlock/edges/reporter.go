@@ -31,9 +31,9 @@ type Config struct {
 	Memory *held.Memory
 	Slice  int // unless 0, how many edges one Work or one report handles; the simulator narrows it
 
-	Branch  func(deadlock.TxnID) *locktable.Branch                  // or nil
-	Heard   func(*locktable.Branch) (at clock.Time, connected bool) // when its session's latest request was read
-	Condemn func(b *locktable.Branch, _ *wire.Cycle, overdue bool)  // it must doom the branch
+	Branch  func(deadlock.TxnID) *locktable.Branch                 // or nil
+	Heard   func(*locktable.Branch) (at clock.Time, audible bool)  // when its session's latest request was read
+	Condemn func(b *locktable.Branch, _ *wire.Cycle, overdue bool) // it must doom the branch
 	Recall  func(b *locktable.Branch, call uint64)
 	Pass    func(*locktable.Wait)
 	Refuse  func(*locktable.Wait) // for want of memory; it must end the wait
