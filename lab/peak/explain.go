@@ -90,7 +90,11 @@ func (t *trace) explain(w io.Writer, stragglers []*straggler) {
 }
 
 func (p *tablePace) String() string {
-	return fmt.Sprintf("%d first calls %v, %d later calls %v, releases %v", p.first.n, round(p.first.value()), p.later.n, round(p.later.value()), round(p.release.value()))
+	text := fmt.Sprintf("%d first calls %v, %d later calls %v, releases %v", p.first.n, round(p.first.value()), p.later.n, round(p.later.value()), round(p.release.value()))
+	if p.feeRelease.n > 0 {
+		text += fmt.Sprintf(", %d releases of the hot account %v", p.feeRelease.n, round(p.feeRelease.value()))
+	}
+	return text
 }
 
 // story divides all of a straggler's time.

@@ -58,7 +58,10 @@ type tableSecond struct {
 }
 
 // A tablePace tells a gate, which holds up only first calls, from a slow owner, which holds up releases too.
-type tablePace struct{ first, later, release mean }
+type tablePace struct {
+	first, later, release mean
+	feeRelease            mean // of those who got the hot account, in time or not
+}
 
 type mean struct {
 	sum time.Duration
@@ -79,7 +82,8 @@ func (t *trace) pace(table keyspace.Table, at clock.Time) *tablePace {
 }
 
 func newTrace(stragglers []*straggler) *trace {
-	t := &trace{attempts: map[history.TxnID]*tracedTxn{}, open: map[history.TxnID]*tracedTxn{}, wanted: map[row][]*tracedCall{}, tables: map[tableSecond]*tablePace{}}
+	t := &trace{attempts: map[history.TxnID]*tracedTxn{}, open: map[history.TxnID]*tracedTxn{}, wanted: map[row][]*tracedCall{},
+		tables: map[tableSecond]*tablePace{}}
 	for _, s := range stragglers {
 		for _, id := range s.Attempts {
 			t.attempts[history.TxnID(id)] = &tracedTxn{id: history.TxnID(id)}
@@ -119,8 +123,11 @@ func (t *trace) add(e *history.Event) {
 	case e.Kind == history.Released:
 		txn.released = e.At.Earliest
 		delete(t.open, txn.id)
+		last, took := txn.calls[len(txn.calls)-1], txn.released.Sub(txn.release)
 		if len(txn.calls) == 1 {
-			t.pace(txn.calls[0].ask.Table, txn.release).release.add(txn.released.Sub(txn.release))
+			t.pace(last.ask.Table, txn.release).release.add(took)
+		} else if last.answer.Outcome == history.OK && last.paysFee() {
+			t.pace(last.ask.Table, txn.release).feeRelease.add(took)
 		}
 	}
 }

@@ -25,8 +25,9 @@ func (w *Wait) turnBefore(v *Wait) bool {
 }
 
 // comesTooLate reports whether w would lack the time to get through the front, hold the key as long as others do, and hear of it.
+// Any of those may meet a stall, so one that has waited for long must have some time to spare.
 func (q *keyQueue) comesTooLate(w *Wait, now clock.Time) bool {
-	return w.deadline != 0 && w.deadline.Sub(now) < (shortFront+2)*q.pace+wire.Tick
+	return w.deadline != 0 && w.deadline.Sub(now) < (shortFront+2)*q.pace+max(wire.Tick, min(now.Sub(w.Began)/12, wire.LongestBreak))
 }
 
 // mostFoundLate bounds a step. Any that it leaves keep their turns a little longer.

@@ -25,6 +25,7 @@ type runner struct {
 
 	waits          []time.Duration // of those that committed, until they had
 	failed, yields int
+	inVain         int // those of the failed that had been granted all their locks
 }
 
 const commitTakes = 2 * time.Millisecond
@@ -41,7 +42,9 @@ func (r *runner) transact(then func()) {
 		r.takeSteps(t, steps, deadline, func(err error) {
 			switch t.release(); {
 			case r.Now >= deadline:
-				r.failed++
+				if r.failed++; err == nil {
+					r.inVain++
+				}
 				then()
 			case err == nil:
 				r.waits = append(r.waits, r.Now-began)
@@ -87,7 +90,7 @@ func (r *runner) addCallers(n int) {
 	}
 }
 
-func (r *runner) forget() { r.waits, r.failed, r.yields = nil, 0, 0 }
+func (r *runner) forget() { r.waits, r.failed, r.yields, r.inVain = nil, 0, 0, 0 }
 
 func (r *runner) quantile(q float64) time.Duration {
 	if slices.Sort(r.waits); len(r.waits) == 0 {
@@ -265,6 +268,21 @@ func TestAHotKeyGoesToCallersThatHaveTimeToUseIt(t *testing.T) {
 				t.Errorf("%d a second committed in time", commits)
 			}
 		})
+	}
+}
+
+// The oldest in an overloaded queue are always near their deadlines, so any stall between a turn and its commit would waste that turn.
+func TestAHotKeyAtAStallingOwnerIsSeldomGrantedTooLate(t *testing.T) {
+	t.Parallel()
+	d := newDay(1, 5*time.Millisecond)
+	d.slowFailovers()
+	d.steal(0, 40*time.Millisecond)
+	payments := &runner{bed: d.bed, draw: func() steps { return steps{{fee(0)}} }}
+	payments.arrive(200)
+	d.run(15 * time.Second)
+	payments.forget()
+	if d.run(20 * time.Second); payments.inVain > len(payments.waits)/200 {
+		t.Errorf("%d committed in time, and %d were granted in vain", len(payments.waits), payments.inVain)
 	}
 }
 
