@@ -95,13 +95,14 @@ func (s *Shard) noteSlowness(b *Branch) {
 // meetWaiters visits what others want of each lock of b, until it has had enough. It sees all that a transaction which may yield can hold.
 func (b *Branch) meetWaiters(counts func(keyspace.Table) bool, visit func(*held.Lock, *entry) step, enough func() bool) {
 	left := 2 * keyspace.ManyKeys
-	var p probe
+	p, l := new(probe), new(held.Lock) // one of each, since they escape
+	visitAt := func(e *entry, _ keyspace.Range) step { return visit(l, e) }
 	for _, locks := range b.Held.Holdings() {
 		if tb := holdingOf(locks).table; tb.waiting > 0 && left > 0 && !enough() && counts(locks.Table.ID) {
-			locks.Locks(func(l held.Lock) bool {
-				q, visitAt := search{roles: wanted, except: b}, func(e *entry, _ keyspace.Range) step { return visit(&l, e) }
-				if tb.index.meet(p.lock(&l), &q, visitAt) {
-					tb.otherKeys.meet(p.lock(&l), &q, visitAt)
+			locks.Locks(func(next held.Lock) bool {
+				q := search{roles: wanted, except: b}
+				if *l = next; tb.index.meet(p.lock(l), &q, visitAt) {
+					tb.otherKeys.meet(p.lock(l), &q, visitAt)
 				}
 				left--
 				return left > 0 && !enough()

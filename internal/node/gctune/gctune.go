@@ -1,8 +1,8 @@
 // Package gctune suits Go's garbage collector to a node. Go's default lets the heap double: a small one is then
 // collected too often, and a large one wastes gigabytes.
 //
-// After each collection it allows 16 MiB of garbage, or 40% of the heap if that is more. A node under pressure allows
-// up to 256 MiB. GOGC and GOMEMLIMIT, if they are set, override all this.
+// After each collection it allows 16 MiB of garbage, or 40% of the heap if that is more. A node under pressure, or with much to mark,
+// allows up to 256 MiB. GOGC and GOMEMLIMIT, if they are set, override all this.
 package gctune
 
 import (
@@ -47,8 +47,10 @@ func SetPressure(isOverloaded, isLimiting bool) {
 }
 
 // LiveHeap returns the bytes that the last collection kept.
-func LiveHeap() int64 {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func LiveHeap() int64 { return read("/gc/heap/live:bytes") }
+
+func read(metric string) int64 {
+	sample := []metrics.Sample{{Name: metric}}
 	metrics.Read(sample)
 	return int64(sample[0].Value.Uint64())
 }
@@ -60,6 +62,8 @@ func retune(int) {
 		garbage = pressureGarbage
 	} else if limiting.Load() {
 		garbage = max(garbage, pressureGarbage-live) // an offender that has grown the heap already must not double it
+	} else if read("/gc/scan/heap:bytes") > smallHeap {
+		garbage = pressureGarbage // as with thousands of waiting calls. To mark those every second would show in everybody's p99
 	}
 	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))
 	runtime.AddCleanup(new([32]byte), retune, 0)
