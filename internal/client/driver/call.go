@@ -16,7 +16,7 @@ import (
 type Call struct {
 	Entry *admission.Entry // unless it is nil, Do waits there for its turn
 
-	done    chan bool // whether it has finished; otherwise its caller is only roused
+	done    chan struct{} // it has finished; or if sleep.roused, the first time, only that
 	sleep   sleep
 	stack   prefetch.Stack                   // its caller's
 	timer   *time.Timer                      // stopped, or nil, unless its caller is waiting
@@ -32,7 +32,7 @@ type Call struct {
 }
 
 var calls = sync.Pool{New: func() any {
-	c := &Call{done: make(chan bool, 2)}
+	c := &Call{done: make(chan struct{}, 2)}
 	c.Data = c
 	return c
 }}
@@ -81,11 +81,7 @@ func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout t
 		c.Entry.Join(d.newcomer(c, timeout))
 		d.Help()
 	}
-	finished := sleeps && <-c.done
-	if sleeps && !finished && timeout > 0 {
-		timeout = max(timeout-clock.Now().Sub(c.sleep.since), 1)
-	}
-	if !finished && !c.await(ctx.Done(), timeout) {
+	if !(sleeps && c.sleepThrough(&timeout)) && !c.await(ctx.Done(), timeout) {
 		d.withdraw(c)
 	}
 	prefetch.All(c)

@@ -38,7 +38,7 @@ func (d *Driver) resumed(c *Call) {
 	if next := c.next; next != nil {
 		stack := next.stack
 		c.next = nil
-		next.done <- true
+		next.done <- struct{}{}
 		prefetch.All(next)
 		stack.Load()
 	}
@@ -53,7 +53,7 @@ func (d *Driver) wake(finished []*Call) {
 		if c.flight != nil {
 			c.flight.Landed()
 		} else {
-			c.done <- true
+			c.done <- struct{}{}
 		}
 	}
 }

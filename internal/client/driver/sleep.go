@@ -25,9 +25,18 @@ func maySleep(ctx context.Context, timeout time.Duration) bool {
 
 // A sleep is a call's part in that.
 type sleep struct {
-	sound  bool
+	sound  bool // until it has finished or been roused
+	roused bool
 	since  clock.Time
 	number uint // among all the sleepers that there have been
+}
+
+// sleepThrough reports whether c has finished before its caller was roused. Otherwise it takes the time off the timeout.
+func (c *Call) sleepThrough(timeout *time.Duration) bool {
+	if <-c.done; c.sleep.roused && *timeout > 0 {
+		*timeout = max(*timeout-clock.Now().Sub(c.sleep.since), 1)
+	}
+	return !c.sleep.roused
 }
 
 // sleepers belong to whoever has the turn.
@@ -60,7 +69,8 @@ func (s *sleepers) rouse(now clock.Time) {
 				break
 			}
 			s.remove(c)
-			c.done <- false
+			c.sleep.roused = true
+			c.done <- struct{}{}
 		}
 	}
 	if 2*s.oldest > len(s.calls) {

@@ -15,7 +15,7 @@ func TestOnlySleepersWhoseCallsLastAreRousedAndOnlyOnce(t *testing.T) {
 	var calls []*Call
 	const gap = soundSleep / 10
 	for i, now := 0, clock.Now(); i < 100; i, now = i+1, now.Add(gap) {
-		c := &Call{done: make(chan bool, 2), sleep: sleep{sound: true}}
+		c := &Call{done: make(chan struct{}, 2), sleep: sleep{sound: true}}
 		calls = append(calls, c)
 		if s.add(c, now); i%3 == 2 {
 			s.remove(calls[i-2])

@@ -24,7 +24,14 @@ type segment struct {
 type cell struct {
 	hash uint64
 	who  uint32 // 0 if the cell is empty
+	// marks has the mark of each hash whose search begins here, and perhaps of some that have gone. It stays when the rest moves.
+	// Nearly every search for a missing hash ends at that, by a branch that the processor predicts.
+	marks uint32
 }
+
+func markOf(hash uint64) uint32 { return 1 << (hash >> 32 % 32) }
+
+func (g *segment) home(hash uint64) *cell { return &g.cells[int(hash)&(len(g.cells)-1)] }
 
 const minCells, maxCells = 64, 4096
 
@@ -63,6 +70,9 @@ func (g *segment) probe(hash uint64) int {
 // find returns the number under hash, or 0.
 func (t *hashTable) find(hash uint64) uint32 {
 	g := t.segments[t.position(hash)]
+	if g.home(hash).marks&markOf(hash) == 0 {
+		return 0
+	}
 	return g.cells[g.probe(hash)].who
 }
 
@@ -73,9 +83,14 @@ func (t *hashTable) claim(hash uint64) *cell {
 		t.grow(g, hash)
 		g = t.segments[t.position(hash)]
 	}
+	return g.claim(hash)
+}
+
+func (g *segment) claim(hash uint64) *cell {
 	c := &g.cells[g.probe(hash)]
 	if c.who == 0 {
 		c.hash = hash
+		g.home(hash).marks |= markOf(hash)
 		g.used++
 	}
 	return c
@@ -91,10 +106,10 @@ func (t *hashTable) remove(hash uint64, who uint32) *cell {
 	mask := len(cells) - 1
 	for i := (hole + 1) & mask; cells[i].who != 0; i = (i + 1) & mask {
 		if (i-int(cells[i].hash))&mask >= (i-hole)&mask {
-			cells[hole], hole = cells[i], i
+			cells[hole].hash, cells[hole].who, hole = cells[i].hash, cells[i].who, i
 		}
 	}
-	cells[hole].who = 0
+	cells[hole] = cell{}
 	if g.used--; g.used < g.least {
 		t.shrink(g, hash)
 	}
@@ -151,9 +166,7 @@ func (t *hashTable) install(g *segment, hash uint64) {
 func (t *hashTable) refill(from *segment) {
 	for _, c := range from.cells {
 		if c.who != 0 {
-			g := t.segments[t.position(c.hash)]
-			g.cells[g.probe(c.hash)] = c
-			g.used++
+			t.segments[t.position(c.hash)].claim(c.hash).who = c.who
 		}
 	}
 	t.moved += from.used
