@@ -3,11 +3,13 @@ package owner
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/prefetch"
 	"rowlock/internal/net/wire"
 )
 
@@ -74,6 +76,84 @@ func (c shortCase) run(b *testing.B) {
 	}
 	if stats := r.Stats(r.now); stats.Waits+stats.Refused != 0 || stats.Txns > 2*c.open {
 		b.Fatalf("%+v", stats)
+	}
+}
+
+// An answerLog is a connection that lists the ids of the answers.
+type answerLog struct {
+	encoder
+	ids []uint64
+}
+
+func (l *answerLog) Send(r *wire.Reply) {
+	if l.encoder.Send(r); r.Kind == wire.Kind_ANSWER {
+		l.ids = append(l.ids, r.Id)
+	}
+}
+
+func (l *answerLog) SendBriefs(stamp *wire.Reply, answers []wire.Brief) {
+	l.encoder.SendBriefs(stamp, answers)
+	for i := range answers {
+		l.ids = append(l.ids, answers[i].ID)
+	}
+}
+
+// BenchmarkClosedLoop is `rowlock bench uniform` with one call in each transaction. Those of one table meet, and wait for one another.
+func BenchmarkClosedLoop(b *testing.B) {
+	for _, c := range []struct{ tables, callers, keys uint64 }{{1, 512, 30}, {1, 2048, 30}, {64, 2048, 30}, {4, 64, 100}} {
+		b.Run(fmt.Sprintf("tables=%d/callers=%d/keys=%d", c.tables, c.callers, c.keys), func(b *testing.B) {
+			const txns = 1 << 13
+			var requests [2 * txns][]byte // by id: each transaction's lock, and then its release
+			random := rand.New(rand.NewPCG(1, 2))
+			for txn := range uint64(txns) {
+				keys := make([]keyspace.Key, 1+random.Uint64N(c.keys))
+				for k := range keys {
+					keys[k] = keyspace.Int(random.Int64N(10_000_000))
+				}
+				keyspace.Sort(keys)
+				q := &wire.Request{Op: wire.Op_RELEASE, Sent: 1, Id: 2*txn + 1, Txn: 1<<20 + txn, Shard: uint32(random.Uint64N(c.tables)), Epoch: 1}
+				requests[q.Id], _ = q.MarshalVT()
+				q.Op, q.Table, q.Mode, q.Keys = wire.Op_LOCK, uint64(q.Shard), uint32(keyspace.Exclusive), keyspace.Pack(nil, slices.Compact(keys))
+				q.Id, q.Call, q.Floor, q.Born = 2*txn, 1, 1, 1
+				requests[q.Id], _ = q.MarshalVT()
+			}
+			runClosedLoop(b, int(c.tables), int(c.callers), requests[:])
+		})
+	}
+}
+
+func runClosedLoop(b *testing.B, shards, callers int, requests [][]byte) {
+	log, request := new(answerLog), new(wire.Request)
+	r, ss := newRig(b, Config{Shards: shards}), NewSession(log)
+	r.Receive(ss, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: tokenOf(1), Generation: 1, LeaseNs: int64(time.Hour)}}, r.now)
+	var unused []uint64
+	for id := 0; id < len(requests); id += 2 {
+		unused = append(unused, uint64(id))
+	}
+	var next []uint64
+	for done := 0; done < b.N; log.ids = log.ids[:0] {
+		if callers > 0 {
+			next, unused, callers = append(next, unused[:16]...), unused[16:], callers-16
+		}
+		r.now += 50_000
+		run, batch := r.BeginRun(ss, r.now), min(len(next), 64)
+		for _, id := range next[:batch] {
+			prefetch.Slice(requests[id]) // as if the kernel had just copied it
+		}
+		for _, id := range next[:batch] {
+			_ = request.Decode(requests[id])
+			run.Receive(request)
+		}
+		run.End()
+		r.Work(r.now)
+		next = next[batch:]
+		for _, id := range log.ids {
+			if id%2 == 0 {
+				next = append(next, id+1)
+			} else {
+				next, unused, done = append(next, unused[0]), append(unused[1:], id-1), done+1
+			}
+		}
 	}
 }
 
