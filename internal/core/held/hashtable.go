@@ -67,6 +67,15 @@ func (g *segment) probe(hash uint64) int {
 	return i
 }
 
+// mayHave is false only if t has none of the hashes. It takes no branch, so its cache misses overlap.
+func (t *hashTable) mayHave(hashes []uint64) bool {
+	var marked uint32
+	for _, hash := range hashes {
+		marked |= t.segments[t.position(hash)].home(hash).marks & markOf(hash)
+	}
+	return marked != 0
+}
+
 // find returns the number under hash, or 0.
 func (t *hashTable) find(hash uint64) uint32 {
 	g := t.segments[t.position(hash)]

@@ -2,6 +2,7 @@ package held
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -73,7 +74,7 @@ func (l *keyList) firstIn(r keyspace.Range) (k keyspace.Key, found bool) {
 // common yields the positions of those of keys that l has too. Each list leaps to the other's next key.
 func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i, j := 0, 0; i < len(keys); {
+		for i, j := l.passAbsent(keys), 0; i < len(keys); {
 			if j = l.seek(j, keys[i]); j == l.len() {
 				return
 			}
@@ -84,6 +85,27 @@ func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 			}
 		}
 	}
+}
+
+// passAbsent returns how many of the first keys l certainly lacks. Where two lists are scattered among each other, each leap
+// is a mispredicted branch or several. These searches take none, and overlap. They give up where leaps would pass many keys at once.
+func (l *keyList) passAbsent(keys []keyspace.Key) int {
+	if len(l.words) == 0 {
+		return 0
+	}
+	from, to := within(keys, keyspace.Range{Lo: l.at(0), Hi: l.at(l.len() - 1)})
+	to = min(to, from+4*len(l.words))
+	for i := from; i < to; i++ {
+		w, at := head(keys[i]), 0
+		for n := len(l.words); n > 1; n -= n / 2 {
+			_, below := bits.Sub64(w, l.words[at+n/2], 0)
+			at += n / 2 & int(below-1)
+		}
+		if l.words[at] == w {
+			return i
+		}
+	}
+	return to
 }
 
 // seek looks at the next two keys first, because lists that meet are often dense in each other.

@@ -51,7 +51,7 @@ const (
 	places
 )
 
-// maxPile is how many runs may lie over one key. Each costs every call there a search.
+// maxPile is how many runs may lie over one key. Each costs every call there a search, so a short one, which saves little, tolerates fewer.
 const maxPile = 4
 
 // A log tells a range whether to look at a holding's hashed records. It is never too narrow.
@@ -91,7 +91,7 @@ func (s *Store) choosePlace(r *record) {
 	switch {
 	case r.keys.len() < s.sizes.run:
 		r.place = hashed
-	case !r.table.trees[run].overlap(&Claim{Form: Explicit, Range: r.span}, allModes, maxPile):
+	case !r.table.trees[run].overlap(&Claim{Form: Explicit, Range: r.span}, allModes, min(1+r.keys.len()/(4*s.sizes.run), maxPile)):
 		r.place = run
 	case s.allowance > 0:
 		r.place = hashed
