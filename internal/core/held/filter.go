@@ -31,8 +31,8 @@ const (
 	checkBits  sharers = 0x7f << (2 * slotBits)
 	kindShift          = 29
 
-	// With 1.5 hashes for each bucket, one in 6,000 finds its bucket full. The most cells are what 16 bits can name.
-	leastCells, mostCells = 16 * ways, 1 << 16
+	// With 1.5 hashes for each bucket, one in 6,000 finds its bucket full. The most cells do for all slots.
+	leastCells, mostCells = 16 * ways, 1 << 18
 	mostHashes            = mostCells / 4
 )
 
@@ -83,7 +83,7 @@ func (f *filter) find(hash uint64, kinds modeSet) (slot uint16, count int) {
 }
 
 // add enters a slot under all the hashes, and notes their positions. It enters none if a bucket is full, or another may have one in a barred kind.
-func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, positions []uint16) bool {
+func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, positions []uint32) bool {
 	alone := sharers(kind)<<kindShift | oneSharer | sharers(slot)
 	for i, hash := range hashes {
 		first, tags := f.bucket(hash)
@@ -94,7 +94,7 @@ func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, pos
 				return false
 			}
 			if at, joined := f.join(slot, hash, kind, first, same); joined {
-				positions[i] = uint16(at)
+				positions[i] = uint32(at)
 				continue
 			}
 		}
@@ -104,7 +104,7 @@ func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, pos
 			return false
 		}
 		at := first + firstByte(empty)
-		f.tags[at], *f.cell(at), positions[i] = tag, alone|sharers(hash)&checkBits, uint16(at)
+		f.tags[at], *f.cell(at), positions[i] = tag, alone|sharers(hash)&checkBits, uint32(at)
 	}
 	return true
 }
@@ -122,14 +122,14 @@ func (f *filter) join(slot uint16, hash uint64, kind, first int, same uint64) (a
 }
 
 // empty is remove for a kind that is barred to itself, and so has no sharers.
-func (f *filter) empty(positions []uint16) {
+func (f *filter) empty(positions []uint32) {
 	tags := f.tags
 	for _, at := range positions {
 		tags[at] = 0
 	}
 }
 
-func (f *filter) remove(slot uint16, positions []uint16) {
+func (f *filter) remove(slot uint16, positions []uint32) {
 	for _, at := range positions {
 		if c := f.cell(int(at)); c.count() == 1 {
 			f.tags[at] = 0

@@ -32,8 +32,8 @@ type Thin struct {
 	// What the transaction had once this was granted: in the table, there in the sharing modes, and in the shard.
 	entries, sharing, weight uint8
 
-	idCell [1]uint16 // positions in the filter
-	cells  [ShortEntries]uint16
+	idCell [1]uint32 // positions in the filter
+	cells  [ShortEntries]uint32
 
 	Label          string // its user's, like the next two
 	Priority, Born int64
