@@ -202,6 +202,7 @@ func (s *Shard) uncount(h *seat) {
 	g := h.gate
 	h.count(-1)
 	g.carried += cmp.Compare(g.holders[running], g.carried)
+	h.table.carried += cmp.Compare(h.table.holdings-h.table.waiting-h.table.waitingHolders, h.table.carried)
 	switch {
 	case h.permit == forfeited && g.keptOut > 0:
 		g.penalize()

@@ -13,7 +13,7 @@ func (w *Wait) meetsClosedGate() bool { return w.standing == newcomer && w.holdi
 
 // isShutOut is for a newcomer.
 func (h *seat) isShutOut() bool {
-	if h.permit == noPermit && h.table.standsBy(0) {
+	if h.permit == noPermit && h.gate.sharded && (h.table.standsBy(0) || h.table.hasProvenRoom()) {
 		h.permit = exempt
 	}
 	return h.permit != exempt && h.gate.closed()
@@ -98,6 +98,7 @@ func (s *Shard) noteParked(w *Wait, o *obstacle) {
 	}
 	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {
 		g.payForConflict()
+		w.holding.table.carried /= 2
 	}
 }
 

@@ -113,6 +113,7 @@ type table struct {
 	holdings       int
 	waiting        int // with manner WAIT
 	waitingHolders int
+	carried        int // as in a gate, but halved by each conflict
 }
 
 // A holding is what waits have to do with one branch in one table.

@@ -10,6 +10,8 @@ import "cmp"
 //  2. A table in which nobody waits, in this shard, is no part of the jam, and its newcomers need no permit.
 //     But at the start of a burst nobody waits in any table yet. So that holds only once deep waits have closed the gate,
 //     or it has stayed closed from one tick to the next.
+//  3. Nor do they in a table that has shown that it carries many holders who do not meet. A call that spans a dozen shards
+//     would otherwise find one of their gates empty nearly every time. More permits would let in a burst at any other table.
 //
 // Whole tables do worse under these rules: see journal/jams.md.
 
@@ -35,6 +37,10 @@ func (tb *table) standsBy(own int) bool {
 	g := tb.gate
 	burstIsOver := g.jammed() || g.permits < 0 || g.closedTicks > 1
 	return g.sharded && burstIsOver && tb.waiting == own && tb.waitingHolders == 0
+}
+
+func (tb *table) hasProvenRoom() bool {
+	return tb.carried >= tb.gate.few && tb.holdings < 4*tb.carried && !tb.gate.jammed()
 }
 
 // letBystandersIn is for those that came too early to be told apart, or while another call waited in their table.
