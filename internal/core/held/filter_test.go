@@ -11,7 +11,7 @@ func TestFilterMissesNoGrantAndEndsEmpty(t *testing.T) {
 	type grant struct {
 		hashes    []uint64
 		kind      int
-		positions [3]uint16
+		positions [3]uint32
 	}
 	f, random := newFilter(2*ways), rand.New(rand.NewPCG(1, 2))
 	hash := func() uint64 { return random.Uint64() & (3<<56 | 1<<(2*slotBits) | 1<<40 | ways) }

@@ -77,7 +77,7 @@ func (s *Store) inflateInTheWay(table *Table, c *Claim, yield func(*Holding) boo
 	}
 	unknown, span := c.Form != Keys, c.Range // some are in the way whose slots the filter does not tell
 	for _, k := range c.Keys {
-		switch slot, count := s.thin.filter.find(table.hashThin(k), against[c.Mode]); {
+		switch slot, count := s.thin.filter.find(table.hash(k), against[c.Mode]); {
 		case count > 1:
 			unknown, span = true, boundsOf(c.Keys)
 		case count == 1 && !visit(s.thin.slots[slot]):

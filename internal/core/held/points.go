@@ -1,9 +1,8 @@
 package held
 
 import (
-	"cmp"
-	"hash/maphash"
 	"slices"
+	"sort"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -15,7 +14,6 @@ type points struct {
 	records     directory[record]
 	crowds      directory[crowd]
 	spareCrowds pool[crowd]
-	seed        maphash.Seed // decides no order, so a simulation replays although it is random
 }
 
 const crowdBit = 1 << 31
@@ -38,15 +36,19 @@ func groupOf(modeIndex int, era uint64) uint64 { return uint64(modeIndex)<<eraBi
 
 func (r *record) member() member { return member{groupOf(r.mode.Index(), r.era), r.call, r.id} }
 
-// search returns where m is, or belongs.
+func (m member) before(o member) bool {
+	return m.group < o.group || m.group == o.group && (m.call < o.call || m.call == o.call && m.id < o.id)
+}
+
+// search returns where m is, or belongs. Mostly the newest joins and the oldest leaves.
 func (c *crowd) search(m member) int {
-	i, _ := slices.BinarySearchFunc(c.members, m, func(a, b member) int {
-		if a.group != b.group {
-			return cmp.Compare(a.group, b.group)
-		}
-		return cmp.Or(cmp.Compare(a.call, b.call), cmp.Compare(a.id, b.id))
-	})
-	return i
+	switch n := len(c.members); {
+	case c.members[n-1].before(m):
+		return n
+	case !c.members[0].before(m):
+		return 0
+	}
+	return sort.Search(len(c.members), func(i int) bool { return !c.members[i].before(m) })
 }
 
 // between returns the members of the groups that are at least from, and below to.
@@ -68,19 +70,13 @@ func (c *crowd) leave(m member) {
 }
 
 // hash never gives two words of one table the same value.
-func (p *points) hash(t *Table, k keyspace.Key) uint64 {
-	w, whole := k.Word()
-	if !whole {
-		w = maphash.Comparable(p.seed, k)
-	}
-	return t.hashWord(w)
-}
+func (t *Table) hash(k keyspace.Key) uint64 { return t.hashWord(k.Fold(t.salt)) }
 
 func (t *Table) hashWord(w uint64) uint64 { return keyspace.Mix(w ^ t.salt) }
 
 // find returns the record or the crowd that may have k.
 func (p *points) find(t *Table, k keyspace.Key) (*record, *crowd) {
-	switch who := p.cells.find(p.hash(t, k)); {
+	switch who := p.cells.find(t.hash(k)); {
 	case who == 0:
 		return nil, nil
 	case who&crowdBit == 0:
@@ -107,7 +103,7 @@ func (p *points) add(r *record) {
 		p.addHash(r, r.table.hashWord(w))
 	}
 	for _, k := range r.keys.keys {
-		p.addHash(r, p.hash(r.table, k))
+		p.addHash(r, r.table.hash(k))
 	}
 }
 
@@ -134,7 +130,7 @@ func (p *points) remove(r *record) {
 		p.removeHash(r, r.table.hashWord(w))
 	}
 	for _, k := range r.keys.keys {
-		p.removeHash(r, p.hash(r.table, k))
+		p.removeHash(r, r.table.hash(k))
 	}
 }
 

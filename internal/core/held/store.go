@@ -2,7 +2,6 @@ package held
 
 import (
 	"cmp"
-	"hash/maphash"
 	"time"
 
 	"rowlock/internal/core/keyspace"
@@ -93,7 +92,7 @@ func NewStore(config Config) *Store {
 	return &Store{
 		config: config,
 		tables: map[keyspace.Table]*Table{},
-		points: points{cells: newHashTable(), seed: maphash.MakeSeed()},
+		points: points{cells: newHashTable()},
 		sizes:  sizes{run: 64, record: maxRecordKeys, staged: 1 << 15},
 	}
 }

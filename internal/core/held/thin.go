@@ -131,7 +131,7 @@ func (s *Store) GrantThin(table *Table, a *ThinAsk) *Thin {
 	}
 	t := g.unused[len(g.unused)-1]
 	last, plain := s.tallyThin(t, table, a)
-	if !plain || !t.noteKeys(table, a) || s.meetsRecord(table, t, a) || !s.admitBelow(int64(t.bytes+t.extra), s.config.Memory.crowdedAbove()) {
+	if !plain || !t.noteKeys(table, a) || s.meetsRecord(table, a) || !s.admitBelow(int64(t.bytes+t.extra), s.config.Memory.crowdedAbove()) {
 		return nil
 	}
 	barred := against[a.Mode]
@@ -202,19 +202,13 @@ func (t *Table) hashKeys(hashes []uint64, keys *keyList) {
 		hashes[i] = t.hashWord(w)
 	}
 	for i, k := range keys.keys {
-		hashes[i] = t.hashThin(k)
+		hashes[i] = t.hash(k)
 	}
 }
 
-// hashThin follows from the seed, unlike points.hash, since an error of the filter changes the course of a simulation.
-func (t *Table) hashThin(k keyspace.Key) uint64 { return t.hashWord(k.Fold(t.salt)) }
-
 // meetsRecord reports whether any holding is in the way of a.
-func (s *Store) meetsRecord(table *Table, t *Thin, a *ThinAsk) bool {
-	if len(table.holdings) == 0 {
-		return false
-	}
-	if words := len(t.keys.words); words > 0 && table.trees == [hashed]trees{} && !s.points.cells.mayHave(a.hashes[:words]) {
+func (s *Store) meetsRecord(table *Table, a *ThinAsk) bool {
+	if len(table.holdings) == 0 || table.trees == [hashed]trees{} && !s.points.cells.mayHave(a.hashes[:len(a.Keys)]) {
 		return false
 	}
 	s.outsider.Table, s.claim[0] = table, Claim{Mode: a.Mode, Keys: a.Keys}

@@ -159,9 +159,11 @@ func (k Key) String() string {
 type Range struct{ Lo, Hi Key }
 
 // Prefix returns the range of the keys that begin with prefix.
-func Prefix(prefix []byte) Range {
+func Prefix(prefix []byte) Range { return Range{Bytes(prefix), lastWith(prefix)} }
+
+func lastWith(prefix []byte) Key {
 	last := append(make([]byte, 0, MaxKeyLen), prefix...)
-	return Range{Bytes(prefix), Bytes(append(last, greatestKey[min(len(prefix), MaxKeyLen):]...))}
+	return Bytes(append(last, greatestKey[min(len(prefix), MaxKeyLen):]...))
 }
 
 var greatestKey = strings.Repeat("\xff", MaxKeyLen)

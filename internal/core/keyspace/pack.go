@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -12,6 +13,10 @@ const (
 	packedWords = 0 // 8 bytes each
 	packedBytes = 1 // each with its length as a uvarint in front
 )
+
+// In a list of a few ranges' ends, this length stands for the last key that begins with the one before, which would take a KiB.
+// A longer list could unpack to megabytes.
+const endOfPrefix, mostEnds = MaxKeyLen + 1, 32
 
 var errPacked = errors.New("malformed or oversized key")
 
@@ -30,8 +35,15 @@ func Pack(b []byte, keys []Key) []byte {
 
 func packBytes(b []byte, keys []Key) []byte {
 	b = append(b, packedBytes)
-	for _, k := range keys {
+	var before []byte
+	for i, k := range keys {
+		start := len(b)
 		b = k.Append(binary.AppendUvarint(b, uint64(k.Len())))
+		own := b[len(b)-k.Len():]
+		if len(own) == MaxKeyLen && i%2 == 1 && i < mostEnds && bytes.HasPrefix(own, before) && string(own[len(before):]) == greatestKey[len(before):] {
+			b = binary.AppendUvarint(b[:start], endOfPrefix)
+		}
+		before = own
 	}
 	return b
 }
@@ -58,12 +70,17 @@ func unpack(keys []Key, b []byte, joint *strings.Builder) ([]Key, error) {
 	if form != packedBytes {
 		return keys, errPacked
 	}
-	for len(b) > 0 {
+	var key []byte
+	for i := 0; len(b) > 0; i++ {
 		size, n := binary.Uvarint(b)
+		if size == endOfPrefix && i%2 == 1 && i < mostEnds {
+			keys, b = append(keys, lastWith(key)), b[n:]
+			continue
+		}
 		if n <= 0 || size > MaxKeyLen || int(size) > len(b)-n {
 			return keys, errPacked
 		}
-		if key := b[n : n+int(size)]; joint == nil || size <= 8 {
+		if key = b[n : n+int(size)]; joint == nil || size <= 8 {
 			keys = append(keys, Bytes(key))
 		} else {
 			start := joint.Len()
