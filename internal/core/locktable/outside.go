@@ -98,7 +98,7 @@ func (s *Shard) noteParked(w *Wait, o *obstacle) {
 	}
 	if g.conflict = conflictTicks; !queued && !o.cause.standsStill() {
 		g.payForConflict()
-		w.holding.table.carried /= 2
+		w.holding.table.carried = 0
 	}
 }
 

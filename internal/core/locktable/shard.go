@@ -113,7 +113,7 @@ type table struct {
 	holdings       int
 	waiting        int // with manner WAIT
 	waitingHolders int
-	carried        int // as in a gate, but halved by each conflict
+	carried        int // as in a gate, but each conflict begins it anew
 }
 
 // A holding is what waits have to do with one branch in one table.
