@@ -6,7 +6,7 @@
 - **Deciding number.** 600 nodes with TLS, on coordinators with 0.4 of a core each, had 17,500 connections made to each and had not formed after 38 s. With the retries bounded they had 2,800, and formed in 25 s.
 - **Status.** It stands. [On separate machines](#on-separate-machines) 1,000 nodes formed a cluster in 19 s, on coordinators that were nearly full.
 
-*The code of what lost.* Three patches are in `figures`, and are named below. Asking only a majority was not built: it saves two fifths at most, and a lost coordinator would delay every lease.
+*The code of what lost.* Four patches are in `figures`, and are named below. Asking only a majority was not built: it saves two fifths at most, and a lost coordinator would delay every lease.
 
 ## The rig
 
@@ -65,6 +65,18 @@ A starved node asks for a lease of 1.2 to 3 s, and its failover waits for that. 
 - A feed whose connection dies alone, without a word, is noticed after 3.7 s. The other searchers have its edges meanwhile.
 - `rowlock status` takes up to 52 s, and not 7, to name a node that cannot reach etcd.
 
-## What is left
+## After a lost quorum
 
-If small coordinators lose their quorum altogether, every node still calls each of them once a second, as the rule that they must listen to all nodes requires. With TLS that kept starved ones from recovering in these runs.
+Small coordinators with TLS [never got a lost quorum back](bugs/a-crowd-kept-small-coordinators-from-a-new-quorum.md). To show that, 400 nodes and 64 shards ran on eight idle cores.
+Each coordinator was held to a quarter of a core by stopping and continuing it, at which the formed cluster went on granting. Two of three were then killed and started again.
+
+| | all shards grant again | connections made until then |
+| --- | --- | --- |
+| before | not in 45 s | 35,500 |
+| A node does not call while its handshake is unfinished, and gives that a minute. | not in 45 s | 11,900 |
+| And over 100 callers call less often, down to once in 4 s, and leave etcd alone for longer. | 28 s | 9,900 |
+| And they take turns at an etcd that has been started afresh, 25 a second. | 30 and 20 s | 9,300 and 6,900 |
+| The same, with all of five coordinators killed. | 21 s | 11,200 |
+
+A fifth of a coordinator's time went on handshakes at an etcd port with no member behind it. We guessed that closing those connections at once would help (`no-handshake-without-a-member.patch`).
+The new group came no sooner, since the coordinator that had survived was the slow one. That run had no turns yet, and the nodes that then joined together kept it from serving within 45 s.

@@ -67,7 +67,7 @@ No change loosens a check of exclusion, fences or the bound.
 | A shed call is judged by what was held when it was refused. A new edge restarts "waits for nobody". A crash lasts until a failover that a late message has put off. | Each mends a false alarm, and is narrow. |
 | A call in a crowd moves 32 times before it keeps its keys, and holders hear of its other keys 100 ms later. Three tests of the lock table follow that. | A changed rule 4.6. The grant is still required, and the simulator's bounds on starving and yielding are as before. |
 | After a long outage new calls pass the backlog, so its test no longer wants them behind it. | A changed rule 22.2. They must now take under 2 ms. The two calls at the boundary need only be granted. |
-| `lab/check` counts a mirrored call as passed over only from the end of the nodes' faults. | The reviewing model's own change, made [after a run had failed](tests-that-fail-by-chance.md#after-the-work-on-speed), so another model read it. The old check contradicted rule 26.7. The new one is looser than that rule, since any fault of a node counts. It spares no other call, and no check of safety. |
+| `lab/check` counts a mirrored call as passed over only from the end of the nodes' faults. | The reviewing model's own change, made [after a run had failed](tests-that-fail-by-chance.md#after-the-work-on-speed), so another model read it. The old check contradicted rule 26.7. That one was looser than the rule, since any fault of a node counted. A third model replaced it: the owner must now be seen without etcd. |
 | The room after a surge grows back over 2 s, where it stayed small. | A changed policy, with exact figures as before. |
 
 ### As strict

@@ -69,5 +69,5 @@ The lanes were run once more, by a model, partly on twelve cores that had ten to
 | the benchmark's `large-step` | lost leases, under the race detector | Lack of CPU: it took 17 s, and otherwise takes 2.4 s at both commits. |
 | promises hold under faults | once in eight runs, a settlement's call was "passed over" | The checker was wrong. The logs show that the standby had stopped while etcd was away, and that the answer came as etcd returned. That is rule 26.7. |
 
-Only the last changed a check. For a call that may be mirrored, the 1.5 s now count from the end of the nodes' faults.
-That is looser than the rule, since a history does not say which fault took etcd away. Three new scripts in `lab/check/testdata/survival` show what is still caught.
+Only the last changed a check. For a call that may be mirrored, the 1.5 s at first counted from the end of the nodes' faults.
+That was looser than the rule. A run now records which owners etcd does not answer, and the time counts from when the call's own was last seen so. `lab/check/testdata/survival` has the cases.

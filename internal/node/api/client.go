@@ -20,7 +20,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/wire"
@@ -41,8 +40,8 @@ type Client struct {
 	HTTP    *http.Client
 	Cluster func() string // if set, names the only cluster whose nodes may answer
 
-	certs      *certs.Folder
-	handshaken *atomic.Int64 // the clock.Time of its latest handshake; nil without TLS
+	certs *certs.Folder
+	tls   *tlsDialer // nil without TLS
 }
 
 // NewClient returns a Client that presents the certificates in dir, or none if that is empty.
@@ -58,8 +57,8 @@ func NewClient(dir string) (Client, error) {
 func Over(t *http.Transport, folder *certs.Folder) Client {
 	c := Client{HTTP: &http.Client{Transport: t}, certs: folder}
 	if folder != nil {
-		dialer := &tlsDialer{folder: folder}
-		c.handshaken, t.DialTLSContext = &dialer.handshaken, dialer.dial
+		c.tls = &tlsDialer{folder: folder}
+		t.DialTLSContext = c.tls.dial
 	}
 	return c
 }
@@ -118,7 +117,7 @@ func (c Client) do(ctx context.Context, method, addr, path string, body io.Reade
 
 func (c Client) newRequest(ctx context.Context, method, addr, path string, body io.Reader) (*http.Request, error) {
 	scheme := "http://"
-	if c.handshaken != nil {
+	if c.tls != nil {
 		scheme = "https://"
 	}
 	req, err := http.NewRequestWithContext(context.WithValue(ctx, wantedKey{}, ctx), method, scheme+addr+path, body)

@@ -14,7 +14,7 @@ func TestADialThatIsGivenUpBehindAHandshakeMakesNoConnection(t *testing.T) {
 	}
 	defer l.Close()
 	var d tlsDialer
-	d.underWay.Store(l.Addr().String(), t.Context())
+	d.latest.Store(l.Addr().String(), &handshake{holding: t.Context()})
 	request, giveUp := context.WithCancel(t.Context())
 	giveUp()
 	if _, err := d.dial(context.WithValue(t.Context(), wantedKey{}, request), "tcp", l.Addr().String()); !errors.Is(err, context.Canceled) {

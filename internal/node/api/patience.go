@@ -14,10 +14,10 @@ const mostPatience = 10 * time.Second
 // for this process's CPU, and to repeat that would make the queue longer.
 func (c Client) Await(ctx context.Context, d time.Duration) error {
 	for began, left := clock.Now(), d; ; {
-		if err := clock.Sleep(ctx, left); err != nil || c.handshaken == nil {
+		if err := clock.Sleep(ctx, left); err != nil || c.tls == nil {
 			return err
 		}
-		if left = min(clock.Time(c.handshaken.Load()).Add(d), began.Add(mostPatience)).Sub(clock.Now()); left <= 0 {
+		if left = min(clock.Time(c.tls.handshaken.Load()).Add(d), began.Add(mostPatience)).Sub(clock.Now()); left <= 0 {
 			return nil
 		}
 		waited := clock.Now().Sub(began)
@@ -29,7 +29,7 @@ func (c Client) Await(ctx context.Context, d time.Duration) error {
 func (c Client) MayBeBehind(since clock.Time) bool {
 	const lately = 250 * time.Millisecond
 	now := clock.Now()
-	return c.handshaken != nil && now.Sub(clock.Time(c.handshaken.Load())) < lately && now.Sub(since) < mostPatience
+	return c.tls != nil && now.Sub(clock.Time(c.tls.handshaken.Load())) < lately && now.Sub(since) < mostPatience
 }
 
 // DialWithin returns a context that ends when Await would.

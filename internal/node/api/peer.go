@@ -32,6 +32,8 @@ type Hello struct {
 	Etcd   []string           `json:"etcd,omitempty"`   // for a Founding greeting: its --etcd
 	// ListensMs is how much longer the nodes that have it as a seed may need to greet it, since it has only just started.
 	ListensMs int64 `json:"listens_ms,omitempty"`
+	// Callers is how many nodes have lately sent it a Greeting with Has, if this one had that too.
+	Callers int `json:"callers,omitempty"`
 }
 
 // Latest returns all that the node knows of its cluster.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -14,7 +13,6 @@ import (
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 )
 
@@ -105,8 +103,7 @@ const answerLasts = coordinator.CallAfter - coordinator.CallEvery + time.Millise
 func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var called sync.Map // the addresses that are being called, or have just answered
-	var spared sync.Map // by address: until when, since it has answered late
+	var spared sync.Map // by address: until when, since it has answered or may be about to
 	rests := rests{etcd: g.Etcd}
 	for rests.putOff(); clock.Sleep(ctx, coordinator.CallEvery) == nil; {
 		if hasQuorum() {
@@ -123,30 +120,21 @@ func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 			if g.Linked != nil && g.Linked(addr) {
 				g.noNews.Store(int64(clock.Now()))
 				continue
-			} else if until, ok := spared.Load(addr); ok && clock.Now() < until.(clock.Time) {
-				continue
-			} else if _, already := called.LoadOrStore(addr, nil); already {
+			} else if until, ok := spared.Load(addr); ok && clock.Now() < until.(clock.Time) || g.Peers.AwaitsHandshake(addr) {
 				continue
 			}
+			lostAt := clock.Now().Add(greetWithin)
+			spared.Store(addr, lostAt)
 			calls.Go(func() {
-				defer called.Delete(addr)
-				began, prompt := clock.Now(), make(chan bool, 1)
-				calls.Go(func() {
-					said, stopped := g.compare(ctx, abandonAfter, []string{addr})
-					if h, answered := said[addr]; answered && !isCoordinator {
-						g.noteCoordinator(h, &rests)
-					}
-					if now := clock.Now(); len(said) > 0 && now.Sub(began) > greetWithin {
-						spared.Store(addr, now.Add(answerLasts))
-					}
-					prompt <- len(said) > 0 || stopped
-				})
-				select {
-				case answered := <-prompt:
-					if answered {
-						clock.Sleep(ctx, answerLasts)
-					}
-				case <-time.After(greetWithin): // it may have been lost
+				said, stopped := g.compare(ctx, abandonAfter, []string{addr})
+				h, answered := said[addr]
+				if answered && !isCoordinator {
+					g.noteCoordinator(h, &rests)
+				}
+				if answered || stopped {
+					spared.Store(addr, clock.Now().Add(answerLasts+crowdPause(crowdOf(h))))
+				} else {
+					spared.CompareAndDelete(addr, lostAt)
 				}
 			})
 		}
@@ -154,14 +142,14 @@ func (g *Greeter) CallCoordinators(ctx context.Context, hasQuorum func() bool) {
 }
 
 func (g *Greeter) noteCoordinator(h api.Hello, rests *rests) {
-	if h.Serves() {
+	if rests.isTurnToTry(h) {
 		rests.putOff()
 	}
 	disk := g.Supervisor.Disk()
 	theirs := h.Latest()
 	goesOnWithoutIt := h.Serves() && theirs.Cluster.Group == disk.Cluster.Group && g.hasNotSeen(theirs)
 	if theirs.Cluster.ID == disk.Cluster.ID && !disk.MissedMove(theirs) && !goesOnWithoutIt {
-		g.noNews.Store(int64(clock.Now()))
+		g.noNews.Store(int64(clock.Now().Add(crowdPause(crowdOf(h)))))
 	} else {
 		g.noNews.Store(0)
 	}
@@ -178,40 +166,6 @@ func (g *Greeter) hasNotSeen(c record.Checkpoint) bool {
 func (g *Greeter) HearsCoordinator() bool {
 	last := clock.Time(g.noNews.Load())
 	return last != 0 && clock.Now().Sub(last) < 3*coordinator.CallAfter
-}
-
-const (
-	// restAfter outlasts an election, and the start of coordinators that all come back at once.
-	restAfter = 2 * time.Second
-	// restFor is how long a node then leaves etcd alone, unless a coordinator says that it serves. It may be that etcd
-	// answers while those that serve cannot be greeted, so between two rests it tries for tryFor.
-	restFor, tryFor = 8 * time.Second, time.Second
-)
-
-// rests decides when a node that is no coordinator does not try etcd, and goes by the answers to its calls.
-type rests struct {
-	etcd *store.Store // may be nil
-
-	mu   sync.Mutex
-	next clock.Time
-}
-
-func (r *rests) putOff() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.next = clock.Now().Add(restAfter); r.etcd != nil {
-		r.etcd.Wake()
-	}
-}
-
-func (r *rests) takeIfDue() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if now := clock.Now(); now >= r.next && r.etcd != nil {
-		lasts := restFor/2 + rand.N(restFor) // so that the nodes do not all try together
-		r.etcd.Rest(lasts)
-		r.next = now.Add(lasts + tryFor)
-	}
 }
 
 // compareEvery bounds how long a second cluster goes on once it can reach the real one.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -20,6 +22,7 @@ import (
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/certs"
 	"rowlock/internal/node/api"
 )
 
@@ -130,5 +133,71 @@ func TestACoordinatorThatIsSlowIsGivenNoMoreWork(t *testing.T) {
 					takes, calls, abandoned, elsewhere, g.HearsCoordinator())
 			}
 		})
+	}
+}
+
+// served is a coordinator in this process.
+type served struct {
+	*Greeter
+	calls atomic.Int32
+}
+
+func (s *served) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.calls.Add(1)
+	var greeting api.Greeting
+	if err := json.NewDecoder(r.Body).Decode(&greeting); err != nil {
+		return nil, err
+	}
+	hello, _ := s.Hello(r.Context(), greeting)
+	body, err := json.Marshal(hello)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+func TestALargeCrowdCallsACoordinatorNoMoreOftenThanASmallOne(t *testing.T) {
+	for _, nodes := range []int{100, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			called := new(served)
+			called.Greeter, _ = besideACoordinator()
+			for i := range nodes {
+				g, _ := besideACoordinator()
+				g.Self.Addr, g.Peers.HTTP.Transport = fmt.Sprint("caller:", i), called
+				go g.CallCoordinators(t.Context(), noQuorum)
+			}
+			time.Sleep(4 * time.Second)
+			before := called.calls.Load()
+			time.Sleep(6 * time.Second)
+			if n := called.calls.Load() - before; n < 500 || n > 700 {
+				t.Errorf("%d nodes made %d calls in 6 s", nodes, n)
+			}
+		})
+	}
+}
+
+// Its kernel takes connections, and nothing reads them. A slow machine can only lower the count.
+func TestACoordinatorThatIsBehindWithItsHandshakesGetsNoPileOfThem(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	authority, dir := certs.Authority{Dir: t.TempDir()}, t.TempDir()
+	if err := errors.Join(authority.Create(), authority.Issue(dir, certs.Identity{Role: certs.Node, Name: "n1"}, time.Hour, "127.0.0.1")); err != nil {
+		t.Fatal(err)
+	}
+	disk := membership.Disk{Checkpoint: record.Checkpoint{Coordinators: record.Coordinators{Nodes: []record.Node{{Addr: l.Addr().String()}}}}}
+	g := &Greeter{Draining: func() bool { return false }, Supervisor: coordinator.New(coordinator.Config{Disk: disk})}
+	if g.Peers, err = api.NewClient(dir); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	go func() { g.CallCoordinators(ctx, noQuorum); l.Close() }()
+	begun := 0
+	for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+		defer conn.Close()
+		begun++
+	}
+	if begun < 1 || begun > 2 {
+		t.Errorf("%d handshakes were begun in 4 s", begun)
 	}
 }

@@ -12,6 +12,7 @@
 //  3. A node without a quorum calls every coordinator, and says how far it has got. One that is behind asks it for the rest (canvass.go).
 //     It spares one that still speaks on its lease link, and so has not started from an old folder.
 //     If that lasts, a node that is no coordinator leaves etcd alone, most of the time, until one of them says that it serves.
+//     The answers say how many call, and a large crowd does all this less often (crowd.go).
 //  4. A coordinator that has a quorum does the same with its seeds, the other coordinators and the former ones, in case either side is a
 //     second cluster. It learns only from one that knows of a move that its own group does not.
 //  5. Every node calls each of its seeds once a second, unless that grants its lease: it may have come back empty. A node that has
@@ -63,6 +64,7 @@ type Greeter struct {
 	silent     silent
 	informants informants
 	callers    callers
+	crowd      crowd
 }
 
 // Hello answers a greeting.
@@ -92,6 +94,7 @@ func (g *Greeter) Hello(_ context.Context, from api.Greeting) (h api.Hello, err 
 	if from.Has != nil {
 		g.noteCaller(from)
 		h = brief(h)
+		h.Callers = int(g.crowd.add(from.Addr))
 	}
 	return h, nil
 }
