@@ -23,3 +23,6 @@ One way was only weighed. To send no part until all its links are open would pas
 In the marked test both parts had in fact left, and one was refused unheard. Such a `TRY` now leaves a shadow, and that scene passes as `TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard`. The marked test now cuts the client off from the other owner.
 
 **Why it stays open.** For a whole call that never left, this is [a limit of any protocol](../lost-waits.md#what-no-protocol-can-do). For a part it is not, since each part could carry the keys of all the others. That would multiply the bytes of every spanning call under a longer lease, and was not built. `TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft` checks that the lease does end it.
+
+**Its twin.** Of [a wait that was lost with its owner](../lost-waits.md), the searchers keep only the holders that it had. A cycle through a later holder of its keys is not seen (`TestACycleThroughALostWaitEndsInTimeThoughItsKeyHasChangedHands`). The oracle has always allowed that, and a reading of its allowances found it.
+A fix needs every key of every wait at the searchers. It would also have to know that the wait was not granted at the last moment, which behind a short holder is likely. It was not tried.

@@ -330,7 +330,7 @@ func (r *run) loseBlockers(shard int) {
 	}
 }
 
-// isKnown allows for the known issue of rule 12.6. It reports whether a process that has not failed could know of n, other than its client.
+// isKnown is rule 12.6, and allows for the known issue of a request that no running owner has. It reports whether a process that has not failed could know of n, other than its client.
 func (r *run) isKnown(n need) bool {
 	return slices.ContainsFunc(n.call.blockers, func(b blocker) bool { return b.need == n && (!b.lost || r.HasSearcherFrom(b.reported)) })
 }

@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A lostWait has a transaction with a long lease wait for a durable one, which is the weaker. Each holds key 1 of its table.
@@ -308,4 +309,15 @@ func TestAYoungWaitGoesToAllSearchersWhenItsKeyPassesToAMirroredHolder(t *testin
 	d.Pause(&d.Nodes[0].first.coordinator.Process, time.Minute)
 	d.Crash(&d.etcd.shards[tables[1]].owner.node.Process, true)
 	d.wantCycleEnded(t, durable, tables[0], 1)
+}
+
+func TestACycleThroughALostWaitEndsInTimeThoughItsKeyHasChangedHands(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newLostWait(1)
+	s.Pause(&s.waiter.client.Process, 20*time.Second)
+	s.failOver()
+	s.holder.release()
+	next := s.begin(s.Clients[1])
+	s.take(next, s.awaited, 1)
+	s.wantCycleEnded(t, next, s.held, 1)
 }
