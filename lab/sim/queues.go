@@ -81,7 +81,7 @@ func (r *run) mayReserve(v *view, w wait) claim {
 	}
 	if long && w.retreats <= wire.RetreatsForLongHolders {
 		for _, o := range v.waits { // it may be stuck through one of these
-			if o.table == w.table && o.txn != w.txn && o.manner == wire.Manner_WAIT && v.isBlocked(o.ask) {
+			if o.table == w.table && o.txn != w.txn && o.manner == wire.Manner_WAIT && (v.isBlocked(o.ask) || o.ask == w.ahead && o.isRange()) {
 				contested |= o.need.all
 			}
 		}

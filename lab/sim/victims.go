@@ -74,7 +74,7 @@ func (r *run) judgeVerdict(t *txn, shard int) {
 		r.fail(RealCycle, "%s is told: %v", t, report)
 	}
 	first := cycles[0]
-	if cycles = slices.DeleteFunc(cycles, r.runsThroughPart); len(cycles) == 0 {
+	if cycles = slices.DeleteFunc(cycles, func(c []*edge) bool { return r.runsThroughPart(c, report.Cycle) }); len(cycles) == 0 {
 		r.fail(Parts, "%s is the victim of %v", t, first)
 	}
 	first = cycles[0]
@@ -121,25 +121,26 @@ func (r *run) findCycles(waits []deadlock.Wait, sofar []*edge, begin, end int, f
 }
 
 // runsThroughPart reports whether the cycle could have been ended by giving back a part of a call that waits on it.
-func (r *run) runsThroughPart(cycle []*edge) bool {
+func (r *run) runsThroughPart(cycle []*edge, shown []deadlock.Wait) bool {
 	for i, in := range cycle {
 		out := cycle[(i+1)%len(cycle)]
 		unheeded := func(c recall) bool {
 			return c.shard == in.shard && r.Now-c.at >= fast(recallPatience) && !r.calm(out.txn.client, c.at)
 		}
-		if in.part == out.call && !r.mayReplan(in) && !out.firm && !slices.ContainsFunc(out.recalls, unheeded) {
+		if in.part == out.call && !r.wasReplanned(in, shown[i]) && !out.firm && !slices.ContainsFunc(out.recalls, unheeded) {
 			return true
 		}
 	}
 	return false
 }
 
-// mayReplan reports whether the wait of e may need a replacement that keeps gaps. That is planned again in the step of a verdict,
-// and can then go round the part and meet another lock of the same holder.
-func (r *run) mayReplan(e *edge) bool {
-	limits, holder := r.tables[e.table].limits, e.holder
-	another := func(q *request) bool { return q.call != e.part && q.table == e.table }
-	return limits.KeepGaps && e.txn.entries[e.table] > limits.Budget && slices.ContainsFunc(holder.made, another)
+// wasReplanned is for a wait whose replacement keeps gaps. That is planned again in the step of a verdict, which no view shows.
+// It may then have gone round the part, if the verdict names a lock that another call of the holder has.
+func (r *run) wasReplanned(e *edge, shown deadlock.Wait) bool {
+	another := func(l record) bool {
+		return l.txn == e.holder && l.table == e.table && e.holder.callOf(l.number) != e.part && l.conflicts(claimOf(spanOf(shown.Keys), shown.Mode))
+	}
+	return r.tables[e.table].limits.KeepGaps && shown.Gap && slices.ContainsFunc(r.views[e.shard].records, another)
 }
 
 // hasWeaker reports whether some member is weaker than the first.

@@ -168,7 +168,7 @@ func (r *run) Opened(n *world.Node, shard int) {
 			t.hosts, v.earlier = t.hosts|n.Host, append(v.earlier, t.waited...)
 		}
 	}
-	v.earlier = slices.DeleteFunc(v.earlier, func(e *edge) bool { return e.shard != shard || !e.holder.present })
+	v.earlier = slices.DeleteFunc(v.earlier, func(e *edge) bool { return e.shard != shard })
 	was := *v
 	was.branches = slices.Clone(v.branches)
 	r.look(shard)
@@ -215,7 +215,7 @@ func (r *run) look(shard int) {
 		if v.meets(e) {
 			e.metUntil = r.Now
 		}
-		return !e.holder.present && r.Now-e.metUntil > oldestCycle
+		return !e.holder.present && e.holder.cause != nil && r.Now-e.metUntil > oldestCycle
 	})
 	v.sight, *s = *s, v.sight
 	r.version++
