@@ -54,6 +54,7 @@ func wantPatienceOfAMinute(t *testing.T, fence string) {
 }
 
 // echoPatience returns the address of a node that grants everything, with the command's patience_ms as the fence.
+// It trusts for a minute, and so fails a release that does not say `trusted`.
 func echoPatience(t *testing.T) (addr string) {
 	_, handler := pb.NewLocksHandler(patienceEcho{})
 	return serveH2C(t, handler)
@@ -70,7 +71,10 @@ func (patienceEcho) Stream(_ context.Context, rpc *connect.BidiStream[pb.Command
 		}
 		answers = new(pb.Answers)
 		for _, c := range batch.Commands {
-			answer := &pb.Answer{Id: c.Id, Grants: []*pb.Grant{{Fence: int64(c.PatienceMs)}}}
+			answer := &pb.Answer{Id: c.Id, TrustMs: minute, Grants: []*pb.Grant{{Fence: int64(c.PatienceMs)}}}
+			if r := c.GetRelease(); r != nil && !r.Trusted {
+				answer.Failure = &pb.Failure{Code: uint32(connect.CodeAborted), Message: "the release does not say trusted"}
+			}
 			answers.Answers = append(answers.Answers, answer)
 		}
 	}
