@@ -152,6 +152,26 @@ func TestGuards(t *testing.T) {
 			b.wantRefused("a trigger", b.update("balance = 8", 1))
 			b.wantBalances(10, 20)
 		},
+		"an update of one row can move it to another partition, and a writer without fences cannot": func(b bank) {
+			b.partition(2)
+			b.exec("create table spare (fence bigint not null, balance bigint not null, id bigint not null); alter table accounts attach partition spare default")
+			b.must(accounts.Install(b.Context(), b.db))
+			b.must(b.update("id = 0", 11))
+			b.must(b.update("id = -1", 2))
+			b.wantNoFence("update accounts set id = 11 where id = 1")
+			b.must(b.update("balance = balance + 1", -1))
+			b.wantBalances(21, 110, 10)
+		},
+		"an update of one row is refused if its id has since got a second row": func(b bank) {
+			b.exec("create table heir () inherits (accounts); insert into heir values (0, 5)")
+			defer b.exec("drop table heir")
+			b.must(accounts.Install(b.Context(), b.db))
+			first, last := b.read(1), b.read(0)
+			b.exec("insert into accounts values (0, 5); insert into heir values (1, 10)")
+			b.wantRefused("the stamped row comes first", b.write(7, first))
+			b.wantRefused("the stamped row comes last", b.write(7, last))
+			b.wantBalances(5, 5, 10, 10)
+		},
 		"no ids are no error, and change nothing": func(b bank) {
 			for _, ids := range [][]int64{nil, {}} {
 				_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(1), ids, "balance", pgx.RowTo[int64])

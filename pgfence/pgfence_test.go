@@ -582,6 +582,7 @@ func play(t *testing.T, scenes map[string]func(bank)) {
 		t.Run(name, func(t *testing.T) {
 			b := b
 			b.T = t
+			b.db.Reset() // or connections would keep the layouts of earlier scenes, which come in any order
 			_, err := b.db.Exec(t.Context(), `drop table if exists accounts;
 				create table accounts (id bigint primary key, balance bigint not null);
 				insert into accounts select id, 10 * id from generate_series(1, 20) id`)

@@ -21,7 +21,8 @@ end $$;
 -- fires when the statement ends. So a writer without a fence is refused at its first row. single.sql sets rowlock.row.
 create or replace function rowlock_need_write(relation oid, place tid) returns boolean language plpgsql as $$
 begin
-    if current_setting('rowlock.row', true) = concat(relation, place) then
+    if current_setting('rowlock.row', true) = concat(relation, place)
+        or relation = 0 then -- a row has moved to another partition, and the guard of the one that it left has seen it
         return false;
     elsif current_setting('rowlock.unfenced', true) <> '' then
         return true;
