@@ -3,7 +3,7 @@
 - **Problem.** `pgfence`'s `Read` and `Update` of one row cost 5 to 8 times a plain `UPDATE`, and 27 to 45 times among 256 partitions. Two round trips and two commits make the floor 2.
 - **Options.** Check only the partitions that a write touches; give one row statements of its own; check its stamp after the `UPDATE`; or trust a cached check of the guards.
 - **Choice.** The first three. A connection caches how to write a table's statements, but the guards are checked in the catalog each time.
-- **Deciding number.** 2.7 to 3.04 times with durable commits, with 0, 32 and 256 partitions. Without `fsync` it is 3.3 to 3.9, which misses the goal of 3.
+- **Deciding number.** 2.6 to 2.8 times with durable commits, with 0, 32 and 256 partitions. Without `fsync` it is 2.9 to 3.2 on four cores, and up to 4.3 on one, which misses the goal of 3.
 - **Status.** It stands.
 
 *The code of what lost.* The start is ff8f625f, and the table below names each step's commit. The other options were not built, unless a figure is given.
@@ -55,6 +55,26 @@ Many rows gain little or nothing. 30 rows went from 5.5–6.7 times to 5.2–5.7
 
 So the triggers would have to cost 0.2, and cost over four times that. They are what refuses a writer without a fence, and a change that a cascade sets off.
 Among partitions, checks within the statement are planned anew each time, and came to 3.6 to 4.9 where the function came to 2.2 to 2.8.
+
+## An update of one row names it
+
+The guard used to count rows, and a last statement checked the count. Now an update of one row tells the guard which version it replaces, by `tableoid` and `ctid`. The guard's condition passes that version, so its trigger does not run, and refuses any other at once.
+That spares five calls of PL/pgSQL. A role that may not select `ctid` takes the way of several rows.
+
+These are from three runs of a second in turn. Client and server had four cores, where a plain `UPDATE` took 0.17 to 0.42 ms, most of it to wake a core.
+
+| partitions | no `fsync`, before | no `fsync`, after | durable, after |
+| --- | --- | --- | --- |
+| 0 | 3.26, 3.34, 3.35 | 2.98, 3.11, 3.11 | 2.70, 2.68, 2.66 |
+| 32 | 3.31, 3.25, 3.31 | 3.17, 3.09, 3.15 | 2.61, 2.67, 2.77 |
+| 256 | 3.20, 3.22, 3.22 | 2.87, 2.94, 2.95 | 2.74, 2.63, 2.61 |
+
+The ratio rises as the round trip gets cheaper. In single runs without partitions it went from 3.96 to 3.58 on two cores, and from 4.60 to 4.32 on one.
+On one core the bare stamps cost 2.2, and with the checks of the guard, the table, the rights and the pin they cost 3.0 before any trigger has fired. So there the goal cannot be met with every guard.
+
+[Not looking up a guard that has just fired, and keeping the statements' texts](figures/fences-trust-a-guard-that-fired.patch), gained nothing without partitions and 0.08 with 32. It was not kept.
+
+The first version had two mistakes. It refused a row that moved to another partition, for which PostgreSQL also tests the condition on the root, with no `tableoid`. And if an id had got a second row since its read, each named itself, and only the last one's stamp was checked. `TestGuards` now has both.
 
 ## One rule has changed
 

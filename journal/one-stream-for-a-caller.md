@@ -3,8 +3,8 @@
 - **Problem.** With a request for each call, one core served 1,800 transactions a second, where it served the Go client 79,000 or more. Requests could come late, twice or to another node, so a caller had six long rules to follow, and the TypeScript library four open bugs.
 - **Options.** A stream that ends with its connection, or one that can be resumed. A goroutine for each call, or none. Callers that search for their node behind a balancer, or nodes that pass streams on.
 - **Choice.** A stream that is resumed at any node, with three goroutines however many calls are out.
-- **Deciding number.** One core serves 24,000 to 31,000 a second through four streams.
-- **Status.** It stands. The aim of a fifth of the Go client's rate is **missed**: since owners became three times as fast, it is [about an eighth](#a-second-pass), unless thousands of calls share a few streams.
+- **Deciding number.** One core served 24,000 to 31,000 a second through four streams, and now serves 40,000 to 43,000.
+- **Status.** It stands. The aim of a fifth of the Go client's rate is met with few callers and with thousands. It is **narrowly missed** with 512, and missed with 200 streams that have two each: see [the third pass](#a-third-pass).
 
 *The code of what lost.* The TypeScript library and the benchmark's caller on single requests are in 91d448e9. The other options were judged on paper.
 
@@ -80,6 +80,36 @@ With six cores for the generator, the second row's share was 0.15, 0.37 and 0.43
 **Why it is no more.** With four streams the owner has 12% of the profile, the node's client 22%, `net/http` with its system calls 24%, and the gateway with its garbage the rest. No function but the system call has 4%.
 With two callers a stream, each message costs two reads, a write and about six hand-overs between goroutines, and `net/http` has half of the profile.
 An HTTP/2 server of our own would save about a fifth of that profile, and was not built. Nor was a gateway that speaks to owners without a Go client, which would repeat the holder's logic.
+
+## A third pass
+
+The stream made 3.2 KB of garbage for a transaction, and most of the gateway's time went to cache misses in that. This is again server CPU for a transaction, in µs, from three runs of a second in turn, with `--no-spin`.
+The node had one core and the generator three. Nothing else ran on those, but the rest of the machine was overloaded, and like runs differ by up to a half. *Before* is e592ee16, so *after* also has that day's work on the core.
+
+| clients, callers | Go client | stream, before | stream, after | the stream's share |
+| --- | --- | --- | --- | --- |
+| 4, 4 | 63, 48, 65 | 343, 262, 241 | 249, 266, 220 | 0.25, 0.18, 0.30 |
+| 4, 64 | 7.4, 9.4, 8.1 | 43, 48, 40 | 38, 31, 36 | 0.20, 0.30, 0.23 |
+| 4, 512 | 4.3, 4.6, 4.0 | 29, 34, 33 | 23, 24, 23 | 0.19, 0.19, 0.17 |
+| 4, 10,000 | 17, 15, 15 | 28, 32, 38 | 25, 28, 27 | 0.68, 0.55, 0.54 |
+| 200, 3,200 | 15, 13, 13 | 97, 98, 95 | 64, 57, 80 | 0.23, 0.23, 0.16 |
+| 200, 400 | 31, 31, 34 | 259, 168, 163 | 213, 223, 195 | 0.14, 0.14, 0.17 |
+
+The last row has gained nothing, and two of its three pairs are worse. These have 4 clients and 512 callers unless they say otherwise:
+
+| change | what it gains by itself, in µs |
+| --- | --- |
+| Commands, the holder's state and the decoder's messages are reused, and a stream has one charge for its calls. A command that a `cancel` or a timer has seen is not reused. | 32, 22, 30 became 21, 23, 25. The garbage is a quarter. |
+| The reader merges what comes while it waits for its turn, so neither it nor the writer yields. Sessions are smaller, and a round uses no timer. | 21, 23, 25 became 23, 21, 21. With 200 and 400, 226, 215, 224 became 167, 148, 220. |
+| A landing prefetches the next command's state. | 23, 21, 21 became 24, 22, 17, which is within the noise. In a profile, landings fell from 10.4% to 8.3%, together with the row above. |
+| HTTP/2's window updates wait for the next answer. | The noise hides it: 23, 24, 22 against 22, 23, 24. With 100 callers it cost less in two pairs of four. |
+| not kept: [the reader keeps its turn for the batch](figures/a-stream-keeps-its-turn.patch) | Nothing: 26, 24, 20 against 20, 22, 22. |
+
+**What is left,** with 512 callers: the owner with its socket has 18% of the profile, the node's client 22%, the gateway 32%, and `net/http` with its system calls 18%. No part of the gateway has over 4%.
+With two callers a stream, HTTP/2 has about half. To carry a stream's frames past `net/http` would save an estimated tenth of the first and a quarter of the second, and was not built.
+A link to the node's own owner that needs no socket would save 7%, but only in a cluster of one node.
+
+**Beside a settlement** of 300,000 rows that was at work, on three nodes at 2,000 transactions a second, the median was 1.29 ms and the p99 3.5 ms. Without it they were 1.19 and 2.7 ms. That is one run.
 
 ## What failed
 

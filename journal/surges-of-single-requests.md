@@ -38,6 +38,9 @@ A third run of the start did not end within 45 s. The next have a line for each 
 
 At 12,000 a second on one connection, 160 to 1,300 a second completed, and the pile took 2 s.
 
+With 100 connections the rest is arithmetic. In a later run the core served about 3,500 requests a second. The surge brought 3,000 `Begin`s, and the callers up to 1,000 `KeepAlive`s, so 18% of the peak completed.
+The handlers had 40% of the profile. Even a refusal that cost nothing there would leave the core nearly full, so no order or line can mend this.
+
 ## What failed
 
 - **A surge was over as soon as its line was empty.** The line then filled again, over and over, and 28% of the peak completed. Now it lasts for a second after the last refusal, which gave 58%.
