@@ -72,7 +72,4 @@ The lanes were run once more, by a model, partly on twelve cores that had ten to
 Only the last changed a check. For a call that may be mirrored, the 1.5 s at first counted from the end of the nodes' faults.
 That was looser than the rule. A run now records which owners etcd does not answer, and the time counts from when the call's own was last seen so. `lab/check/testdata/survival` has the cases.
 
-Only the last changed a check. For a call that may be mirrored, the 1.5 s now count from the end of the nodes' faults.
-That is looser than the rule, since a history does not say which fault took etcd away. Three new scripts in `lab/check/testdata/survival` show what is still caught.
-
 One scene of pgfence's `TestStamps` hung whenever the random order put it first. Its first transaction then pinned the database, and its second waited for that to commit. It now reads a row beforehand.
