@@ -4,7 +4,7 @@
 - **Options.** A mechanism for each symptom; or one tail for each key's queue, where a call reserves nothing, may yield, and is ordered by its age and its deadline.
 - **Choice.** The tail. It replaces the one that only newcomers had.
 - **Deciding number.** At that load bystanders' p99 is 1.7 to 2.2 ms, against 0.7 ms when calm, and the account carries its full 410 a second.
-- **Status.** It stands. [A later page](hot-keys-far-away.md) replaces the index of a crowd, and corrects the figure for a pile. At ten times the account's capacity the queues still work, but real processes miss the target of twice the calm p99: see [what is left](#what-is-left).
+- **Status.** It stands. [A later page](hot-keys-far-away.md) replaces the index of a crowd, and corrects the figure for a pile. At ten times the account's capacity the queues still work, but real processes [only near the target](#ten-times-the-load-is-the-collector) of twice the calm p99.
 
 *The code of what lost.* 0acd722d has the variants for a jam's gate, and b805a334 those for `LockAvailable`. Environment variables select them. The other steps were a few lines each, and the commits from fd04ff6a on have most of them.
 
@@ -150,9 +150,28 @@ Three alternating runs of the same two commits, on a host that was short of CPU,
 | `skewed --callers 10000` | 20,488, 22,618, 23,679 | 24,454, 23,658, 21,466 |
 | `skewed --private --callers 1000` | 10,917, 11,401, 11,119 | 11,167, 10,806, 9,677 |
 
+## Deadlines and stalls
+
+The oldest in an overloaded queue are always just short of being too late, so a stall between a turn and its commit wastes that turn. In simulated time, at an owner that lost a quarter of its time in stalls of about 40 ms, 485 of 1,898 grants came too late.
+Now a call must have a twelfth of its age to spare, up to a second, and under one in 200 do. The cost is that a call in the last 8% of its time goes behind others, though it might have made it.
+
+## Ten times the load is the collector
+
+With `GOGC=off` in node and generator, `fee --fees 4000` had a p99 of 3.0 ms, against 8.3 with it and 2.4 when calm, on a busy host. Most of that was the node's: it marked 20,000 waits for 50 ms in every 1.3 s.
+So a node with over 32 MiB to mark now allows 256 MiB of garbage, as an overloaded one does. A sixth of its garbage came from one closure, and has gone in the same commit.
+
+Three alternating runs of 20 s, on a machine that ran these four side by side, each with four cores for the node and four for the generator:
+
+| the bystanders' p99, ms | calm | 532422bb | e6c489aa |
+| --- | --- | --- | --- |
+| `fee --fees 4000` | 0.75 to 1.1 | 2.9, 2.5, 2.4 | 1.8, 1.6, 1.4 |
+| `merchants --fees 4000` | 0.65 to 0.96 | 21, 6.5, 5.0 | 7.0, 3.3, 3.4 |
+| the node's peak memory, MiB | 60 | 200 to 225 | 385 to 405 |
+
+So `fee` is at 1.7 to 2.3 times the calm run beside it, and `merchants` still misses the goal of twice. There each bystander that meets a payment waits for its yield, and the generator still marks 20,000 stacks.
+
 ## What is left
 
-- **Ten times the load is still load.** 4,000 payments a second that each wait 5 s are 20,000 open transactions. The profiles of node and client are then flat, with a sixth of the node's time in the collector, and the bystanders' p99 is 10 to 30 times its calm value. In simulated time, where nothing costs CPU, it is within twice.
 - **The front does not yield.** With only 25 merchants it always holds three of them, and their other users' p99 is 1.9 to 2.7 times its calm value. With one `LockAll` over two tables, at 1.2 times the load, it was 8 times in the first seconds.
 - **A transaction that may not yield** keeps its rows while it queues. `rowlock table --max-queue` bounds for how long.
 - **A key that each holder keeps for over 100 ms** has long holders, and no long queue. Its waiters yield three times without keeping a turn, and then keep their locks.
