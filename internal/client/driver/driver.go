@@ -140,26 +140,28 @@ func (d *Driver) Observe(t *holder.Txn) {
 
 // tick gives the holder the time for as long as it has any use for it.
 func (d *Driver) tick() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	pulse, nearlyIdle := newPulse(d.config.Lease), true
+	defer pulse.close()
+	tick := func(h *holder.Holder, now clock.Time) {
+		h.Tick(now)
+		if d.asleep, nearlyIdle = h.Idle(), h.Open() < fewOpen; d.asleep {
+			pulse.timer.Stop()
+		} else {
+			pulse.set(h.NextTick(), nearlyIdle)
+		}
+	}
 	for {
 		select {
 		case <-d.ctx.Done():
 			return
 		case <-d.kick:
-			timer.Reset(holder.TickEvery)
+			pulse.set(holder.TickEvery, nearlyIdle)
 		case <-d.busy:
 			// Each slice wakes hundreds of callers, and until they have run nobody in the process reads a socket.
 			time.Sleep(time.Millisecond)
 			d.withUrgency((*holder.Holder).Work)
-		case <-timer.C:
-			d.withUrgency(func(h *holder.Holder, now clock.Time) {
-				h.Tick(now)
-				d.asleep = h.Idle()
-				if !d.asleep {
-					timer.Reset(h.NextTick())
-				}
-			})
+		case <-pulse.due:
+			d.withUrgency(tick)
 		}
 	}
 }

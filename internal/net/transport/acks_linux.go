@@ -2,6 +2,7 @@ package transport
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +20,9 @@ type acks struct{ lastWrite clock.Time }
 func (a *acks) keepDelayed(fd uintptr) {
 	now := clock.Now()
 	if now.Sub(a.lastWrite) >= ackDelay {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // without it, there is only a packet more
+		// Raw, or it would wake the runtime's monitor thread. If it fails, there is only a packet more.
+		var off int32
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), 4, 0)
 	}
 	a.lastWrite = now
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,8 +10,11 @@ import (
 // Path asks the kernel about c. That works only for plain TCP, with or without TLS, and only on Linux.
 func (c *Conn) Path() (p Path, known bool) {
 	ask := func(fd uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil {
+		// Raw, or it would wake the runtime's monitor thread.
+		var info unix.TCPInfo
+		size := uint32(unix.SizeofTCPInfo)
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno != 0 {
 			return
 		}
 		known = true
