@@ -36,14 +36,22 @@ The median of those with cold keys fell from 596 to 236 ms, where it is 229 with
 
 ## The rule
 
-Healthy owners read their packets 0.5 to 1.5 ms late, by the senders' clocks. One that is 8 ms late, and twice as late as the median, counts with a quarter of its capacity for a minute. The ordinary balance by count then leaves it its heaviest shard.
+Healthy owners read their packets 0.5 to 1.5 ms late, by the senders' clocks. One that is 8 ms late, and three times as late as the median, counts with a quarter of its capacity for a minute. The ordinary balance by count then leaves it its heaviest shard.
 That shard may be the cause, and would be at any node. Stolen time tells the two cases apart, so with over 15% of it the heavy shards go too, and their receivers pass light ones on.
 
 At most a fifth of the busy nodes are marked, or the rest would be overloaded. Marks go by name: when they went by incarnation, a restart gave a slow node its shard back.
 
+| bystanders that took over 3 s | a silent zone | a rolling restart |
+| --- | --- | --- |
+| no such rule | 2,293 | 14 |
+| lateness alone (07b73544) | 104 | 291,765 |
+| and stolen time (db1ff5aa) | 221, all [after the zone had come back](bugs/a-zone-that-returns-dumps-its-pile.md) | 5, from a client's machine that was starved |
+
+Those versions asked for only twice the median. When the zone came back all nodes were late, and two were marked with little stolen.
+
 ## Owners as relays
 
 A cluster with more shards than nodes has no spare node, so with the default skew its busiest owner had no relays. We let owners with under half of its load relay.
-With lowered skew that was far too many: relays were slow themselves, and came and went every 2 s. Now they need under a third of its load, and a node that is about to get shards is not asked.
+With lowered skew that was far too many: relays were slow themselves, and came and went every 2 s. With a third, the only ones that qualified were those that had lost their shards for being slow. Now most of its neighbours must be that light, and a node that is about to get shards is not asked.
 
 An owner also invites its clients as soon as a trunk has answered, and not at its next look. That saves a quarter of a second of the one that relays took. The rest tells a crowd from a stall.

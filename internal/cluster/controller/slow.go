@@ -38,7 +38,7 @@ func (c *controller) reviewSlowness(r round) {
 	for i, b := range r.burdens {
 		known, marked := c.slow[r.members[i].Name]
 		isNews := !marked && b.Lateness >= SlowLateness || !known.starved && b.Stolen >= starvedFrom && b.Lateness >= SlowLateness/2
-		if own := b.Load() * b.Lateness.Seconds(); isNews && b.Load() >= balance.Busy && b.Lateness >= 2*usual && own > cost {
+		if own := b.Load() * b.Lateness.Seconds(); isNews && b.Load() >= balance.Busy && b.Lateness >= 3*usual && own > cost {
 			worst, cost = i, own
 		}
 	}

@@ -29,7 +29,8 @@ const (
 	// Holders are never slower. After a longer outage than this they are faster in proportion, so without strain they have left in half a second.
 	leastSpeedupOfHolders, usualOutage = 0.75, wire.MaxTrust
 
-	longOutage = DefaultLease // more than a failover
+	longOutage  = DefaultLease // more than a failover
+	mostSharing = 64           // backlogs: see replay. The next call of one then waits for 0.64 s at most
 )
 
 type backlog struct {
@@ -149,11 +150,12 @@ func (h *Holder) replayBacklogs(r *route) {
 		b.startReplays(h.now)
 	}
 	headroom := h.strain.headroom()
-	h.replay(&b.ofHolders, max(b.speedup(2*headroom, h.now), leastSpeedupOfHolders)*max(float64(b.outage)/float64(usualOutage), 1))
-	if speedup := b.speedup(headroom, h.now); b.outage <= longOutage {
-		h.replay(&b.ofNewcomers, speedup)
+	h.replay(&b.ofHolders, max(b.speedup(2*headroom, h.now), leastSpeedupOfHolders)*max(float64(b.outage)/float64(usualOutage), 1), 1)
+	if b.outage <= longOutage {
+		h.replay(&b.ofNewcomers, b.speedup(headroom, h.now), 1)
 	} else {
-		h.replay(&b.ofNewcomers, max(mostSpeedup*(speedup-1), leastSpeedup-1))
+		speedup := b.speedup(h.strain.lastingHeadroom(), h.now)
+		h.replay(&b.ofNewcomers, max(mostSpeedup*(speedup-1), leastSpeedup-1), min(max(h.backlogged, 1), mostSharing))
 	}
 	h.spendCredit(r.link)
 }
@@ -165,16 +167,24 @@ func (b *backlogs) speedup(headroom float64, now clock.Time) float64 {
 	return max(min(headroom, most), least)
 }
 
-func (h *Holder) replay(b *backlog, speedup float64) {
+func (h *Holder) countBacklogs() {
+	h.backlogged = 0
+	for _, r := range h.wanted {
+		h.backlogged += min(r.backlogs.ofNewcomers.len, 1)
+	}
+}
+
+// replay skips the long gaps in b. So many backlogs share that favour, or a trickle to each of many shards would become a flood.
+func (h *Holder) replay(b *backlog, speedup float64, sharing int) {
 	if b.len > 0 && b.at == 0 {
 		b.reached, b.at = b.eldest().dated, h.now
 	}
 	reach := time.Duration(speedup * float64(min(h.now.Sub(b.at), 2*TickEvery))) // to make up for a pause of the client would cause the next
 	for b.at = h.now; b.len > 0; {
 		br := b.eldest()
-		b.reached = max(b.reached, br.dated.Add(-br.route.backlogs.longestGapTo(br)))
+		b.reached = max(b.reached, br.dated.Add(-time.Duration(sharing)*br.route.backlogs.longestGapTo(br)))
 		if h.now.Sub(br.route.backlogs.back) > runUp { // a trickle strains nobody, so it does not slow down with the replay
-			b.reached = max(b.reached, br.dated.Add(-time.Duration(speedup*float64(TickEvery/2))))
+			b.reached = max(b.reached, br.dated.Add(-time.Duration(speedup*float64(sharing)*float64(TickEvery/2))))
 		}
 		gap := max(br.dated.Sub(b.reached), 0)
 		if b.reached = b.reached.Add(min(gap, reach)); reach < gap {

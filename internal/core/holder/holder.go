@@ -76,8 +76,9 @@ type Holder struct {
 	requests pool[request]
 	scratch  wire.Request
 
-	race   race
-	strain strain
+	race       race
+	strain     strain
+	backlogged int // how many routes had newcomers in a backlog at the last tick
 }
 
 // New returns a Holder that starts to look for its seeds at the first Tick.
@@ -113,6 +114,7 @@ func (h *Holder) Tick(now clock.Time) {
 	}
 	h.ticked = now
 
+	h.countBacklogs()
 	var missing []uint32
 	for i := 0; i < len(h.wanted); i++ { // tending a route can add others
 		if r := h.wanted[i]; !h.tendRoute(r) {

@@ -15,18 +15,23 @@ type Neighbour struct {
 	Load float64 // calls a second
 }
 
+// lightShare is the most of an owner's load that another may have, and relay for it.
+const lightShare = 0.35
+
 // Choose is rule 1 for an owner with the given load. It returns the nodes in the order in which to try them.
 func Choose(neighbours []Neighbour, load float64) (chosen []record.Owner) {
 	var owners []Neighbour
 	for _, i := range rand.Perm(len(neighbours)) {
 		if n := neighbours[i]; !n.Owns {
 			chosen = append(chosen, n.Owner)
-		} else if n.Load < load/3 {
+		} else {
 			owners = append(owners, n)
 		}
 	}
 	slices.SortStableFunc(owners, func(a, b Neighbour) int { return cmp.Compare(a.Load, b.Load) })
-	for ; len(chosen) < mostTrunks && len(owners) > 0; owners = owners[1:] {
+	// Most must be light. One that is the exception has lost its shards for being slow.
+	standsOut := len(owners) > 0 && owners[len(owners)/2].Load < lightShare*load
+	for ; standsOut && len(chosen) < mostTrunks && len(owners) > 0 && owners[0].Load < lightShare*load; owners = owners[1:] {
 		chosen = append(chosen, owners[0].Owner)
 	}
 	return chosen[:min(len(chosen), 3*mostTrunks)]

@@ -13,6 +13,9 @@ func TestOwnersRelayOnlyForOneThreeTimesAsBusyThatLacksSpareNodes(t *testing.T) 
 	if got := Choose(append(owners, Neighbour{Owner: spare}), 10_000); !slices.Equal(got, []record.Owner{spare, idle, light}) {
 		t.Errorf("with one spare node, it chose %v", got)
 	}
+	if got := Choose(owners, 6000); len(got) > 0 {
+		t.Errorf("though most have half of its load, it chose %v", got)
+	}
 	spares := slices.Repeat([]Neighbour{{Owner: spare}}, mostTrunks)
 	if got := Choose(append(owners, spares...), 10_000); !slices.Equal(got, slices.Repeat([]record.Owner{spare}, mostTrunks)) {
 		t.Errorf("with enough spare nodes, it chose %v", got)

@@ -11,7 +11,7 @@
 //
 //  1. An owner that has been crowded for half a second opens trunks to eight spare nodes. Those own no shard, grant no lease and are not draining.
 //     They are in its zone, so that another zone's loss breaks none of its links, and on other machines.
-//     If there are too few, it also uses owners that have under a third of its load, and are not crowded themselves.
+//     If there are too few, it also uses owners that have a third of its load or less, if most do, and are not crowded themselves.
 //  2. It invites its clients to move there. A client connects to the relay before it gives up its link, so one that cannot reach it loses nothing.
 //     One whose lease would not outlast the relay's silence stays where it is.
 //  3. A relay has no state but its connections, and decides nothing. When a trunk ends or falls silent, that is a break like any other,

@@ -262,3 +262,28 @@ func TestAFewCallsLeaveTheirBacklogInHalfASecondAfterALongOutage(t *testing.T) {
 		t.Errorf("%d still wait", waiting)
 	}
 }
+
+// Each of a zone's clients has only a trickle for each shard. All of those at once are many times what the cluster carries.
+func TestAClientThatWasCutOffDoesNotHurryItsTrickleToEveryShard(t *testing.T) {
+	t.Parallel()
+	const perSecond, outage = 300, 10
+	d := newBed(1, time.Millisecond)
+	client, granted := d.Clients[0], 0
+	d.Partition(client.Host, ^client.Host, outage*time.Second)
+	for i := range time.Duration(perSecond * outage) {
+		client.After(i*time.Second/perSecond, func() {
+			txn := d.begin(client)
+			txn.lock(d.Rand.IntN(64), keyspace.Exclusive, int(txn.Seq), func(error) {
+				granted++
+				txn.release()
+			})
+		})
+	}
+	d.run(outage * time.Second)
+	for second := 0; granted < perSecond*outage; second++ {
+		before := granted
+		if d.run(time.Second); granted-before > 3*perSecond || second > outage {
+			t.Fatalf("%d were served in second %d after the outage, and %d in all", granted-before, second, granted)
+		}
+	}
+}
