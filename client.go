@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
@@ -22,6 +24,7 @@ type Client struct {
 	drivers   *driver.Pool
 	admission *admission.Control
 	tracer    Tracer
+	_         cpu.CacheLinePad // every call reads those
 	lastSeq   atomic.Uint64
 }
 
@@ -58,7 +61,9 @@ func Dial(ctx context.Context, seeds []string, opts ...Option) (*Client, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Client{drivers: drivers, admission: admission.New(drivers.Shards(), o.maxOpen), tracer: o.tracer}, nil
+	control := admission.New(drivers.Shards(), o.maxOpen)
+	drivers.Pending = control.Pending
+	return &Client{drivers: drivers, admission: control, tracer: o.tracer}, nil
 }
 
 // Shards returns how many shards the cluster has.

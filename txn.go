@@ -52,7 +52,6 @@ func init() {
 		txn.(*Txn).giveBack()
 	}
 	driver.Admit = func(txn any, call *driver.Call) error { return txn.(*Txn).admitCall(context.Background(), call, false) }
-	driver.PendingOf = func(client any) func() int64 { return client.(*Client).admission.Pending }
 	driver.UnwrapClient = func(client any) *driver.Pool { return client.(*Client).drivers }
 	driver.TLSOption = func(config func() *tls.Config) any { return Option(func(o *options) { o.tls = config }) }
 }

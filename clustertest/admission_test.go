@@ -174,7 +174,7 @@ func TestAFirstCallThatWaitsBehindAPileEndsLikeAnyOther(t *testing.T) {
 	}
 	callers.Wait()
 	release(t, holder)
-	eventually(t, "no call is pending", func() bool { return driver.PendingOf(c)() == 0 })
+	eventually(t, "no call is pending", func() bool { return driver.UnwrapClient(c).Pending() == 0 })
 	_, err = c.Begin().LockTable(soon(t), table, x)
 	wantErr(t, err, nil)
 }

@@ -18,6 +18,9 @@ const (
 	// The pool uses as few drivers as keep each at work for less than this share of the time.
 	// Past it, the wait for a turn grows quickly.
 	mostBusy = 0.8
+	// One that holds everybody up may never get so far, since its callers run and its writes are made between its turns.
+	// So the share is lower wherever each driver would still have enough pending calls to fill its packets.
+	mostBusyInACrowd, crowd = 0.5, 4 * mostGathered
 	// That is thousands of turns at a busy driver, and yet a rise in load is met before any wait is long.
 	reviewEvery = wire.LongAfter
 	// Each is one more link at every node, and a machine of 32 cores would use no more.
@@ -30,6 +33,9 @@ const (
 // Messages that are spread over more links share fewer packets and wake more threads. So all transactions
 // go to the first driver for as long as that keeps up. One that is out of use sends nothing.
 type Pool struct {
+	// Pending returns how many calls wait for the service. It may be replaced before the first transaction.
+	Pending func() int64
+
 	inUse      atomic.Pointer[[]*Driver] // the first few of all
 	nextReview atomic.Int64              // a clock.Time
 
@@ -47,7 +53,7 @@ func Start(ctx context.Context, config Config) (*Pool, error) {
 		first.close()
 		return nil, err
 	}
-	p := &Pool{all: []*Driver{first}, reviewed: clock.Now()}
+	p := &Pool{Pending: func() int64 { return 0 }, all: []*Driver{first}, reviewed: clock.Now()}
 	p.use(1)
 	return p, nil
 }
@@ -109,7 +115,11 @@ func (p *Pool) review(now clock.Time) {
 	}
 	// The callers need cores too, and more of them than the drivers do.
 	most := min(max(runtime.GOMAXPROCS(0)/2, 1), maxDrivers)
-	p.use(min(1+int(float64(worked)/float64(elapsed)/mostBusy), most))
+	p.use(min(driversFor(float64(worked)/float64(elapsed), p.Pending()), most))
+}
+
+func driversFor(busyCores float64, pending int64) int {
+	return max(1+int(busyCores/mostBusy), min(1+int(busyCores/mostBusyInACrowd), int(pending/crowd)))
 }
 
 // use tells each driver that comes into use where the shards are. One that has been idle has heard of no changes.

@@ -117,6 +117,18 @@ func TestPoolGrowsAndShrinks(t *testing.T) {
 	}
 }
 
+func TestAPoolGrowsSoonerOnlyIfItsDriversWouldStillFillTheirPackets(t *testing.T) {
+	for _, tc := range []struct {
+		busyCores float64
+		pending   int64
+		want      int
+	}{{0.4, 100_000, 1}, {0.7, 10, 1}, {0.7, 2*crowd - 1, 1}, {0.7, 2 * crowd, 2}, {0.9, 10, 2}, {2.1, 4 * crowd, 4}, {2.1, 100_000, 5}} {
+		if got := driversFor(tc.busyCores, tc.pending); got != tc.want {
+			t.Errorf("%+v: %d drivers", tc, got)
+		}
+	}
+}
+
 func TestNewDriverStaysWithTheCluster(t *testing.T) {
 	ours, addr := startNode(t, "ours/1", "127.0.0.1:0", "")
 	p := startPool(t, addr)

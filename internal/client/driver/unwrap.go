@@ -18,8 +18,5 @@ var Admit func(txn any, call *Call) error
 // UnwrapClient is Unwrap for a *rowlock.Client.
 var UnwrapClient func(client any) *Pool
 
-// PendingOf returns admission.Control.Pending of a *rowlock.Client.
-var PendingOf func(client any) func() int64
-
 // TLSOption returns a rowlock.Option by which each connection gets a configuration of its own. That package sets it too.
 var TLSOption func(config func() *tls.Config) any
