@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,41 +37,37 @@ func compareCommand() *cobra.Command {
 	for _, s := range compare.Suites {
 		names = append(names, s.Name)
 	}
-	var baseline, first string
+	var baseline, previous, dir string
 	var skip []string
-	c := compare.Comparison{Progress: os.Stderr}
+	c := compare.Comparison{Cores: cores.Allowed(), Progress: os.Stderr}
 	cmd := &cobra.Command{
 		Use:   "compare [SUITE...]",
 		Short: "Run rowlock and its peers in turn, and compare them with the targets",
 		Long: "Run rowlock and its peers in turn, and compare them with the targets. It fails on a wrong answer, not on a missed target.\n" +
-			"Suites run by default: " + strings.Join(names[:compare.Standard], " ") + "\nOthers: " + strings.Join(names[compare.Standard:], " "),
+			"The suites are laid out for 32 cores. They use those that this process may, so taskset can confine them.\n" +
+			"Suites run by default: " + strings.Join(names[:len(compare.Standard)], " ") + "\nOthers: " + strings.Join(names[len(compare.Standard):], " "),
 		ValidArgs: names, Args: cobra.OnlyValidArgs,
 		RunE: func(cmd *cobra.Command, chosen []string) error {
 			if len(chosen) == 0 {
-				chosen = names[:compare.Standard]
+				chosen = names[:len(compare.Standard)]
 			}
 			rowlock, remove, err := findRowlock(cmd)
 			if err != nil {
 				return err
 			}
 			defer remove()
-			c.Commands = commands(map[string]string{"rowlock": rowlock, "baseline": baseline, "first": first}, skip)
-			return runSuites(cmd.Context(), &c, chosen)
+			c.Commands = commands(map[string]string{"rowlock": rowlock, "baseline": baseline, "previous": previous}, skip)
+			return runSuites(cmd.Context(), &c, chosen, dir)
 		},
 	}
-	servers, generator := splitCores(cores.Allowed())
 	f := cmd.Flags()
 	rowlockFlag(cmd)
-	f.StringVar(&baseline, "baseline", "", "the baseline's `binary`, to run beside it")
-	f.StringVar(&first, "first", "", "the first version's `binary`, or any other earlier one, to run beside it")
+	f.StringVar(&baseline, "baseline", "", "the `binary` of e2effa3, to run beside it")
+	f.StringVar(&previous, "previous", "", "the `binary` of ae9974d2, or of any other earlier version, to run beside it")
 	f.StringSliceVar(&skip, "skip", nil, "`systems` to leave out, such as postgres-advisory")
 	f.IntVar(&c.Rounds, "rounds", 3, "runs of each system")
-	f.DurationVar(&c.Duration, "duration", 3*time.Second, "length of each run that has none of its own")
-	f.StringVar(&c.ServerCores, "server-cores", servers, "as for rowlock bench")
-	f.StringVar(&c.GeneratorCores, "generator-cores", generator, "as for rowlock bench")
-	f.BoolVar(&c.KeepAwake, "keep-awake", servers != "", "as for rowlock bench")
 	f.StringArrayVar(&c.Extra, "with", nil, "one more `flag` for every run, such as --with=--nodes=1")
-	f.StringVar(&c.Dir, "out", "compare-results", "`folder` for each run's raw result, each suite's figures, the tables and the plots")
+	f.StringVar(&dir, "out", "compare-results", "`folder` for each run's figures, the tables and the plots")
 	return cmd
 }
 
@@ -92,24 +87,23 @@ func commands(binaries map[string]string, skip []string) map[string][]string {
 	return all
 }
 
-func runSuites(ctx context.Context, c *compare.Comparison, chosen []string) (failures error) {
+func runSuites(ctx context.Context, c *compare.Comparison, chosen []string, dir string) (failures error) {
 	if c.Rounds < 1 {
 		return errors.New("--rounds must be positive")
 	}
-	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	for _, s := range compare.Suites {
 		if slices.Contains(chosen, s.Name) && ctx.Err() == nil {
 			rounds, err := c.Run(ctx, s)
-			fmt.Printf("\n== %s: %d rounds, servers on cores %s, generator on %s, kept awake: %v\n",
-				s.Name, c.Rounds, c.ServerCores, c.GeneratorCores, c.KeepAwake)
+			fmt.Printf("\n== %s: %d rounds\n", s.Name, c.Rounds)
 			s.Report(os.Stdout, rounds)
 			var saved bytes.Buffer
-			failures = errors.Join(failures, err, s.Save(&saved, rounds), os.WriteFile(filepath.Join(c.Dir, s.Name+".csv"), saved.Bytes(), 0o644))
+			failures = errors.Join(failures, err, s.Save(&saved, rounds), os.WriteFile(filepath.Join(dir, s.Name+".csv"), saved.Bytes(), 0o644))
 		}
 	}
-	_, err := compare.Redraw(c.Dir)
+	_, err := compare.Redraw(dir)
 	return errors.Join(failures, err)
 }
 
@@ -122,13 +116,4 @@ func reportCommand() *cobra.Command {
 			return err
 		},
 	}
-}
-
-// splitCores gives the servers four cores, or half of a small machine, and the generator up to sixteen of the rest.
-func splitCores(all cores.Set) (servers, generator string) {
-	if len(all) < 2 {
-		return "", ""
-	}
-	n := min(4, len(all)/2)
-	return all[:n].String(), all[n:min(n+16, len(all))].String()
 }

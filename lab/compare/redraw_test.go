@@ -15,17 +15,17 @@ import (
 func TestARunsSecondsReachThePlotWithThoseThatFailed(t *testing.T) {
 	s := Suites[slices.IndexFunc(Suites, func(s Suite) bool { return s.Name == "rough-night" })]
 	round := figures{}
-	for _, system := range []string{"rowlock", "first"} {
+	for _, system := range []string{"rowlock", "previous"} {
 		r := rawResult{Figures: figures{"failed": 7}, Seconds: make([]bench.Histogram, 2), Elsewhere: make([]bench.Histogram, 4)}
 		r.Seconds[0].Record(time.Millisecond, false)
-		r.Seconds[1].Record(time.Second, system == "first")
+		r.Seconds[1].Record(time.Second, system == "previous")
 		r.Elsewhere[3].Record(100*time.Microsecond, false)
 		r.addSeconds(s.trials[0].seconds)
 		if got := r.Figures["elsewhere_p99_us_1"]; got != 100 {
 			t.Errorf("the last half second gave its second a p99 of %v µs, want 100", got)
 		}
 		for name, value := range r.Figures {
-			round["rough-night/"+system+"/"+name] = value
+			round["kill/"+system+"/"+name] = value
 		}
 	}
 	var saved bytes.Buffer

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"text/tabwriter"
 
 	"rowlock/lab/bench"
@@ -41,7 +41,7 @@ func (s Suite) Report(w io.Writer, rounds Rounds) {
 	defer table.Flush()
 	for _, t := range s.trials {
 		systems := rounds.systems(t)
-		fmt.Fprintf(table, "\n%s: bench %s\n", t.name, strings.Replace(t.args, unpinned, "", 1))
+		fmt.Fprintf(table, "\n%s: %s\n", t.name, t.describe())
 		for _, system := range systems {
 			fmt.Fprintf(table, "\t%s", system)
 		}
@@ -60,6 +60,23 @@ func (s Suite) Report(w io.Writer, rounds Rounds) {
 		bound, verdict := t.verdict(median)
 		fmt.Fprintf(table, "target %s: %s\t%s\t%s\t%s\n", s.Name, t.what, text, bound, verdict)
 	}
+}
+
+// describe says enough to repeat a trial by hand.
+func (t trial) describe() string {
+	text := "bench " + t.args
+	if t.idle > 0 {
+		text = fmt.Sprintf("%d shells that each hold a lock, at up --nodes %d", t.idle, t.nodes)
+	} else if t.processes > 0 {
+		text += fmt.Sprintf("; in %d processes, at up --nodes %d", t.processes, t.nodes)
+	}
+	if t.cores != (pinning{}) {
+		text += fmt.Sprintf("; cores: %d for servers, %d for clients", t.cores.servers, t.cores.generators)
+	}
+	for _, system := range slices.Sorted(maps.Keys(t.callers)) {
+		text += fmt.Sprintf("; %s with --callers %d", system, t.callers[system])
+	}
+	return text
 }
 
 // spread returns NaN unless every round has a value: the round that failed may have been the worst.

@@ -26,13 +26,7 @@ func (f figures) get(name string) float64 {
 	return math.NaN()
 }
 
-func (t trial) figures() []string {
-	names := strings.Fields(t.shown + " stolen_cores")
-	if len(t.callers) > 0 {
-		names = append(names, "callers")
-	}
-	return names
-}
+func (t trial) figures() []string { return strings.Fields(t.shown + " stolen_cores") }
 
 // saved is figures, and those that are only for plots.
 func (t trial) saved() []string {

@@ -19,13 +19,13 @@ func TestSuitesHoldValidCommandsAndReferToTheirOwnTrials(t *testing.T) {
 			cmd := bench.Command(func(context.Context, bench.Config) (*bench.System, error) { return nil, accepted })
 			cmd.SilenceUsage, cmd.SilenceErrors = true, true
 			cmd.SetArgs(strings.Fields(trial.args))
-			if err := cmd.Execute(); !errors.Is(err, accepted) {
-				t.Errorf("%s: %v", trial.args, err)
-			}
-			for name := range strings.FieldsSeq(trial.loadOf) {
-				if !slices.Contains(runs, name) {
-					t.Errorf("%s takes its load from %s, which has not run", trial.name, name)
+			if trial.idle == 0 { // which has no bench command
+				if err := cmd.Execute(); !errors.Is(err, accepted) {
+					t.Errorf("%s: %v", trial.args, err)
 				}
+			}
+			if trial.peak != "" && !slices.Contains(runs, trial.peak+"/rowlock") {
+				t.Errorf("%s takes its peak from %s, which has not run", trial.name, trial.peak)
 			}
 			for system := range strings.FieldsSeq(trial.systems) {
 				runs = append(runs, trial.name+"/"+system)

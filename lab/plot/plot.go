@@ -31,7 +31,7 @@ func (r row) trial() (name string, value float64) {
 }
 
 // versions names the systems that are rowlock at some time.
-var versions = map[string]string{"rowlock": "now", "first": "first version", "baseline": "baseline"}
+var versions = map[string]string{"rowlock": "now", "previous": "ae9974d2"}
 
 const spared = "now, those who need no lost shard"
 
@@ -42,7 +42,7 @@ var plots = []struct {
 	add func(*chart, row)
 }{
 	{"rough-night", chart{title: "Bystanders on a rough night, with an owner killed halfway", x: axis{label: "seconds"},
-		y: axis{label: "p99 of the time to acquire locks, ms", log: true}, names: []string{versions["rowlock"], versions["first"], spared}}, addSeconds},
+		y: axis{label: "p99 of the time to acquire locks, ms", log: true}, names: []string{versions["rowlock"], versions["previous"], spared}}, addSeconds},
 	{"load", chart{title: "Bystanders during a night, by load", x: axis{label: "thousands of transactions a second"}, y: axis{label: "ms to acquire", log: true}},
 		func(c *chart, r row) {
 			_, rate := r.trial()
@@ -59,18 +59,11 @@ var plots = []struct {
 			_, callers := r.trial()
 			c.add(versions[r["system"]], callers, r.number("second_half_txn_per_s")/1000)
 		}},
-	{"failover", chart{title: "Bystanders while an owner is killed", x: axis{label: "seconds after the kill"}, y: axis{label: "ms to acquire", log: true}},
-		func(c *chart, r row) {
-			c.add("p99", r.number("begun_at_s"), r.number("p99_ms"))
-			c.add("p50", r.number("begun_at_s"), r.number("p50_ms"))
-		}},
-	{"scaling", chart{title: "Throughput by owner machines", x: axis{label: "owners"}, y: axis{label: "thousands of transactions a second"}},
-		func(c *chart, r row) { c.add(r["traffic"], r.number("owners"), r.number("txn_per_s")/1000) }},
 }
 
-// addSeconds puts each second's p99 at its middle. The baseline is left out, since it would lie under the first version.
+// addSeconds puts each second's p99 at its middle.
 func addSeconds(c *chart, r row) {
-	for second := 0; r["system"] != "baseline" && r[fmt.Sprint("p99_us_", second)] != ""; second++ {
+	for second := 0; r[fmt.Sprint("p99_us_", second)] != ""; second++ {
 		c.add(versions[r["system"]], float64(second)+0.5, r.number(fmt.Sprint("p99_us_", second))/1000)
 		if r["system"] == "rowlock" {
 			c.add(spared, float64(second)+0.5, r.number(fmt.Sprint("elsewhere_p99_us_", second))/1000)
