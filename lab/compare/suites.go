@@ -125,7 +125,7 @@ func nodeSuite() Suite {
 func uniformSuite() Suite {
 	return Suite{"uniform", []trial{
 		{name: "uniform", systems: "rowlock previous baseline redis postgres-advisory", args: "uniform --callers 2048" + brief, cores: fourAndRest, shown: throughput,
-			callers: map[string]int{"postgres-advisory": 128}},
+			callers: map[string]int{"redis": 512, "postgres-advisory": 32}},
 		{name: "processes", systems: "rowlock", args: "uniform --clients 1 --callers 768" + brief, processes: 7, nodes: 4, cores: fourAndRest, shown: throughput},
 	}, []target{
 		{what: "from one process, txn/s over Redis's", figure: "uniform/rowlock/txn_per_s", over: "uniform/redis/txn_per_s", atLeast: 8},
@@ -136,7 +136,7 @@ func uniformSuite() Suite {
 func hotSuite() Suite {
 	const peers = "hot/redis/txn_per_s hot/postgres-advisory/txn_per_s"
 	return Suite{"hot", []trial{
-		{name: "hot", systems: "rowlock previous redis postgres-advisory", args: "hot --callers 128" + brief, cores: fourCores, shown: throughput, callers: map[string]int{"redis": 32}},
+		{name: "hot", systems: "rowlock previous redis postgres-advisory", args: "hot --callers 128" + brief, cores: fourCores, shown: throughput},
 		{name: "lock-all", systems: "rowlock previous", args: "hot --lock-all --callers 128" + brief, cores: fourCores, shown: throughput},
 	}, []target{
 		{what: "txn/s over the best peer's", figure: "hot/rowlock/txn_per_s", over: peers, atLeast: 2},
@@ -148,8 +148,8 @@ func hotSuite() Suite {
 func tuningSuite() Suite {
 	return Suite{Name: "tuning", trials: slices.Concat(
 		pinned(fourAndRest, series("uniform", "postgres-advisory", "uniform"+brief+" --callers", "txn_per_s", 16, 32, 64, 128)),
-		pinned(fourAndRest, series("uniform", "rowlock previous redis", "uniform"+brief+" --callers", "txn_per_s", 512, 2048, 8192)),
-		pinned(fourCores, series("hot", "rowlock previous redis postgres-advisory", "hot"+brief+" --callers", "txn_per_s", 16, 32, 64, 128)))}
+		pinned(fourAndRest, series("uniform", "rowlock previous redis", "uniform"+brief+" --callers", "txn_per_s", 256, 512, 2048, 8192)),
+		pinned(fourCores, series("hot", "rowlock previous redis postgres-advisory", "hot"+brief+" --callers", "txn_per_s", 32, 128, 256, 512)))}
 }
 
 func pinned(cores pinning, trials []trial) []trial {
