@@ -63,6 +63,7 @@ type Conn struct {
 	limit   int
 	version uint8
 	arrived clock.Time // see Waited
+	busy    clock.Time // see Busy
 	large   []byte     // what has arrived of a frame that is too big for the read buffer; its capacity is the whole
 
 	mu      sync.Mutex
@@ -225,6 +226,9 @@ func (c *Conn) Next() ([]byte, bool) {
 // Waited is for a Poller's handler. It says for how long the connection has had something to read, without a break, that came
 // no later than the message in hand. It is 0 if the connection has a goroutine to itself.
 func (c *Conn) Waited(now clock.Time) time.Duration { return now.Sub(cmp.Or(c.arrived, now)) }
+
+// Busy is for that handler too, and says for how long the Poller has had something to read without a break.
+func (c *Conn) Busy(now clock.Time) time.Duration { return now.Sub(cmp.Or(c.busy, now)) }
 
 // Stream returns the connection underneath, for its addresses, deadlines and certificates.
 func (c *Conn) Stream() net.Conn { return c.stream }

@@ -32,6 +32,7 @@ type Poller struct {
 	readers map[int32]*reader // by file descriptor
 	callers Share             // the parent of theirs
 	waiting int               // readers that are in line for a turn
+	busy    clock.Time        // since when some have been, without a break
 	closed  bool
 	serial  int32 // of the latest reader
 }
@@ -135,6 +136,9 @@ func (p *Poller) serve(events *events, n int) (open bool) {
 	polled, yielded := now, now
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if n > 0 && p.extra.Load() == 0 {
+		p.busy = now
+	}
 	for p.announce(events[:n], now); ; {
 		r := p.beginTurn()
 		if r == nil {
@@ -201,7 +205,7 @@ func (p *Poller) beginTurn() *reader {
 		p.running.Go(p.catchUp)
 	}
 	r := p.callers.next().reader
-	p.waiting--
+	p.waiting, r.conn.busy = p.waiting-1, p.busy
 	if r.file.drained {
 		r.file.readable, r.file.drained, r.file.peeks = true, false, p.waiting >= behind
 		r.conn.arrived, r.arrived = r.arrived, 0

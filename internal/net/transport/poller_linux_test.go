@@ -83,3 +83,30 @@ func TestAnEventOfAClosedConnectionIsNotTakenForItsSuccessors(t *testing.T) {
 	fresh.Free()
 	p.Close()
 }
+
+func TestAPollerIsBusyOnlySinceItsLineWasLastEmpty(t *testing.T) {
+	p, since := NewPoller(), make(chan clock.Time)
+	defer p.Close()
+	client, served := pair(t)
+	go func() {
+		defer close(since)
+		_ = p.Each(served, new(Share), func([]byte) error {
+			later := clock.Now().Add(time.Hour)
+			since <- later.Add(-served.Busy(later))
+			return nil
+		})
+	}()
+	for tries, rested := 0, 0; rested < 2 && !t.Failed(); tries++ { // its thread may be slow to find the line empty
+		time.Sleep(10 * time.Millisecond)
+		sent := clock.Now()
+		client.Queue(&wire.Request{Op: wire.Op_PING})
+		client.Flush()
+		if began := <-since; began > clock.Now() || tries > 1000 {
+			t.Errorf("it says that it became busy %v after the request", began.Sub(sent))
+		} else if began >= sent {
+			rested++
+		}
+	}
+	client.Close()
+	<-since
+}

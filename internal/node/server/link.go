@@ -205,13 +205,22 @@ func (s *Server) beginTurn() clock.Time {
 	return now
 }
 
+// queuedFor returns the wait by which a link's credit goes. A queue that has lately been empty comes from a burst, or from a moment
+// without CPU, and drains by itself. Narrower windows would leave the node idle between such moments.
+func queuedFor(waited, busy time.Duration) time.Duration {
+	if max(waited, busy) < wire.LongAfter {
+		return min(waited, wire.Tick)
+	}
+	return waited
+}
+
 // takeTurn handles one message, and those that arrived with it for as long as there is time. Then it writes the replies.
 func (l *link) takeTurn(message []byte) error {
 	defer endOnPanic()
 	s := l.server
 	began := s.beginTurn()
 	l.heard.Store(int64(began))
-	waited := l.conn.Waited(began)
+	waited := queuedFor(l.conn.Waited(began), l.conn.Busy(began))
 	l.session.NoteWait(waited)
 	if waited > floodWait {
 		l.caller.NoteSlowed()

@@ -118,7 +118,7 @@ func (t *Trunk) handle(m *wire.Relayed, now clock.Time) bool {
 		delete(t.links, m.Link)
 		return false
 	}
-	l.session.NoteWait(t.conn.Waited(now))
+	l.session.NoteWait(queuedFor(t.conn.Waited(now), t.conn.Busy(now)))
 	o.Receive(l.session, &t.request, now)
 	return true
 }
