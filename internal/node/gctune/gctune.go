@@ -27,7 +27,7 @@ const (
 )
 
 // These are, like the collector, the whole process's.
-var overloaded, limiting atomic.Bool
+var tuning, overloaded, limiting atomic.Bool
 
 // Start tunes the collector for as long as the process lasts.
 func Start(lockMemory int64) {
@@ -35,6 +35,7 @@ func Start(lockMemory int64) {
 		debug.SetMemoryLimit(lockMemory + lockMemory/4 + allElse - uncounted) // a quarter more, for the locks' garbage
 	}
 	if os.Getenv("GOGC") == "" {
+		tuning.Store(true)
 		retune(0)
 	}
 }
@@ -42,8 +43,11 @@ func Start(lockMemory int64) {
 // SetPressure says whether the node is overloaded: while it collects, it gets through half as many requests, and its leases are at risk.
 // And whether it is limiting a caller, whose garbage would otherwise put a collection into every bystander's p99.
 func SetPressure(isOverloaded, isLimiting bool) {
-	overloaded.Store(isOverloaded)
 	limiting.Store(isLimiting)
+	// The very next collection is put off. To bring that forward again would stop the node until it had marked everything.
+	if !overloaded.Swap(isOverloaded) && isOverloaded && tuning.Load() {
+		tune()
+	}
 }
 
 // LiveHeap returns the bytes that the last collection kept.
@@ -57,14 +61,19 @@ func read(metric string) int64 {
 
 // retune runs after each collection.
 func retune(int) {
+	tune()
+	runtime.AddCleanup(new([32]byte), retune, 0)
+}
+
+func tune() {
 	garbage, live := int64(usualGarbage), max(LiveHeap(), 1)
-	if overloaded.Load() && live > smallHeap {
-		garbage = pressureGarbage
+	most := 4 * live
+	if overloaded.Load() && live > smallHeap/2 {
+		garbage, most = pressureGarbage, pressureGarbage
 	} else if limiting.Load() {
 		garbage = max(garbage, pressureGarbage-live) // an offender that has grown the heap already must not double it
 	} else if read("/gc/scan/heap:bytes") > smallHeap {
 		garbage = pressureGarbage // as with thousands of waiting calls. To mark those every second would show in everybody's p99
 	}
-	debug.SetGCPercent(int(min(max(100*garbage/live, 40), 400)))
-	runtime.AddCleanup(new([32]byte), retune, 0)
+	debug.SetGCPercent(int(max(100*min(garbage, most)/live, 40)))
 }
