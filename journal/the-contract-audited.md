@@ -17,7 +17,7 @@
 | 9.7 | `ErrLimit` is for a call that cannot fit. | A range that fits gets it beside an earlier call. | [Open](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 | 9.8 | The same. | Sharing keys that fit get it beside a `LockAll` that coarsens. | [Open](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md) |
 | 10.3 | A call holds up keys outside a range after 16 retreats. | It also does after 64 short ranges. | [Open](bugs/short-ranges-end-a-calls-stepping-aside-early.md) |
-| 17.8 | Doubt ends with the lease, unless the transaction is mirrored. | One that is cut off during a move has 10 s. | [Open](bugs/a-doubt-after-a-move-outlasts-the-lease.md) |
+| 17.8 | Doubt ends with the lease, unless the transaction is mirrored. | One that is cut off during a move has 10 s. | [Fixed](bugs/a-doubt-after-a-move-outlasts-the-lease.md) |
 | 4.4 | Only first calls, and those of a burst, wait outside a jam. | A holder's later call can. This was only read. | [Open](bugs/a-jam-among-a-few-keys-closes-the-whole-table.md), with the bug that it narrows |
 
 None of the six was simply taken out, since each is the price of another fix. Rule 2.7's limit of about 1 MiB [was a known issue already](bugs/a-big-call-takes-a-round-trip-for-each-chunk.md).

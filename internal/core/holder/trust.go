@@ -3,6 +3,7 @@ package holder
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -107,6 +108,9 @@ func (h *Holder) givenUpAt(r *route, patience time.Duration) clock.Time {
 
 // checkLease aborts the transactions with locks in r once the client's patience with them has ended.
 func (h *Holder) checkLease(r *route) {
+	if r.left && h.now >= r.leased && !slices.ContainsFunc(h.linkList, h.isInTouch) {
+		r.left, r.swept = false, 0 // the move may well be over, and this client would not know
+	}
 	end := h.givenUpAt(r, h.longPatience(r))
 	if h.now < end {
 		end = r.leasedUntil()
@@ -120,6 +124,11 @@ func (h *Holder) checkLease(r *route) {
 			h.checkBranch(br)
 		}
 	}
+}
+
+// isInTouch reports whether the node of l has answered within the time that a shard's next owner gives a client to find it.
+func (h *Holder) isInTouch(l *Link) bool {
+	return h.now.Sub(l.advanced) < h.config.Lease+tripsToConnect*l.distance()
 }
 
 func (h *Holder) checkBranch(br *branch) {

@@ -80,7 +80,6 @@ func TestAMirroredWaitWhoseWithdrawalItsOwnerHasHeardMakesNoVictim(t *testing.T)
 
 // Rule 17.8. Its client hears that the shard has left, and is then cut off from every node.
 func TestATransactionThatIsCutOffDuringAMoveIsAbortedWithItsLease(t *testing.T) {
-	suite.KnownIssue(t)
 	d := newBedWithStandbys()
 	x := d.begin(d.Clients[0])
 	d.take(x, 0, 1)
