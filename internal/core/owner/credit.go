@@ -39,6 +39,16 @@ const (
 
 func (o *Owner) overloaded(now clock.Time) bool { return now < clock.Time(o.overloadedUntil.Load()) }
 
+// behind reports whether a client's silence may be this node's own doing.
+func (o *Owner) behind(now clock.Time) bool { return now < clock.Time(o.behindUntil.Load()) }
+
+// noteDelay takes in how long a request or a timer has waited. After a pause of the node, only the timer shows it.
+func (o *Owner) noteDelay(delay time.Duration, now clock.Time) {
+	if delay > wire.LongAfter/2 {
+		raise(&o.behindUntil, now.Add(wire.RenewEvery+min(delay, wire.RenewEvery)))
+	}
+}
+
 // A credit is one session's, in the units of wire.Request.Cost.
 type credit struct {
 	window, most uint64

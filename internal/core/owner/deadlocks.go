@@ -191,7 +191,7 @@ func (s *shard) newReporter() *edges.Reporter {
 		Ended:    func(b *locktable.Branch, call uint64) bool { return branchOf(b).wanted.ended.Has(call) },
 		Heard: func(b *locktable.Branch) (clock.Time, bool) {
 			ss := branchOf(b).session
-			return ss.lastHeard(), ss.Open() && !s.o.overloaded(s.now)
+			return ss.lastHeard(), ss.Open() && !s.o.behind(s.now)
 		},
 		Condemn: func(b *locktable.Branch, cycle *wire.Cycle, overdue bool) { s.breakCycle(branchOf(b), cycle, overdue) },
 		Recall:  func(b *locktable.Branch, call uint64) { s.recall(branchOf(b), call) },

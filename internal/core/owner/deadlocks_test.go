@@ -156,3 +156,22 @@ func TestANewcomerThatBecomesAHolderBetweenTwoFramesIsReportedAsOne(t *testing.T
 		t.Error("it has no edges")
 	}
 }
+
+func TestANewcomersWaitIsReportedForItsClientsSilenceAndNotForItsOwnersPause(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		r := newRig(t, Config{})
+		s, holder, p := r.newSearcher(), r.connect(1), r.connect(2)
+		holder.ok(lockOf(1, 1, 1))
+		p.waits(lockOf(1, 1, 1))
+		s.listen(time.Second, holder, p)
+		if paused {
+			r.now = r.now.Add(500 * ms)
+			r.pass(ms)
+		} else {
+			r.pass(500*ms, holder)
+		}
+		if report := s.out.Next(r.now); report == nil != paused {
+			t.Errorf("the owner paused: %t; it reported %v", paused, report)
+		}
+	}
+}

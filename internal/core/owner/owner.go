@@ -56,8 +56,9 @@ type Owner struct {
 	shards []*shard // by number, served here or not
 	limits atomic.Pointer[func(keyspace.Table) held.Limits]
 
-	leaseEnd        atomic.Int64 // a clock.Time, like the next two
+	leaseEnd        atomic.Int64 // a clock.Time, like the next three
 	slowUntil       atomic.Int64
+	behindUntil     atomic.Int64
 	overloadedUntil atomic.Int64
 	spare           atomic.Int64 // the lock memory of the copies that it keeps as a standby
 	debts           atomic.Int64 // the bytes of those that are not charged (mirror.go)

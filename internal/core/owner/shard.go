@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"sync"
 
 	"rowlock/internal/clock"
@@ -120,6 +121,7 @@ func (s *shard) look(now clock.Time, f func()) {
 
 func (s *shard) onTime(now clock.Time) {
 	s.lock(now)
+	s.o.noteDelay(now.Sub(cmp.Or(s.workAt, now)), now)
 	s.workAt = 0
 	// Only here: after each step, a backlog of edges would make every request to the shard cost a slice.
 	if s.state == serving && s.isDue(s.reporter.Due()) {

@@ -13,7 +13,7 @@ import (
 const (
 	// silentAfter is when a client has missed a renewal.
 	silentAfter = wire.RenewEvery * 3 / 2
-	// One that may not be heard, because its connection has ended or the node is overloaded, gets as long as a break can take. To report thousands
+	// One that may not be heard, because its connection has ended or the node is behind, gets as long as a break can take. To report thousands
 	// of waits would stall the owner just when leases have no time to spare. The rest of wire.CycleBound does for a check and a recall.
 	goneAfter = wire.DefaultLease - wire.LongAfter
 )
