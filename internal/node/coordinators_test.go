@@ -328,8 +328,9 @@ func TestOneOfAPairThatStopsByChoiceLeavesTheOtherFreeToSave(t *testing.T) {
 }
 
 // n3 was the last to become a coordinator, and is the one that runs throughout.
-func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
-	suite.KnownIssueByTiming(t)
+// Two keepers of four cannot tell what the others have saved.
+func TestTwoOfThreeWaitForAKeeperAfterACrashBesideTheLastNewcomer(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Heal: true, Shards: 4})
 	c.move(2, 0, 3)
@@ -339,25 +340,15 @@ func TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer(t *testing.T) {
 	c.kill(1)
 	c.start(1)
 	time.Sleep(15 * time.Second)
-	if s, _ := c.admin.Status(t.Context(), c.addr(3)); !s.Quorum {
-		t.Fatalf("15 s after the restart the status says: %s", s.Problem)
-	}
+	c.waitsFor(1, "n2", 1)
+	c.start(0) // which is no coordinator
+	c.hold(c.dialVia(3), 0)
 }
 
 func TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	restartBesideTwoDead(t, local.Config{Nodes: 5, Coordinators: 5, Heal: true, Shards: 5})
-}
-
-func TestThreeOfFiveFixedCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	t.Parallel()
-	restartBesideTwoDead(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
-}
-
-func restartBesideTwoDead(t *testing.T, config local.Config) {
-	c := start(t, config)
+	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Heal: true, Shards: 5})
 	c.kill(3, 4)
 	time.Sleep(15 * time.Second) // time for the others to draw any conclusion
 	c.kill(1)
@@ -365,6 +356,59 @@ func restartBesideTwoDead(t *testing.T, config local.Config) {
 	time.Sleep(15 * time.Second)
 	if s, _ := c.admin.Status(t.Context(), c.addr(0)); !s.Quorum {
 		t.Fatalf("15 s after the restart the status says: %s", s.Problem)
+	}
+}
+
+// n0 and n2 see what they would if n3 and n4 had died, and n1 had then crashed. To go on would lose a setting that was confirmed.
+func TestThreeOfFiveKeepersWaitAfterOneOfThemCrashes(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c, network := startBehindProxies(t, local.Config{Nodes: 5, Coordinators: 5, Shards: 5})
+	goBack := c.copyDisk(1)
+	heal := network.apart([]int{0, 2}, []int{1, 3, 4})
+	c.eventually("n1, n3 and n4 save a change", func() bool {
+		_, err := c.admin.SetTable(t.Context(), c.addr(1), api.TableChange{Table: "7", Budget: new(70)})
+		return err == nil
+	})
+	c.kill(1, 3, 4)
+	goBack()
+	heal()
+	c.start(1)
+	time.Sleep(15 * time.Second) // time for the three to draw any conclusion
+	c.waitsFor(1, "n3", 1)
+	c.start(3)
+	c.status()
+	c.wantBudget(0, "7", 70)
+}
+
+// No seat changes here. The restarted folder is old, and may cost nothing that was saved.
+func TestFixedCoordinatorsServeAgainAfterARestartBesideADeadMinority(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	crash := func(c cluster, i int) { c.kill(i) }
+	for name, s := range map[string]struct {
+		nodes, seats int
+		stop         func(cluster, int)
+	}{
+		"one of three stops":                    {3, 3, cluster.term},
+		"one of five stops":                     {5, 5, cluster.term},
+		"one of three crashes, beside a keeper": {4, 3, crash},
+		"one of five crashes, beside a keeper":  {6, 5, crash},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: s.nodes, Coordinators: s.seats, Shards: 4})
+			goBack := c.copyDisk(1)
+			c.awaitKeepers(0, "n0 n1 n2 n3 n4 n5"[:3*s.nodes-1])
+			for i := s.seats/2 + 1; i < s.seats; i++ {
+				c.kill(i)
+			}
+			wantKept := c.makeHistory(4)
+			s.stop(c, 1)
+			goBack()
+			c.start(1)
+			wantKept()
+		})
 	}
 }
 

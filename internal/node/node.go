@@ -181,6 +181,9 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 	}
 	end(nil)
 	n.tasks.Wait()
+	if ctx.Err() != nil {
+		n.supervisor.HandOver(context.WithoutCancel(ctx))
+	}
 	n.closeDisk()
 	if cluster, m := n.lastMap(); m != nil {
 		n.earlier = append(n.earlier, m.Checkpoint(cluster))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
 )
 
@@ -42,4 +43,28 @@ func (sv *Supervisor) AskToStop(ctx context.Context) bool {
 	mayStop := self.Phase == membership.Voting && staying > len(self.Voters)/2
 	sv.stopping.Store(mayStop)
 	return mayStop
+}
+
+// HandOver follows Run in a node that stops by choice. If that has ended the group, it lets the others start a new one once the node is back.
+func (sv *Supervisor) HandOver(ctx context.Context) {
+	if self := sv.Report(); self.Seated == 0 || len(self.Disk.Coordinators.All()) == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, membership.RoundWithin)
+	defer cancel()
+	for {
+		answers := sv.survey(ctx)
+		p := membership.PlanHandover(sv.Report().State, answers)
+		if p == nil {
+			return
+		}
+		err := sv.Carry(ctx, p)
+		if err == nil {
+			sv.cfg.Log.Warn("the cluster has no quorum without this node, and serves again once it is back")
+			return
+		} else if clock.Sleep(ctx, pollEvery) != nil { // the others stop their members once they miss their leader
+			sv.cfg.Log.Warn("the other coordinators have not taken this node's hand-over", "err", err)
+			return
+		}
+	}
 }

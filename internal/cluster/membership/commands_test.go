@@ -12,7 +12,7 @@ import (
 // take is Supervisor.Take.
 func (w *world) take(m *machine, r Request) (State, bool) {
 	next, err := m.Take(r)
-	if err != nil {
+	if err != nil || m.closed && r.Step == Promise {
 		return next, false
 	} else if next.Phase != m.Phase {
 		m.since = w.now
@@ -43,7 +43,7 @@ func (w *world) carry(maker *machine, p *Plan, then func(func())) {
 			case w.IntN(6) == 0:
 				then(func() { ask(rounds, left, took) })
 				return
-			case !w.hears(party, maker) || !w.hears(maker, party) || w.IntN(30) == 0:
+			case !w.hears(party, maker) || !w.hears(maker, party) || w.IntN(30) == 0 && !w.lossless:
 				w.late = append(w.late, func() {
 					if w.awake(party) {
 						w.take(party, round.Request)

@@ -162,10 +162,13 @@ func planStart(self State, states []State) Decision {
 		return s.Phase == Idle && !differs && record.Among(consulted, s.Node.Addr)
 	}
 	parties := only(states, isParty)
-	if busy := silent(list.All(), parties); !hasEnded(list, busy) {
+	var handover *Handover
+	if busy := silent(list.All(), parties); !hasEnded(list, busy, parties) {
 		return awaitSilent(list, states, describe(busy...))
 	} else if err := checkKeepers(c, parties); err != nil {
-		return because(Wait, "%v", err)
+		if handover = standingHandover(c, parties); handover == nil {
+			return because(Wait, "%v", err)
+		}
 	}
 	maker := without(list.Nodes, silent(list.Nodes, parties))[0]
 	switch away := silent(founders(parties), parties); {
@@ -178,13 +181,15 @@ func planStart(self State, states []State) Decision {
 		return because(Wait, "%s is about to start etcd afresh, once it reaches the other coordinators and the keepers", describe(maker))
 	}
 	p := newPlan(c, parties)
-	p.startGroup(self.Attempt, parties)
+	if p.startGroup(self.Attempt, parties); handover != nil {
+		p.Handover, p.needed = handover, handover.Witnesses
+	}
 	return Decision{Action: Propose, Plan: p}
 }
 
 // awaitSilent tells an operator whom the coordinators wait for. If enough answer, it is only for what they are busy with.
 func awaitSilent(list record.Coordinators, states []State, busy string) Decision {
-	if hasEnded(list, silent(list.All(), states)) {
+	if hasEnded(list, silent(list.All(), states), states) {
 		return because(Wait, "etcd has no leader yet: waiting for %s", busy)
 	}
 	whom := describe(silent(list.Nodes, states)...)
@@ -210,7 +215,7 @@ func whileAccepted(self State, states []State, waited time.Duration) Decision {
 // whileJoining does not ask the learner about its group: it keeps a dead leader for ever, and replays the voters of the past.
 func whileJoining(self State, states []State, waited time.Duration) Decision {
 	inGroup := func(s State) bool { return s.Group == self.Group && s.Phase != Joining }
-	allAnswer := hasEnded(self.Disk.Coordinators, silent(self.Disk.Coordinators.All(), states))
+	allAnswer := hasEnded(self.Disk.Coordinators, silent(self.Disk.Coordinators.All(), states), states)
 	groupIsGone := allAnswer && !slices.ContainsFunc(states, inGroup)
 	if waited > stuckAfter || groupIsGone {
 		return because(Stop, "its learner has not caught up")
@@ -243,7 +248,7 @@ func onlyAPlanCanDoWithoutTheSilent(self State, states []State) bool {
 	list := self.Disk.Coordinators
 	away := silent(list.All(), states)
 	voting := count(list.All(), states, func(s State) bool { return slices.Contains(self.Voters, s.Voter()) })
-	return len(away) > 0 && hasEnded(list, away) && checkKeepers(self.Disk.Checkpoint, states) == nil &&
+	return len(away) > 0 && hasEnded(list, away, states) && checkKeepers(self.Disk.Checkpoint, states) == nil &&
 		len(self.Voters) > 0 && voting <= len(self.Voters)/2 && !slices.ContainsFunc(states, State.Serves)
 }
 

@@ -60,6 +60,8 @@ func (d Disk) generation() uint64 { return max(d.Promised, d.Cluster.Generation)
 // Counts reports whether the checkpoint in this folder counts towards a save (rule 3).
 func (d Disk) Counts() bool { return d.Filled && d.Promised <= max(d.Cluster.Generation, d.Lifted) }
 
+func (d Disk) isFilledFor(c record.Checkpoint) bool { return d.Filled && d.Cluster.ID == c.Cluster.ID }
+
 func (d Disk) savedList() int { return max(d.SavedList, d.Coordinators.SavedVersion()) }
 
 // MissedMove reports whether c knows of a finished move that the disk has not seen begin.

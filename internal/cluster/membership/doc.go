@@ -21,6 +21,7 @@
 //     its own address. It saves the quorum's checkpoint before it votes.
 //  2. The keepers are the coordinators, and other nodes that are not scratch, up to record.MaxKeepers. Their folders follow the map.
 //  3. A record is saved once a majority of each list of keepers have it in a filled folder that has promised no later generation.
+//     Each of their processes must have caught up, unless the record is a group's first.
 //     A read through a serving group fills a folder, and lifts the promises made before the read. Hearsay does neither.
 //     A setting is acknowledged only once it is saved, and an owner opens no epoch more than record.EpochMargin above a saved one.
 //  4. A Steward adds keepers while there is room, and drops one that has been silent for a minute, unless that is a coordinator.
@@ -31,8 +32,9 @@
 //     is silent and a majority of the others vote, its member is removed before the newcomer votes, and otherwise after.
 //  7. A new group starts from a Plan, with the latest record that a survey finds, and a generation above all that it has heard of.
 //     Its parties are idle: all the coordinators, or four of five, or during a move all but the one that leaves or else is added;
-//     and a Quorum of each list of keepers,
-//     with filled folders. Of three keepers one may be empty. A party accepts if its attempt is the same, it has nothing that the plan
+//     and a Quorum of each list of keepers, with filled folders. Outside a move, any minority may be left out if as many parties are survivors:
+//     processes that have voted, and know that their address still has a voter. Every coordinator has one in the new group, if need be a dead one.
+//     Of three keepers one may be empty. A party accepts if its attempt is the same, it has nothing that the plan
 //     lacks, and it has promised less. It then stops granting leases, and saves its promise, as a majority of the keepers must.
 //     No member starts before the group's first record is saved. Its epochs begin record.EpochMargin above that record's.
 //  8. A recovery is rule 7 with other coordinators. An operator's word that the silent ones have stopped stands in for their being idle.
@@ -48,6 +50,10 @@
 //     and three where three could. It replaces one that is gone, or does not vote. It spreads them so that no zone or machine
 //     has a majority, and beyond that goes by the operator's preference. The newcomer finishes its move once it votes.
 //     The steward finishes one that has no newcomer, or has lost it, while a majority of the new list vote.
+//  13. A coordinator that stops by choice, and so ends its group, hands over if too few keepers run for a Quorum. The parties are enough
+//     coordinators for rule 7, and a majority of each list of keepers, all idle, caught up in this process, and bound by no promise.
+//     They promise, and the others remember that as witnesses. While every witness does, a plan needs only a majority of the keepers.
+//     A witness forgets once it promises any other plan, or saves that one's first record, as each must before its group starts.
 //
 // The assumptions are in docs/guarantees.md. Rules 10 and 11 are no part of the proofs: they limit the harm when those do not hold.
 //
@@ -57,6 +63,10 @@
 // and so the plan has it, or had promised first, and then did not count. A promise is lifted only by a group that served after it was made,
 // and the next section shows that its plan can then never succeed. So a plan has every saved setting, epoch and list, and no earlier
 // generation saves again. A plan by an old list of keepers meets the record that began to change it, and so goes by the new one too.
+//
+// A hand-over shares just one node with a majority, but reads no folder that may be old. That node had the saved record from its own process,
+// or from the read that caught it up. It cannot have counted afterwards: this process had promised, and the next has no group to catch up with.
+// The next group's plan shares two keepers with the hand-over, so one is a witness, and forgets it.
 //
 // Three keepers count an empty folder as their one bad folder. But a former keeper's may be emptied at any time, and that is why all
 // three must hear of a change: otherwise one old folder, one that was away and one that was emptied would look like a cluster.
@@ -69,7 +79,8 @@
 //
 // A party was idle when it reported, and still idle in the same attempt when it accepted. So at the instant at which the plan was
 // made, no party had a member. That leaves at most one, and one is no quorum: a group of several never falls below two voters, since
-// a dead one of two cannot be removed. A group without a quorum can add nobody, and dead members never return. So the earlier group had
+// a dead one of two cannot be removed. Or it leaves two beside two survivors, and two of four voters are no quorum either: only a move, or
+// the process at its address, removes a voter. A group without a quorum can add nobody, and dead members never return. So the earlier group had
 // ended by then. Its coordinators have stopped granting, and the new ones outwait its leases (rule 4 of package lease).
 //
 // None of that reads a disk, except for the list of coordinators. While that never changes, it holds however many disks are bad.

@@ -20,11 +20,13 @@ type Plan struct {
 
 	Voters   []Voter   `json:"voters,omitempty"`   // of the group, unless it founds a cluster
 	Founding *Founding `json:"founding,omitempty"` // if it does
+	Handover *Handover `json:"handover,omitempty"` // that it makes, or that stands in for the keepers' quorum
 
 	// Only its maker needs these.
 	needed  []record.Node // must accept, whoever else does
 	stopped []record.Node // by an operator's word
 	busy    []string      // must end their attempts before there can be a plan
+	leaver  []record.Node // itself, if it makes a hand-over
 }
 
 // A Step is what a party is asked to do for a plan.
@@ -36,6 +38,7 @@ const (
 	Save    Step = "save"    // keep the group's first record
 	Start   Step = "start"   // that is saved, so start a member
 	Adopt   Step = "adopt"   // belong to the new cluster
+	Witness Step = "witness" // promise, and remember the hand-over
 	Halt    Step = "halt"    // end the attempt, unless it serves
 )
 
@@ -71,7 +74,8 @@ func newPlan(from record.Checkpoint, parties []State) *Plan {
 	return p
 }
 
-// startGroup has the plan start a raft group whose voters are the parties among First's coordinators. maker is a new attempt's name.
+// startGroup has the plan start a raft group with a voter for each of First's coordinators. Those of the absent are dead from the start.
+// maker is a new attempt's name.
 func (p *Plan) startGroup(maker string, parties []State) {
 	c := p.First
 	c.Cluster.Floor = c.Epoch // no group has served before a record of one is saved
@@ -82,9 +86,11 @@ func (p *Plan) startGroup(maker string, parties []State) {
 	c.Cluster.Ancestors, c.Changes = c.Bequeath()
 	c.Cluster.Group, c.Cluster.Generation, c.Revision = fmt.Sprintf("%s/%s-%d", c.Cluster.ID, maker, p.Generation), p.Generation, 0
 	p.First = c
-	for _, n := range c.Coordinators.Nodes {
+	for i, n := range c.Coordinators.Nodes {
 		if s, ok := stateOf(n, parties); ok {
 			p.Voters = append(p.Voters, s.Voter())
+		} else {
+			p.Voters = append(p.Voters, Voter{n.Peer, fmt.Sprint("absent", i)})
 		}
 	}
 }
@@ -130,6 +136,8 @@ func (p *Plan) Rounds() []Round {
 	switch {
 	case len(p.busy) > 0:
 		return []Round{{Request{Halt, &brief}, p.busy, func([]State) error { return fmt.Errorf("%w: %v were still busy", ErrChanged, p.busy) }}}
+	case p.leaver != nil:
+		return p.handoverRounds()
 	case p.Founding != nil:
 		// Once one node has the cluster, any other may hear of it. So that must be a founder, whom the next plan asks.
 		exists := func(took []State) error { return checkTaken(coordinators[:1], took) }
@@ -170,7 +178,7 @@ func (p *Plan) checkPromises(took []State) error {
 	case p.Founding != nil && count(p.needed, took, hasSaved) < len(p.needed):
 		return unsaved(p.needed)
 	case p.Founding != nil:
-	case !hasEnded(p.From.Coordinators, left) || checkKeepers(p.From, took) != nil:
+	case !hasEnded(p.From.Coordinators, left, took) || p.Handover == nil && checkKeepers(p.From, took) != nil:
 		return fmt.Errorf("%w: too few have agreed to start etcd afresh", ErrChanged)
 	case !byMajorities(p.From.Keepers, took, hasSaved):
 		return unsaved(p.From.Keepers.All())
@@ -179,8 +187,10 @@ func (p *Plan) checkPromises(took []State) error {
 }
 
 func (p *Plan) checkSaved(took []State) error {
-	if !Saved(p.First, took) {
+	if !isKept(p.First, took) {
 		return fmt.Errorf("%w: too few keepers have saved the start of etcd", ErrChanged)
+	} else if p.Handover != nil { // which is used up only then, so it outlasts a plan that fails sooner
+		return checkTaken(p.Handover.Witnesses, only(took, func(s State) bool { return s.keeps(p.First) }))
 	}
 	return nil
 }
@@ -190,12 +200,19 @@ func (p *Plan) checkSaved(took []State) error {
 func (s State) Take(r Request) (State, error) {
 	p := r.Plan
 	sameAttempt, founding := p.Parties[s.Node.Addr] == s.Attempt, s.Disk.Founding
+	mayPromise := sameAttempt && s.Phase == Idle && p.Generation > s.Known().generation() && p.covers(s.Known())
 	switch r.Step {
 	case Promise:
-		if sameAttempt && s.Phase == Idle && p.Generation > s.Known().generation() && p.covers(s.Known()) {
+		if mayPromise && !p.Handover.hasLapsedAt(s) {
 			return s.promise(p), nil
 		}
+	case Witness:
+		if mayPromise && s.remembersAll() {
+			s.Disk.Promised, s.Handover = p.Generation, p.Handover
+			return s, nil
+		}
 	case Save:
+		s.Handover = nil
 		return s.Learn(p.First), nil
 	case Start:
 		if sameAttempt && s.Phase == Accepted && s.Group == p.First.Cluster.Group {
@@ -226,6 +243,9 @@ func (p *Plan) covers(d Disk) bool {
 }
 
 func (s State) promise(p *Plan) State {
+	if p.Handover == nil || !p.Handover.isWith(s) {
+		s.Handover = nil
+	}
 	if s.Disk.Promised = p.Generation; p.Founding != nil {
 		s.Disk.Founding = p.Founding
 	}

@@ -21,13 +21,17 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
 	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace",
-		"seats": "SeatsThatChangeByThemselves", "away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss"}
+		"seats": "SeatsThatChangeByThemselves", "away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "minority": "RestartsBesideASilentMinority"}
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
 	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912, "half of four seats start": 7466, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
 		"an init that has been superseded takes effect":       976, "empty folders count among more than three": 6180, "a bare majority of the keepers starts": 6180}
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups"},
+		{"a restarted coordinator counts as a survivor", "quorum.go", "s.Seated != 0 && s.Seated == list.Version", "true", "TestAPlanLeavesOutAsManyAsHaveSurvived"},
+		{"the absent have no voters", "plan.go", `p.Voters = append(p.Voters, Voter{n.Peer, fmt.Sprint("absent", i)})`, "_ = i", "minority: two groups"},
+		{"an old folder takes part in a hand-over", "handover.go", "s.HasRead && s.Disk.Counts()", "s.Disk.Counts()", "TestAHandoverNeedsProcessesThatHaveCaughtUp"},
+		{"a hand-over outlasts another plan", "plan.go", "p.Handover == nil || !p.Handover.isWith(s)", "false", "TestAHandoverEndsOnceAnotherGroupMayStart"},
 		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "former: two groups"},
 		{"empty folders count among more than three", "quorum.go", "if len(list) == 3 {\n\t\t\tfilled = 2", "if len(list) >= 3 {\n\t\t\tfilled = 2", "former: two groups"},
 		{"a minority saves", "quorum.go", "<= len(list)/2", "< len(list)/2", "fences fall|setting is lost"},
@@ -37,9 +41,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a keeper saves below its promise", "disk.go", "d.Filled && d.Promised <= max(d.Cluster.Generation, d.Lifted)", "d.Filled", "TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup"},
 		{"a read from before a promise lifts it", "state.go", "before.generation()", "s.Disk.generation()", "TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup"},
 		{"hearsay fills an empty folder", "disk.go", "Founding: d.Founding}", "Founding: d.Founding, Filled: true}", "TestOnlyAReadThroughAQuorumFillsAnEmptyFolder"},
-		{"a party accepts though its attempt has changed", "plan.go", "if sameAttempt && s.Phase == Idle &&", "if s.Phase == Idle &&", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
+		{"a party accepts though its attempt has changed", "plan.go", ":= sameAttempt && s.Phase == Idle &&", ":= s.Phase == Idle &&", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
 		{"a party accepts though its folder has changed", "plan.go", " && p.covers(s.Known())", "", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
-		{"a group starts before its first record is saved", "plan.go", "if !Saved(p.First, took) {", "if false {", "TestNoMemberStartsBeforeAMajorityHaveSavedItsFirstRecord"},
+		{"a group starts before its first record is saved", "plan.go", "if !isKept(p.First, took) {", "if false {", "TestNoMemberStartsBeforeAMajorityHaveSavedItsFirstRecord"},
 		{"a plan starts that only one party has saved", "plan.go", "case !byMajorities(p.From.Keepers, took, hasSaved):", "case false:", "TestAPlanNeedsAMajorityThatCanSaveIt"},
 		{"a party that cannot write holds the others up", "plan.go", "case !byMajorities(p.From.Keepers, took, hasSaved):", "case count(p.From.Keepers.All(), took, hasSaved) < len(took):", "TestFullDisks"},
 		{"the first party's checkpoint is taken", "disk.go", "(c.After(d.Checkpoint) ||", "(c.Cluster.Generation > d.Cluster.Generation ||", "TestNoPlanGoesOnWithAPartyThatHasChanged"},

@@ -23,6 +23,10 @@ func (s State) keeps(c record.Checkpoint) bool {
 
 // Saved reports whether, by these states, all up to the checkpoint's revision is saved, and so is its epoch (rule 3).
 func Saved(c record.Checkpoint, states []State) bool {
+	return isKept(c, only(states, State.remembersAll))
+}
+
+func isKept(c record.Checkpoint, states []State) bool {
 	return byMajorities(c.Keepers, states, func(s State) bool { return s.keeps(c) })
 }
 
@@ -31,7 +35,7 @@ func Quorum(keepers int) int { return min((keepers+1)/2+1, keepers) }
 
 // checkKeepers is the keepers' half of rule 7.
 func checkKeepers(c record.Checkpoint, states []State) error {
-	isFilled := func(s State) bool { return s.Disk.Filled && s.Disk.Cluster.ID == c.Cluster.ID }
+	isFilled := func(s State) bool { return s.Disk.isFilledFor(c) }
 	for _, list := range c.Keepers.Lists() {
 		needed, away := Quorum(len(list)), silent(list, states)
 		filled := needed
@@ -51,14 +55,15 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 }
 
 // hasEnded is the coordinators' half of rule 7: too few are left for a quorum, if only these may still have a member.
-func hasEnded(list record.Coordinators, left []record.Node) bool {
+func hasEnded(list record.Coordinators, left []record.Node, others []State) bool {
 	if list.Moving() {
 		return len(without(left, []record.Node{cmp.Or(list.Move.From, list.Move.To)})) == 0
 	}
-	return len(left) <= mayOmit(list)
+	survivors := count(without(list.Nodes, left), others, func(s State) bool { return s.Seated != 0 && s.Seated == list.Version })
+	return len(left) <= mayOmit(list) || len(left) <= min(survivors, len(list.Nodes)-list.Majority())
 }
 
-// mayOmit is how many of the present coordinators a plan may leave out: one of five.
+// mayOmit is how many of the present coordinators a plan may leave out without survivors: one of five.
 func mayOmit(list record.Coordinators) int {
 	if list.Moving() {
 		return 0

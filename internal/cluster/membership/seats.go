@@ -101,7 +101,7 @@ func seatsMustChange(c record.Checkpoint, members []record.Member, addr string) 
 			staying = append(staying, m.Node)
 		}
 	}
-	return len(staying) >= record.FewSeats && !hasEnded(c.Coordinators, without(seats, staying))
+	return len(staying) >= record.FewSeats && !hasEnded(c.Coordinators, without(seats, staying), nil)
 }
 
 // SettledSeats returns the coordinators that the stewards will arrive at, if these members stay and all are fit.

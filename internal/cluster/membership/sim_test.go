@@ -61,6 +61,7 @@ type machine struct {
 	State
 	up, started bool // its process, and its member
 	away        bool // until the former coordinators return
+	closed      bool // its process is about to end, and takes no more requests
 	full        bool // its disk, in the schedules of full_test.go
 	frozenUntil time.Duration
 	busyUntil   time.Duration // its supervisor and its view of etcd stall, while its member goes on
@@ -96,6 +97,7 @@ type world struct {
 	whims        bool            // and any move may begin at any time
 	leftBehind   map[string]bool // the addresses that those take seats from, if not all
 	nobodyLeaves bool
+	lossless     bool         // no request of a plan is late by chance
 	former       *former      // only in the schedules of former_test.go
 	foundings    [][]*machine // the parties of each recovery
 
@@ -309,7 +311,8 @@ func (w *world) whole() bool {
 }
 
 func (w *world) boot(m *machine) {
-	m.up, m.hasRead, m.Heard, m.boots = true, false, nil, m.boots+1
+	m.up, m.closed, m.hasRead, m.boots = true, false, false, m.boots+1
+	m.State = State{Node: m.Node, Scratch: m.Scratch, Seeds: m.Seeds, Disk: m.Disk}
 	w.stop(m)
 }
 

@@ -51,6 +51,12 @@ type State struct {
 	// Listening means that it is idle, and that a node which knows better may not have had the time to tell it (rule 10).
 	Listening bool `json:"listening,omitempty"`
 
+	// HasRead means that this process has had all that was saved: by a read through a serving group, or from the plan that began one.
+	HasRead bool `json:"has_read,omitempty"`
+	// Seated is the version of the list up to which this process knows that its address has a voter, dead or alive. It is 0 if that is in doubt.
+	Seated   int       `json:"seated,omitempty"`
+	Handover *Handover `json:"handover,omitempty"` // that it has witnessed, until another group may start
+
 	// These are its member's view, which may lag.
 	Voters    []Voter `json:"voters,omitempty"`
 	HasLeader bool    `json:"has_leader,omitempty"`
@@ -92,9 +98,25 @@ func (s State) noteRank(c record.Checkpoint) State {
 	return s
 }
 
+// noteSeat follows the list for as long as the node cannot have lost its seat and regained it. That takes three versions, or a new group and one.
+func (s State) noteSeat(c record.Checkpoint) State {
+	if s.Seated == 0 {
+		return s
+	}
+	known, latest := s.Known(), s.Seated
+	next := known.Learn(c)
+	if next.Cluster.Group == known.Cluster.Group {
+		latest += 2
+	}
+	if s.Seated = next.Coordinators.Version; s.Seated > latest || !next.Coordinators.Has(s.Node.Addr) {
+		s.Seated = 0
+	}
+	return s
+}
+
 // Learn is Disk.Learn, and notes what that means for the attempt.
 func (s State) Learn(c record.Checkpoint) State {
-	s = s.noteRank(c)
+	s = s.noteRank(c).noteSeat(c)
 	s.Disk, s.Heard = s.Known().Learn(c), nil
 	return s
 }
@@ -107,7 +129,7 @@ func (s State) Flush() State {
 
 // Hear is for a Learn that cannot be saved.
 func (s State) Hear(c record.Checkpoint) State {
-	s = s.noteRank(c)
+	s = s.noteRank(c).noteSeat(c)
 	if known := s.Known(); c.Cluster.ID == known.Cluster.ID && known.Lacks(c) {
 		s.Heard = new(known.Learn(c).Checkpoint)
 	}
@@ -118,6 +140,9 @@ func (s State) Hear(c record.Checkpoint) State {
 // when it asked. That fills the folder, and lifts the promises that it had made by then (rule 3).
 // A later checkpoint that it had by then is from a history that several bad disks have made the cluster forget, so it gives way.
 func (s State) CatchUp(c record.Checkpoint, before Disk) State {
+	if s.Phase == Idle {
+		s.Seated = 0 // it is about to remove its dead voter (rule 1)
+	}
 	toldOfMore := s.Known().After(before.Checkpoint)
 	if s = s.Learn(c); s.Disk.Cluster.ID == c.Cluster.ID && !toldOfMore {
 		s.Disk = s.Disk.overwrite(c)
@@ -125,7 +150,7 @@ func (s State) CatchUp(c record.Checkpoint, before Disk) State {
 	if s.Disk.Cluster.Group != c.Cluster.Group {
 		return s
 	}
-	if s.Disk.Filled = true; before.Cluster.ID == c.Cluster.ID && !s.Disk.Counts() {
+	if s.Disk.Filled, s.HasRead = true, true; before.Cluster.ID == c.Cluster.ID && !s.Disk.Counts() {
 		s.Disk.Lifted = max(s.Disk.Lifted, before.generation())
 	}
 	if s.Disk.Counts() {
@@ -136,19 +161,23 @@ func (s State) CatchUp(c record.Checkpoint, before Disk) State {
 
 // Stop begins a new attempt. The member, if any, must have stopped.
 func (s State) Stop(attempt string) State {
-	return State{Node: s.Node, Scratch: s.Scratch, Seeds: s.Seeds, Disk: s.Disk, Heard: s.Heard, Attempt: attempt, Phase: Idle}
+	if s.Phase == Joining {
+		s.Seated = 0
+	}
+	return State{Node: s.Node, Scratch: s.Scratch, Seeds: s.Seeds, Disk: s.Disk, Heard: s.Heard, Attempt: attempt, Phase: Idle,
+		HasRead: s.HasRead, Seated: s.Seated, Handover: s.Handover}
 }
 
 // Start comes before the member of its plan starts. The plan has all that was saved, and this process has run since before it was made.
 func (s State) Start() State {
 	s = s.Learn(s.Plan.First)
-	s.Disk.Filled, s.Phase = true, Starting
+	s.Disk.Filled, s.HasRead, s.Seated, s.Phase = true, true, s.Plan.First.Coordinators.Version, Starting
 	return s
 }
 
 // Join comes before a learner is added to a group, and after its quorum's checkpoint has been saved.
 func (s State) Join(group string) State {
-	s.Phase, s.Group, s.Plan = Joining, group, nil
+	s.Phase, s.Group, s.Plan, s.Seated = Joining, group, nil, s.Disk.Coordinators.Version
 	return s
 }
 

@@ -99,6 +99,7 @@ func TestAFolderCountsOnlyUnderItsOwnListOfKeepers(t *testing.T) {
 	c := states[0].Disk.Checkpoint
 	for i := range states {
 		states[i].Disk.Keepers.Version += 2
+		states[i].HasRead = true
 	}
 	if Saved(c, states) {
 		t.Error("former keepers have saved a change")
