@@ -535,3 +535,32 @@ func TestWritersUnderManyReadersRangesShareTheirEdges(t *testing.T) {
 		})
 	}
 }
+
+// Each key lies under another set of ranges, and on average under half of them.
+func TestWritersAmongTheEndsOfReadersRangesShareMostEdges(t *testing.T) {
+	const readers, writers = 1000, 500
+	for name, keyOf := range map[string]func(int) int{
+		"ascending":  func(i int) int { return 4 * i },
+		"descending": func(i int) int { return 4 * (writers - 1 - i) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, setup{shards: 2})
+			for i := range readers {
+				r.lock(r.begin(), 0, span(keyspace.Shared, i, i+readers))
+			}
+			for i := range writers {
+				writer := r.begin()
+				r.lock(writer, 1, write(i))
+				r.lock(writer, 0, write(keyOf(i)))
+			}
+			r.run(time.Second)
+			if n := r.searchers[0].Counts().Edges; n > readers*writers/8 {
+				t.Errorf("there are %d edges", n)
+			}
+			r.lock(r.txns[readers/2], 1, write(writers/2))
+			r.run(soon)
+			r.wantVictims(r.txns[readers+writers/2])
+			r.finish()
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package edges
 
 import (
+	"math"
 	"slices"
 
 	"rowlock/internal/core/held"
@@ -10,7 +11,13 @@ import (
 // A thousand keys under 10,000 readers' ranges would make 10M edges. So claims under many ranges share a cover: a claim whose
 // holders are those with a range over all of it. Their waits need it too, and they keep only the holders that it lacks.
 // That is exact whichever span a cover has. Its choice decides only how much is saved.
-const mostCovers = 64
+//
+// The ends of a sample of the ranges divide the keys into spans, in each of which few others end. A larger sample would leave
+// fewer edges to each claim, but make more covers.
+const (
+	sampledRanges = 32
+	mostCovers    = 4 * sampledRanges
+)
 
 // counts reports whether l, which meets c, gives its holder an edge from c.
 func (c *claim) counts(l held.Lock) bool {
@@ -29,23 +36,57 @@ func (r *Reporter) coverFor(x *index, w *wait, p *piece) *piece {
 	if len(x.covers) == mostCovers || len(w.Holding.Table.Holdings()) < least {
 		return nil
 	}
-	common, seen := keyspace.Range{}, 0
+	last, seen := keyspace.Range{}, 0
 	r.store.Conflicts(w.Holding, p.asNeed(), func(_ *held.Claim, l held.Lock) bool {
 		if l.Form == held.Keys || !l.Keys.Covers(p.span) {
 			return false
 		}
-		if seen++; seen == 1 {
-			common = l.Keys
-		} else if l.Keys.Lo != common.Lo {
-			common.Lo = p.span.Lo // they come in that order, so those that are not seen may begin anywhere
-		}
-		if l.Keys.Hi.Less(common.Hi) {
-			common.Hi = l.Keys.Hi
-		}
+		last, seen = l.Keys, seen+1
 		return seen < least
 	})
 	if seen < least {
 		return nil
 	}
-	return &piece{span: common, mode: p.mode, isCover: true}
+	span, isUnderOne := r.spanAround(p, w.Holding.Table.Holdings())
+	if !isUnderOne {
+		span = p.narrow(span, last)
+	}
+	return &piece{span: span, mode: p.mode, isCover: true}
+}
+
+// spanAround also reports whether a range of the sample lies over p.
+func (r *Reporter) spanAround(p *piece, holdings []*held.Holding) (span keyspace.Range, isUnderOne bool) {
+	span = keyspace.AllKeys
+	all, left := []held.Claim{{Form: held.Explicit, Mode: p.mode, Range: keyspace.AllKeys}}, sampledRanges
+	for i := 0; i < r.cfg.Slice && left > 0; i++ {
+		_, at := math.Modf(float64(i) * math.Phi) // which spreads any number of places evenly
+		holdings[int(at*float64(len(holdings)))].InTheWay(all, func(_ *held.Claim, l held.Lock) bool {
+			if l.Form != held.Keys {
+				span, left, isUnderOne = p.narrow(span, l.Keys), left-1, isUnderOne || l.Keys.Covers(p.span)
+			}
+			return false
+		})
+	}
+	return span, isUnderOne
+}
+
+// narrow returns the part of span around p that has no end of a range inside it.
+func (p *piece) narrow(span, by keyspace.Range) keyspace.Range {
+	if end := by.Hi; !end.Less(p.span.Hi) {
+		if p.span.Hi.Less(by.Lo) {
+			end = by.Lo
+		}
+		if end.Less(span.Hi) {
+			span.Hi = end
+		}
+	}
+	if end := by.Lo; !p.span.Lo.Less(end) {
+		if by.Hi.Less(p.span.Lo) {
+			end = by.Hi
+		}
+		if span.Lo.Less(end) {
+			span.Lo = end
+		}
+	}
+	return span
 }
