@@ -6,16 +6,16 @@ import "rowlock/internal/core/keyspace"
 // or far more keys than the default budget, in calls that return together.
 const absorbedAtOnce, mostLooks = 32, 1 << 18
 
-// absorb tidies up after the calls from first to last, which have succeeded. It reports whether h has lost anything.
-func (s *Store) absorb(h *Holding, first, last uint64) (changed bool) {
-	from, to := h.calls(first, last)
+// absorb tidies up after the calls of c, which have succeeded. It reports whether h has lost anything.
+func (s *Store) absorb(h *Holding, c *Change) (changed bool) {
+	from, to := h.calls(c.first, c.last)
 	var ranges []listed
 	var doubles []loss
 	s.looks += to - from
 	for _, r := range h.records[from:to] {
 		if r.form == Explicit {
 			ranges = append(ranges, listed{r, r.serial})
-		} else if l, any := s.redundant(r); any {
+		} else if l, any := s.redundant(r); any && c.form != Explicit {
 			doubles = append(doubles, l)
 		}
 	}

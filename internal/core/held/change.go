@@ -31,7 +31,7 @@ const (
 	opCoarsen           // ranges in one mode, which absorb what they can
 	opWeigh             // the coarsened ranges stand for weight from now on
 	opUndo              // the records of the calls go, or only keys of them
-	opAbsorb            // the calls have succeeded
+	opAbsorb            // the calls have succeeded, and unless the form is Explicit so have all before them
 )
 
 // Prepare must come once before an Ask is first planned. It drops what its call has in the table, lets explicit ranges below the floor
@@ -50,6 +50,9 @@ func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 		}
 		changed = s.make(h, Change{op: opAbsorb, first: first, last: last}, 0) || changed
 		h.floor = last + 1
+	}
+	for i := 0; i < len(a.Returned) && s.looks < mostLooks; i++ {
+		changed = s.make(h, Change{op: opAbsorb, form: Explicit, first: a.Returned[i], last: a.Returned[i]}, 0) || changed
 	}
 	return changed
 }
@@ -160,7 +163,7 @@ func (s *Store) apply(h *Holding, c *Change, now clock.Time) (changed bool) {
 	case opUndo:
 		return s.cut(h, &cut{first: c.first, last: c.last, keys: c.keys})
 	case opAbsorb:
-		return s.absorb(h, c.first, c.last)
+		return s.absorb(h, c)
 	}
 	return true
 }

@@ -16,6 +16,7 @@ import (
 //  1. The ask is refused, with the changes that would add those entries again.
 //  2. It comes back with them, which shows that its client has them. Its grant takes them out of the holding.
 //  3. Whatever takes the range away while its call is open brings them too, and puts them back.
+//  4. They are of calls that have returned. Before a rollback that may take those and spare the range, the range is given back.
 
 // Displaced is some encoded changes, each of which adds one key or one range.
 type Displaced [][]byte
@@ -30,21 +31,24 @@ func (d Displaced) clone() (own Displaced, size int64) {
 	return own, size
 }
 
-// fitsByDisplacing is the last resort of an explicit range. No earlier call may be open, since it could not rely on the range.
+// fitsByDisplacing is the last resort of an explicit range.
 func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) bool {
-	if len(a.Claims) != 1 || a.Claims[0].Form != Explicit || !h.Coarsened() || a.floor() < a.Call {
+	if len(a.Claims) != 1 || a.Claims[0].Form != Explicit || !h.Coarsened() {
 		return false
 	}
 	r, after := &a.Claims[0], h.tally
-	changes := h.displaceable(absorbingCut(r.Mode, r.Range, a.Savepoint), a.Call, &after)
+	changes := h.displaceable(absorbingCut(r.Mode, r.Range, a.Savepoint), &after)
 	weight := h.tally.weight() - after.weight()
 	if after.addRanges(r.Mode, Explicit, 1); len(changes) == 0 || !after.fits(h.Table.ID, limits) {
 		return false
 	}
 	for i := range changes {
 		p.Displaced = append(p.Displaced, changes[i].Append(nil))
+		if !a.hasReturned(changes[i].first) { // its undo would miss them
+			p.Pending = append(p.Pending, changes[i].first)
+		}
 	}
-	if slices.SortFunc(p.Displaced, bytes.Compare); !slices.EqualFunc(p.Displaced, a.Displaced, bytes.Equal) {
+	if slices.SortFunc(p.Displaced, bytes.Compare); p.Pending != nil || !slices.EqualFunc(p.Displaced, a.Displaced, bytes.Equal) {
 		return false
 	}
 	p.adds, p.cover, p.tally, p.displacedWeight = append(emptied(p.adds), *r), nil, after, weight
@@ -52,9 +56,8 @@ func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) boo
 }
 
 // displaceable returns the records of one range or of up to two keys that c takes, and takes those off t.
-// They are all of calls before this one. A later one may yet be undone, so its records could not be put back.
-func (h *Holding) displaceable(c cut, call uint64, t *tally) (changes []Change) {
-	losses := slices.DeleteFunc(c.losses(h), func(l loss) bool { return l.record.call >= call })
+func (h *Holding) displaceable(c cut, t *tally) (changes []Change) {
+	losses := c.losses(h)
 	slices.SortFunc(losses, func(a, b loss) int {
 		x, y := a.record, b.record
 		return cmp.Or(int(y.form)-int(x.form), cmp.Compare(x.call, y.call), x.mode.Index()-y.mode.Index(), byLo(x.span, y.span))
@@ -68,7 +71,7 @@ func (h *Holding) displaceable(c cut, call uint64, t *tally) (changes []Change) 
 		}
 		for i := 0; i < r.keys.len() && len(keys) < 2; i++ {
 			if k := r.keys.at(i); c.takes(r, only(k)) && !slices.Contains(keys, k) {
-				if of := h.displaceKey(k, &c, call, t); of != nil {
+				if of := h.displaceKey(k, &c, t); of != nil {
 					keys, changes = append(keys, k), append(changes, of...)
 				}
 			}
@@ -78,10 +81,10 @@ func (h *Holding) displaceable(c cut, call uint64, t *tally) (changes []Change) 
 }
 
 // displaceKey returns nothing unless c takes every record of k.
-func (h *Holding) displaceKey(k keyspace.Key, c *cut, call uint64, t *tally) (changes []Change) {
+func (h *Holding) displaceKey(k keyspace.Key, c *cut, t *tally) (changes []Change) {
 	var strongest keyspace.Mode
 	all := h.meetKeys([]keyspace.Key{k}, allModes, func(r *record, _ int) step {
-		if r.call >= call || !c.takes(r, only(k)) || len(changes) == keyspace.NumModes {
+		if !c.takes(r, only(k)) || len(changes) == keyspace.NumModes {
 			return stop
 		}
 		changes, strongest = append(changes, r.adding(k)), stronger(strongest, r.mode)
@@ -136,7 +139,7 @@ func (s *Store) Restore(h *Holding, call uint64, d Displaced) {
 	}
 	r, changes, entries := h.records[from], d.changes(), 0
 	for i, c := range changes {
-		if c.op != opAdd || c.form == Coarsened || c.first >= call || c.weight > r.absorbed || !r.mode.Covers(c.mode) || !r.span.Covers(boundsOf(c.keys)) {
+		if c.op != opAdd || c.form == Coarsened || c.first == call || c.weight > r.absorbed || !r.mode.Covers(c.mode) || !r.span.Covers(boundsOf(c.keys)) {
 			return
 		}
 		if len(c.keys) > 1 || !slices.ContainsFunc(changes[:i], func(o Change) bool { return slices.Equal(o.keys, c.keys) }) {

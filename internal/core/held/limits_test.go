@@ -93,7 +93,7 @@ func TestRangeRelievesACoarsenedHoldingAtItsLimitWithinItsBound(t *testing.T) {
 	must(t, h.Entries() == 2, "a rollback has left %+v", h.Summary())
 }
 
-func TestARangeDisplacesNoKeyOfALaterCall(t *testing.T) {
+func TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned(t *testing.T) {
 	r := newRig(plenty, Limits{Budget: 100})
 	b := r.Begin()
 	expect(t, r.lock(b, exclusive, keysFrom(5000, 101, 1)...), Fits)
@@ -104,8 +104,15 @@ func TestARangeDisplacesNoKeyOfALaterCall(t *testing.T) {
 		return r.finish(h)
 	}
 	expect(t, ask(ranging+1, Claim{Mode: shared, Keys: keysFrom(0, 100, 1)}), Fits)
-	expect(t, ask(ranging, Claim{Form: Explicit, Mode: shared, Range: boundsOf(keysFrom(0, 1000, 1))}), OverLimit)
-	must(t, r.plan.Displaced == nil, "the failure of the range's call would free keys that a later call was granted")
+	over := Claim{Form: Explicit, Mode: shared, Range: boundsOf(keysFrom(0, 1000, 1))}
+	expect(t, ask(ranging, over), OverLimit)
+	r.ask.Claims, r.ask.Displaced = []Claim{over}, r.plan.Displaced
+	expect(t, r.finish(h), OverLimit)
+	r.ask.Claims, r.ask.Returned = []Claim{over}, r.plan.Pending
+	expect(t, r.finish(h), Fits)
+	r.Restore(h, ranging, r.ask.Displaced)
+	r.Undo(h, ranging, ranging, nil)
+	must(t, h.Entries() == 102 && h.Holds(key(0)), "the failure of the range's call has freed keys that a later call was granted")
 }
 
 func TestBranchUsesOnlySoManyTables(t *testing.T) {

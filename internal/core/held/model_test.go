@@ -248,6 +248,10 @@ func (m *model) checkDisplacing(x *modelTxn, c *modelCall) {
 	before := x.naive[h.Table.ID]
 	a.Displaced = p.Displaced
 	m.store.Plan(h, a, p)
+	if slices.ContainsFunc(a.Displaced.changes(), func(c Change) bool { return c.first >= a.floor() }) {
+		must(m.t, p.Status == OverLimit && p.Pending != nil, "a range that would displace an open call's entry is %v", p.Status)
+		return
+	}
 	must(m.t, p.Status == Fits, "a range that brings what it displaces is %v", p.Status)
 	m.store.Grant(h, a, p, 1)
 	after := describe(h)

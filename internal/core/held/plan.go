@@ -35,6 +35,7 @@ type Ask struct {
 	// They are borrowed, unless they came by Stage or Keep has been called. Stage folds keys into claims that are Coarsened.
 	Claims    []Claim
 	Displaced Displaced
+	Returned  []uint64
 
 	kept *kept
 }
@@ -51,6 +52,7 @@ type Plan struct {
 	Need      []Claim
 	Coarsens  bool
 	Displaced Displaced // by the grant; with OverLimit, what the Ask must bring to fit
+	Pending   []uint64  // with OverLimit: see wire.Reply
 	Entries   int       // after the grant
 	Retained  int       // likewise: see Holding.Retained
 
@@ -67,7 +69,7 @@ type Plan struct {
 // Plan works out what a would need now. It changes nothing, and uses the space of p again. It checks a.
 func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
 	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained = Fits, 0, false, nil, h.Entries(), h.Retained()
-	p.Need, p.keys, p.tally, p.Displaced, p.displacedWeight = emptied(p.Need), emptied(p.keys), h.tally, nil, 0
+	p.Need, p.keys, p.tally, p.Displaced, p.Pending, p.displacedWeight = emptied(p.Need), emptied(p.keys), h.tally, nil, nil, 0
 	if !a.valid(h.Table.ID) {
 		p.Status = Invalid
 		return
@@ -134,7 +136,7 @@ func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
 	// Past a limit that has been lowered, what adds no entry is granted. But it must not keep a lent range from absorbing its keys.
 	switch {
 	case !fits && (p.tally.entries() > had || len(p.cover)+len(p.folded) > 0 || !table.IsSharded() && h.hasOpenRange(a.floor())):
-		p.Status, p.Limit = OverLimit, limits.exact()
+		p.Status, p.Limit, p.Pending = OverLimit, limits.exact(), append(p.Pending, h.PendingRanges(a)...)
 		if !table.IsSharded() && len(p.folded) == 0 && p.tally.counted(table) <= p.Limit {
 			p.Limit = limits.Budget // a budget of 1 has no room for a range in each writing mode
 		}

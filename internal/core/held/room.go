@@ -6,7 +6,7 @@ import (
 )
 
 // Coarsening can always reduce a holding to its locks in the sharing modes, and a range in each writing mode. While those fit the limit,
-// no call is refused. That is its room. It counts on no range that has yet to be made, since the keys that would set its bounds can be undone,
+// no call is refused. That is its room. It counts on a range that has yet to be made only between keys that cannot be undone meanwhile,
 // and for the same reason it counts a shared key that has been upgraded.
 
 var sharingModes = allModes &^ setOf(keyspace.NoKeyUpdate) &^ setOf(keyspace.Exclusive)
@@ -42,7 +42,7 @@ func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
 		p.Retained = h.roomLeft(a, p.adds, limits)
 		p.adds, fits = emptied(p.adds), p.Retained >= 0
 	default:
-		fits = p.tally.keys == h.tally.keys && p.tally.ranges == h.tally.ranges && (len(p.adds) == 0 || h.sharingKeys(p.adds) == h.sharingKeys(nil))
+		fits = p.tally.keys == h.tally.keys && p.tally.ranges == h.tally.ranges && (len(p.adds) == 0 || h.sharingEntries(p.adds, nil) == h.sharingEntries(nil, nil))
 	}
 	if !fits {
 		p.Status, p.Limit = OverLimit, limits.exact()
@@ -52,38 +52,69 @@ func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
 
 // roomLeft looks at the keys only if little is left while each of their records counts.
 func (h *Holding) roomLeft(a *Ask, adds []Claim, limits Limits) int {
-	left := limits.exact() - 2*sumOf(&h.tally.ranges, sharingModes) - a.Total
-	writes := func(m keyspace.Mode) bool {
-		return modeSet(a.Writing).has(m.Index()) || h.tally.recorded[m.Index()]+h.tally.ranges[m.Index()] > 0
-	}
-	if writes(keyspace.NoKeyUpdate) && writes(keyspace.Exclusive) {
+	left := limits.exact() - a.Total
+	if h.writes(a, keyspace.NoKeyUpdate) && h.writes(a, keyspace.Exclusive) {
 		if left -= 2; limits.Budget < 2 {
 			return -1
 		}
 	}
-	most := sumOf(&h.tally.recorded, sharingModes)
+	most := sumOf(&h.tally.recorded, sharingModes) + 2*sumOf(&h.tally.ranges, sharingModes)
 	for _, c := range adds {
 		most += len(c.Keys)
 	}
 	if left-most > limits.exact()/16 {
 		return left - most
 	}
-	return left - h.sharingKeys(adds)
+	if most = h.sharingEntries(adds, nil); most <= left {
+		return left - most
+	}
+	return min(left-h.sharingEntries(adds, h.sureCover(a)), 0) // it is sure for this count alone, so it admits no later guess
 }
 
-// sharingKeys counts the keys that h or some claims have in a sharing mode.
-func (h *Holding) sharingKeys(claims []Claim) int {
+// sureCover returns the least that a coarsening will cover. An exclusive range could absorb the keys that bound one in the weaker mode.
+func (h *Holding) sureCover(a *Ask) cover {
+	o := outline{mode: keyspace.NoKeyUpdate, most: 1}
+	if h.writes(a, keyspace.Exclusive) {
+		o.mode = keyspace.Exclusive
+	}
+	o.addClaims(a.Claims)
+	h.each(setOf(o.mode), func(r *record) bool {
+		if r.call < a.floor() {
+			o.add(r.span)
+		}
+		return true
+	})
+	if len(o.spans) == 0 {
+		return nil
+	}
+	return cover{{o.mode, o.spans}}
+}
+
+// writes reports whether h, or a call that a counts, has anything in a mode.
+func (h *Holding) writes(a *Ask, m keyspace.Mode) bool {
+	return modeSet(a.Writing).has(m.Index()) || h.tally.recorded[m.Index()]+h.tally.ranges[m.Index()] > 0
+}
+
+// sharingEntries counts what h or some claims have in a sharing mode, outside a cover.
+func (h *Holding) sharingEntries(claims []Claim, outside cover) (n int) {
 	keys := map[keyspace.Key]struct{}{}
+	add := func(mode keyspace.Mode, list *keyList) {
+		for i := 0; !mode.Writes() && i < list.len(); i++ {
+			if k := list.at(i); !outside.absorbs(mode, only(k)) {
+				keys[k] = struct{}{}
+			}
+		}
+	}
 	h.each(sharingModes, func(r *record) bool {
-		for i := range r.keys.len() {
-			keys[r.keys.at(i)] = struct{}{}
+		if r.form == Keys {
+			add(r.mode, &r.keys)
+		} else if !outside.absorbs(r.mode, r.span) {
+			n += 2
 		}
 		return true
 	})
 	for _, c := range claims {
-		for i := 0; !c.Mode.Writes() && i < len(c.Keys); i++ {
-			keys[c.Keys[i]] = struct{}{}
-		}
+		add(c.Mode, &keyList{keys: c.Keys})
 	}
-	return len(keys)
+	return n + len(keys)
 }

@@ -16,7 +16,7 @@ func (s *Store) sift(h *Holding, a *Ask, p *Plan, taken *cut) (inRanges int64) {
 			case c.Mode != mode:
 			case c.Form == Keys:
 				inRanges += s.siftKeys(h, a, c, p, taken)
-			case h.owns(c, a.floor()) || p.cover.absorbs(mode, c.Range):
+			case h.owns(c, a) || p.cover.absorbs(mode, c.Range):
 			case c.Form == Coarsened:
 				p.folded = append(p.folded, *c)
 			default:
@@ -33,7 +33,7 @@ func (s *Store) siftKeys(h *Holding, a *Ask, c *Claim, p *Plan, taken *cut) (inR
 	if len(keys) == 0 || p.cover.absorbs(c.Mode, boundsOf(keys)) {
 		return 0
 	}
-	if has := s.possessions(h, c, a.floor(), p.adds, taken); has != nil {
+	if has := s.possessions(h, c, a, p.adds, taken); has != nil {
 		start := len(p.keys)
 		for i, key := range has {
 			switch key.hold {
@@ -74,7 +74,7 @@ func (s *Store) blankPossessions(n int) []possession {
 }
 
 // possessions returns what h and the earlier claims of a call have of each key of c, in scratch space, or nil if they have nothing.
-func (s *Store) possessions(h *Holding, c *Claim, floor uint64, earlier []Claim, taken *cut) (has []possession) {
+func (s *Store) possessions(h *Holding, c *Claim, a *Ask, earlier []Claim, taken *cut) (has []possession) {
 	note := func(from, to int, exact keyspace.Mode, hold hold) {
 		if has == nil && from < to {
 			has = s.blankPossessions(len(c.Keys))
@@ -85,13 +85,13 @@ func (s *Store) possessions(h *Holding, c *Claim, floor uint64, earlier []Claim,
 	}
 	h.meetKeys(c.Keys, allModes, func(r *record, i int) step {
 		if taken == nil || !taken.takes(r, only(c.Keys[i])) {
-			note(i, i+1, r.mode, r.gives(c.Mode, floor))
+			note(i, i+1, r.mode, r.gives(c.Mode, a))
 		}
 		return nextMode
 	})
 	var noted [keyspace.NumModes][coarsely + 1]int // a mode's ranges ascend, so each key is noted once however many lie over it
 	h.trees[ranged].meet(c, covering[c.Mode], nil, func(r *record) bool {
-		hold := r.gives(c.Mode, floor)
+		hold := r.gives(c.Mode, a)
 		from, to := within(c.Keys, r.span)
 		if done := &noted[r.mode.Index()][hold]; hold != loosely && *done < to {
 			note(max(from, *done), to, 0, hold)
@@ -118,21 +118,21 @@ func (s *Store) possessions(h *Holding, c *Claim, floor uint64, earlier []Claim,
 }
 
 // gives says how r holds its keys for a call in the given mode.
-func (r *record) gives(mode keyspace.Mode, floor uint64) hold {
+func (r *record) gives(mode keyspace.Mode, a *Ask) hold {
 	switch {
 	case !r.mode.Covers(mode):
 		return loosely
 	case r.form == Coarsened:
 		return coarsely
-	case r.call < floor:
+	case r.call < a.floor(), r.form == Explicit && r.savepoint <= a.Call && a.hasReturned(r.call): // no rollback can part the two
 		return firmly
 	}
 	return loosely
 }
 
 // owns reports whether a call can rely on one range of h for all of the range c.
-func (h *Holding) owns(c *Claim, floor uint64) bool {
+func (h *Holding) owns(c *Claim, a *Ask) bool {
 	return !h.trees[ranged].meet(&Claim{Form: Explicit, Range: only(c.Range.Hi)}, covering[c.Mode], nil, func(r *record) bool {
-		return r.gives(c.Mode, floor) == loosely || !r.span.Covers(c.Range)
+		return r.gives(c.Mode, a) == loosely || !r.span.Covers(c.Range)
 	})
 }

@@ -25,6 +25,8 @@ func (s *Store) Keep(h *Holding, a *Ask) Status {
 	own := *a
 	own.Claims, own.kept = slices.Clone(a.Claims), &kept{checked: a.valid(h.Table.ID)}
 	own.Displaced, own.kept.tails = a.Displaced.clone()
+	own.Returned = slices.Clone(a.Returned)
+	own.kept.tails += 8 * int64(len(a.Returned))
 	for i := range own.Claims {
 		c := &own.Claims[i]
 		c.Keys = slices.Clone(c.Keys)
@@ -110,7 +112,7 @@ func (s *Store) addFrame(h *Holding, a *Ask, frame Claim) {
 		a.Claims, at = append(a.Claims, Claim{Mode: frame.Mode}), at+1
 	}
 	c := &a.Claims[at]
-	had, has := len(c.Keys), s.possessions(h, &frame, a.floor(), nil, nil)
+	had, has := len(c.Keys), s.possessions(h, &frame, a, nil, nil)
 	if has == nil {
 		c.Keys = append(c.Keys, frame.Keys...)
 	}
@@ -207,7 +209,7 @@ func (s *Store) fold(h *Holding, a *Ask, mode keyspace.Mode, limits Limits) {
 func (s *Store) forget(h *Holding, a *Ask, c *Claim) {
 	a.kept.tails -= tailBytes(c.Keys)
 	a.kept.weight += int64(len(c.Keys))
-	for _, key := range s.possessions(h, c, a.floor(), nil, nil) {
+	for _, key := range s.possessions(h, c, a, nil, nil) {
 		if key.exact != 0 && key.hold != coarsely {
 			a.kept.weight--
 		}

@@ -22,6 +22,7 @@ type locking struct {
 	// Txn.demand when it began, and when the oldest call began that was open then.
 	demandBefore struct{ own, others int64 }
 	displaced    [][]byte // see wire.Reply
+	returned     []uint64 // see wire.Request
 	queuing
 
 	retreats uint32

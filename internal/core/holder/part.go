@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"bytes"
 	"cmp"
 	"time"
 
@@ -93,10 +92,7 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	h.describeTurn(m, c)
 	m.Born, m.Weight, m.Label, m.Priority = t.Born, c.weight, t.Label, t.Priority
 	m.Retreats, m.Passes, m.Traced = c.toldRetreats(), c.passes, c.Traced
-	if q.frame == 0 {
-		q.floor = m.Floor
-	}
-	m.ExactOnly, m.Displaced = len(c.parts) > 1 && !p.coarsens, c.displaced
+	m.ExactOnly, m.Displaced, m.Returned = len(c.parts) > 1 && !p.coarsens, c.displaced, c.returned
 	// A call's own parts do not make it go first, or calls that span shards would not be served in the order of their ages.
 	goesFirst := c.weight > t.Carried || t.holds > 0 || t.locking.len > 1
 	m.Holder = goesFirst || t.weight > 0 || t.lockCalls > 1 || q.manner == wire.Manner_WAIT && c.count[trying] > 0
@@ -153,7 +149,7 @@ func (h *Holder) giveBackIn(c *Call, br *branch) bool {
 	return h.giveBackHeld(c, func(p *part) bool { return p.branch == br }) || inRounds
 }
 
-func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply) {
+func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 	if c.state == awaiting {
 		return
 	}
@@ -182,13 +178,8 @@ func (h *Holder) partAnswered(c *Call, p *part, floor uint64, reply *wire.Reply)
 			c.refused = p
 		}
 		h.keepShadow(c, p)
-	case len(reply.Displaced) > 0:
-		c.displaced = nil
-		for _, b := range reply.Displaced {
-			c.displaced = append(c.displaced, bytes.Clone(b))
-		}
-	case reply.Status == wire.Status_OVER_LIMIT && floor <= c.txn.displacer && c.number != c.txn.displacer:
-		// It may name a key that has been displaced, and could not yet rely on the range. So it asks again.
+	case len(reply.Displaced)+len(reply.Pending) > 0:
+		h.clearWay(c, p, reply)
 	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
 		h.turnDown(c, refusal(p.ask.table, reply))
 	}
@@ -205,9 +196,6 @@ func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
 	a := p.ask
 	if reply.Coarsened {
 		h.mirror(c.txn)
-	}
-	if c.displaced != nil {
-		c.txn.displacer = c.number
 	}
 	if c.op == pickOp && a.basis == counted {
 		a.basis = guessed // see nextPick

@@ -133,8 +133,41 @@ func (h *Holder) beginCount(r *recount) {
 			r.include(c, a)
 		}
 	}
-	if u := &r.union; y != nil && len(u.unread) == 1 { // they are in order already
+	if u := &r.union; y == nil {
+		r.includeSureKeys()
+	} else if len(u.unread) == 1 { // they are in order already
 		u.frames, u.unread = u.unread[0], nil
+	}
+}
+
+// includeSureKeys adds the writing keys that will bound the range, in whatever order the calls are granted. No room is needed between them.
+// They are those of the call that is counted, and of the one for which room is kept, unless there are several of either.
+func (r *recount) includeSureKeys() {
+	var keepers []*Call
+	for c := range r.asks {
+		if c.keepsRoom {
+			keepers = append(keepers, c)
+		}
+	}
+	if len(keepers) == 1 {
+		r.includeBounds(keepers[0])
+	}
+	if r.calls == 1 && r.counter.askIn(r.table).shape == wire.Shape_KEYS {
+		r.includeBounds(r.counter)
+	}
+}
+
+func (r *recount) includeBounds(c *Call) {
+	p := c.firstIn(func(p *part) bool { return p.ask.table == r.table })
+	for i := 0; p != nil && i < len(p.frames) && p.frames[i].mode.Writes(); i++ {
+		f := p.frames[i]
+		for i+1 < len(p.frames) && p.frames[i+1].mode == f.mode {
+			i++
+		}
+		first, _ := keyspace.Unpack(nil, f.packed) // they were packed here
+		last, _ := keyspace.Unpack(nil, p.frames[i].packed)
+		f.keys, f.packed = 2, keyspace.Pack(nil, []keyspace.Key{first[0], last[len(last)-1]})
+		r.union.unread = append(r.union.unread, []frame{f})
 	}
 }
 

@@ -75,14 +75,18 @@ func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 	}
 }
 
-// isOpen reports whether a call for locks that began with that number has yet to be handed back.
-func (t *Txn) isOpen(call uint64) bool {
+func (t *Txn) isOpen(call uint64) bool { return t.openCall(call) != nil }
+
+// openCall returns the call for locks that a number belongs to, or nil once that has been handed back.
+func (t *Txn) openCall(number uint64) *Call {
 	for o := range t.locking.all {
-		if o.first >= call {
-			return o.first == call
+		if o.first > number {
+			break
+		} else if number <= o.first+uint64(len(o.all)) {
+			return o
 		}
 	}
-	return false
+	return nil
 }
 
 // dropPeeks forgets the reports and the counts that c has asked for.

@@ -24,7 +24,6 @@ type request struct {
 	part    *part
 	report  *ask     // in place of a part
 	recount *recount // whose part it is, and not its call's
-	floor   uint64   // as its first frame had it
 	manner  wire.Manner
 	frame   int             // the next to leave
 	unread  place[*request] // see noteRead
@@ -275,7 +274,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 	}
 	h.prefetchAfter(q.id)
 	br, c, t := q.branch, q.call, q.branch.txn
-	op, p, report, recount, floor, u := q.op, q.part, q.report, q.recount, q.floor, q.undo
+	op, p, report, recount, u := q.op, q.part, q.report, q.recount, q.undo
 	wasNewcomer := br.isNewcomer()
 	l.parked = max(l.parked-1, 0)
 	h.forget(q)
@@ -296,7 +295,7 @@ func (h *Holder) answered(l *Link, reply *wire.Reply) {
 		} else if recount != nil {
 			h.countAnswered(recount, br, reply)
 		} else {
-			h.partAnswered(c, p, floor, reply)
+			h.partAnswered(c, p, reply)
 		}
 	case wire.Op_UNDO:
 		for _, r := range reply.Retained {

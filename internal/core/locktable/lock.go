@@ -22,6 +22,7 @@ type Request struct {
 	Mode                   keyspace.Mode
 	Keys                   []keyspace.Key // only borrowed
 	Displaced              held.Displaced // likewise
+	Returned               []uint64       // likewise
 	Room                   wire.Room
 	Writing                uint32
 	Frame                  uint32
@@ -61,6 +62,7 @@ type Result struct {
 	Why       held.Status
 	Limit     int
 	Displaced held.Displaced // see held.Plan
+	Pending   []uint64       // likewise
 	Holding   *held.Holding  // nil if it could not be opened
 	Entries   int            // for PEEK, those that a grant would leave
 	Coarsened bool           // this grant made a replacement
@@ -174,7 +176,7 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		b.earlyCall = r.Call
 	}
 	w := s.arrival(h, r)
-	w.ask.Displaced, w.ask.Room, w.ask.Writing = r.Displaced, r.Room, r.Writing
+	w.ask.Displaced, w.ask.Returned, w.ask.Room, w.ask.Writing = r.Displaced, r.Returned, r.Room, r.Writing
 	if b.waits > 0 {
 		s.noteArrival(w)
 	}
@@ -221,7 +223,9 @@ func (s *Shard) stage(w *Wait, r *Request, res *Result) (whole bool) {
 		return false
 	}
 	if status, limit := s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys); status != held.Fits {
-		res.refuse(status, limit)
+		if res.refuse(status, limit); status == held.OverLimit {
+			res.Pending = w.Holding.PendingRanges(&w.ask)
+		}
 		return false
 	}
 	if w.frames++; r.More {
@@ -271,7 +275,7 @@ func (s *Shard) planFor(w *Wait, res *Result) bool {
 	switch s.store.Plan(w.Holding, &w.ask, p); {
 	case p.Status != held.Fits && (p.Status != held.OverMemory || w.place == arriving): // a wait has paid: see decide
 		res.refuse(p.Status, p.Limit)
-		res.Displaced = p.Displaced
+		res.Displaced, res.Pending = p.Displaced, p.Pending
 	case p.Coarsens && w.exactOnly:
 		res.Outcome = WouldCoarsen
 	default:

@@ -135,7 +135,7 @@ func (s *shard) parse(r *wire.Request) (_ *locktable.Request, problem string) {
 		ID: r.Id, Table: table, Call: r.Call, Floor: r.Floor, Savepoint: r.Savepoint, Shape: r.Shape, Manner: r.Manner, Mode: mode,
 		Keys: keys, Frame: r.Frame, More: r.More, Began: s.now.Add(-claimed(r.AgeNs)),
 		Holder: r.Holder, EmptyHanded: r.EmptyHanded, ExactOnly: r.ExactOnly, Passes: r.Passes,
-		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced, Room: r.Room, Writing: r.Writing, HasParts: r.HasParts, Early: r.Early,
+		Retreats: int(r.Retreats), Total: int(r.Total), Limit: int(r.Limit), Weight: r.Weight, Displaced: r.Displaced, Returned: r.Returned, Room: r.Room, Writing: r.Writing, HasParts: r.HasParts, Early: r.Early,
 		OnlyHere: r.OnlyHere, QueuedBefore: claimed(r.QueuedNs), AwaitsTurn: r.Manner == wire.Manner_AWAIT && r.Blocker == nil,
 	}
 	if r.PatienceNs > 0 {
@@ -279,7 +279,7 @@ func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, r
 		reply.Text = fmt.Sprintf("a transaction may have %d records of keys in table %s, and each call that has not returned "+
 			"makes one for each of its keys; name a key in fewer calls", result.Limit, table)
 	case result.Why == held.OverLimit:
-		reply.Status, reply.Entries, reply.Displaced = wire.Status_OVER_LIMIT, uint64(result.Limit), result.Displaced
+		reply.Status, reply.Entries, reply.Displaced, reply.Pending = wire.Status_OVER_LIMIT, uint64(result.Limit), result.Displaced, result.Pending
 	case result.Why == held.Invalid:
 		reply.Status, reply.Text = wire.Status_INVALID, "the call is malformed, or its keys or frames are out of order"
 		return

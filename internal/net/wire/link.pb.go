@@ -234,6 +234,7 @@ type Room int32
 const (
 	Room_NOT_KEPT Room = 0
 	// A PEEK with all the sharing keys that open calls name, and in total the entries of their sharing ranges.
+	// Its writing keys are sure to be held or asked for whenever the room is needed.
 	// It is refused unless there is room for those whatever else happens, and is answered in entries with what is left.
 	Room_COUNT Room = 1
 	// None is left, so it is refused unless it adds nothing.
@@ -627,7 +628,9 @@ type Request struct {
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a range's LOCK, and the UNDO of its call: what its latest refusal gave.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	Room      Room     `protobuf:"varint,61,opt,name=room,proto3,enum=rowlock.wire.Room" json:"room,omitempty"`
+	// Those of the calls that its refusals have asked about which have returned, ascending. What holds below the floor holds for them.
+	Returned []uint64 `protobuf:"varint,63,rep,packed,name=returned,proto3" json:"returned,omitempty"`
+	Room     Room     `protobuf:"varint,61,opt,name=room,proto3,enum=rowlock.wire.Room" json:"room,omitempty"`
 	// With COUNT: a bit for the index of each writing mode that open calls name.
 	Writing uint32 `protobuf:"varint,62,opt,name=writing,proto3" json:"writing,omitempty"`
 	// How long until the caller's deadline, if it has one. A long queue serves last those who would have no time to use their grant.
@@ -917,6 +920,13 @@ func (x *Request) GetDisplaced() [][]byte {
 	return nil
 }
 
+func (x *Request) GetReturned() []uint64 {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
 func (x *Request) GetRoom() Room {
 	if x != nil {
 		return x.Room
@@ -1186,6 +1196,8 @@ type Reply struct {
 	Room uint32 `protobuf:"varint,61,opt,name=room,proto3" json:"room,omitempty"`
 	// OVER_LIMIT: the range fits in place of these entries. The client keeps them while its call is open, so that they can be put back.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	// OVER_LIMIT: it may fit once these calls have returned, or have given their parts back. The client sees to that, and asks again.
+	Pending []uint64 `protobuf:"varint,63,rep,packed,name=pending,proto3" json:"pending,omitempty"`
 	// UNDO: what the transaction retains in each sharded table that this has changed.
 	Retained []*Retained `protobuf:"bytes,21,rep,name=retained,proto3" json:"retained,omitempty"`
 	// RESUME: the transactions that have no branch here, or whose locks have been freed.
@@ -1437,6 +1449,13 @@ func (x *Reply) GetRoom() uint32 {
 func (x *Reply) GetDisplaced() [][]byte {
 	if x != nil {
 		return x.Displaced
+	}
+	return nil
+}
+
+func (x *Reply) GetPending() []uint64 {
+	if x != nil {
+		return x.Pending
 	}
 	return nil
 }
@@ -1901,7 +1920,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xae\v\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xca\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1937,7 +1956,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05limit\x18\x1c \x01(\rR\x05limit\x12\x16\n" +
 	"\x06traced\x18\x1d \x01(\bR\x06traced\x12!\n" +
 	"\fempty_handed\x18\x1e \x01(\bR\vemptyHanded\x12\x1c\n" +
-	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12&\n" +
+	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x1a\n" +
+	"\breturned\x18? \x03(\x04R\breturned\x12&\n" +
 	"\x04room\x18= \x01(\x0e2\x12.rowlock.wire.RoomR\x04room\x12\x18\n" +
 	"\awriting\x18> \x01(\rR\awriting\x12\x1f\n" +
 	"\vpatience_ns\x18F \x01(\x03R\n" +
@@ -1973,7 +1993,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"pool_token\x18\n" +
 	" \x01(\fR\tpoolToken\x12\x16\n" +
-	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\x9a\n" +
+	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xb4\n" +
 	"\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
@@ -2007,7 +2027,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\tcoarsened\x18\x13 \x01(\bR\tcoarsened\x12\x16\n" +
 	"\x06picked\x18\x14 \x03(\rR\x06picked\x12\x12\n" +
 	"\x04room\x18= \x01(\rR\x04room\x12\x1c\n" +
-	"\tdisplaced\x18< \x03(\fR\tdisplaced\x122\n" +
+	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x18\n" +
+	"\apending\x18? \x03(\x04R\apending\x122\n" +
 	"\bretained\x18\x15 \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x12\n" +
 	"\x04lost\x18\x16 \x03(\x04R\x04lost\x12\x1a\n" +
 	"\bretreats\x18\x17 \x01(\rR\bretreats\x12\x16\n" +

@@ -149,9 +149,9 @@ func TestAskingAgainIsGrantedWhereALockAllKeepsAllTheRoom(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	a := d.besideALockAll(20)
 	for i, want := range []error{nil, holder.ErrLimit} {
-		_, outcome := a.launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(50+i, 1)}))
+		_, outcome := a.launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(50+500*i, 1)}))
 		if d.run(20 * time.Millisecond); !errors.Is(*outcome, want) {
-			t.Errorf("key %d: %v", 50+i, *outcome)
+			t.Errorf("key %d: %v", 50+500*i, *outcome)
 		}
 	}
 }
@@ -334,5 +334,89 @@ func TestAskingAgainForKeysThatARangeHasDisplacedIsGranted(t *testing.T) {
 	_, ofKeys := x.launch(lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100, 10)}))
 	if d.run(time.Second); *ofRange != nil || *ofKeys != nil {
 		t.Errorf("the range: %v; the keys: %v", *ofRange, *ofKeys)
+	}
+}
+
+// Rule 9.4.
+func TestARangeThatFitsInPlaceOfItsKeysIsGrantedBesideAnEarlierCall(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	x := d.atTheBound()
+	d.take(d.begin(d.Clients[1]), 4, 1)
+	x.lock(4, keyspace.Exclusive, 1, ignore)
+	d.run(20 * time.Millisecond)
+	_, outcome := x.launch(overTheSharedKeys)
+	if d.run(time.Second); *outcome != nil {
+		t.Error(*outcome)
+	}
+}
+
+// Rule 9.4. Key 51 lies inside the range for which the LockAll waits, so the two calls fit in either order.
+func TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	_, outcome := d.besideALockAll(20).launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(51, 1)}))
+	if d.run(time.Second); *outcome != nil {
+		t.Error(*outcome)
+	}
+}
+
+func sharing(from, n int) holder.Request {
+	return holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(from, n)}
+}
+
+// besideAWait returns a transaction whose call for some shared keys of table 3 waits in table 4, and the one that it waits for.
+func (d *bed) besideAWait(coarsened bool, wanted holder.Request) (x, inWay *txn, outcome *error) {
+	d.setLimits(held.Limits{Budget: 10})
+	if x, inWay = d.begin(d.Clients[0]), d.begin(d.Clients[1]); coarsened {
+		d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
+	}
+	d.take(inWay, 4, 1)
+	_, outcome = x.launch(lockAllOf(wanted, exclusively(4, consecutive(1, 1))))
+	d.run(20 * time.Millisecond)
+	return x, inWay, outcome
+}
+
+// Rule 9.4. A call that waits keeps the floor below all the others.
+func TestARangeRelievesTheLimitWhicheverCallsHaveItsKeys(t *testing.T) {
+	t.Parallel()
+	for _, coarsened := range []bool{false, true} {
+		for name, keys := range map[string][2]holder.Request{
+			"a later call":        {sharing(109, 1), sharing(100, 9)},
+			"the call that waits": {sharing(100, 9), sharing(109, 1)},
+		} {
+			d := newBed(1, time.Millisecond)
+			x, inWay, ofWait := d.besideAWait(coarsened, keys[0])
+			for i, call := range []func(*holder.Call) error{lockAllOf(keys[1]), overTheSharedKeys, lockAllOf(sharing(95, 10)), lockAllOf(sharing(200, 4))} {
+				_, outcome := x.launch(call)
+				if d.run(15 * time.Millisecond); *outcome != nil {
+					t.Errorf("%s, coarsened %t: call %d: %v", name, coarsened, i, *outcome)
+				}
+			}
+			inWay.release()
+			if d.run(time.Second); *ofWait != nil || d.entries(x, 3) > 12 || d.canTake(3, keyspace.Int(108)) {
+				t.Errorf("%s, coarsened %t: the wait has left %d entries: %v", name, coarsened, d.entries(x, 3), *ofWait)
+			}
+		}
+	}
+}
+
+// Rules 2.2 and 21. A range waits, and then displaces the keys of a later call. Its failure must not bring those back after their rollback.
+func TestARollbackFreesTheKeysThatAnEarlierRangeHasDisplaced(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
+	d.take(inWay, 3, 95)
+	call, outcome := x.launch(overTheSharedKeys)
+	d.run(20 * time.Millisecond)
+	d.do(x, lockAllOf(sharing(100, 10)))
+	inWay.release()
+	d.runUntilHeld(x, 3, 95)
+	x.launch(func(c *holder.Call) error { c.SetRollback(call.Number() + 1); return nil })
+	x.client.After(0, func() { x.client.Holder.Abandon(call, x.client.Clock()) })
+	if d.run(time.Second); *outcome == nil || d.entries(x, 3) != 2 {
+		t.Errorf("%d entries are left: %v", d.entries(x, 3), *outcome)
 	}
 }

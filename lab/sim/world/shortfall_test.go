@@ -14,26 +14,13 @@ import (
 
 // These scenes show where a rule of the contract states an exception that is a known issue.
 
-// Rule 9.7.
-func TestARangeThatFitsInPlaceOfItsKeysIsGrantedBesideAnEarlierCall(t *testing.T) {
+// Rule 9.4. Each call's shared keys lie inside its own range, so the two fit in either order.
+func TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted(t *testing.T) {
 	suite.KnownIssue(t)
 	d := newBed(1, time.Millisecond)
-	x := d.atTheBound()
-	d.take(d.begin(d.Clients[1]), 4, 1)
-	x.lock(4, keyspace.Exclusive, 1, ignore)
-	d.run(20 * time.Millisecond)
-	_, outcome := x.launch(overTheSharedKeys)
-	if d.run(time.Second); *outcome != nil {
-		t.Error(*outcome)
-	}
-}
-
-// Rule 9.8. Key 51 lies inside the range for which the LockAll waits, so the two calls fit in either order.
-func TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens(t *testing.T) {
-	suite.KnownIssue(t)
-	d := newBed(1, time.Millisecond)
-	_, outcome := d.besideALockAll(20).launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(51, 1)}))
-	if d.run(time.Second); *outcome != nil {
+	_, outcome := d.besideALockAll(20).launch(lockAllOf(exclusively(5, consecutive(0, 1)), exclusively(4, append(consecutive(1000, 11), keyspace.Int(1500))),
+		holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(1200, 20)}))
+	if d.run(time.Second); errors.Is(*outcome, holder.ErrLimit) {
 		t.Error(*outcome)
 	}
 }

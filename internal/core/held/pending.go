@@ -1,0 +1,56 @@
+package held
+
+import (
+	"math"
+	"slices"
+)
+
+// A floor stays behind for as long as one call waits, in whatever table. That costs only records, until a limit is met.
+// A refusal then names the calls above the floor that could change it, and the ask comes back with those that have returned.
+
+// mostPending bounds the ranges that one refusal looks at.
+const mostPending = 256
+
+func (a *Ask) hasReturned(call uint64) bool {
+	_, listed := slices.BinarySearch(a.Returned, call)
+	return call < a.floor() || listed && call != a.Call
+}
+
+// PendingRanges returns the calls whose ranges would absorb something that h has or a wants, if they were known to have returned.
+func (h *Holding) PendingRanges(a *Ask) (calls []uint64) {
+	left := min(sum(&h.tally.ranges)-len(h.coarse), mostPending)
+	from, to := h.calls(a.floor(), math.MaxUint64)
+	for i := to - 1; i >= from && left > 0 && !h.Table.ID.IsSharded(); i-- {
+		r := h.records[i]
+		if r.form != Explicit {
+			continue
+		}
+		if left--; !a.hasReturned(r.call) && r.wouldAbsorb(a) {
+			calls = append(calls, r.call)
+		}
+	}
+	return calls
+}
+
+func (r *record) wouldAbsorb(a *Ask) bool {
+	for _, c := range a.Claims {
+		if from, to := within(c.Keys, r.span); r.mode.Covers(c.Mode) && (from < to || c.Form != Keys && r.span.Covers(c.Range)) {
+			return true
+		}
+	}
+	c := absorbingCut(r.mode, r.span, r.savepoint)
+	c.by = r
+	spares := func(o *record) bool {
+		if o.form != Keys {
+			return !c.takes(o, o.span)
+		}
+		_, found := o.keys.firstIn(r.span)
+		return !found || o.call < r.savepoint
+	}
+	for place := range r.holding.trees {
+		if !r.holding.trees[place].meet(&Claim{Form: Explicit, Range: r.span}, covered[r.mode], nil, spares) {
+			return true
+		}
+	}
+	return false
+}
