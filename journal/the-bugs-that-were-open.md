@@ -44,7 +44,7 @@ Each bug is judged by the case that was still open at ae9974d2, which can be les
 | [a-recovery-that-had-failed-took-effect-later](bugs/a-recovery-that-had-failed-took-effect-later.md) | A | changed rule | `recover` asks the keepers, and refuses more often |
 | [init-misses-a-healthy-owner-that-has-its-node-as-a-seed](bugs/init-misses-a-healthy-owner-that-has-its-node-as-a-seed.md) | A | fixed | `TestInitHearsOfAStandbyThoughItsNodeIsCutOffFromAllOthers` |
 | [two-inits-at-once-founded-two-clusters](bugs/two-inits-at-once-founded-two-clusters.md) | A | changed rule | `init` refuses beside a silent seed |
-| [a-lockall-that-passes-a-limit-leaves-a-range](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md) | B | open | in part: one case ended only by rule 9.8, which is not approved |
+| [a-lockall-that-passes-a-limit-leaves-a-range](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md) | B | open | in part: some concurrent calls get a false `ErrLimit` |
 | [cycles-among-large-lockalls-stood-for-seconds](bugs/cycles-among-large-lockalls-stood-for-seconds.md) | B | fixed | `TestACycleEndsInTimeThoughItsClosingCallHasManyKeys` |
 | [seeds-that-still-fail](bugs/seeds-that-still-fail.md) | B | open | with other seeds |
 | [under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part](bugs/under-a-raised-budget-a-scan-makes-a-waiting-lockall-hold-a-part.md) | B | fixed | `TestAWaitingReplacementHoldsNothingAfterAScanThoughMemoryIsNearlyFull` |
@@ -57,7 +57,7 @@ Each bug is judged by the case that was still open at ae9974d2, which can be les
 | [a-cycle-in-a-flood-under-long-leases-is-late](bugs/a-cycle-in-a-flood-under-long-leases-is-late.md) | B | fixed | `TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases` |
 | [a-scan-that-renews-all-its-claims-hides-a-cycle](bugs/a-scan-that-renews-all-its-claims-hides-a-cycle.md) | B | fixed | `TestACursorWhoseRowsThousandsWantHidesNoCycle` |
 | [a-call-for-no-keys-missed-a-failed-calls-range](bugs/a-call-for-no-keys-missed-a-failed-calls-range.md) | B | fixed | `TestACallForNoKeysReportsTheRangeThatAFailedCallHasLeft` |
-| [a-range-that-fits-only-by-absorbing-cannot-be-taken-back](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) | B | open | in part: one case ended only by rule 9.7, which is not approved |
+| [a-range-that-fits-only-by-absorbing-cannot-be-taken-back](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) | B | fixed | a refusal asks which calls have returned |
 | [a-replacement-can-still-take-in-a-call-that-fails](bugs/a-replacement-can-still-take-in-a-call-that-fails.md) | B | changed rule | 7.2 |
 | [entries-count-keys-that-a-reported-range-absorbs](bugs/entries-count-keys-that-a-reported-range-absorbs.md) | B | changed rule | 7.5 |
 | [thousands-of-ranges-at-once-delay-a-cycle](bugs/thousands-of-ranges-at-once-delay-a-cycle.md) | B | fixed | `TestACycleEndsInTimeAfterThousandsOfRangesAtOnce` |
@@ -77,8 +77,8 @@ Each bug is judged by the case that was still open at ae9974d2, which can be les
 | [a-call-took-a-round-trip-for-each-shard-that-had-come-free](bugs/a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) | C | fixed | `TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips` |
 | [a-lockall-loses-its-count-of-passes](bugs/a-lockall-loses-its-count-of-passes.md) | C | fixed | `TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn` |
 | [cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner](bugs/cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) | C | fixed | `TestAThousandCyclesThroughTheGapsOfAReplacementEndInTime` |
-| [a-restart-beside-a-dead-coordinator-stops-the-cluster](bugs/a-restart-beside-a-dead-coordinator-stops-the-cluster.md) | C | open | where no node can take the seat |
-| [a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster](bugs/a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) | C | open | with fixed coordinators |
+| [a-restart-beside-a-dead-coordinator-stops-the-cluster](bugs/a-restart-beside-a-dead-coordinator-stops-the-cluster.md) | C | limit | fixed but for a crash with no keeper to spare |
+| [a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster](bugs/a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) | C | limit | likewise |
 | [a-shard-is-moved-to-an-epoch-that-cannot-be-opened](bugs/a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) | C | open | for a node that is stopped |
 | [another-cluster-at-a-dead-coordinators-address-kept-others-out](bugs/another-cluster-at-a-dead-coordinators-address-kept-others-out.md) | C | fixed | `TestACoordinatorRejoinsThoughAnotherClusterHasTheAddressOfOneOfTheLastThreeVoters` |
 | [hundreds-of-nodes-on-four-cores-get-no-quorum-back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) | C | fixed | `TestACoordinatorThatIsSlowIsGivenNoMoreWork` |

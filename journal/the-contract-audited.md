@@ -14,8 +14,8 @@
 | --- | --- | --- | --- |
 | the modes | `NoKeyUpdate` was 3, and `Exclusive` 4. | 3 was `Increment`, and 4 `NoKeyUpdate`. | [Restored](increments.md) |
 | 13.2 | A wait ends when its owner hears that it is withdrawn. | A mirrored one lasts until the standby hears. | [Open](bugs/a-standbys-stale-wait-makes-a-victim.md) |
-| 9.7 | `ErrLimit` is for a call that cannot fit. | A range that fits gets it beside an earlier call. | [Open](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
-| 9.8 | The same. | Sharing keys that fit get it beside a `LockAll` that coarsens. | [Open](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md) |
+| 9.7 | `ErrLimit` is for a call that cannot fit. | A range that fits gets it beside an earlier call. | [Fixed](bugs/a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
+| 9.8 | The same. | Sharing keys that fit get it beside a `LockAll` that coarsens. | [Open](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md) in fewer cases, and no longer a rule |
 | 10.3 | A call holds up keys outside a range after 16 retreats. | It also does after 64 short ranges. | [Open](bugs/short-ranges-end-a-calls-stepping-aside-early.md) |
 | 17.8 | Doubt ends with the lease, unless the transaction is mirrored. | One that is cut off during a move has 10 s. | [Fixed](bugs/a-doubt-after-a-move-outlasts-the-lease.md) |
 | 4.4 | Only first calls, and those of a burst, wait outside a jam. | A holder's later call can. This was only read. | [Open](bugs/a-jam-among-a-few-keys-closes-the-whole-table.md), with the bug that it narrows |

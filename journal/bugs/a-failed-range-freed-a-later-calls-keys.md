@@ -13,4 +13,4 @@ Those two keys were free, while the transaction believed that it held them. So t
 
 **Cost.** Such a range gets `ErrLimit`, as rule 9.7 says. Asked for again, it is granted.
 
-**Test.** `TestARangeDisplacesNoKeyOfALaterCall` in `internal/core/held/limits_test.go`.
+**Test.** `TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned` in `internal/core/held/limits_test.go`.

@@ -32,7 +32,11 @@ The first two show that an owner which answers in one round trip must forget key
 Before it coarsens, the call [keeps its room in every table](../admitting-calls-at-a-limit.md), so a concurrent call can no longer use that up: `TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange`.
 
 Whether calls fit can also depend on which of them are granted, and in what order: one call's keys may widen a range over another's shared keys.
-That case has ended by a changed rule, 9.8, and not by a fix. The room that is kept counts on no such range, so a call that might have fitted is refused, before it has changed anything.
+That case was first ended by a changed rule, 9.8. The room that was kept counted on no such range, so a call that might have fitted was refused, before it had changed anything.
 The tests are `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange` and `TestALockAllKeepsItsRoomInWhateverOrderOtherCallsAreGranted`. All are in `lab/sim/world`.
 
-**Still open.** Rule 9.8 is not among [the approved changes](../the-contract-audited.md), so its `ErrLimit` for a call that fits is a bug. `TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens` shows it.
+**Rule 9.8 has gone,** since it was not among [the approved changes](../the-contract-audited.md). The count now leaves out what lies between writing keys that are there in any order: those of the `LockAll`, of the call that is counted, and of calls below the floor.
+`TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens` passes.
+
+**Still open.** It counts on no other call's writing keys, on only one writing mode's range, and on nothing that a sharing range would absorb. So a call that fits only by those gets a false `ErrLimit`, as `TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted` shows.
+An exact count would try each subset of the calls that have both kinds of key. To have the call wait for the `LockAll` would break rules 4.5 and 10.1, and to admit it would bring back the range that is left.

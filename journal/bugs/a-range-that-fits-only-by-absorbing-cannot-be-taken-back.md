@@ -1,6 +1,6 @@
 # A failed call keeps its range if that fitted only by absorbing other locks
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -19,6 +19,9 @@ Keeping both was tried for a while, with the range's ends left uncounted. That [
 
 **In the third core.** A range may borrow the two endpoints that the bound allows, so this needs a holding that is at its limit, has a coarsened range already, and gains nothing by coarsening.
 The argument above overlooks the client. The range needs the room of just two entries, so [its client keeps those](../admitting-calls-at-a-limit.md) while the call is open, and its UNDO or its repeat brings them back.
-That costs such a range a second round trip, and one beside an earlier open call is refused. `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` is now in `lab/sim/world`, and passes.
+That costs such a range a second round trip, and one beside an earlier open call was at first refused. `TestARangeThatFitsOnlyByAbsorbingCanBeRevoked` is now in `lab/sim/world`, and passes.
 
-**Still open.** That refusal is the false `ErrLimit` that was rejected above, and rule 9.7 is not among [the approved changes](../the-contract-audited.md). The earlier call may be in another table, since a request has only its transaction's lowest open call. `TestARangeThatFitsInPlaceOfItsKeysIsGrantedBesideAnEarlierCall` shows that.
+**The false `ErrLimit`.** That refusal came from the floor, which is a transaction's lowest open call in any table. One call that waited hid from the owner that every later one had returned.
+So a later range could not absorb or displace, and no call could rely on it. A refusal now names the calls above the floor that could change it. The client says which have returned, has the others give their parts back, and asks again.
+That costs a round trip or two, and only at the limit. A floor for each table was the other option, but would not have helped beside a wait in the same table. Rule 9.7 has gone.
+The tests are `TestARangeThatFitsInPlaceOfItsKeysIsGrantedBesideAnEarlierCall`, `TestARangeRelievesTheLimitWhicheverCallsHaveItsKeys` and `TestARollbackFreesTheKeysThatAnEarlierRangeHasDisplaced`.

@@ -1,6 +1,6 @@
 # One coordinator of three is dead, another restarts, and the cluster stops
 
-Ids: m6. State: fixed where a node can take the seat, and otherwise open.
+Ids: m6. State: fixed, but for a case that is now a stated limit.
 
 **Found by** the review of 01b90d7.
 
@@ -18,9 +18,7 @@ A trial had removed the silent coordinator's member instead. That was not taken.
 
 **Cost.** Exclusion now rests on the keepers' folders wherever the seats change.
 
-**Still open.** Only two nodes with lasting folders run, or the coordinators are fixed. The survivor could go on alone only if the dead one had lost its vote by joint consensus,
-and if it could then commit its whole log without the other. etcd offers neither.
-The keepers do not help. Suppose that the third was only cut off from the survivor, and saved a change together with the second, which then came back with an older folder.
-The two that run see just what they see here, so to go on would lose that change. A fix must either trust the restarted folder, or make a change that lacks one coordinator's word wait for longer than a restart takes.
+**Where no node can take the seat,** the two [now start again without the third](../a-restart-beside-a-dead-minority.md): after SIGTERM if a majority of the keepers run, and after a crash if their quorum does.
+A crash with fewer is not fixed. It is a limit, which that entry proves, and so is any restart while half of the keepers are down.
 
-**Test.** `TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`. `TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer` shows what is open.
+**Test.** `TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts` and `TestFixedCoordinatorsServeAgainAfterARestartBesideADeadMinority` in `internal/node/coordinators_test.go`. `TestTwoOfThreeWaitForAKeeperAfterACrashBesideTheLastNewcomer` shows the limit.

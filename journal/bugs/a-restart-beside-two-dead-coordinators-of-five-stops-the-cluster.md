@@ -1,6 +1,6 @@
 # Two coordinators of five are dead, a third restarts, and the cluster stops
 
-Ids: none (found later). State: fixed where the seats may change, and otherwise open.
+Ids: none (found later). State: fixed, but for a case that is now a stated limit.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -10,8 +10,9 @@ Ids: none (found later). State: fixed where the seats may change, and otherwise 
 
 **Fix.** [The two are replaced](../seats.md). If no node is left for that, the five seats shrink to three, of which one can restart.
 
-**Cost.** For 3 s after that, no shard can fail over. A restart in the seconds before it, or beside fixed coordinators, still stops the cluster.
+**Cost.** For 3 s after that, no shard can fail over.
 
 **Test.** `TestThreeOfFiveCoordinatorsServeAgainAfterOneOfThemRestarts` in `internal/node/coordinators_test.go`.
 
-**Still open.** That test now lets the seats change. An upgraded cluster has fixed coordinators until an operator says otherwise. `TestThreeOfFiveFixedCoordinatorsServeAgainAfterOneOfThemRestarts` is the test as it was.
+**With fixed coordinators,** the three [now start again without the two](../a-restart-beside-a-dead-minority.md): after SIGTERM, or after a crash if a sixth keeper runs (`TestFixedCoordinatorsServeAgainAfterARestartBesideADeadMinority`).
+A crash among three keepers of five is not fixed. It is a limit, and `TestThreeOfFiveKeepersWaitAfterOneOfThemCrashes` shows what going on would lose.

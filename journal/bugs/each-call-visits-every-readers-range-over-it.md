@@ -16,4 +16,7 @@ Ids: none (found later). State: fixed where the ranges share a span, otherwise o
 
 **Covers.** Claims under 64 ranges or more now share one vertex for the ranges that cover a common span (`edges/cover.go`). Under equal ranges the 10M edges are 12,000 (`BenchmarkWritersUnderRanges`, `TestWritersUnderManyReadersRangesShareTheirEdges`). Each new key still asks every holder once, in slices, so that benchmark takes 2 s on a busy core.
 
-The span is guessed from the first 64 ranges. Those that do not cover it still have an edge for each key. So it stays open for ranges whose ends lie among the wanted keys, and for unequal ranges whose writers come in descending order.
+The span was at first guessed from the first 64 ranges, which failed where their ends lie among the wanted keys. Now the ends of 32 sampled ranges divide the keys into spans.
+500 writers among 1,000 sliding ranges then have 41,500 edges in either order, where each having its own would make 250,000 (`TestWritersAmongTheEndsOfReadersRangesShareMostEdges`).
+
+**Still open.** A key keeps an edge to each range that ends in its span, which is up to one in thirty. By that count, a searcher is full at somewhat over 10,000 writers among 10,000 ranges. Covers within covers would remove the product.
