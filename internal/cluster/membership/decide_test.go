@@ -219,6 +219,20 @@ func TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator(t *testing.T) {
 	}
 }
 
+// The two may be a majority of the voters.
+func TestAPlanLeavesOutNoTwoOnTheWayBetweenThreeSeatsAndFive(t *testing.T) {
+	if d := decide(survive(coordinators("gg-- ggg"), 0, 1), time.Hour); d.Action != Wait {
+		t.Errorf("with four seats: got %+v", d)
+	}
+	states := survive(coordinators("gg--g gg"), 0, 1)
+	for i := range states {
+		states[i].Disk.Coordinators.Move.To = states[2].Node
+	}
+	if d := decide(states, time.Hour); d.Action != Wait {
+		t.Errorf("while a fifth is added: got %+v", d)
+	}
+}
+
 // A change may have been saved by any three of the four keepers.
 func TestTwoEmptyFoldersWaitDuringAMoveToo(t *testing.T) {
 	for _, empty := range [][2]int{{0, 1}, {0, 3}, {1, 3}} {

@@ -21,9 +21,9 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
 	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace",
-		"seats": "SeatsThatChangeByThemselves", "away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "minority": "RestartsBesideASilentMinority"}
+		"away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "minority": "RestartsBesideASilentMinority"}
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
-	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912, "half of four seats start": 7466, "a steward ends a move that is not saved": 398,
+	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
 		"an init that has been superseded takes effect":       976, "empty folders count among more than three": 6180, "a bare majority of the keepers starts": 6180}
 	for _, bug := range []struct{ name, file, old, new, want string }{
@@ -62,8 +62,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"the keepers need not have a move", "decide.go", "byMajorities(c.Keepers, states, keepsMove) &&", "keepsMove != nil &&", "TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove"},
 		{"the only coordinator is moved", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case false:", "two groups"},
 		{"a steward ends a move that is not saved", "seats.go", "hasNoNewcomer && moveIsSaved(c, states)", "hasNoNewcomer", "away: two groups"},
-		{"a plan leaves out any two while a seat is added or removed", "quorum.go", "if list.Moving() {\n\t\treturn len(", "if list.Moving() {\n\t\treturn len(left) <= 2 && len(list.Nodes) != len(list.Before()) || len(", "seats: two groups"},
-		{"half of four seats start", "quorum.go", "return len(left) <= mayOmit(list)", "return len(left) <= mayOmit(list) || len(list.Nodes) == 4 && len(left) <= 2", "seats: two groups"},
+		{"a plan leaves out any two while a seat is added or removed", "quorum.go", "if list.Moving() {\n\t\treturn len(", "if list.Moving() {\n\t\treturn len(left) <= 2 && len(list.Nodes) != len(list.Before()) || len(", "TestAPlanLeavesOutNoTwoOnTheWayBetweenThreeSeatsAndFive"},
+		{"half of four seats start", "quorum.go", "return len(left) <= mayOmit(list)", "return len(left) <= mayOmit(list) || len(list.Nodes) == 4 && len(left) <= 2", "TestAPlanLeavesOutNoTwoOnTheWayBetweenThreeSeatsAndFive"},
 		{"a new seat votes before it is saved", "decide.go", "\thasMove := ", "if list.Move.From.Addr == \"\" {\nreturn true\n}\nhasMove := ", "TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove"},
 		{"an only coordinator is joined by others", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case len(c.Nodes) == 1 && m.From != Node{}:", "TestWhichMoveAStewardBegins"},
 		{"a move waits for a dead newcomer", "seats.go", "c.Seating.Auto && record.Among(ch.lost, list.Move.To.Addr)", "false", "losses: not healed"},

@@ -38,6 +38,9 @@ func TestAMajorityServesAgainAfterOneOfThemRestarts(t *testing.T) {
 			w.doOneOf(&w.late)
 		}
 		first, restarted := w.live(w.machines[0]), w.machines[w.IntN(w.size/2+1)]
+		w.runUntil("the folders do not follow", func() bool {
+			return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.Disk.Keepers.Version != first.holds.Keepers.Version })
+		})
 		for _, m := range w.machines[w.size/2+1 : w.size] {
 			w.stop(m)
 			m.up = false

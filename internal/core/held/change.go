@@ -41,7 +41,7 @@ func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 		h.floor = a.floor()
 		return false
 	}
-	s.Restore(h, a.Call, a.Displaced)
+	s.Restore(h, a.Call, a.retry().Displaced)
 	changed = s.Undo(h, a.Call, a.Call, nil)
 	for s.looks = 0; h.floor < a.floor() && s.looks < mostLooks; {
 		first, last := h.floor, a.floor()-1
@@ -51,8 +51,8 @@ func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 		changed = s.make(h, Change{op: opAbsorb, first: first, last: last}, 0) || changed
 		h.floor = last + 1
 	}
-	for i := 0; i < len(a.Returned) && s.looks < mostLooks; i++ {
-		changed = s.make(h, Change{op: opAbsorb, form: Explicit, first: a.Returned[i], last: a.Returned[i]}, 0) || changed
+	for _, call := range a.retry().Returned {
+		changed = s.looks < mostLooks && s.make(h, Change{op: opAbsorb, form: Explicit, first: call, last: call}, 0) || changed
 	}
 	return changed
 }

@@ -24,13 +24,6 @@ type Displaced [][]byte
 // mostDisplaced is two keys, with a record in each mode.
 const mostDisplaced = 2 * keyspace.NumModes
 
-func (d Displaced) clone() (own Displaced, size int64) {
-	for _, b := range d {
-		own, size = append(own, bytes.Clone(b)), size+keyBytes+int64(len(b))
-	}
-	return own, size
-}
-
 // fitsByDisplacing is the last resort of an explicit range.
 func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) bool {
 	if len(a.Claims) != 1 || a.Claims[0].Form != Explicit || !h.Coarsened() {
@@ -48,7 +41,7 @@ func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) boo
 			p.Pending = append(p.Pending, changes[i].first)
 		}
 	}
-	if slices.SortFunc(p.Displaced, bytes.Compare); p.Pending != nil || !slices.EqualFunc(p.Displaced, a.Displaced, bytes.Equal) {
+	if slices.SortFunc(p.Displaced, bytes.Compare); p.Pending != nil || !slices.EqualFunc(p.Displaced, a.retry().Displaced, bytes.Equal) {
 		return false
 	}
 	p.adds, p.cover, p.tally, p.displacedWeight = append(emptied(p.adds), *r), nil, after, weight

@@ -76,7 +76,7 @@ func TestRangeRelievesACoarsenedHoldingAtItsLimitWithinItsBound(t *testing.T) {
 	must(t, r.plan.Displaced == nil, "one key is to make room for a range")
 	expect(t, r.lockRange(b, shared, 0, 1000), OverLimit)
 	h, displaced := b.Holding(testTable), r.plan.Displaced
-	r.ask.Claims, r.ask.Displaced = r.claims[:], displaced
+	r.ask.Claims, r.ask.Retry = r.claims[:], &Retry{Displaced: displaced}
 	expect(t, r.finish(h), Fits)
 	must(t, h.Entries() == 102 && b.Weight() == 203 && h.Holds(key(1000)), "it has %+v", h.Summary())
 	tooMany := Change{op: opAdd, mode: shared, first: 2, keys: keysFrom(500, 3, 1)}
@@ -106,11 +106,11 @@ func TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned(t *testing.T) {
 	expect(t, ask(ranging+1, Claim{Mode: shared, Keys: keysFrom(0, 100, 1)}), Fits)
 	over := Claim{Form: Explicit, Mode: shared, Range: boundsOf(keysFrom(0, 1000, 1))}
 	expect(t, ask(ranging, over), OverLimit)
-	r.ask.Claims, r.ask.Displaced = []Claim{over}, r.plan.Displaced
+	r.ask.Claims, r.ask.Retry = []Claim{over}, &Retry{Displaced: r.plan.Displaced}
 	expect(t, r.finish(h), OverLimit)
-	r.ask.Claims, r.ask.Returned = []Claim{over}, r.plan.Pending
+	r.ask.Claims, r.ask.Retry.Returned = []Claim{over}, r.plan.Pending
 	expect(t, r.finish(h), Fits)
-	r.Restore(h, ranging, r.ask.Displaced)
+	r.Restore(h, ranging, r.ask.Retry.Displaced)
 	r.Undo(h, ranging, ranging, nil)
 	must(t, h.Entries() == 102 && h.Holds(key(0)), "the failure of the range's call has freed keys that a later call was granted")
 }

@@ -246,9 +246,9 @@ func (m *model) checkDisplacing(x *modelTxn, c *modelCall) {
 	h, p, a := c.holding, &m.plan, &c.ask
 	defer m.store.Discard(a)
 	before := x.naive[h.Table.ID]
-	a.Displaced = p.Displaced
+	a.Retry = &Retry{Displaced: p.Displaced}
 	m.store.Plan(h, a, p)
-	if slices.ContainsFunc(a.Displaced.changes(), func(c Change) bool { return c.first >= a.floor() }) {
+	if slices.ContainsFunc(a.Retry.Displaced.changes(), func(c Change) bool { return c.first >= a.floor() }) {
 		must(m.t, p.Status == OverLimit && p.Pending != nil, "a range that would displace an open call's entry is %v", p.Status)
 		return
 	}
@@ -259,7 +259,7 @@ func (m *model) checkDisplacing(x *modelTxn, c *modelCall) {
 	for _, i := range slices.Concat(before.items, c.asked) {
 		must(m.t, after.has(func(o item) bool { return o.does(i) }), "%v is not held", i)
 	}
-	m.store.Restore(h, a.Call, a.Displaced)
+	m.store.Restore(h, a.Call, a.Retry.Displaced)
 	m.store.Undo(h, a.Call, a.Call, nil)
 }
 

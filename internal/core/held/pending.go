@@ -8,11 +8,35 @@ import (
 // A floor stays behind for as long as one call waits, in whatever table. That costs only records, until a limit is met.
 // A refusal then names the calls above the floor that could change it, and the ask comes back with those that have returned.
 
+// A Retry is what an ask brings after a refusal. Its fields are as in wire.Request.
+type Retry struct {
+	Displaced Displaced
+	Returned  []uint64
+}
+
+func (a *Ask) retry() (r Retry) {
+	if a.Retry != nil {
+		r = *a.Retry
+	}
+	return r
+}
+
+func (r *Retry) clone() (own *Retry, size int64) {
+	if r == nil {
+		return nil, 0
+	}
+	own, size = &Retry{Returned: slices.Clone(r.Returned)}, 2*keyBytes+8*int64(len(r.Returned))
+	for _, b := range r.Displaced {
+		own.Displaced, size = append(own.Displaced, slices.Clone(b)), size+keyBytes+int64(len(b))
+	}
+	return own, size
+}
+
 // mostPending bounds the ranges that one refusal looks at.
 const mostPending = 256
 
 func (a *Ask) hasReturned(call uint64) bool {
-	_, listed := slices.BinarySearch(a.Returned, call)
+	_, listed := slices.BinarySearch(a.retry().Returned, call)
 	return call < a.floor() || listed && call != a.Call
 }
 

@@ -33,9 +33,8 @@ type Ask struct {
 	Room                   wire.Room
 	Writing                uint32
 	// They are borrowed, unless they came by Stage or Keep has been called. Stage folds keys into claims that are Coarsened.
-	Claims    []Claim
-	Displaced Displaced
-	Returned  []uint64
+	Claims []Claim
+	Retry  *Retry // nil unless it has been refused before
 
 	kept *kept
 }

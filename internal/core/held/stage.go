@@ -24,9 +24,7 @@ func (s *Store) Keep(h *Holding, a *Ask) Status {
 	}
 	own := *a
 	own.Claims, own.kept = slices.Clone(a.Claims), &kept{checked: a.valid(h.Table.ID)}
-	own.Displaced, own.kept.tails = a.Displaced.clone()
-	own.Returned = slices.Clone(a.Returned)
-	own.kept.tails += 8 * int64(len(a.Returned))
+	own.Retry, own.kept.tails = a.Retry.clone()
 	for i := range own.Claims {
 		c := &own.Claims[i]
 		c.Keys = slices.Clone(c.Keys)

@@ -4,6 +4,8 @@ package world
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 func (d *bed) setLimits(limits held.Limits) {
@@ -419,4 +422,77 @@ func TestARollbackFreesTheKeysThatAnEarlierRangeHasDisplaced(t *testing.T) {
 	if d.run(time.Second); *outcome == nil || d.entries(x, 3) != 2 {
 		t.Errorf("%d entries are left: %v", d.entries(x, 3), *outcome)
 	}
+}
+
+// Rules 2.2 and 9.2, for one transaction that stays near its limit. Its calls wait, fail, are repeated and are rolled back.
+func TestConcurrentCallsAtTheLimitKeepExactlyWhatTheyWereGranted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(suite.Seeds(100)) {
+		if problem := callAtTheLimit(rand.New(rand.NewPCG(seed, 0))); problem != "" {
+			t.Fatalf("seed %d: %s", seed, problem)
+		}
+	}
+}
+
+// A sharer is a call for the keys from lo to hi.
+type sharer struct {
+	lo, hi  int
+	call    *holder.Call
+	outcome *error
+}
+
+func (t *txn) shareSome(dice *rand.Rand) sharer {
+	s := sharer{lo: 100 + dice.IntN(14)}
+	s.hi = s.lo + dice.IntN(5)
+	keys := sharing(s.lo, s.hi-s.lo+1)
+	s.call, s.outcome = t.launch([]func(*holder.Call) error{
+		lockAllOf(keys), lockAllOf(keys, exclusively(4, consecutive(1, 1))),
+		func(c *holder.Call) error {
+			return c.SetRange(64, 3, keyspace.Shared, keyspace.Int(int64(s.lo)), keyspace.Int(int64(s.hi)))
+		},
+	}[dice.IntN(3)])
+	return s
+}
+
+func callAtTheLimit(dice *rand.Rand) (problem string) {
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 6})
+	x, inWay := d.begin(d.Clients[0]), []*txn{d.begin(d.Clients[1]), d.begin(d.Clients[1])}
+	d.do(x, lockAllOf(exclusively(3, consecutive(0, []int{1, 7, 7}[dice.IntN(3)]))))
+	d.take(inWay[0], 3, 107)
+	d.take(inWay[1], 4, 1)
+	var calls []sharer
+	savepoint, kept := x.Savepoint(), 0
+	for i := range 40 {
+		switch n := dice.IntN(16); {
+		case i == 20:
+			inWay[0].release()
+		case n == 0:
+			savepoint, kept = x.Savepoint(), len(calls)
+		case n == 1:
+			x.launch(func(c *holder.Call) error { c.SetRollback(savepoint); return nil })
+			calls = calls[:kept]
+		case n == 2:
+			d.sever(x.client)
+		case n < 6 && len(calls) > 0:
+			x.timeOut(calls[max(len(calls)-1-dice.IntN(3), 0)].call, 0)
+		default:
+			calls = append(calls, x.shareSome(dice))
+		}
+		if d.run(300 * time.Microsecond << dice.IntN(7)); d.entries(x, 3) > 8 {
+			return "the bound is passed"
+		}
+	}
+	inWay[1].release()
+	d.run(time.Second)
+	if slices.ContainsFunc(calls, func(s sharer) bool { return *s.outcome == errStillOut }) {
+		return "a call has not returned"
+	}
+	for k := 100; k < 120; k++ {
+		granted := slices.ContainsFunc(calls, func(s sharer) bool { return *s.outcome == nil && s.lo <= k && k <= s.hi })
+		if d.holding(3, x, 3).Holds(keyspace.Int(int64(k))) != granted {
+			return fmt.Sprintf("key %d was granted: %t, but that is not what the owner has", k, granted)
+		}
+	}
+	return ""
 }
