@@ -1,6 +1,8 @@
 package held
 
 import (
+	"slices"
+
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -37,10 +39,10 @@ func sumOf(counts *[keyspace.NumModes]int32, modes modeSet) (n int) {
 func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
 	limits := s.config.Limits(h.Table.ID)
 	switch {
-	case len(p.folded) > 0:
+	case slices.ContainsFunc(p.folded, func(c Claim) bool { return a.Room != wire.Room_COUNT || !c.Mode.Writes() }):
 	case a.Room == wire.Room_COUNT:
 		p.Retained = h.roomLeft(a, p.adds, limits)
-		p.adds, fits = emptied(p.adds), p.Retained >= 0
+		p.adds, p.folded, fits = emptied(p.adds), emptied(p.folded), p.Retained >= 0
 	default:
 		fits = p.tally.keys == h.tally.keys && p.tally.ranges == h.tally.ranges && (len(p.adds) == 0 || h.sharingEntries(p.adds, nil) == h.sharingEntries(nil, nil))
 	}

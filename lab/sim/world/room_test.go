@@ -496,3 +496,15 @@ func callAtTheLimit(dice *rand.Rand) (problem string) {
 	}
 	return ""
 }
+
+// Rule 9.4. The writing keys that its count brings are more than the budget.
+func TestACallBesideALockAllIsCountedUnderTheLeastBudget(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 1, ExactLimit: 30})
+	x := d.begin(d.Clients[0])
+	d.take(d.begin(d.Clients[1]), 3, 5)
+	x.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 1))))
+	d.run(20 * time.Millisecond)
+	d.do(x, lockAllOf(exclusively(3, consecutive(20, 1)), sharing(100, 2)))
+}
