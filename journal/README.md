@@ -87,6 +87,7 @@ These entries were written for the present core.
 | [pacing-a-pile](pacing-a-pile.md) | a replay follows the client's round trips, and standbys go by load |
 | [keepers](keepers.md) | up to 15 nodes hold the record, and every start, recovery and init needs their promises |
 | [seats](seats.md) | the cluster adds, replaces and removes its coordinators, and what that needed of the proof of leases |
+| [a-restart-beside-a-dead-minority](a-restart-beside-a-dead-minority.md) | survivors, a hand-over, and the crash that no protocol outlives |
 | [the-map-over-lease-links](the-map-over-lease-links.md) | only coordinators watch etcd, waking them cost more than answering, and slow ones get no extra work |
 | [a-thousand-owners](a-thousand-owners.md) | what all nodes ask of a coordinator is bounded, and retries no longer feed an overload |
 | [the-peak-day](the-peak-day.md) | the peak day as a recorded workload, who counts as live, and what its first runs showed |

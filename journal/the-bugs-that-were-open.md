@@ -3,7 +3,7 @@
 - **Problem.** The third design changed the contract along with the code, and 56 of the tests that the known issues named are gone or renamed. A bug can look fixed because its test or its promise has gone.
 - **Options.** Count by each file's own word, or ask for a passing test or an approved rule for each.
 - **Choice.** The second, in a model-run review by a model that wrote none of the fixes.
-- **Deciding number.** 30 are fixed, 23 ended by a changed rule, 2 are physical limits and 18 are open. The files had said 39, 19, 2 and 13.
+- **Deciding number.** 31 are fixed, 23 ended by a changed rule, 4 are physical limits and 15 are open. The files had said 39, 19, 2 and 13.
 - **Status.** It stands. [An earlier count](checking-the-ported-tests.md#the-73-bugs) is from just after the switch to the third core.
 
 *The code of what lost.* No design lost here.
@@ -19,10 +19,10 @@ Each bug is judged by the case that was still open at ae9974d2, which can be les
 | class | bugs | fixed | changed rule | physical limit | open |
 | --- | --- | --- | --- | --- | --- |
 | A: a key held twice, lost data or a fence that falls | 7 | 1 | 6 | 0 | 0 |
-| B: another wrong answer | 26 | 9 | 11 | 0 | 6 |
-| C: a needless abort, an outage or slowness | 37 | 20 | 5 | 0 | 12 |
+| B: another wrong answer | 26 | 10 | 11 | 0 | 5 |
+| C: a needless abort, an outage or slowness | 37 | 20 | 5 | 2 | 10 |
 | D: thought to be a physical limit | 3 | 0 | 1 | 2 | 0 |
-| all | 73 | 30 | 23 | 2 | 18 |
+| all | 73 | 31 | 23 | 4 | 15 |
 
 ## Where the evidence is thin
 
@@ -77,8 +77,8 @@ Each bug is judged by the case that was still open at ae9974d2, which can be les
 | [a-call-took-a-round-trip-for-each-shard-that-had-come-free](bugs/a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) | C | fixed | `TestACallWhoseShardsHaveAllComeFreeTakesFewRoundTrips` |
 | [a-lockall-loses-its-count-of-passes](bugs/a-lockall-loses-its-count-of-passes.md) | C | fixed | `TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARowOfItsOwn` |
 | [cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner](bugs/cycles-through-a-replacement-that-keeps-gaps-stalled-their-owner.md) | C | fixed | `TestAThousandCyclesThroughTheGapsOfAReplacementEndInTime` |
-| [a-restart-beside-a-dead-coordinator-stops-the-cluster](bugs/a-restart-beside-a-dead-coordinator-stops-the-cluster.md) | C | limit | fixed but for a crash with no keeper to spare |
-| [a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster](bugs/a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) | C | limit | likewise |
+| [a-restart-beside-a-dead-coordinator-stops-the-cluster](bugs/a-restart-beside-a-dead-coordinator-stops-the-cluster.md) | C | physical limit | fixed but for a crash with no keeper to spare |
+| [a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster](bugs/a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) | C | physical limit | likewise |
 | [a-shard-is-moved-to-an-epoch-that-cannot-be-opened](bugs/a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) | C | open | for a node that is stopped |
 | [another-cluster-at-a-dead-coordinators-address-kept-others-out](bugs/another-cluster-at-a-dead-coordinators-address-kept-others-out.md) | C | fixed | `TestACoordinatorRejoinsThoughAnotherClusterHasTheAddressOfOneOfTheLastThreeVoters` |
 | [hundreds-of-nodes-on-four-cores-get-no-quorum-back](bugs/hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) | C | fixed | `TestACoordinatorThatIsSlowIsGivenNoMoreWork` |

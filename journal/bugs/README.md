@@ -13,7 +13,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
-| m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
@@ -30,9 +29,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 |  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
-|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
-|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 
 ## Physical limits
@@ -40,6 +37,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
+|  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
+| m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
 | d15 | [A tangle of 10,000 transactions can take over 2 s where CPU is short, and no protocol can prevent that](no-bound-on-a-cycle-without-cpu.md) |
 |  | [While the coordinators' disks stall, a shard's 101st move aborts its holders](a-shard-is-moved-to-an-epoch-that-cannot-be-opened.md) |
@@ -81,6 +80,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [The clients of a zone that comes back send their whole pile at once](a-zone-that-returns-dumps-its-pile.md) |
 |  | [An owner that stalls grants an overloaded key to callers who can no longer commit](a-stalling-owner-grants-a-hot-key-too-late.md) |
 |  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
+|  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [Keys that were freed during a count got a call refused](keys-freed-during-a-count-refused-a-call.md) |
 |  | [Two spanning calls over a slow route recalled each other for half a minute](recalled-calls-took-turns-for-half-a-minute.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |

@@ -11,6 +11,6 @@ Those two keys were free, while the transaction believed that it held them. So t
 
 **Fix.** It displaces only those of earlier calls. To put back a later call's would bring them back also when that call has failed meanwhile.
 
-**Cost.** Such a range gets `ErrLimit`, as rule 9.7 says. Asked for again, it is granted.
+**Cost.** Such a range got a false `ErrLimit`. It now displaces the entries of a later call that has returned, and is given back before a rollback takes those.
 
 **Test.** `TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned` in `internal/core/held/limits_test.go`.

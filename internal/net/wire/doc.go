@@ -28,7 +28,7 @@
 //  7. A grant records every key that neither a call below the floor nor a coarsened range holds. So a call relies only on
 //     calls that have succeeded, and one UNDO serves failed calls, parts that are given back, rollbacks and unlocks.
 //  8. A coarsened range absorbs records, and stays until the release. An explicit range absorbs them once its call is below the floor,
-//     unless a savepoint lies between them.
+//     unless a savepoint lies between them. At the limit, a request can name further calls that have returned.
 //
 // # Flow control
 //
