@@ -403,11 +403,14 @@ func TestFixedCoordinatorsServeAgainAfterARestartBesideADeadMinority(t *testing.
 			for i := s.seats/2 + 1; i < s.seats; i++ {
 				c.kill(i)
 			}
-			wantKept := c.makeHistory(4)
+			c.setBudget("7", 70)
+			fences := c.fences(4)
 			s.stop(c, 1)
 			goBack()
 			c.start(1)
-			wantKept()
+			c.awaitVotes(1)
+			c.fencesRose(fences)
+			c.wantBudget(0, "7", 70)
 		})
 	}
 }

@@ -164,7 +164,7 @@ func planStart(self State, states []State) Decision {
 	parties := only(states, isParty)
 	var handover *Handover
 	if busy := silent(list.All(), parties); !hasEnded(list, busy, parties) {
-		return awaitSilent(list, states, describe(busy...))
+		return awaitSilent(c, states, describe(busy...))
 	} else if err := checkKeepers(c, parties); err != nil {
 		if handover = standingHandover(c, parties); handover == nil {
 			return because(Wait, "%v", err)
@@ -188,8 +188,9 @@ func planStart(self State, states []State) Decision {
 }
 
 // awaitSilent tells an operator whom the coordinators wait for. If enough answer, it is only for what they are busy with.
-func awaitSilent(list record.Coordinators, states []State, busy string) Decision {
-	if hasEnded(list, silent(list.All(), states), states) {
+func awaitSilent(c record.Checkpoint, states []State, busy string) Decision {
+	list := c.Coordinators
+	if away := silent(list.All(), states); hasEnded(list, away, nil) || hasEnded(list, away, states) && checkKeepers(c, states) == nil {
 		return because(Wait, "etcd has no leader yet: waiting for %s", busy)
 	}
 	whom := describe(silent(list.Nodes, states)...)
@@ -240,7 +241,7 @@ func whileLeaderless(self State, states []State, waited time.Duration) Decision 
 	case waited > stuckAfter && onlyAPlanCanDoWithoutTheSilent(self, states):
 		return because(Stop, "it has no leader, and the coordinators that answer can only start etcd afresh")
 	}
-	return awaitSilent(self.Disk.Coordinators, states, "an election")
+	return awaitSilent(self.Disk.Checkpoint, states, "an election")
 }
 
 // onlyAPlanCanDoWithoutTheSilent reports whether the coordinators that answer are enough for a plan, and too few of them vote for an election.

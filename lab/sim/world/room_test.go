@@ -152,7 +152,7 @@ func TestAskingAgainIsGrantedWhereALockAllKeepsAllTheRoom(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	a := d.besideALockAll(20)
 	for i, want := range []error{nil, holder.ErrLimit} {
-		_, outcome := a.launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(50+500*i, 1)}))
+		_, outcome := a.launch(lockAllOf(holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(50+500*i, 1+10*i)}))
 		if d.run(20 * time.Millisecond); !errors.Is(*outcome, want) {
 			t.Errorf("key %d: %v", 50+500*i, *outcome)
 		}
