@@ -377,7 +377,8 @@ func TestThreeOfFiveKeepersWaitAfterOneOfThemCrashes(t *testing.T) {
 	time.Sleep(15 * time.Second) // time for the three to draw any conclusion
 	c.waitsFor(1, "n3", 1)
 	c.start(3)
-	c.status()
+	c.awaitVotes(0, 1)
+	c.hold(c.dialVia(0), 0)
 	c.wantBudget(0, "7", 70)
 }
 
