@@ -92,7 +92,7 @@ func (r *Renewer) add(from string, l *link) {
 		go old.Close()
 	}
 	r.links[from] = l
-	r.dueSooner.Send()
+	r.linked.Send()
 }
 
 func (r *Renewer) remove(from string, l *link) {

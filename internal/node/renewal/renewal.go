@@ -37,6 +37,7 @@ var ErrNoLease = errors.New("it has no lease, for no majority of the coordinator
 // A Renewer lasts through all the incarnations of a node. It is safe for concurrent use.
 type Renewer struct {
 	dueSooner  notify.Signal
+	linked     notify.Signal
 	extended   notify.Signal
 	wantsLong  atomic.Bool  // the lock server wants a long lease
 	serverTold atomic.Int64 // the clock.Time at which the lock server was last told of the lease
@@ -53,7 +54,7 @@ type Renewer struct {
 
 // New returns a Renewer that has no lease, and asks for none until it is run.
 func New() *Renewer {
-	return &Renewer{dueSooner: notify.New(), extended: notify.New(), links: map[string]*link{}}
+	return &Renewer{dueSooner: notify.New(), linked: notify.New(), extended: notify.New(), links: map[string]*link{}}
 }
 
 // with calls f under the mutex, and wakes Run if f has brought the next request forward.
@@ -126,25 +127,33 @@ func (r *Renewer) InTouch() (is bool) {
 
 // Run sends requests until the incarnation ends.
 func (r *Renewer) Run(in *placement.Incarnation) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-timer.C:
-		case <-r.dueSooner:
-		case <-in.Context().Done():
-			return
-		}
+	for due := true; due; due = r.awaitDue(in.Context()) {
 		r.with(func(g *lease.Grantee) {
 			now := clock.Now()
 			request := g.Ask(r.wantsLong.Load(), now)
 			request.Quorum, request.Loads, request.LatenessNs, request.Stolen = in.HasQuorum(), r.burden.Loads, int64(r.burden.Lateness), r.burden.Stolen
-			timer.Reset(clock.ToBeat(g.Due().Sub(now)))
 			if !r.serverIsStuck(now) {
 				r.sendAll(request)
 			}
 		})
 		r.extended.Send() // even if it was not: that is how a lock server shows that it is not stuck
+	}
+}
+
+// awaitDue returns true when the next request is due or there is a new link, and false if ctx ends first.
+func (r *Renewer) awaitDue(ctx context.Context) bool {
+	for {
+		var due clock.Time
+		r.with(func(g *lease.Grantee) { due = g.Due() })
+		select {
+		case <-r.dueSooner:
+		case <-time.After(clock.ToBeat(due.Sub(clock.Now()))):
+			return true
+		case <-r.linked:
+			return true
+		case <-ctx.Done():
+			return false
+		}
 	}
 }
 
