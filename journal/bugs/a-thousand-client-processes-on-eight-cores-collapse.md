@@ -1,15 +1,14 @@
 # A thousand client processes that share eight cores with their nodes complete nothing
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**How it showed.** Each process held a lock and began two transactions a second. In three model-run trials nearly all timed out, and nearly every holder lost its lock. ae9974d2 did the same. 400 such processes on four cores now lose nothing.
+**How it showed.** Each process held a lock and began two transactions a second. In model-run trials nearly all timed out, and most holders lost their locks. ae9974d2 did the same.
 
-**Cause.** Not traced. The clients took all the cores. One with a call out [ticks 50 times a second](../resting-clients.md), which alone takes five cores for so many, and it seeks and dials its silent owners too.
+**Cause.** A client with a call out ticks 50 times a second, and each tick woke its process about four times, mostly for the runtime's monitor thread. For so many that took five cores.
+So once all had a call out at the same moment, no call ended in time, and all went on ticking.
 
-In the collapse each makes about 25 ticks, 20 writes and 65 sleeps of the runtime's monitor thread a second.
+**Fix.** [A client with fewer than eight transactions open ticks by a timerfd](../resting-clients.md), which wakes it once. In seven runs of seven nothing failed, and no lock was lost. In three runs in turn with them, ae9974d2 completed nothing.
 
-**Fix.** None yet. Since [rests have become longer](../resting-clients.md) the load is at the edge: 1,000 processes lost nothing in one run of five, and 500 on four cores in three of four. Ticking less often once a client's own ticks come late was not tried.
+**Cost.** One more descriptor for each client. In a process that is short of CPU, one tick can be up to half a lease late.
 
-**Cost.** None yet.
-
-**Test.** None.
+**Test.** `TestTicksGoOnThoughNoAlarmIsHeard` and `TestAnAlarmRingsOnceForItsLatestSetting` cover the mechanism. The collapse has none, since it takes a thousand processes.
