@@ -80,6 +80,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |
 |  | [The clients of a zone that comes back send their whole pile at once](a-zone-that-returns-dumps-its-pile.md) |
 |  | [An owner that stalls grants an overloaded key to callers who can no longer commit](a-stalling-owner-grants-a-hot-key-too-late.md) |
+|  | [A killed Attach lengthened the grace of another victim of its client](a-killed-attach-lengthened-another-victims-grace.md) |
 |  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [Keys that were freed during a count got a call refused](keys-freed-during-a-count-refused-a-call.md) |

@@ -174,7 +174,7 @@ func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
 	} else if b != nil && b.verdict != nil && b.prepared != nil && b.prepared.generation > 0 && s.now < b.verdict.deadline {
 		// It may have been killed in the middle of an Attach, while the client before still counts on its locks.
 		s.orphan(b)
-		b.session.heard, b.session.lease = b.verdict.deadline, 0
+		b.session.lease = b.verdict.deadline.Sub(b.session.heard)
 		s.o.agenda.set(&b.session.expiry, b.session.end())
 		b = nil
 	}

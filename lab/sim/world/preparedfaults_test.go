@@ -12,10 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
 )
 
 var (
@@ -190,5 +192,23 @@ func (r *relay) finish() {
 		for shard := range 64 {
 			n.Owner.Txns(shard, func(b *locktable.Branch) { r.t.Errorf("%s still has %v in shard %d", n.Name, b.ID, shard) })
 		}
+	}
+}
+
+func TestAVictimKeepsItsLocksNoLongerForAKilledAttachOfItsClient(t *testing.T) {
+	d := newBedWithStandbys()
+	tables, c := d.apart(1), d.Clients[1]
+	earlier, later, victim := d.prepared(d.Clients[0], "night", tables[0]), d.begin(c), d.begin(c)
+	d.take(victim, tables[0], 2)
+	later.attach("night", func(error) { later.release() })
+	d.run(20 * time.Millisecond)
+	killAt(earlier.PreparedID(), d.Nodes...)
+	d.run(20 * time.Millisecond)
+	d.Pause(&c.Process, time.Minute)
+	d.WearOut(tables[0])
+	d.run(50 * time.Millisecond)
+	killAt(deadlock.TxnID{Client: c.Holder.ID(), Seq: victim.Seq}, d.Nodes...)
+	if d.run(wire.VictimGrace); d.entries(victim, tables[0]) > 0 {
+		t.Error("its lock has outlasted its grace")
 	}
 }
