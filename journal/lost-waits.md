@@ -70,3 +70,4 @@ The oracle forgets a wait at a failover only if no audit found it older than 3 m
 - That no edge need lead to a victim. A standby that has missed the verdict brings it back, so those to a mirrored one now stay until its locks go (`TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack`).
 - That the weakest member could pay for a prepared one's lost wait. In seed 82043318 at `59b8f2a3` that aborted a healthy transaction, whose new branch had been taken for the holder's. Both are mended: only a branch that has survived counts.
 - That `streamHead` could pass on which calls have ended. It takes a copy that is still being filled to be up to date, so a grant was answered too soon. Two of 11,000 rich seeds showed that before it was merged.
+- That a hop into a call which is over could simply lapse. The searcher then rested that edge again and again, which hid a real cycle that shared it. It is the stale wait that must rest (`TestALostWaitThatIsOverHidesNoCycleThroughAnotherCall`).

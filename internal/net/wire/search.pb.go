@@ -157,6 +157,8 @@ const (
 	// Only a part is in its way.
 	Finding_PART Finding_Standing = 2
 	Finding_HELD Finding_Standing = 3
+	// The holder's client has said that its call on the cycle has ended. So it is the next hop that does not stand.
+	Finding_NEXT_ENDED Finding_Standing = 4
 )
 
 // Enum value maps for Finding_Standing.
@@ -166,12 +168,14 @@ var (
 		1: "ENDED",
 		2: "PART",
 		3: "HELD",
+		4: "NEXT_ENDED",
 	}
 	Finding_Standing_value = map[string]int32{
-		"LAPSED": 0,
-		"ENDED":  1,
-		"PART":   2,
-		"HELD":   3,
+		"LAPSED":     0,
+		"ENDED":      1,
+		"PART":       2,
+		"HELD":       3,
+		"NEXT_ENDED": 4,
 	}
 )
 
@@ -894,17 +898,19 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\tCUT_WHOLE\x10\x04\x12\n" +
 	"\n" +
 	"\x06RECALL\x10\x05\x12\b\n" +
-	"\x04PASS\x10\x06\"\xae\x01\n" +
+	"\x04PASS\x10\x06\"\xbe\x01\n" +
 	"\aFinding\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x04hops\x18\x02 \x03(\x0e2\x1e.rowlock.wire.Finding.StandingR\x04hops\x12(\n" +
-	"\x05shown\x18\x03 \x03(\v2\x12.rowlock.wire.WaitR\x05shown\"5\n" +
+	"\x05shown\x18\x03 \x03(\v2\x12.rowlock.wire.WaitR\x05shown\"E\n" +
 	"\bStanding\x12\n" +
 	"\n" +
 	"\x06LAPSED\x10\x00\x12\t\n" +
 	"\x05ENDED\x10\x01\x12\b\n" +
 	"\x04PART\x10\x02\x12\b\n" +
-	"\x04HELD\x10\x03B\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\x04HELD\x10\x03\x12\x0e\n" +
+	"\n" +
+	"NEXT_ENDED\x10\x04B\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_search_proto_rawDescOnce sync.Once

@@ -321,3 +321,19 @@ func TestACycleThroughALostWaitEndsInTimeThoughItsKeyHasChangedHands(t *testing.
 	s.take(next, s.awaited, 1)
 	s.wantCycleEnded(t, next, s.held, 1)
 }
+
+// The waiter has two calls. The cycle through the one that is over is the shorter, and shares an edge with the other's.
+func TestALostWaitThatIsOverHidesNoCycleThroughAnotherCall(t *testing.T) {
+	s := newLostWait(1)
+	third := s.begin(s.Clients[1])
+	s.take(third, s.held, 2)
+	s.take(s.holder, s.held, 3)
+	s.waiter.lock(s.held, keyspace.Exclusive, 2, ignore)
+	third.lock(s.held, keyspace.Exclusive, 3, ignore)
+	s.Partition(s.etcd.shards[s.awaited].owner.node.Host, Etcd, time.Minute)
+	s.withdraw()
+	s.run(10 * time.Millisecond)
+	s.Pause(&s.waiter.client.Process, 20*time.Second)
+	s.run(3 * time.Second)
+	s.wantCycleEnded(t, s.holder, s.held, 1)
+}

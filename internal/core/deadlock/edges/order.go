@@ -100,7 +100,11 @@ func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
 		p.standing = wire.Finding_ENDED
 		return met
 	}
-	if b == nil || b.Doomed() || w != nil && b == w.Branch || hop.Part != 0 && r.cfg.Ended(b, hop.Part) {
+	if b == nil || b.Doomed() || w != nil && b == w.Branch {
+		return met
+	}
+	if hop.Part != 0 && r.cfg.Ended(b, hop.Part) {
+		p.standing = wire.Finding_NEXT_ENDED
 		return met
 	}
 	h := r.holderOf(b)
@@ -238,7 +242,7 @@ func (r *Reporter) confirm(c *check, finding *wire.Finding) {
 
 // recall asks for the parts among the hops of c, if they all stand.
 func (r *Reporter) recall(c *check, now clock.Time) {
-	if slices.ContainsFunc(c.pins, func(p pin) bool { return p.standing < wire.Finding_PART }) {
+	if slices.ContainsFunc(c.pins, func(p pin) bool { return p.holder == nil }) {
 		return
 	}
 	for i := range c.pins {

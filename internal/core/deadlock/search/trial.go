@@ -48,10 +48,10 @@ type trial struct {
 
 // A hop leads from a transaction, through its wait and a claim, to the next.
 type hop struct {
-	waits, held *edge
-	order       *wire.Hop
-	standing    wire.Finding_Standing
-	shown       *wire.Wait
+	waits, held, next *edge // the last is the waits of the next hop
+	order             *wire.Hop
+	standing          wire.Finding_Standing
+	shown             *wire.Wait
 }
 
 // A leg is the hops that go in one order. The first leg of a trial ends with the hop that is to be cut.
@@ -119,9 +119,9 @@ func newTrial(cycle []*edge) *trial {
 	t := &trial{victim: cycle[weakest].ends[backward], rank: *cycle[weakest].rank}
 	at := func(i int) *edge { return cycle[(weakest+i)%len(cycle)] }
 	for i := 0; i < len(cycle); i += 3 {
-		waits, held, next := at(i), at(i+2), at(i+3).rank
-		t.hops = append(t.hops, hop{waits: waits, held: held, order: &wire.Hop{
-			Wait: waits.ends[forward].name.number, Client: next.id.Client, Seq: next.id.Seq, Part: next.call, Shown: len(t.hops) < maxShown,
+		waits, held, next := at(i), at(i+2), at(i+3)
+		t.hops = append(t.hops, hop{waits: waits, held: held, next: next, order: &wire.Hop{
+			Wait: waits.ends[forward].name.number, Client: next.rank.id.Client, Seq: next.rank.id.Seq, Part: next.rank.call, Shown: len(t.hops) < maxShown,
 		}})
 		if o := t.hops[len(t.hops)-1].order; waits.source.loss != nil {
 			o.Wait, o.Lost = 0, waits.rank.lostWait()
@@ -238,6 +238,8 @@ func (l *leg) note(f *wire.Finding) (failed []*edge) {
 		switch {
 		case h.standing == wire.Finding_ENDED:
 			failed = append(failed, h.waits)
+		case h.standing == wire.Finding_NEXT_ENDED:
+			failed = append(failed, h.next)
 		case h.standing == wire.Finding_HELD && h.order.Shown && len(shown) > 0:
 			h.shown, shown = shown[0], shown[1:]
 		case h.standing != wire.Finding_HELD && !h.isPart():
