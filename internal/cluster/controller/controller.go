@@ -14,7 +14,7 @@
 //     grows only once every receiver has been tried.
 //  6. If no other node could take them, the shards of a node that is stopping go to one that is only drained.
 //  7. Beside that, it nominates a standby for each shard that has none, or could have a better one, and dismisses those that have
-//     ended. One that is draining is dismissed unless another is on its way (standbys.go).
+//     ended. One that is draining is dismissed if none can follow it, but never while its owner is in doubt (standbys.go).
 //  8. A node that falls far behind the others counts as a smaller one for a while (slow.go).
 //
 // For example, a node dies and returns:

@@ -58,10 +58,24 @@ func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 		c.shards[move.Shard].nominee = to.ID
 	}
 	for i, s := range r.Shards {
-		if _, changed := changes[i]; !changed && s.Incoming().ID == "" && r.stateOf(s.Standby.ID).draining {
+		if _, changed := changes[i]; !changed && s.Incoming().ID == "" && r.stateOf(s.Standby.ID).draining && !c.isStillNeeded(r, nodes, i) {
 			changes[i] = placement.Dismiss(i, s, s.Standby.ID)
 		}
 	}
+}
+
+// isStillNeeded is for a draining standby that has no successor. It may be about to be promoted, or one that could follow it may only be late.
+func (c *controller) isStillNeeded(r round, nodes []balance.Node, shard int) bool {
+	owner := r.node(r.Shards[shard].Owner)
+	if owner == balance.Nobody || !r.fit[owner] {
+		return true
+	}
+	for i, n := range nodes {
+		if i != owner && n.Cordoned && !n.Leaving && n.Capacity > 0 {
+			return r.now >= c.shards[shard].standbyFailures.pinned
+		}
+	}
+	return false
 }
 
 // lostBeside returns an incarnation that has ended, and that s names beside its owner, or nothing.

@@ -74,3 +74,26 @@ func TestAStandbyThatJoinedAfterTheMembersWereReadIsNotDismissed(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainingStandbyIsDismissedOnlyIfNoneCanFollowIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func(*scene)
+		dismissed bool
+	}{
+		"another can be nominated":                 {func(*scene) {}, false},
+		"the owner is late, but not overdue":       {func(s *scene) { s.fit[0] = false }, false},
+		"the owner is late, and all others drain":  {func(s *scene) { s.fit[0], s.members[2].Draining = false, true }, false},
+		"the only other node is late":              {func(s *scene) { s.fit[2] = false }, false},
+		"a move to the only other has just failed": {func(s *scene) { s.cordoned["n2"] = s.now.Add(cordonFor) }, false},
+		"all others drain":                         {func(s *scene) { s.members[2].Draining = true }, true},
+	} {
+		s := newScene(3)
+		s.Shards[0].Standby, s.members[1].Draining = record.Owner{ID: "n1"}, true
+		test.change(s)
+		changes := map[int]placement.Change{}
+		s.placeStandbys(s.round, changes)
+		if change, changed := changes[0]; (changed && change.Shard.Standby.ID == "") != test.dismissed {
+			t.Errorf("when %s, it writes %+v", name, change.Shard)
+		}
+	}
+}
