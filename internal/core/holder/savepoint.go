@@ -20,6 +20,7 @@ func (h *Holder) startRollback(c *Call) {
 			h.fail(later, errRolledBack)
 		} else if n := len(later.returned); later.displaced != nil && n > 0 && later.returned[n-1] >= c.savepoint {
 			h.giveBack(later, &later.parts[0]) // which puts back what it has displaced. It asks again at the answer
+			later.queuing = queuing{}
 		}
 	}
 	t.forgetTableLocks(c.savepoint, t.lastCall)

@@ -508,3 +508,23 @@ func TestACallBesideALockAllIsCountedUnderTheLeastBudget(t *testing.T) {
 	d.run(20 * time.Millisecond)
 	d.do(x, lockAllOf(exclusively(3, consecutive(20, 1)), sharing(100, 2)))
 }
+
+// The rollback takes back the range's wait, and in the same step fails a call, which makes the client report what it waits for.
+func TestARangeThatWaitsToDisplaceOutlivesARollbackOfThoseKeys(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
+	d.take(inWay, 3, 95)
+	d.take(inWay, 4, 1)
+	call, outcome := x.launch(overTheSharedKeys)
+	d.do(x, lockAllOf(sharing(100, 10)))
+	x.lock(4, keyspace.Exclusive, 1, ignore)
+	d.run(200 * time.Millisecond)
+	d.do(x, func(c *holder.Call) error { c.SetRollback(call.Number() + 1); return nil })
+	inWay.release()
+	if d.run(time.Second); *outcome != nil || d.entries(x, 3) != 4 {
+		t.Errorf("%d entries are left: %v", d.entries(x, 3), *outcome)
+	}
+}
