@@ -168,7 +168,7 @@ Three alternating runs of 20 s, on a machine that ran these four side by side, e
 | `merchants --fees 4000` | 0.65 to 0.96 | 21, 6.5, 5.0 | 7.0, 3.3, 3.4 |
 | the node's peak memory, MiB | 60 | 200 to 225 | 385 to 405 |
 
-So `fee` is at 1.7 to 2.3 times the calm run beside it, and `merchants` still misses the goal of twice. There each bystander that meets a payment waits for its yield, and the generator still marks 20,000 stacks.
+So `fee` is at 1.7 to 2.3 times the calm run beside it, and `merchants` still misses the goal of twice. There over one bystander in 100 meets a payment, and needs three round trips in place of one: the call that yields returns only once its withdrawal is confirmed (rule 2.2), and then its transaction releases. The generator also marks 20,000 stacks.
 
 ## What is left
 
