@@ -73,8 +73,8 @@ type Driver struct {
 	line     line
 	riders   riders
 	sleepers sleepers
-	alarm    *time.Timer // see lookAgainAfter
-	alarmSet bool
+	alarm    *time.Timer
+	alarmAt  clock.Time // or 0
 	reply    wire.Reply // scratch space
 	asleep   bool       // no ticks until a kick
 	finished []*Call    // those whose callers are to be woken after the turn

@@ -11,8 +11,10 @@ import (
 // Half of all requests are releases, and a packet costs both ends several times what a release does. So on a busy link a release
 // rides in the next request's packet, and its answer comes back in that one's. See journal/riding-releases.md.
 const (
-	// It waits for no longer than this, if the driver has any other step to take. Otherwise see lookAgainAfter.
+	// It waits for no longer than this, if the driver has any other step to take.
 	longestRideWait = 250 * time.Microsecond
+	// If it has none, a timer ends the wait.
+	lastRide = time.Millisecond
 	// With fewer transactions open, the next request may well be waiting for this very release.
 	leastOpenToRide = 8
 )

@@ -12,7 +12,7 @@ import (
 // To wait for a context and a timer too costs a call about as much as the holder does, and callers that share a context queue for its lock.
 // Nearly every call is over long before either could matter. So at a busy driver a caller first sleeps soundly, and hears only the driver.
 // That rouses it if the call lasts this long.
-const soundSleep = holder.TickEvery / 2
+const soundSleep = holder.TickEvery
 
 // maySleep is false if there is nothing to save, or a deadline would be met late.
 func maySleep(ctx context.Context, timeout time.Duration) bool {

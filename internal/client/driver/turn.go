@@ -20,9 +20,6 @@ const roundsPerTurn = 3
 // then never wait for more. One that takes much longer was paused, which is no sign that there is much to do.
 const longestTurn = holder.TickEvery
 
-// A turn that leaves requests unwritten or callers asleep is followed by another after this long at the latest.
-const lookAgainAfter = time.Millisecond
-
 // To read the clock costs a tenth of what starting a short call does.
 const shortCallsPerReading = 16
 
@@ -79,9 +76,12 @@ func (d *Driver) takeTurn() {
 	var fewConns [8]*conn
 	var fewCalls [2 * chains]*Call
 	finished := d.takeFinished(fewCalls[:0])
-	dirty := d.riders.depart(fewConns[:0], d.waking.Load() > 0, now)
-	if d.sleepers.rouse(now); len(d.riders.conns) > 0 || d.sleepers.any() {
-		d.setAlarm()
+	inCompany := d.waking.Load() > 0 // so another turn is to come
+	dirty := d.riders.depart(fewConns[:0], inCompany, now)
+	if d.sleepers.rouse(now); len(d.riders.conns) > 0 && !inCompany {
+		d.setAlarm(lastRide, now)
+	} else if d.sleepers.any() {
+		d.setAlarm(2*soundSleep, now) // a tick nearly always comes first
 	}
 	kick := d.holder.Roused() || d.asleep && !d.holder.Idle()
 	d.asleep = d.asleep && !kick
@@ -103,15 +103,17 @@ func (d *Driver) takeTurn() {
 	}
 }
 
-func (d *Driver) setAlarm() {
+// setAlarm has another turn follow after so long at the latest.
+func (d *Driver) setAlarm(after time.Duration, now clock.Time) {
 	switch {
-	case d.alarmSet:
+	case d.alarmAt != 0 && d.alarmAt <= now.Add(after):
+		return
 	case d.alarm == nil:
-		d.alarm = time.AfterFunc(lookAgainAfter, func() { d.withUrgency(func(*holder.Holder, clock.Time) { d.alarmSet = false }) })
+		d.alarm = time.AfterFunc(after, func() { d.withUrgency(func(*holder.Holder, clock.Time) { d.alarmAt = 0 }) })
 	default:
-		d.alarm.Reset(lookAgainAfter)
+		d.alarm.Reset(after)
 	}
-	d.alarmSet = true
+	d.alarmAt = now.Add(after)
 }
 
 // runInbox runs replies and urgent steps, and then the others for as long as it may, each kind oldest first.
