@@ -22,7 +22,7 @@ import (
 	"rowlock/lab/proxy"
 )
 
-// A use is one transaction's use of a feature, on keys that no other caller wants.
+// A use is one transaction's use of a feature, in which it waits for no other caller.
 type use struct {
 	*rowlock.Txn
 	ctx   context.Context
@@ -73,18 +73,31 @@ func unlocksHalf(u use) error {
 	return errors.Join(u.lock(x), u.Unlock(u.ctx, sp, u.table, u.keys[:len(u.keys)/2]...))
 }
 
+func locksFiveTables(u use) error {
+	var requests []rowlock.Request
+	for keys := range slices.Chunk(u.keys, (len(u.keys)+4)/5) {
+		requests = append(requests, rowlock.Request{Table: u.table + rowlock.Table(len(requests)), Mode: x, Keys: keys})
+	}
+	return errOf(u.LockAll(u.ctx, requests...))
+}
+
 type feature struct {
 	name     string
 	run      func(use) error
 	keyBytes int  // 0 for integers
 	sharded  bool // its table
 	mostKeys int  // unless 0, it is not timed with more
+	sameKeys bool // for all callers
+	options  []rowlock.TxnOption
 }
 
 var features = []feature{
 	{name: "Exclusive", run: locksIn(x)},
 	{name: "Shared", run: locksIn(rowlock.Shared)},
 	{name: "Increment", run: locksIn(rowlock.Increment)},
+	{name: "SharedByAll", run: locksIn(rowlock.Shared), sameKeys: true},
+	{name: "LockAll", run: locksFiveTables},
+	{name: "Durable", run: locksIn(x), options: []rowlock.TxnOption{rowlock.WithDurable()}},
 	{name: "Upgrade", run: func(u use) error { return errors.Join(u.lock(rowlock.Shared), u.lock(x)) }},
 	{name: "CallsOf100", run: inCalls(100, locksIn(x))},
 	{name: "SharedCallsOf100", run: inCalls(100, locksIn(rowlock.Shared))},
@@ -108,11 +121,11 @@ var features = []feature{
 	{name: "Prepare", run: func(u use) error { return errors.Join(u.lock(x), u.Prepare(u.ctx, u.ID().String())) }},
 }
 
-// randomKeys are in no order, and lie apart from those of other callers. Byte keys differ only in their last 8 bytes, as a database's do.
+// randomKeys are in no order, and lie among those of other callers, of whom there may be 128. Byte keys differ only in their last 8 bytes, as a database's do.
 func randomKeys(caller, n, keyBytes int) []rowlock.Key {
 	keys := make([]rowlock.Key, n)
 	for i := range keys {
-		row := int64(caller)<<48 | rand.Int64N(1<<28)<<19 | int64(i)
+		row := rand.Int64N(1<<28)<<26 | int64(caller)<<19 | int64(i)
 		if keys[i] = rowlock.Int(row); keyBytes > 0 {
 			keys[i] = paddedKey(row, keyBytes)
 		}
@@ -129,7 +142,7 @@ func BenchmarkFeature(b *testing.B) {
 	for _, secure := range []bool{false, true} {
 		b.Run(fmt.Sprintf("TLS=%t", secure), func(b *testing.B) {
 			on := newTestbed(b, secure)
-			for _, size := range []struct{ keys, callers int }{{8, 64}, {1000, 4}, {200_000, 1}} {
+			for _, size := range []struct{ keys, callers int }{{8, 64}, {100, 64}, {1000, 12}, {200_000, 1}} {
 				for _, f := range features {
 					if size.keys <= cmp.Or(f.mostKeys, size.keys) {
 						b.Run(fmt.Sprintf("keys=%d/%s", size.keys, f.name), func(b *testing.B) { on.time(b, f, size.keys, size.callers) })
@@ -164,6 +177,9 @@ func (on testbed) time(b *testing.B, f feature, keys, callers int) {
 	var uses []use
 	for caller := range callers {
 		uses = append(uses, use{ctx: b.Context(), table: table, keys: randomKeys(caller, keys, f.keyBytes)})
+		if f.sameKeys {
+			uses[caller].keys = uses[0].keys
+		}
 	}
 	var begun atomic.Int64
 	var all sync.WaitGroup
@@ -171,7 +187,7 @@ func (on testbed) time(b *testing.B, f feature, keys, callers int) {
 	for _, u := range uses {
 		all.Go(func() {
 			for begun.Add(1) <= int64(b.N) && !b.Failed() {
-				u.Txn = on.client.Begin()
+				u.Txn = on.client.Begin(f.options...)
 				if err := errors.Join(f.run(u), u.Release(u.ctx)); err != nil {
 					b.Error(err)
 				}
