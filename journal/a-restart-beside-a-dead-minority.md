@@ -3,7 +3,7 @@
 - **Problem.** Where no node could take a dead coordinator's seat, one more restart stopped the cluster until an operator acted. Two marked tests showed that, with three seats and with five.
 - **Options.** Trust the restarted folder. Take the dead one's vote away. Pledge for a time to save nothing alone. Or count the processes that have survived, and have one that stops by choice hand over.
 - **Choice.** The last. It needs no clock, and assumes nothing new about folders.
-- **Deciding number.** Four clusters of real processes that used to wait for ever serve again, each with an old folder at the restarted node. In 15,600 simulated schedules there was no second group that the assumptions rule out, and no lost setting.
+- **Deciding number.** Four clusters of real processes that used to wait for ever serve again, each with an old folder at the restarted node. In 20,600 simulated schedules, with 1,500 hand-overs, there was no second group that the assumptions rule out, and no lost setting.
 - **Status.** It stands. A crash with no keeper to spare is a limit, and not fixed.
 
 *The code of what lost.* The pledge is close to [the pairs](bugs/a-restart-beside-a-dead-coordinator-stops-the-cluster.md), which were built and withdrawn. The rest was worked through on paper.

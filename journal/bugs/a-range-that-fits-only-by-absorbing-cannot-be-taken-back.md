@@ -25,3 +25,4 @@ That costs such a range a second round trip, and one beside an earlier open call
 So a later range could not absorb or displace, and no call could rely on it. A refusal now names the calls above the floor that could change it. The client says which have returned, has the others give their parts back, and asks again.
 That costs a round trip or two, and only at the limit. A floor for each table was the other option, but would not have helped beside a wait in the same table. Rule 9.7 has gone.
 The tests are `TestARangeThatFitsInPlaceOfItsKeysIsGrantedBesideAnEarlierCall`, `TestARangeRelievesTheLimitWhicheverCallsHaveItsKeys` and `TestARollbackFreesTheKeysThatAnEarlierRangeHasDisplaced`.
+The first form of this made the client panic when a rollback took back a range that was waiting. 6,000 seeds of the simulator missed that, and `TestConcurrentCallsAtTheLimitKeepExactlyWhatTheyWereGranted` found it. Its test is `TestARangeThatWaitsToDisplaceOutlivesARollbackOfThoseKeys`.
