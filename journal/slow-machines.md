@@ -49,6 +49,9 @@ At most a fifth of the busy nodes are marked, or the rest would be overloaded. M
 
 Those versions asked for only twice the median. When the zone came back all nodes were late, and two were marked with little stolen.
 
+A later zone's day (86f2cb16) had an older generation of CPUs, and 184,000 were late, all after the zone had come back. Three machines of live clients had been a fifth idle, and from that second their hosts took 40 to 55% of their time.
+So that run does not show whether the paced replay is enough. Nothing moves work away from a starved client.
+
 ## Owners as relays
 
 A cluster with more shards than nodes has no spare node, so with the default skew its busiest owner had no relays. We let owners with under half of its load relay.
