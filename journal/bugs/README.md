@@ -20,6 +20,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A client that is short of CPU stays slow after a stall](a-busy-client-stays-slow-after-a-stall.md) |
 |  | [A surge of single requests to the public API outlasts its cause](a-surge-of-single-requests-outlasts-its-cause.md) |
+|  | [A move within a zone leaves both of a shard's copies there](a-move-within-a-zone-leaves-both-copies-there.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |

@@ -44,6 +44,8 @@ type Node struct {
 	Starved  bool    // its machine gets too little CPU: see Evacuate
 }
 
+func (n Node) takesMore() bool { return !n.Leaving && !n.Cordoned && n.Capacity > 0 }
+
 // A Shard has an index among the nodes as its Owner, or Nobody.
 type Shard struct {
 	Owner  int
@@ -160,8 +162,7 @@ func (p *plan) best(load float64, except ...int) int {
 func (p *plan) first(order func(a, b int) int, except []int) int {
 	best := Nobody
 	for i := range p.nodes {
-		n := &p.nodes[i]
-		if !n.Leaving && !n.Cordoned && n.Capacity > 0 && !slices.Contains(except, i) && (best == Nobody || order(i, best) < 0) {
+		if p.nodes[i].takesMore() && !slices.Contains(except, i) && (best == Nobody || order(i, best) < 0) {
 			best = i
 		}
 	}

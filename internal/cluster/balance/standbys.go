@@ -3,6 +3,8 @@ package balance
 import (
 	"cmp"
 	"slices"
+
+	"rowlock/internal/cluster/record"
 )
 
 // A succession counts what each node would inherit if another node, or a whole zone, were lost.
@@ -89,24 +91,42 @@ func (s *succession) choose(shard Shard, present Standby) int {
 	return best
 }
 
-// Standbys finds a standby for each shard that has none, or whose standby is leaving.
+// Standbys finds a standby for each shard that has none, or whose standby is leaving or too near its owner, as a move can leave it.
 func Standbys(nodes []Node, shards []Shard, standbys []Standby) []Move {
-	return nominate(nodes, shards, standbys, func(s Standby) bool { return !s.Pinned && (s.Node == Nobody || nodes[s.Node].Leaving) })
+	widest := widest(nodes)
+	return nominate(nodes, shards, standbys, func(owner int, s Standby) bool {
+		return s.Node == Nobody || nodes[s.Node].Leaving || len(s.Tried) == 0 && nodes[owner].Place.DistanceTo(nodes[s.Node].Place) < widest
+	})
 }
 
-// BetterStandbys is Standbys, and also replaces those that are too near their owners, or would inherit too much.
+// widest returns the greatest distance between nodes that take more. Every node has one of them at least that far away.
+func widest(nodes []Node) (d record.Distance) {
+	first := slices.IndexFunc(nodes, Node.takesMore)
+	for _, n := range nodes {
+		if n.takesMore() {
+			d = max(d, nodes[first].Place.DistanceTo(n.Place))
+		}
+	}
+	return d
+}
+
+// BetterStandbys is Standbys, and also replaces those that would inherit too much.
 func BetterStandbys(nodes []Node, shards []Shard, standbys []Standby) []Move {
-	return nominate(nodes, shards, standbys, func(s Standby) bool { return !s.Pinned })
+	return nominate(nodes, shards, standbys, func(int, Standby) bool { return true })
 }
 
-func nominate(nodes []Node, shards []Shard, standbys []Standby, due func(Standby) bool) (moves []Move) {
-	if !slices.ContainsFunc(standbys, due) {
+func nominate(nodes []Node, shards []Shard, standbys []Standby, isDue func(owner int, s Standby) bool) (moves []Move) {
+	due := make([]bool, len(standbys))
+	for i, s := range standbys {
+		due[i] = !s.Pinned && shards[i].Owner != Nobody && isDue(shards[i].Owner, s)
+	}
+	if !slices.Contains(due, true) {
 		return nil
 	}
 	s := newSuccession(nodes, shards, standbys)
 	for _, i := range s.busiestFirst() {
 		shard, present := s.shards[i], standbys[i]
-		if shard.Owner == Nobody || !due(present) {
+		if !due[i] {
 			continue
 		}
 		s.count(shard, present.Node, -1)

@@ -7,6 +7,7 @@ import (
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/lab/suite"
 )
 
 // nominate returns the nodes that were nominated as the standby within d. Each is turned down at once.
@@ -95,5 +96,26 @@ func TestADrainingStandbyIsDismissedOnlyIfNoneCanFollowIt(t *testing.T) {
 		if change, changed := changes[0]; (changed && change.Shard.Standby.ID == "") != test.dismissed {
 			t.Errorf("when %s, it writes %+v", name, change.Shard)
 		}
+	}
+}
+
+func TestAStandbyThatAMoveLeftInItsOwnersZoneIsReplacedAtOnce(t *testing.T) {
+	for zone, want := range map[string][]string{"other": {"n2"}, "": nil} {
+		s := newScene(3)
+		s.Shards[0].Standby, s.members[2].Zone = record.Owner{ID: "n1"}, zone
+		if got := s.nominate(roundEvery); !slices.Equal(got, want) { // no review is due
+			t.Errorf("with n2 in zone %q, the nominees are %v", zone, got)
+		}
+	}
+}
+
+// A move makes the former owner the standby.
+func TestNoMoveLeavesBothCopiesInOneZone(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newScene(3)
+	s.Shards[0].Standby, s.members[2].Zone = record.Owner{ID: "n2"}, "other"
+	s.members[0].Draining, s.members[1].Capacity = true, 2
+	if got := s.run(roundEvery); !slices.Equal(got, []string{"n2"}) {
+		t.Errorf("the shard is moved to %v", got)
 	}
 }
