@@ -76,6 +76,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A hand-over lost what its witness had missed](a-hand-over-lost-what-its-witness-had-missed.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [An heir storms the coordinators while it waits for the old lease to end](an-heir-storms-the-coordinators-while-it-waits.md) |
 |  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |

@@ -52,7 +52,7 @@
 //     The steward finishes one that has no newcomer, or has lost it, while a majority of the new list vote.
 //  13. A coordinator that stops by choice, and so ends its group, hands over if too few keepers run for a Quorum. The parties are enough
 //     coordinators for rule 7, and a majority of each list of keepers, all idle, caught up in this process, and bound by no promise.
-//     They promise, and the others remember that as witnesses. While every witness does, a plan needs only a majority of the keepers.
+//     They promise, and the others take its record, and remember that as witnesses. While every witness does, a plan needs only a majority of the keepers.
 //     A witness forgets once it promises any other plan, or saves that one's first record, as each must before its group starts.
 //
 // The assumptions are in docs/guarantees.md. Rules 10 and 11 are no part of the proofs: they limit the harm when those do not hold.
@@ -65,7 +65,8 @@
 // generation saves again. A plan by an old list of keepers meets the record that began to change it, and so goes by the new one too.
 //
 // A hand-over shares just one node with a majority, but reads no folder that may be old. That node had the saved record from its own process,
-// or from the read that caught it up. It cannot have counted afterwards: this process had promised, and the next has no group to catch up with.
+// or from the read that caught it up, and if it is the one that leaves, has given it to the witnesses.
+// It cannot have counted afterwards: this process had promised, and the next has no group to catch up with.
 // The next group's plan shares two keepers with the hand-over, so one is a witness, and forgets it.
 //
 // Three keepers count an empty folder as their one bad folder. But a former keeper's may be emptied at any time, and that is why all

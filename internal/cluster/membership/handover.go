@@ -31,7 +31,7 @@ func PlanHandover(self State, answers []State) *Plan {
 		return nil
 	}
 	p := newPlan(c, parties)
-	p.First, p.Handover, p.leaver = p.From, &Handover{Attempt: self.Attempt}, []record.Node{self.Node}
+	p.Handover, p.leaver = &Handover{Attempt: self.Attempt}, []record.Node{self.Node}
 	for _, s := range parties[1:] {
 		if p.Handover.Witnesses = append(p.Handover.Witnesses, s.Node); s.Phase != Idle {
 			p.busy = append(p.busy, s.Node.Addr)

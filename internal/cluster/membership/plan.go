@@ -38,7 +38,7 @@ const (
 	Save    Step = "save"    // keep the group's first record
 	Start   Step = "start"   // that is saved, so start a member
 	Adopt   Step = "adopt"   // belong to the new cluster
-	Witness Step = "witness" // promise, and remember the hand-over
+	Witness Step = "witness" // promise, and keep the hand-over and its record
 	Halt    Step = "halt"    // end the attempt, unless it serves
 )
 
@@ -209,7 +209,7 @@ func (s State) Take(r Request) (State, error) {
 	case Witness:
 		if mayPromise && s.remembersAll() {
 			s.Disk.Promised, s.Handover = p.Generation, p.Handover
-			return s, nil
+			return s.Learn(p.First), nil // the one that leaves may be the only party that has it
 		}
 	case Save:
 		s.Handover = nil

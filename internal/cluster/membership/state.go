@@ -140,8 +140,8 @@ func (s State) Hear(c record.Checkpoint) State {
 // when it asked. That fills the folder, and lifts the promises that it had made by then (rule 3).
 // A later checkpoint that it had by then is from a history that several bad disks have made the cluster forget, so it gives way.
 func (s State) CatchUp(c record.Checkpoint, before Disk) State {
-	if s.Phase == Idle {
-		s.Seated = 0 // it is about to remove its dead voter (rule 1)
+	if s.Phase == Idle || s.Phase == Accepted {
+		s.Seated = 0 // it is about to remove its dead voter (rule 1), even if a plan has come during the read
 	}
 	toldOfMore := s.Known().After(before.Checkpoint)
 	if s = s.Learn(c); s.Disk.Cluster.ID == c.Cluster.ID && !toldOfMore {

@@ -180,10 +180,13 @@ func TestASurvivorMustBeSureThatItsAddressHasAVoter(t *testing.T) {
 	if got := s.Learn(later(2, "")).Seated; got != 3 {
 		t.Errorf("after another's move it is seated up to version %d", got)
 	}
+	accepted := s
+	accepted.Phase = Accepted
 	for name, s := range map[string]State{
 		"it may have been replaced, and chosen again": s.Learn(later(3, "")),
 		"a recovery may have left it out":             s.Hear(later(1, "next")),
 		"it is about to rejoin":                       s.CatchUp(s.Disk.Checkpoint, s.Disk),
+		"a plan came while it was about to rejoin":    accepted.CatchUp(s.Disk.Checkpoint, s.Disk).Stop("later"),
 		"its learner was never promoted":              s.Join("last").Stop("later"),
 	} {
 		if s.Seated != 0 {
@@ -199,6 +202,22 @@ func TestAHandoverNeedsProcessesThatHaveCaughtUp(t *testing.T) {
 	}
 	if Saved(states[0].Disk.Checkpoint, states) {
 		t.Error("such a process can finish a save that a hand-over has missed")
+	}
+}
+
+// b and c have saved a setting and an epoch while a was cut off. Then c falls silent, b hands over to a, and comes back with an old folder.
+func TestAHandoverKeepsWhatItsWitnessHadMissed(t *testing.T) {
+	states := survive(coordinators("gg-"), 0, 1)
+	a := &states[0].Disk
+	a.Revision, a.Epoch, a.Tables = 800, 300, nil
+	for _, round := range PlanHandover(states[1], states).Rounds() {
+		if err := round.Enough(takeAll(round, states)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	states[1] = survive(coordinators("go-"))[1]
+	if first := decide(states, 0).Plan.First; first.Cluster.Floor != 500+record.EpochMargin || first.Tables["7"].Budget != 70 {
+		t.Errorf("epochs begin above %d, and the settings are %v", first.Cluster.Floor, first.Tables)
 	}
 }
 
