@@ -771,3 +771,29 @@ func TestOfTwoRecoveriesAtOnceOnlyOneTakesEffect(t *testing.T) {
 func (c cluster) stallDisk(dir string) {
 	c.eventually("a pipe is in the file's way", func() bool { return syscall.Mkfifo(filepath.Join(dir, "node.json.new"), 0o600) == nil })
 }
+
+func TestAHandOverCountsOnAKeeperThatIsNoCoordinator(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for name, pause := range map[string]bool{"two are dead": false, "two are silent": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 4})
+			c.awaitKeepers(0, "n0 n1 n2 n3 n4")
+			c.setBudget("7", 70)
+			fences := c.fences(4)
+			if pause {
+				c.must(c.Signal(2, syscall.SIGSTOP))
+				c.must(c.Signal(4, syscall.SIGSTOP))
+				defer c.kill(2, 4)
+			} else {
+				c.kill(2, 4)
+			}
+			c.term(1)
+			c.start(1)
+			c.awaitVotes(1)
+			c.fencesRose(fences)
+			c.wantBudget(0, "7", 70)
+		})
+	}
+}

@@ -448,6 +448,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A cluster or a backup that was far over the limit of table settings did not start](a-cluster-far-over-the-limit-of-settings-does-not-start.md) |
 |  | [Hundreds of nodes kept small coordinators from a new quorum](a-crowd-kept-small-coordinators-from-a-new-quorum.md) |
 |  | [A draining standby was dismissed just as its owner failed](a-draining-standby-was-dismissed-as-its-owner-failed.md) |
+|  | [A hand-over overlooked the keepers that are no coordinators](a-hand-over-overlooked-the-other-keepers.md) |
 |  | [A node went on sparing etcd after it was back, and could not write its shards' records](a-node-spared-an-etcd-that-was-back.md) |
 |  | [Several clients with long leases that stopped hearing delayed one another's cycles](several-clients-that-stop-hearing-delay-each-others-cycles.md) |
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |

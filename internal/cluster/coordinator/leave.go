@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ func (sv *Supervisor) AskToStop(ctx context.Context) bool {
 	return mayStop
 }
 
+var errStillServes = errors.New("a coordinator has yet to notice that its quorum is gone")
+
 // HandOver follows Run in a node that stops by choice. If that has ended the group, it lets the others start a new one once the node is back.
 func (sv *Supervisor) HandOver(ctx context.Context) {
 	if self := sv.Report(); self.Seated == 0 || len(self.Disk.Coordinators.All()) == 1 {
@@ -54,11 +57,12 @@ func (sv *Supervisor) HandOver(ctx context.Context) {
 	defer cancel()
 	for {
 		answers := sv.survey(ctx)
-		p := membership.PlanHandover(sv.Report().State, answers)
-		if p == nil {
+		err := errStillServes
+		if p := membership.PlanHandover(sv.Report().State, answers); p != nil {
+			err = sv.Carry(ctx, p)
+		} else if !membership.MinorityServes(sv.Known().Coordinators, answers) { // until that ends, a survey leaves out the other keepers
 			return
 		}
-		err := sv.Carry(ctx, p)
 		if err == nil {
 			sv.cfg.Log.Warn("the cluster has no quorum without this node, and serves again once it is back")
 			return

@@ -63,6 +63,12 @@ func hasEnded(list record.Coordinators, left []record.Node, others []State) bool
 	return len(left) <= mayOmit(list) || len(left) <= min(survivors, len(list.Nodes)-list.Majority())
 }
 
+// MinorityServes reports whether some coordinators still take their group to serve, but too few for that to last.
+func MinorityServes(list record.Coordinators, states []State) bool {
+	serving := count(list.Nodes, states, State.Serves)
+	return serving > 0 && serving < list.Majority()
+}
+
 // mayOmit is how many of the present coordinators a plan may leave out without survivors: one of five.
 func mayOmit(list record.Coordinators) int {
 	if list.Moving() {
