@@ -41,7 +41,7 @@ const (
 	// SurgeRoom is enough to keep a client busy. With more, its callers no longer fit the caches.
 	SurgeRoom = 3000
 	// AbsenceRoom is how many calls may wait for shards that have been away for longer than a failover.
-	AbsenceRoom = 10_000
+	AbsenceRoom = 20_000
 
 	spellLasts = 2 * time.Second // long enough to work off a pile
 	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.

@@ -86,7 +86,7 @@ func (t *Ticket) Wasted() {
 }
 
 // AwaitShard says that the call waits for a shard that is away, and reports whether there is room for that.
-// An absence that has outlasted a failover has less.
+// An absence that has outlasted a failover has less, also for the calls that wait already.
 func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits bool) {
 	c := t.control
 	if c == nil {
@@ -95,10 +95,11 @@ func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits boo
 	t.StepAside()
 	c.byShard[t.shard].Add(-onePending)
 	c.byShard[shard].Add(onePending)
-	if t.shard = int32(shard); t.place == absent {
-		return true
+	waiting := c.absent.Load()
+	if t.shard = int32(shard); t.place != absent {
+		waiting = c.absent.Add(1)
 	}
-	switch waiting := c.absent.Add(1); {
+	switch {
 	case waiting > c.maxOpen:
 	case waiting > BurstRoom || outlasted && waiting > AbsenceRoom:
 		c.stall.extend(now)
@@ -106,6 +107,7 @@ func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits boo
 		t.place = absent
 		return true
 	}
+	t.place = aside
 	c.absent.Add(-1)
 	return false
 }

@@ -241,4 +241,16 @@ func (h *Holder) crowdedOut(c *Call, q *request) bool {
 	return true
 }
 
+// trimBacklog fails a slice of the calls for which a long absence has no room. Just now the client has time to spare for their callers,
+// while a large pile that met the shard's return would take seconds to serve, and leave another behind.
+func (h *Holder) trimBacklog(r *route) {
+	for n := h.slice(); n > 0 && r.dormant.len > 0 && r.awayTooLong(h.now); n-- {
+		br := r.dormant.newest()
+		if q := br.unsent.oldest(); q != nil && q.call != nil && q.mayBeRefused() && !h.crowdedOut(q.call, q) {
+			return
+		}
+		br.awaken()
+	}
+}
+
 var errTooManyAbsent = fmt.Errorf("%w: too many of its calls wait for shards that do not answer", ErrFull)

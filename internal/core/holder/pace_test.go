@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/admission"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -123,5 +125,27 @@ func TestAClientWhoseConnectionWasSlowToMakeSaysThatItIsFar(t *testing.T) {
 		if said := r.want("wait 0")[0].DistanceNs; said > 0 != far {
 			t.Errorf("after a dial of %v its distance is %v", took, time.Duration(said))
 		}
+	}
+}
+
+func TestAnAbsenceThatOutlastsAFailoverShedsTheNewestOfItsPile(t *testing.T) {
+	const excess = 100
+	r, control := newRig(t), admission.New(shards, admission.DefaultMaxOpen)
+	r.Disconnected(r.link, r.conn, errors.New("broken"), r.clock)
+	r.lock(r.begin(), 0)
+	r.pass(wire.LongAfter, false)
+	var calls []*Call
+	for range admission.AbsenceRoom + excess {
+		calls = append(calls, r.start(r.begin(), func(c *Call) {
+			_ = c.SetLock(shards, 0, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(1)})
+			c.Ticket = control.Pend(0)
+		}))
+	}
+	firstFailed := func() int { return slices.IndexFunc(calls, func(c *Call) bool { return errors.Is(c.Err, ErrFull) }) }
+	if r.pass(wire.LongestBreak, false); firstFailed() >= 0 {
+		t.Fatalf("a break failed call %d", firstFailed())
+	}
+	if r.pass(wire.LongestBreak, false); firstFailed() != admission.AbsenceRoom {
+		t.Errorf("the first to fail was call %d", firstFailed())
 	}
 }

@@ -101,7 +101,7 @@ func (h *Holder) tendRoute(r *route) (found bool) {
 		patience += r.link.distance()
 	}
 	h.setAway(r, r.downSince != 0 && h.now.Sub(r.downSince) >= patience)
-	if r.link != nil && (r.inUse() || r.downSince != 0) {
+	if h.trimBacklog(r); r.link != nil && (r.inUse() || r.downSince != 0) {
 		if h.reach(r.link); r.state == sought {
 			h.askIfKept(r)
 		}
