@@ -69,7 +69,7 @@ func (t *Txn) ID() TxnID {
 func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Grant, error) {
 	if !table.IsSharded() { // so that a refusal costs no packing
 		if err := t.admit(ctx, table.Shard(t.driver.Shards())); err != nil {
-			t.driver.Help()
+			t.driver.GiveWay()
 			return Grant{}, err
 		}
 	}
@@ -169,7 +169,7 @@ func (t *Txn) await(ctx context.Context, call *driver.Call, invalid error) error
 		return invalid
 	}
 	if err := t.admitCall(ctx, call, true); err != nil {
-		t.driver.Help()
+		t.driver.GiveWay()
 		return err
 	}
 	defer call.Settle()

@@ -78,8 +78,7 @@ func (d *Driver) DoWithin(ctx context.Context, t *holder.Txn, c *Call, timeout t
 	if c.Entry == nil {
 		d.submitInCompany(c)
 	} else {
-		c.Entry.Join(d.newcomer(c, timeout))
-		d.Help()
+		d.joinLobby(c, timeout)
 	}
 	if !(sleeps && c.sleepThrough(&timeout)) && !c.await(ctx.Done(), timeout) {
 		d.withdraw(c)

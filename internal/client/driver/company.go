@@ -62,16 +62,19 @@ func (d *Driver) wake(finished []*Call) {
 // That one runs next on the same core. Hundreds at once would overflow into the scheduler's global queue, behind all the process's other work.
 func (d *Driver) takeFinished(heads []*Call) []*Call {
 	var tails [chains]*Call
-	var n int32
+	n, width := int32(0), int32(chains)
+	if d.refusing.Load() && d.refusing.Swap(false) {
+		width = 1 // only one can pass the refused callers in this core's queue
+	}
 	for _, c := range d.finished {
 		joins := c.company == sociable && len(d.finished) > leastCompany // one is the step that read the replies
-		if !joins || n < chains {
+		if !joins || n < width {
 			heads = append(heads, c)
 		} else {
-			tails[n%chains].next = c
+			tails[n%width].next = c
 		}
 		if joins {
-			c.company, tails[n%chains], n = awaited, c, n+1
+			c.company, tails[n%width], n = awaited, c, n+1
 		}
 	}
 	clear(d.finished)

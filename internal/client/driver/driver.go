@@ -64,6 +64,7 @@ type Driver struct {
 
 	_                cpu.CacheLinePad     // every caller reads the fields above, and writes the next
 	waking, gathered atomic.Int32         // see company.go
+	refusing         atomic.Bool          // a caller has given way since the last turn
 	inbox            atomic.Pointer[Call] // newest first
 	turns            atomic.Int32         // 1 while someone has the turn, and with it the fields below; more once another has been asked for
 	_                cpu.CacheLinePad

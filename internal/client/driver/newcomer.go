@@ -37,11 +37,30 @@ func (n *newcomer) LetIn() {
 	}
 }
 
-// Help is for a caller that has been refused or must wait. Such callers can fill the run queue, where the work on
-// the admitted ones would wait behind them at every step. So now and then one does that work.
-func (d *Driver) Help() {
-	const oneIn = 16
-	if rand.N(oneIn) > 0 {
+// GiveWay is for a caller that has been refused. Such callers can fill the run queues, where the admitted ones would wait
+// behind them at every step. So every few of them read the replies, whose callers then run next on that core.
+func (d *Driver) GiveWay() {
+	const helpsOneIn, yieldsOneIn = 4, 256
+	n := rand.N(yieldsOneIn)
+	if n%helpsOneIn == 0 {
+		d.refusing.Store(true)
+		d.help()
+	}
+	if n == 0 {
+		runtime.Gosched() // or one that tries again at once would keep its core from those whom it has woken
+	}
+}
+
+// joinLobby has a few of a burst's callers read the replies, for the same reason.
+func (d *Driver) joinLobby(c *Call, timeout time.Duration) {
+	const helpsOneIn = 16
+	if c.Entry.Join(d.newcomer(c, timeout)); rand.N(helpsOneIn) == 0 {
+		d.help()
+	}
+}
+
+func (d *Driver) help() {
+	if d.turns.Load() > 0 { // it would sleep until that turn's end and then queue for a core, while nobody else could read
 		return
 	}
 	if d.readers != nil {
@@ -50,5 +69,4 @@ func (d *Driver) Help() {
 	if d.inbox.Load() != nil {
 		d.takeTurn()
 	}
-	runtime.Gosched() // or one that tries again at once would keep its core from those whom it has woken
 }

@@ -39,7 +39,7 @@ const (
 	// A pile of BurstRoom takes a GiB, and several cores do nothing else for a second while they get that from the kernel.
 	LeastBurstRoom, fullPatience = 20_000, 10 * time.Second
 	// SurgeRoom is enough to keep a client busy. With more, its callers no longer fit the caches.
-	SurgeRoom = 3000
+	SurgeRoom = 1500
 	// AbsenceRoom is how many calls may wait for shards that have been away for longer than a failover.
 	AbsenceRoom = 20_000
 
