@@ -10,6 +10,7 @@
 //     so one that is slow or away cannot crowd out the others.
 //  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], and it grows back in the 2 s after the last refusal.
 //  3. A caller with a near deadline has less, as much as it would be sure to be served in. If that overflows, rule 2 applies too.
+//     So has every caller for half a minute after BurstRoom, or the room for absent shards, has overflowed.
 //     But a fixed number of callers, who begin again as soon as they are refused, would be refused for ever and take all the CPU.
 //     So once refusals far outnumber admissions, deadlines count for nothing until the pile has gone.
 //  4. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
@@ -44,6 +45,8 @@ const (
 	AbsenceRoom = 20_000
 
 	spellLasts = 2 * time.Second // long enough to work off a pile
+	// A full pile leaves a GiB of garbage. Its collection stops the process for long enough to begin the next.
+	aftermathLasts = 30 * time.Second
 	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.
 	mostWasted = 1000
 	// Callers are spinning once mostExcess have been refused beyond so many for each that is admitted.
@@ -58,7 +61,7 @@ type Control struct {
 	longest atomic.Int32 // the shard whose lobby was, when someone last joined one
 	share   atomic.Int64 // see hasRoom
 
-	flood, surge, spin, stall spell // see rules 2, 3, 3 and 4
+	flood, surge, spin, aftermath, stall spell // see rule 2, thrice rule 3, and rule 4
 
 	wasted atomic.Int64 // calls that were given up while pending, in the present pile
 	absent atomic.Int64 // those of the pending calls whose shards have been away
@@ -128,9 +131,19 @@ func (c *Control) overflows(calls int64, times Times) bool {
 		return false
 	}
 	now, patience := times()
+	if c.aftermath.lasts(now) {
+		patience = 0
+	}
 	switch {
 	case calls >= c.flood.leaves(BurstRoom, now):
 		c.flood.extend(now)
+		c.aftermath.extend(now.Add(aftermathLasts))
+		return true
+	case c.wasted.Load() >= mostWasted:
+		c.wasted.Store(0)
+		c.stall.extend(now)
+		return true
+	case c.stall.lasts(now):
 		return true
 	case c.spin.lasts(now) || c.excess.Load() >= mostExcess:
 		c.spin.extend(now)
@@ -139,11 +152,7 @@ func (c *Control) overflows(calls int64, times Times) bool {
 		c.excess.Add(1)
 		return true
 	}
-	if c.wasted.Load() >= mostWasted {
-		c.wasted.Store(0)
-		c.stall.extend(now)
-	}
-	return c.stall.lasts(now)
+	return false
 }
 
 func roomFor(patience time.Duration) int64 {

@@ -58,9 +58,9 @@ func TestTheRoomIsSmallUntilASurgeIsOver(t *testing.T) {
 	for _, step := range []struct {
 		pause time.Duration
 		room  int
-	}{{0, BurstRoom}, {0, SurgeRoom}, {spellLasts / 2, (SurgeRoom + BurstRoom) / 2}, {0, SurgeRoom}, {spellLasts, BurstRoom}} {
+	}{{0, BurstRoom}, {0, SurgeRoom}, {spellLasts / 10, SurgeRoom + (BurstRoom-SurgeRoom)/10}, {0, SurgeRoom}, {spellLasts, LeastBurstRoom}, {aftermathLasts, BurstRoom}} {
 		c.now = c.now.Add(step.pause)
-		tickets := c.begin(2*BurstRoom, 10)
+		tickets := c.begin(step.room+1000, 10)
 		if c.end(tickets, (*Ticket).Served); len(tickets) != step.room {
 			t.Errorf("after %v, %d were admitted, want %d", step.pause, len(tickets), step.room)
 		}

@@ -103,6 +103,7 @@ func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits boo
 	case waiting > c.maxOpen:
 	case waiting > BurstRoom || outlasted && waiting > AbsenceRoom:
 		c.stall.extend(now)
+		c.aftermath.extend(now.Add(aftermathLasts))
 	default:
 		t.place = absent
 		return true
