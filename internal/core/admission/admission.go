@@ -9,8 +9,9 @@
 //  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
 //     so one that is slow or away cannot crowd out the others.
 //  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], and it grows back in the 2 s after the last refusal.
-//  3. A caller with a near deadline has less, as much as it would be sure to be served in. If that overflows, rule 2 applies too.
+//  3. A caller with a near deadline has less, as much as it would be sure to be served in.
 //     So has every caller for half a minute after BurstRoom, or the room for absent shards, has overflowed.
+//     That room shrinks towards SurgeRoom while over one in nine is refused, and grows while fewer are.
 //     But a fixed number of callers, who begin again as soon as they are refused, would be refused for ever and take all the CPU.
 //     So once refusals far outnumber admissions, deadlines count for nothing until the pile has gone.
 //  4. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
@@ -49,6 +50,8 @@ const (
 	aftermathLasts = 30 * time.Second
 	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.
 	mostWasted = 1000
+	// Rule 3 cuts its room in such parts of a call. Each admission gives one back.
+	cutPerCall, cutPerRefusal = 10, 8
 	// Callers are spinning once mostExcess have been refused beyond so many for each that is admitted.
 	refusalsPerAdmission, mostExcess = 32, 2 * BurstRoom
 )
@@ -70,6 +73,7 @@ type Control struct {
 	open   atomic.Int64
 	all    count
 	excess atomic.Int64 // of refusals in a surge: see mostExcess
+	cut    atomic.Int64 // see cutPerCall
 }
 
 // New returns a Control for a cluster with so many shards.
@@ -100,6 +104,9 @@ func (c *Control) Admit(shard int, times Times) Verdict {
 	}
 	if c.excess.Load() > 0 {
 		c.excess.Add(-refusalsPerAdmission)
+	}
+	if c.cut.Load() > 0 {
+		c.cut.Add(-1)
 	}
 	for {
 		open := c.open.Load()
@@ -135,7 +142,7 @@ func (c *Control) overflows(calls int64, times Times) bool {
 		patience = 0
 	}
 	switch {
-	case calls >= c.flood.leaves(BurstRoom, now):
+	case calls >= c.flood.room(now):
 		c.flood.extend(now)
 		c.aftermath.extend(now.Add(aftermathLasts))
 		return true
@@ -147,12 +154,27 @@ func (c *Control) overflows(calls int64, times Times) bool {
 		return true
 	case c.spin.lasts(now) || c.excess.Load() >= mostExcess:
 		c.spin.extend(now)
-	case patience < fullPatience && calls >= c.surge.leaves(roomFor(patience), now):
-		c.surge.extend(now)
+	case patience < fullPatience && c.overflowsLess(roomFor(patience), calls, now):
 		c.excess.Add(1)
 		return true
 	}
 	return false
+}
+
+// overflowsLess takes less off the room for each refusal than is served meanwhile at a bearable load. So a hiccup does not use it all up.
+func (c *Control) overflowsLess(room, calls int64, now clock.Time) bool {
+	cut := c.cut.Load()
+	if cut > 0 && !c.surge.lasts(now) {
+		c.cut.Store(0)
+		cut = 0
+	}
+	if room -= cut / cutPerCall; calls < room {
+		return false
+	}
+	if c.surge.extend(now); room > SurgeRoom {
+		c.cut.Add(cutPerRefusal)
+	}
+	return true
 }
 
 func roomFor(patience time.Duration) int64 {
@@ -164,10 +186,10 @@ type spell struct{ until atomic.Int64 }
 
 func (s *spell) lasts(now clock.Time) bool { return now < clock.Time(s.until.Load()) }
 
-// leaves returns what there is of a room, which grows back during the spell. If it stayed small, each collection would overflow it again.
-func (s *spell) leaves(room int64, now clock.Time) int64 {
+// room grows back during the spell. If it stayed small, each collection would overflow it again.
+func (s *spell) room(now clock.Time) int64 {
 	left := min(max(clock.Time(s.until.Load()).Sub(now), 0), spellLasts)
-	return room - (room-SurgeRoom)*int64(left)/int64(spellLasts)
+	return BurstRoom - (BurstRoom-SurgeRoom)*int64(left)/int64(spellLasts)
 }
 
 func (s *spell) extend(now clock.Time) {

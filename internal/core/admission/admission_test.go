@@ -129,9 +129,9 @@ func TestTheRoomForABurstFollowsItsCallersPatience(t *testing.T) {
 		c := newClient(DefaultMaxOpen)
 		c.patience = patience
 		for _, want := range []int{room, SurgeRoom} {
-			tickets := c.begin(BurstRoom+1, 10)
-			if c.end(tickets, (*Ticket).Served); len(tickets) != want {
-				t.Errorf("with a patience of %v, %d were admitted, want %d", patience, len(tickets), want)
+			tickets := c.begin(BurstRoom+LeastBurstRoom, 10)
+			if c.end(tickets, (*Ticket).Served); len(tickets) < want || len(tickets) > min(want+want/8, room) {
+				t.Errorf("with a patience of %v, %d were admitted, want about %d", patience, len(tickets), want)
 			}
 		}
 	}
@@ -141,14 +141,30 @@ func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
 	for refusalsEach, want := range map[int]int{10: SurgeRoom, 1000: 2 * LeastBurstRoom} {
 		c := newClient(DefaultMaxOpen)
 		c.patience = time.Second
-		c.end(c.begin(LeastBurstRoom+1, 1), (*Ticket).Served)
+		c.end(c.begin(3*LeastBurstRoom, 1), (*Ticket).Served)
 		tickets := c.begin(SurgeRoom, 1)
-		for n := 0; n < 2*mostExcess && len(tickets) == SurgeRoom; n += refusalsEach {
+		for n := 0; n < 2*mostExcess && len(tickets) < 2*SurgeRoom; n += refusalsEach {
 			c.end(tickets[:1], (*Ticket).Served)
 			tickets = append(tickets[1:], c.begin(1+refusalsEach, 1)...)
 		}
-		if tickets = append(tickets, c.begin(2*LeastBurstRoom-len(tickets), 1)...); len(tickets) != want {
+		if tickets = append(tickets, c.begin(2*LeastBurstRoom-len(tickets), 1)...); len(tickets) < want || len(tickets) > want+want/8 {
 			t.Errorf("after %d refusals for each admission, %d wait, want %d", refusalsEach, len(tickets), want)
+		}
+	}
+}
+
+func TestHiccupsAtABearableLoadDoNotKeepTheRoomSmall(t *testing.T) {
+	const hiccup, between = 6000, 50_000
+	c := newClient(DefaultMaxOpen)
+	c.patience = time.Second
+	c.end(c.begin(3*LeastBurstRoom, 1), (*Ticket).Served)
+	for _, want := range []int{SurgeRoom, hiccup} {
+		tickets := c.begin(hiccup, 1)
+		if c.end(tickets, (*Ticket).Served); len(tickets) < want || len(tickets) > want+want/8 {
+			t.Errorf("%d were admitted, want about %d", len(tickets), want)
+		}
+		for range between {
+			c.end(c.begin(1, 1), (*Ticket).Served)
 		}
 	}
 }
