@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -241,4 +242,32 @@ func TestAReleasedTransactionStaysReleasedAndHarmsNoOther(t *testing.T) {
 		rivals.Wait()
 		earlier = txn
 	}
+}
+
+// The runtime can send any one client's goroutine to the back of that queue, and a starved machine can cost them all a try.
+func TestAProcessWithSecondsOfWorkInItsRunQueueKeepsItsLeases(t *testing.T) {
+	suite.Long(t)
+	cluster := localtest.Start(t, local.Config{})
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range 5 {
+		var holders []*rowlock.Txn
+		for i := range 10 {
+			holders = append(holders, dial(t, cluster).Begin())
+			lock(t, holders[i], newTable(), x, 1)
+		}
+		var work sync.WaitGroup
+		end := time.Now().Add(3 * time.Second)
+		for range 3000 {
+			work.Go(func() {
+				for ; time.Now().Before(end); runtime.Gosched() {
+					for began := time.Now(); time.Since(began) < time.Millisecond; {
+					}
+				}
+			})
+		}
+		if work.Wait(); slices.ContainsFunc(holders, func(txn *rowlock.Txn) bool { return txn.Validate(soon(t)) == nil }) {
+			return
+		}
+	}
+	t.Error("every client lost its lock")
 }

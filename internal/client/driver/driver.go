@@ -64,6 +64,7 @@ type Driver struct {
 
 	_                cpu.CacheLinePad     // every caller reads the fields above, and writes the next
 	waking, gathered atomic.Int32         // see company.go
+	hasRead          atomic.Bool          // replies, since the last tick
 	refusing         atomic.Bool          // a caller has given way since the last turn
 	inbox            atomic.Pointer[Call] // newest first
 	turns            atomic.Int32         // 1 while someone has the turn, and with it the fields below; more once another has been asked for
@@ -162,9 +163,20 @@ func (d *Driver) tick() {
 			time.Sleep(time.Millisecond)
 			d.withUrgency((*holder.Holder).Work)
 		case <-pulse.due:
+			d.readIfNobodyHas()
 			d.withUrgency(tick)
 		}
 	}
+}
+
+// readIfNobodyHas keeps the leases of a process with seconds of work in its run queue. A timer passes that queue, and a socket's reader does not.
+func (d *Driver) readIfNobodyHas() {
+	const mostSteps = 128 // enough for a thousand connections
+	if d.readers != nil && !d.hasRead.Load() {
+		for n := 0; n < mostSteps && d.readers.Help(); n++ {
+		}
+	}
+	d.hasRead.Store(false)
 }
 
 // closePatience is how long Close waits for owners to confirm that the open transactions are released.

@@ -42,6 +42,7 @@ func (d *Driver) receive(handleAll func(clock.Time), reading time.Duration) {
 	d.worked.Add(int64(min(reading, longestTurn)))
 	c := NewCall()
 	defer c.Free()
+	d.hasRead.Store(true)
 	c.receive = handleAll
 	d.submit(c)
 	<-c.done

@@ -166,11 +166,13 @@ func (g *Group) read() (some bool) {
 
 // Help handles what has arrived, unless that is being done. In a process that is short of CPU,
 // the runtime looks at sockets only every 10 ms, and then puts their readers behind all other goroutines.
-func (g *Group) Help() {
-	if g.file != nil && g.reading.TryLock() {
-		defer g.reading.Unlock()
-		g.readReady()
+// It reports whether more connections may be ready than one step takes.
+func (g *Group) Help() (more bool) {
+	if g.file == nil || !g.reading.TryLock() {
+		return false
 	}
+	defer g.reading.Unlock()
+	return g.readReady() && len(g.ready) == perStep
 }
 
 func (g *Group) readReady() (some bool) {

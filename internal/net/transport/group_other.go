@@ -18,4 +18,4 @@ func (g *Group) Join(c *Conn, handle Handler) error { return c.InSteps(g.step, h
 func (g *Group) Spin() {}
 
 // Help does nothing here.
-func (*Group) Help() {}
+func (*Group) Help() (more bool) { return false }
