@@ -3,7 +3,7 @@
 - **Problem.** `rowlock-lab chaos flood` passed one run of nine. Live clients lost their leases, and cycles stood for over 2 s.
 - **Options.** Keep the owner's queue short; stop the lease's clock at the owner; keep expired locks until someone wants them; or lengthen the lease where coming back is slow.
 - **Choice.** The first and the last. An overloaded link's window grows 16 times more slowly, and the default lease is 1.85 s at an overloaded owner or over a long route.
-- **Deciding number.** Outside a collection, the longest that a request waited at the owner fell from 1.45 s to 0.5.
+- **Deciding number.** It passes five runs of five. Outside a collection, the longest that a request waited at the owner fell from 1.45 s to 0.5.
 - **Status.** It stands. The stretched lease is a changed rule.
 
 *The code of what lost.* The other two options were not built.
@@ -24,7 +24,19 @@ A flood of 17 s had each owner log, every 200 ms, how long its links had waited 
 | that, with six collections forced in a row | 0.95 s | 1.62 s | passed |
 | and no needless shadows, later dials, and each call its own 1.75 s; a collection forced every other second | 1.81 s | 1.81 s | passed |
 
-The changes were not timed apart. A collection still makes a long queue, and the flood passes because the rules now leave room for one.
+The changes were not timed apart. The whole flood then ran on eight cores of that machine, while the others were crowded. This is every run, in order:
+
+| | passed | longest cycle, s | what broke |
+| --- | --- | --- | --- |
+| as above | 3 of 3 | 1.70, 1.43, 1.91 | |
+| credit narrows only if the line has not been empty for 100 ms | 0 of 1 | 2.88 | A collection took 2.4 s among the breaks: 20 aborts. |
+| an overload puts off the very next collection, and its end brings that forward | 2 of 3 | 1.54, 1.64, 1.27 | That collection stopped the owner before the flood, and it served nothing for 3 s: 3 aborts. |
+| **it is not brought forward, and a late timer also shows that the owner is behind** | **5 of 5** | 1.78, 1.36, 1.25, 1.51, 1.33 | |
+
+The second row is for owners whose host takes their CPU for moments. Their windows stayed at one call while they had time to spare. Its gain there was not measured.
+
+Collections are now rarer, not harmless: such an owner makes its 256 MiB of garbage in about a minute.
+[Giving no credit at all after a wait of 0.2 s](figures/no-credit-after-a-long-wait.patch) brought the oscillation back, with waits of 2.4 s.
 
 ## The lease
 

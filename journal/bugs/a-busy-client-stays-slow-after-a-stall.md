@@ -14,8 +14,11 @@ But the p99, which had been 15 to 28 ms, was still 3.6 s, 3.4 s and 0.2 s six se
 | 0.5 | 3 to 8 ms | 3 to 6 ms from the second second on, or in one run the third. In two runs it later rose to 250 to 340 ms for 2 s. |
 | 0.7 | from 20 ms to refusals, so this is about all that an open loop carries | Back after 1 s in one run. In the others it was 0.6 and 1.1 s after 6 s. |
 
-**What is left.** In one traced run the late rise came with the first collection after the pile, which freed 0.7 GiB. Why it lasts for seconds was not traced. Half the room for absent shards took the memory from 2.1 GiB to 1.3, but left the rise, and was not kept.
+[A long absence now trims its pile, and the next is kept small](../a-full-process.md). At half the peak the p99 is 4 to 5 ms in the second second after the stall, in three runs of three.
 
-**Cost.** In a pile, a first call can be passed by later ones for other shards.
+**What is left.** The collections after a pile take ten times as long as before it. In those runs they later took the p99 to 62 and 151 ms, and in the third they led to refusals.
+Only a smaller first pile would avoid that, and until a failover is overdue the client cannot tell that pile from a burst of 100,000 callers.
 
-**Test.** `TestAPileIsServedInOrderAndAWindowAtATime` in `internal/core/admission/lobby_test.go`. What is left has none.
+**Cost.** In a pile, a first call can be passed by later ones for other shards. A call that has waited for an absent shard can still be refused.
+
+**Test.** `TestAPileIsServedInOrderAndAWindowAtATime` in `internal/core/admission/lobby_test.go`, and `TestAnAbsenceThatOutlastsAFailoverShedsTheNewestOfItsPile`. What is left has none.

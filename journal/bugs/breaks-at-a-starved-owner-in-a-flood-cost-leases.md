@@ -1,6 +1,6 @@
 # Breaks at a starved owner in a flood cost clients their leases
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: ended by a changed rule, together with fixes.
 
 **Found by** `rowlock-lab chaos flood`, unchanged. All runs were model-run.
 
@@ -37,7 +37,7 @@ The runs after fix 1 had a few lines of tracing. The two cores were not run on t
    Sending old holders' waits without credit made that 2.68 s.
 9. After a break a `MIRROR` for each branch stood ahead of the waits of cycles. Waits now go first, and an overloaded owner is reminded a second later. The slowest of 4,800 simulated cycles fell from 2.10 s to 1.81 s.
 
-**Cause** of what is left. A lease of 1.5 s leaves 0.6 s beside the break. In a good run the worst client is last read 0.3 s before its break, and is back 0.1 to 0.2 s after it, with 0.13 to 0.2 s to spare. In the bad runs on 16 cores and most of the others, it was back as quickly, but had not been read for 0.6 to 0.8 s *before* the break.
+**Cause** of what was left then. A lease of 1.5 s leaves 0.6 s beside the break. In a good run the worst client is last read 0.3 s before its break, and is back 0.1 to 0.2 s after it, with 0.13 to 0.2 s to spare. In the bad runs on 16 cores and most of the others, it was back as quickly, but had not been read for 0.6 to 0.8 s *before* the break.
 
 - That is about one round of 200 busy links: turns of 200 µs or more, on a sixth of a core, of which half goes round in order. This is arithmetic, and was not confirmed by a change.
 - Some of the longest waits came with a collection, and some at the start of the flood, when every link still has its full window. A wait of 0.6 s has clients dial again, which slows the owner further.
@@ -50,6 +50,8 @@ Not tried: shorter turns while the line is long; letting a holder's wait pass th
 
 A feed *is* read ahead of the links, as the simulated flood assumes. An order took 3 ms at the median and 26 ms at p99, while links waited 100 to 300 ms. The slowest of a run took 83 to 440 ms.
 
+**The rest** was [traced later](../a-flood-with-breaks.md), to credit that oscillated, to an owner that took its own delay for its clients' silence, and to collections. Those are mended, and by rule 17.10 an overloaded owner now stretches its clients' leases. The flood then passed five runs of five.
+
 **Cost.** At an overloaded owner a link may send eight short calls beyond its credit, and more for holders that are overdue. A cycle through a transaction whose owner knows it only as a newcomer, and whose connection has ended, is found after 1.4 s in place of 0.3 s.
 
-**Test.** `TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody` in `lab/chaos/drill_test.go`. For the fixes: `TestLookupsShareATurn` in `internal/node/server/server_test.go`, `TestASilentOwnerThatWasOverloadedIsSoughtAndDialledLater` in `internal/core/holder/pace_test.go`, `TestAnOverloadRefusesNoCallInAShardWhereItsTransactionHoldsLocks`, `TestABreakFailsNoCallThoughItsOwnerWasSlowJustBefore` and `TestABreakInAFloodLeavesEveryCycleItsBound` in `lab/sim/world/flood_test.go`, and `TestAHerdIsLeftOutThroughABreakButHidesNoCycle` in `internal/core/deadlock/cycles_test.go`.
+**Test.** `TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody` in `lab/chaos/flood_test.go`. For the fixes: `TestALullDoesNotDoubleTheWindowOfAnOverloadedLink`, `TestANewcomersWaitIsReportedForItsClientsSilenceAndNotForItsOwnersPause`, `TestAnOverloadPutsOffTheVeryNextCollection`, `TestLookupsShareATurn` in `internal/node/server/server_test.go`, `TestASilentOwnerThatWasOverloadedIsSoughtAndDialledLater` in `internal/core/holder/pace_test.go`, `TestAnOverloadRefusesNoCallInAShardWhereItsTransactionHoldsLocks`, `TestABreakFailsNoCallThoughItsOwnerWasSlowJustBefore` and `TestABreakInAFloodLeavesEveryCycleItsBound` in `lab/sim/world/flood_test.go`, and `TestAHerdIsLeftOutThroughABreakButHidesNoCycle` in `internal/core/deadlock/cycles_test.go`.

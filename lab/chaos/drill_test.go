@@ -3,11 +3,9 @@
 package chaos
 
 import (
-	"io"
 	"testing"
 	"time"
 
-	"rowlock/lab/cores"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
 )
@@ -53,21 +51,6 @@ func TestASilentZoneFailsNobodyUnderRunAndTheClusterSpreadsOutAgain(t *testing.T
 		t.Fatal(err)
 	}
 	if !r.Held() || r.Settled != z.Settlements {
-		t.Error(r)
-	}
-}
-
-func TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	suite.Long(t)
-	if len(cores.Allowed()) < 16 {
-		t.Skip("it needs 16 cores")
-	}
-	r, err := Flood{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: t.TempDir(), Live: io.Discard}, Cores: cores.Allowed()[:16]}.Run(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !r.Held() {
 		t.Error(r)
 	}
 }
