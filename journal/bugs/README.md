@@ -20,7 +20,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A client that could not ask its kernel dialled an owner that was only paused every 80 ms](a-client-that-cannot-ask-its-kernel-storms-a-paused-owner.md) |
 |  | [A client that is short of CPU stays slow after a stall](a-busy-client-stays-slow-after-a-stall.md) |
 |  | [A surge of single requests to the public API outlasts its cause](a-surge-of-single-requests-outlasts-its-cause.md) |
-|  | [A move within a zone leaves both of a shard's copies there](a-move-within-a-zone-leaves-both-copies-there.md) |
 |  | [A slow dial comes too late if the dead connection seems sound](a-slow-dial-through-a-proxy-comes-too-late.md) |
 |  | [Writers under 10,000 readers' ranges cost their own client its lease](each-call-visits-every-readers-range-over-it.md) |
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
@@ -450,6 +449,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Hundreds of nodes kept small coordinators from a new quorum](a-crowd-kept-small-coordinators-from-a-new-quorum.md) |
 |  | [A draining standby was dismissed just as its owner failed](a-draining-standby-was-dismissed-as-its-owner-failed.md) |
 |  | [A hand-over overlooked the keepers that are no coordinators](a-hand-over-overlooked-the-other-keepers.md) |
+|  | [A move within a zone left both of a shard's copies there](a-move-within-a-zone-leaves-both-copies-there.md) |
 |  | [A node went on sparing etcd after it was back, and could not write its shards' records](a-node-spared-an-etcd-that-was-back.md) |
 |  | [Several clients with long leases that stopped hearing delayed one another's cycles](several-clients-that-stop-hearing-delay-each-others-cycles.md) |
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |

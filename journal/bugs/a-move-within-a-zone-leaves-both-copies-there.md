@@ -1,6 +1,6 @@
-# A move within a zone leaves both of a shard's copies there
+# A move within a zone left both of a shard's copies there
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check of the running system.
 
@@ -8,7 +8,9 @@ Ids: none (found later). State: open.
 
 **Cause.** A move makes the former owner the standby, whatever its zone. The controller looked for a better one only once a second, and only when no shard was moving anywhere. The same went for two nodes of one machine.
 
-**Fix,** in part. A standby that is nearer than it need be is replaced in the next round. That leaves 0.1 s and the time to copy the shard.
-To close that too, such a shard would have to move twice, by way of its standby. That was not tried: it would freeze the shard twice, and put its load on a node that was not chosen for it.
+**Fix.** Every move goes to another zone, unless its node is leaving and finds no taker there. To even out two nodes of one zone, a third takes a shard from one and gives another to the other.
+A standby that is nearer than it need be is replaced in the next round. Moving the shard twice, by way of its standby, was not tried: it would freeze the shard twice.
 
-**Test.** `TestAStandbyThatAMoveLeftInItsOwnersZoneIsReplacedAtOnce`, and for what is left `TestNoMoveLeavesBothCopiesInOneZone`, in `internal/cluster/controller`.
+**Cost.** With three zones, a shard has two thirds of the nodes to choose from, and some moves that even out counts become two.
+
+**Test.** `TestEveryMoveGoesToAnotherZone` in `internal/cluster/balance`. `TestNoMoveLeavesBothCopiesInOneZone` and `TestAStandbyThatAMoveLeftInItsOwnersZoneIsReplacedAtOnce` in `internal/cluster/controller`.

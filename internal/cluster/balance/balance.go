@@ -8,6 +8,7 @@
 //  4. Among nodes that these rules find equal, a shard goes to the machine that has the fewest, and then to such a zone.
 //  5. A standby is as far from its owner as can be. Among those, a shard with a load gets the one that its owner's loss would leave
 //     least Busy. Then the standbys of one owner are spread evenly, and then those of one zone (standbys.go).
+//  6. A move makes the former owner the standby, so it goes to another zone. Only a leaving node that finds no taker there uses its own (zones.go).
 //
 // With two equal nodes, and each shard's calls a second:
 //
@@ -75,6 +76,7 @@ type plan struct {
 	moves  []Move
 
 	machines, zones places
+	hasZones        bool // the nodes that stay and may own shards are in several
 }
 
 // places counts the shards on each machine, or in each zone.
@@ -100,6 +102,7 @@ func (p places) add(node, more int) { p.shards[p.of[node]] += more }
 func newPlan(nodes []Node, shards []Shard) *plan {
 	p := &plan{nodes: nodes, shards: slices.Clone(shards), owned: make([][]int, len(nodes)), load: make([]float64, len(nodes)),
 		machines: placesOf(nodes, func(p record.Place) record.Place { return p }), zones: placesOf(nodes, func(p record.Place) string { return p.Zone })}
+	p.hasZones = haveZones(nodes)
 	for i := range p.shards {
 		s := &p.shards[i]
 		if s.Load < idle {
@@ -147,14 +150,15 @@ func (p *plan) utilization(node int, more float64) float64 {
 	return (p.load[node] + more) / p.nodes[node].Capacity
 }
 
-// best returns the node that should take a shard with the given load, or Nobody.
-func (p *plan) best(load float64, except ...int) int {
+// best returns the node that should take a shard, or Nobody.
+func (p *plan) best(s Shard, except ...int) int {
 	return p.first(func(a, b int) int {
 		byLoad := 0
-		if load > 0 {
-			byLoad = cmp.Compare(p.utilization(a, load), p.utilization(b, load))
+		if s.Load > 0 {
+			byLoad = cmp.Compare(p.utilization(a, s.Load), p.utilization(b, s.Load))
 		}
-		return cmp.Or(byLoad, cmp.Compare(p.share(a, 0), p.share(b, 0)), cmp.Compare(p.nodes[b].Capacity, p.nodes[a].Capacity), p.byCrowding(a, 0, b))
+		return cmp.Or(p.byZone(s.Owner, a, b), byLoad, cmp.Compare(p.share(a, 0), p.share(b, 0)),
+			cmp.Compare(p.nodes[b].Capacity, p.nodes[a].Capacity), p.byCrowding(a, 0, b))
 	}, except)
 }
 
@@ -187,9 +191,9 @@ func Place(nodes []Node, shards []Shard) []Move {
 		if s.Pinned || !needsOwner {
 			continue
 		}
-		to := p.best(s.Load, s.Tried...)
+		to := p.best(s, s.Tried...)
 		if to == Nobody {
-			to = p.best(s.Load)
+			to = p.best(s)
 		}
 		if to != Nobody {
 			p.move(i, to)
@@ -203,7 +207,7 @@ func ByCount(nodes []Node, shards []Shard) []Move {
 	p := newPlan(nodes, shards)
 	exhausted := make([]bool, len(nodes)) // it has nothing that it could give
 	for {
-		from, to := Nobody, p.best(0)
+		from, to := Nobody, p.best(Shard{Owner: Nobody})
 		for i := range nodes {
 			if !exhausted[i] && (from == Nobody || cmp.Or(cmp.Compare(p.share(i, -1), p.share(from, -1)), p.byCrowding(i, 0, from)) > 0) {
 				from = i
@@ -213,11 +217,8 @@ func ByCount(nodes []Node, shards []Shard) []Move {
 			return p.moves
 		}
 		demotes := p.share(from, -1) == p.share(to, 0) && nodes[to].Capacity < nodes[from].Capacity
-		if shard, ok := p.lightest(from); ok && !demotes && p.harmless(shard, to) {
-			p.move(shard, to)
-		} else {
-			exhausted[from] = true
-		}
+		shard, ok := p.lightest(from)
+		exhausted[from] = !ok || demotes || !p.give(shard, to)
 	}
 }
 
@@ -243,8 +244,8 @@ func ByLoad(nodes []Node, shards []Shard) []Move {
 		if s.Owner == Nobody || s.Pinned || s.Load == 0 || p.load[s.Owner] < Busy {
 			continue
 		}
-		to := p.best(s.Load)
-		if to == Nobody {
+		to, ok := p.taker(s)
+		if !ok {
 			continue
 		}
 		here, there := p.utilization(s.Owner, 0), p.utilization(to, s.Load)
@@ -263,7 +264,7 @@ func Evacuate(nodes []Node, shards []Shard) []Move {
 		if s.Owner == Nobody || s.Pinned || s.Load == 0 || !nodes[s.Owner].Starved {
 			continue
 		}
-		if to := p.best(s.Load); to != Nobody && p.utilization(to, s.Load) < gain*p.utilization(s.Owner, 0) {
+		if to, ok := p.taker(s); ok && p.utilization(to, s.Load) < gain*p.utilization(s.Owner, 0) {
 			p.move(i, to)
 			p.makeRoom(to)
 		}
@@ -274,7 +275,7 @@ func Evacuate(nodes []Node, shards []Shard) []Move {
 func (p *plan) makeRoom(node int) {
 	for shard, ok := p.lightest(node); ok; shard, ok = p.lightest(node) {
 		s := &p.shards[shard]
-		if to := p.best(s.Load); s.Load > 0 && p.utilization(to, s.Load) < gain*p.utilization(node, 0) {
+		if to, ok := p.taker(*s); ok && s.Load > 0 && p.utilization(to, s.Load) < gain*p.utilization(node, 0) {
 			p.move(shard, to)
 		}
 		s.Pinned = true

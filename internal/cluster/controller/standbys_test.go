@@ -7,7 +7,6 @@ import (
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
-	"rowlock/lab/suite"
 )
 
 // nominate returns the nodes that were nominated as the standby within d. Each is turned down at once.
@@ -111,7 +110,6 @@ func TestAStandbyThatAMoveLeftInItsOwnersZoneIsReplacedAtOnce(t *testing.T) {
 
 // A move makes the former owner the standby.
 func TestNoMoveLeavesBothCopiesInOneZone(t *testing.T) {
-	suite.KnownIssue(t)
 	s := newScene(3)
 	s.Shards[0].Standby, s.members[2].Zone = record.Owner{ID: "n2"}, "other"
 	s.members[0].Draining, s.members[1].Capacity = true, 2
