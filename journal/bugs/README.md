@@ -450,6 +450,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A draining standby was dismissed just as its owner failed](a-draining-standby-was-dismissed-as-its-owner-failed.md) |
 |  | [A hand-over overlooked the keepers that are no coordinators](a-hand-over-overlooked-the-other-keepers.md) |
 |  | [A move within a zone left both of a shard's copies there](a-move-within-a-zone-leaves-both-copies-there.md) |
+|  | [A busy shard's standby chased a light one's for ever](a-busy-shards-standby-chased-a-light-ones.md) |
 |  | [A node went on sparing etcd after it was back, and could not write its shards' records](a-node-spared-an-etcd-that-was-back.md) |
 |  | [Several clients with long leases that stopped hearing delayed one another's cycles](several-clients-that-stop-hearing-delay-each-others-cycles.md) |
 |  | [Short ranges could pass the oldest call more than 64 times](short-ranges-pass-a-call-more-than-64-times.md) |

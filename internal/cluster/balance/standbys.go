@@ -70,12 +70,17 @@ func (s *succession) choose(shard Shard, present Standby) int {
 		}
 		return load / s.nodes[node].Capacity
 	}
+	byNeed := func(a, b int) int {
+		from := s.nodes[owner].Place
+		return cmp.Or(cmp.Compare(from.DistanceTo(s.nodes[b].Place), from.DistanceTo(s.nodes[a].Place)), cmp.Compare(burden(a), burden(b)))
+	}
 	byMerit := func(a, b int) int {
 		share := func(node int) float64 { return float64(ofNode[node].shards) / s.nodes[node].Capacity }
-		from := s.nodes[owner].Place
-		return cmp.Or(cmp.Compare(from.DistanceTo(s.nodes[b].Place), from.DistanceTo(s.nodes[a].Place)),
-			cmp.Compare(burden(a), burden(b)), cmp.Compare(share(a), share(b)),
-			cmp.Compare(s.share(a, ofZone[a].shards), s.share(b, ofZone[b].shards)))
+		return cmp.Or(byNeed(a, b), cmp.Compare(share(a), share(b)), cmp.Compare(s.share(a, ofZone[a].shards), s.share(b, ofZone[b].shards)))
+	}
+	better := byMerit
+	if shard.Load >= Busy { // it drives lighter shards' standbys away, and for the sake of counts it would follow them for ever
+		better = byNeed
 	}
 	order := func(a, b int) int {
 		return cmp.Or(byMerit(a, b), s.all[a]-s.all[b], s.machines.at(a)-s.machines.at(b))
@@ -83,7 +88,7 @@ func (s *succession) choose(shard Shard, present Standby) int {
 	best := s.first(order, append(slices.Clip(present.Tried), owner))
 	stays := present.Node != Nobody && !s.nodes[present.Node].Leaving
 	switch {
-	case stays && (best == Nobody || byMerit(best, present.Node) >= 0):
+	case stays && (best == Nobody || better(best, present.Node) >= 0):
 		return present.Node
 	case best == Nobody:
 		return s.first(order, []int{owner})
