@@ -180,8 +180,8 @@ func TestNoOwnerIsABusyShardsStandbyWhileNodesAreIdle(t *testing.T) {
 
 func TestABusyShardsStandbyDoesNotChaseALightOnes(t *testing.T) {
 	nodes := inZones(2, 3)[:5]
-	nodes[2].Place = nodes[1].Place
-	shards := []Shard{{Owner: 1}, {}, {}, {}, {Load: idle}, {Owner: 2, Load: 2 * Busy}}
+	nodes[2].Place, nodes[4].Place = nodes[1].Place, nodes[3].Place
+	shards := []Shard{{Owner: 1}, {}, {}, {}, {Load: idle}, {Owner: 2, Load: 2667}} // just Busy where it is
 	settle(t, nodes, shards)
 	wantOtherZones(t, nodes, shards, settleStandbys(t, nodes, shards, nil))
 }
