@@ -75,6 +75,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An unfinished request ended a shadow, and so hid a cycle](an-unfinished-request-ended-a-shadow.md) |
 |  | [A hand-over lost what its witness had missed](a-hand-over-lost-what-its-witness-had-missed.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [An heir storms the coordinators while it waits for the old lease to end](an-heir-storms-the-coordinators-while-it-waits.md) |

@@ -118,9 +118,13 @@ func (h *holding) findLast(call uint64) int {
 	return i - 1
 }
 
-func (h *holding) hasOnlyShadow(call uint64) bool {
-	i := h.findLast(call)
-	return i >= 0 && h.waits[i].Call == call && h.waits[i].place == shadow
+// withdrawReplaced is for the first frame of r. A shadow stays until the last, which may never come.
+func (s *Shard) withdrawReplaced(h *holding, r *Request) {
+	for i := h.findLast(r.Call); i >= 0 && h.waits[i].Call == r.Call; i-- {
+		if w := h.waits[i]; !r.More || w.place != shadow {
+			s.cancel(w)
+		}
+	}
 }
 
 // Undo is held.Store.Undo, with the wake-ups that must follow.

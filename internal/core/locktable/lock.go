@@ -169,8 +169,8 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		res.refuse(status, 0)
 		return nil
 	}
-	if len(h.waits) > 0 && !(r.More && h.hasOnlyShadow(r.Call)) { // that stays until the last frame, which may never come
-		s.withdraw(h, r.Call, r.Call, nil)
+	if len(h.waits) > 0 {
+		s.withdrawReplaced(h, r)
 	}
 	if r.Early {
 		b.earlyCall = r.Call

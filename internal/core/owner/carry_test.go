@@ -107,3 +107,15 @@ func TestAShadowThatFindsNoRoomLeavesNothingBehind(t *testing.T) {
 		holder.gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(2, 1, 1)))
 	}
 }
+
+func TestAShadowOutlastsTheFirstFramesOfTwoRequestsThatWouldReplaceIt(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connectPatiently(1)
+	p.waits(with(lockOf(1, 2, 1, 2), func(q *wire.Request) { q.Manner = wire.Manner_SHADOW }))
+	for range 2 {
+		p.waits(with(lockOf(1, 2, 1), func(q *wire.Request) { q.More = true }))
+	}
+	r.must(r.Freeze(0, r.now))
+	r.open(0, true)
+	r.wantShadows(2)
+}
