@@ -4,7 +4,7 @@
 - **Options.** Accept the authors' reasons, or read each diff. This is the second: a model-run review, by a model that wrote none of them.
 - **Choice.** One excuse of the oracle was narrowed. The other changes stand, and those that are looser than the contract are listed here.
 - **Deciding number.** No change loosens a check of exclusion, fences or the bound. The reading of the code found three bugs, all in prepared transactions.
-- **Status.** It stands, as of `ebf17b31`. [A second review](#the-changes-since-353e763b) covers the work on speed that followed.
+- **Status.** It stands, as of `ebf17b31`. [A second review](#the-changes-since-353e763b) covers the work on speed that followed, and [a third](#the-changes-since-e592ee16) the last changes before the release.
 
 *The code of what lost.* No design lost here.
 
@@ -91,3 +91,69 @@ No change loosens a check of exclusion, fences or the bound.
 | 22.2 | A backlog leaves in 0.5 s, before later calls. | It can take over a second if CPU is short, and new calls may pass it. |
 | 27.2 | Nothing was said. | A prepared transaction's calls do not wait while its client's lease has run out. |
 | failover | It did not depend on the cluster's size. | With over 333 owners it takes up to 0.2 s longer. |
+
+## The changes since `e592ee16`
+
+A third model-run review, by a model that wrote none of them, read every line that left a test, a checker or the contract.
+No test was loosened to get past a regression. Four rules promise less, and the oracle allows more in six places.
+It also found [two gaps in the new membership rules](bugs/a-hand-over-lost-what-its-witness-had-missed.md), which 20,600 simulated schedules had missed. One let fences fall. Both are fixed.
+
+### The membership rules
+
+[The proof](a-restart-beside-a-dead-minority.md) was read against the code, step by step.
+
+| step | finding |
+| --- | --- |
+| A hand-over has all that was saved. | **False as built.** The one party that had it could be the one that left. Fixed. |
+| A survivor's voter is still counted. | **False in one race,** between a rejoin and a plan. Fixed. |
+| Beside two survivors, two silent members are no quorum. | It holds, also for a group that the survivors missed, since that began with their dead voters. |
+| Nothing is saved after a hand-over. | It holds for settings and epochs. `moveIsSaved` does not ask whether a process has caught up, but all that it permits needs a quorum of etcd, which has ended. |
+| A hand-over is used once. | It holds: every witness forgets it before a member starts. |
+| The silent grant no lease. | It holds: they are a minority, and a restarted node must first read through a quorum. |
+
+The review found no other way to two clusters or a falling fence with one bad folder. That is a reading, and the simulator is weak here: it met neither gap.
+
+### What is now called a limit
+
+| limit | is it impossible? |
+| --- | --- |
+| A crash beside a bare majority of the keepers | Yes, if a majority may confirm at once and one folder may come back old. Both are choices. Plain raft trusts its disks, and goes on. Two keepers of four are no majority, so that case needs no proof. |
+| A call that no survivor has heard of, and a withdrawal likewise | Yes. The two runs cannot be told apart. |
+| The same for a mirrored member, at 2.4 s | **Only under rule 26.4,** which begins a lease anew at a failover. Renewals at the standby would end it in time, and were not built. The earlier contract promised 2 s. |
+| Over ten more failovers of a shard while most keepers cannot write | Some bound must exist. For planned moves it need not. |
+| A burst whose keys take 2 s to read | Yes. For a burst of calls that all wait, this design gives out sooner than it must, as its file says. |
+
+### Rules that promise less
+
+| rule | change |
+| --- | --- |
+| 12.6 | A known issue became a condition of the 2 s. `TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner`, which was marked as failing, has no successor as strict. |
+| 13.2 | Stricter for a withdrawal that a standby has missed. But with rule 12.7 gone, a wait that only the coordinators kept can make a healthy member the victim, though its call was withdrawn. It used to cost only its own transaction. |
+| 17.10 | New. A dead client's locks can last 1.85 s in place of 1.5, at an overloaded owner or over a slow route. That is still within rule 12's 2 s. |
+| 24.3 | The limit of three yields does not hold for a long queue. Both checkers follow. |
+
+Rules 9.7, 9.8, 10.3 and 17.8 lost exceptions.
+
+### Checkers
+
+`lab/check` is stricter about calls that wait for a standby. The oracle of `lab/sim` is stricter about refusals and about victims under `keep-gaps`. It allows more in these cases:
+
+| it allows | why that is right |
+| --- | --- |
+| a verdict through a wait of an earlier epoch, of any age, if the holder is still in its way and its client has had a fault | Rule 13.2. Such an edge is exempt from rule 13.1's "all at once", so this is the widest of them. |
+| a fourth yield to a queue, and a doubt of 1.85 s | Rules 24.3 and 17.10. It takes the owner's word that a lease is stretched, which only a unit test checks. |
+| a cycle through a call that has failed in its client | That call waits for nobody. A new check makes sure that it has failed. |
+| an `Attach` that loses to a late request of an earlier one | Rule 27.7. |
+| a reservation inside an awaited range that itself only queues | Rule 4.7. |
+
+### Tests
+
+| test | verdict |
+| --- | --- |
+| `TestTwoOfThreeServeAgainAfterARestartBesideTheLastNewcomer`, and its twin for five | Both were marked as failing, and now assert the wait. That is the first limit above, and no fix. |
+| `TestAStopAtTheLastEpochThatCanBeOpenedAbortsNobody` | Its successor stops at epoch 80, since a drain can go no further. It passes unmarked. |
+| Two planted bugs in the membership rules | A spelled-out test catches them, where the search did. That shows that the rule is there, and no longer that it is needed. |
+| `TestACycleThroughALostWait…`, `TestARangeDisplacesNoKeyOfALaterCall`, `TestAskingAgainIsGranted…` | Their successors ask for more: a true verdict, and no false `ErrLimit`. |
+| `TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce`, `TestACallFailsIfItsShadowIsRefused`, `TestANodeThatHearsNothing…` | As exact, about the new messages. |
+| `TestEveryPromiseHolds` | More of its seeds idle, after it missed its floor of idlers. No promise had failed, and the floor is the same. |
+| The rest | Renamed, or following renamed code, with the same assertions. |
