@@ -32,8 +32,10 @@ end $$;
 -- PostgreSQL calls it again with the row that it has then locked.
 create or replace function rowlock_open_one(top regclass, relation oid, place tid, key text, written bigint, mine bigint) returns bigint language plpgsql as $$
 begin
-    return case when written > mine then @home@.rowlock_fence(written, mine, true) -- before a constraint can object to what a later holder has written
-        when current_setting('rowlock.new_key', true) <> '' then mine -- the id has a second row, which the guard is to refuse
+    if written > mine then -- before a constraint can object to what a later holder has written
+        perform @home@.rowlock_fence(written, mine, true);
+    end if;
+    return case when current_setting('rowlock.new_key', true) <> '' then mine -- the id has a second row, which the guard is to refuse
         when num_nulls(set_config('rowlock.row', concat(relation, place), true), set_config('rowlock.key', key, true),
             set_config('rowlock.written', coalesce(written, 0)::text, true), set_config('rowlock.checked', top::oid::text, true)) = 0 then mine end;
 end $$;
