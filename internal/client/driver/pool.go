@@ -21,6 +21,8 @@ const (
 	// One that holds everybody up may never get so far, since its callers run and its writes are made between its turns.
 	// So the share is lower wherever each driver would still have enough pending calls to fill its packets.
 	mostBusyInACrowd, crowd = 0.5, 4 * mostGathered
+	// With cores to spare, a driver gets so many transactions a second. More go round in ever larger batches, and wait for one another.
+	rateAtEase = 10_000
 	// That is thousands of turns at a busy driver, and yet a rise in load is met before any wait is long.
 	reviewEvery = wire.LongAfter
 	// Each is one more link at every node, and a machine of 32 cores would use no more.
@@ -31,7 +33,7 @@ const (
 // each with its own id, links and leases, and a transaction stays with one for life. They share one ration of lock memory.
 //
 // Messages that are spread over more links share fewer packets and wake more threads. So all transactions
-// go to the first driver for as long as that keeps up. One that is out of use sends nothing.
+// go to the first driver for as long as that keeps up, unless cores stand idle. One that is out of use sends nothing.
 type Pool struct {
 	// Pending returns how many calls wait for the service. It may be replaced before the first transaction.
 	Pending func() int64
@@ -43,6 +45,8 @@ type Pool struct {
 	all      []*Driver
 	reviewed clock.Time
 	closed   bool
+
+	begun, begunBefore uint64 // transactions, by this review and by the last
 }
 
 // Start returns once a seed has answered, or all have failed.
@@ -94,6 +98,7 @@ func (p *Pool) KeepOneDriver() { p.nextReview.Store(math.MaxInt64) }
 // Pick returns the driver for the nth transaction.
 func (p *Pool) Pick(n uint64, now clock.Time) *Driver {
 	if int64(now) >= p.nextReview.Load() && p.mu.TryLock() {
+		p.begun = n
 		p.review(now)
 		p.mu.Unlock()
 	}
@@ -115,7 +120,16 @@ func (p *Pool) review(now clock.Time) {
 	}
 	// The callers need cores too, and more of them than the drivers do.
 	most := min(max(runtime.GOMAXPROCS(0)/2, 1), maxDrivers)
-	p.use(min(driversFor(float64(worked)/float64(elapsed), p.Pending()), most))
+	p.use(min(max(driversFor(float64(worked)/float64(elapsed), p.Pending()), p.driversAtEase(elapsed, now)), most))
+}
+
+func (p *Pool) driversAtEase(elapsed time.Duration, now clock.Time) int {
+	n := 1 + int(float64(int64(p.begun-p.begunBefore))/elapsed.Seconds()/rateAtEase)
+	p.begunBefore = p.begun
+	if first := p.all[0]; n <= 1 || !first.config.Spin || first.readers == nil {
+		return 1
+	}
+	return min(n, transport.RoomForGroups(len(p.all), now))
 }
 
 func driversFor(busyCores float64, pending int64) int {

@@ -2,6 +2,8 @@
 
 package transport
 
+import "rowlock/internal/clock"
+
 // A Group has each connection read by its own goroutine on this system.
 type Group struct{ step Step }
 
@@ -19,3 +21,6 @@ func (g *Group) Spin() {}
 
 // Help does nothing here.
 func (*Group) Help() (more bool) { return false }
+
+// RoomForGroups returns 0, since nothing spins here.
+func RoomForGroups(int, clock.Time) int { return 0 }

@@ -95,6 +95,15 @@ func lookoutsFor(readsPerSecond, busyCores float64, cores int) int {
 	return n
 }
 
+// RoomForGroups returns how many Groups a client may use in all to shorten its waits, if it has so many that spin.
+// That takes lookouts and idle cores, and they keep only a few readers at work.
+func RoomForGroups(has int, now clock.Time) int {
+	if runtime.GOMAXPROCS(0) < mostLookouts*coresPerSpinner || !idleCores.areEnough(now) {
+		return 0
+	}
+	return mostLookouts + 1 - (int(lookouts.groups.Load()) - has)
+}
+
 func (r *roster) keepWatch(n int) {
 	w, err := newWatch()
 	if err != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,28 @@ func TestAProcessHasLookoutsOnlyIfItIsBusyAndHasCoresToSpare(t *testing.T) {
 	} {
 		if n := lookoutsFor(c.reads, c.busy, c.cores); n != c.want {
 			t.Errorf("%s: %d lookouts, want %d", name, n, c.want)
+		}
+	}
+}
+
+func TestAClientHasRoomForMoreGroupsOnlyAmongIdleCoresAndFewOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for range 3 {
+		newGroup(t).Spin()
+	}
+	for name, c := range map[string]struct {
+		idle             bool
+		cores, has, want int
+	}{
+		"alone":         {true, 16, 3, 4},
+		"beside others": {true, 16, 1, 2},
+		"few cores":     {true, 8, 3, 0},
+		"cores in use":  {false, 16, 3, 0},
+	} {
+		setIdleCores(t, c.idle)
+		runtime.GOMAXPROCS(c.cores)
+		if n := RoomForGroups(c.has, clock.Now()); n != c.want {
+			t.Errorf("%s: room for %d, want %d", name, n, c.want)
 		}
 	}
 }
