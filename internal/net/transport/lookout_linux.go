@@ -25,6 +25,7 @@ const (
 	// It takes so many reads a second to have one lookout, and twice as many more for each further one.
 	readsForLookout = 10_000
 	mostLookouts    = 3 // five gained nothing more
+	leastCores      = 8 // on four, a lookout took up to half as much CPU again, and left the p99
 	// A thread that has a lookout to run never asks the runtime about the process's other sockets. So some must still run out of work.
 	mostOfCores = 0.7
 )
@@ -89,7 +90,7 @@ func (r *roster) review(had int) int {
 // lookoutsFor returns all that are needed, or none. Too few are seldom looking, and are slower than the runtime.
 func lookoutsFor(readsPerSecond, busyCores float64, cores int) int {
 	n := int(min((readsPerSecond/readsForLookout+1)/2, mostLookouts))
-	if n*coresPerSpinner > cores || busyCores+float64(n) > mostOfCores*float64(cores) {
+	if max(n*coresPerSpinner, leastCores) > cores || busyCores+float64(n) > mostOfCores*float64(cores) {
 		return 0
 	}
 	return n

@@ -18,9 +18,9 @@ func TestAProcessHasLookoutsOnlyIfItIsBusyAndHasCoresToSpare(t *testing.T) {
 		cores, want int
 	}{
 		"quiet":         {5_000, 1, 32, 0},
-		"busy":          {15_000, 1, 4, 1},
+		"busy":          {15_000, 1, 8, 1},
 		"very busy":     {500_000, 10, 32, mostLookouts},
-		"few cores":     {15_000, 0.5, 3, 0},
+		"few cores":     {15_000, 0.5, 7, 0},
 		"too few would": {60_000, 1, 8, 0},
 		"cores in use":  {15_000, 22, 32, 0},
 	} {
