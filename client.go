@@ -18,7 +18,7 @@ import (
 )
 
 // A Client talks to one cluster. It is safe for concurrent use, and one is enough for a process.
-// When one core cannot keep up with its transactions, it spreads new ones over more, each with its own connections.
+// When one core cannot keep up with its transactions, or it is busy and cores stand idle, it spreads new ones over more, each with its own connections.
 // Their ids then differ in TxnID.Client too.
 type Client struct {
 	drivers   *driver.Pool

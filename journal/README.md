@@ -109,6 +109,7 @@ These entries were written for the present core.
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [spinning](spinning.md) | where the night's slowest 1% went; busy nodes and clients keep threads awake while cores are free |
 | [riding-releases](riding-releases.md) | on a busy link a release shares the next request's packet |
+| [pumps](pumps.md) | threads of the client's own save CPU and lose on the tail; one busy client gets four drivers |
 | [spinning-as-a-switch](spinning-as-a-switch.md) | replaced: a simpler spin, which halved the median and left the p99 |
 | [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
 | **Users and operators** | |

@@ -87,3 +87,19 @@ The present standby counts for three quarters of its load, or noise would replac
 - **The client's collector.** With 13,000 callers parked it scans 75 MB of stacks, and for 25 to 60 ms everyone in that process is late. The runs with a bad second are those in which the generator began its transactions late.
 - **The first 100 ms.** A holder yields only once its shard is away, so until then 0.3% of a second's bystanders wait for one.
 - **A full machine.** At 56,000 a second, eight cores are over nine tenths busy before the fault. The pile makes every call dearer, in the client and the nodes, and no pace recovered from that. One later run, with a cheaper client, did: its worst second had 57 ms.
+
+## Measured again
+
+The calm p99 has since fallen to 1.0 to 1.4 ms, and the worst second has not, so **the goal is now missed at 40,000 a second too.** These are three runs each on 32 quiet cores, after [the heirs' storm](bugs/an-heir-storms-the-coordinators-while-it-waits.md) was ended.
+
+| | the others' worst second, ms | over their calm p99 |
+| --- | --- | --- |
+| a kill at 40,000 a second | 11.6, 4.9, 5.7 | 10.9, 4.2, 4.5 |
+| a pause | 8.6, 9.0, 18.7 | 8.5, 6.6, 13.4 |
+| a pause at 50,000 | 17.2, 16.9, 12.8 | 6.3, 8.4, 7.7 |
+| that with `GOGC=400` in all processes | 26.2, 26.0, 16.8 | 18.5, 17.4, 14.9 |
+
+On eight cores the collector is the whole cause. A parked transaction keeps about 5 KB of heap, of which 3 are the client's, so a pile brings on a collection, and that took 100 ms.
+Nearly all slow bystanders fell within it. Their worst second had 28 to 58 ms at 28,000 a second. With `GOGC=400` no collection met the pile, and it had 4.4 to 6.7 ms at 34,000, which is under four times the calm p99.
+
+On 32 cores that setting did not help, and the generator itself began transactions up to 29 ms late. That machine was new, so the first touch of its memory is a suspect. It was not traced.

@@ -117,7 +117,7 @@ In one round the host took about three cores. Spinning ended by itself: the node
 ## The CPU
 
 A spinning node works for about 28 µs of a transaction, half of that in writes. The rest is looking. In the generator each lookout adds 28 µs.
-Sleeping does not give that back, since wake-ups take its place. What would is larger batches, and so longer waits. The p99 was put first.
+Sleeping does not give that back, since wake-ups take its place. What would is larger batches, and so longer waits. The p99 was put first. [Pumps](pumps.md) were a second try.
 
 ## What it cost in the night, once it was on by default
 

@@ -30,8 +30,8 @@ The benchmark spares etcd's leader, so the runs with 9.5 and 45 ms killed the se
 - The first move for load comes 10 s after a cluster forms, which with `--duration 16s` is within 0.2 s of the kill. It is not needed for the bug: without such moves a noisy run at 40,000 a second gave 258 ms.
 
 **Fix.** [The replay follows the client's round trips, and standbys go by load](../pacing-a-pile.md). The transactions that failed had [another cause](an-overload-ended-runs-wait-after-a-yield.md).
-At 40,000 a second on 16 quiet cores the worst second is now 3 to 5.4 times the calm p99, after a kill, a pause or the loss of a zone.
+At 40,000 a second on 16 quiet cores the worst second was then 3 to 5.4 times the calm p99, after a kill, a pause or the loss of a zone.
 
-**Still open.** At 50,000 a second from one process it is 7 to 15 times, which is 13 to 42 ms. A machine that is nine tenths busy before the fault may not work the pile off while that load lasts. [A rolling restart](a-rolling-restart-at-full-load-refuses-calls.md) has met that too.
+**Still open.** The calm p99 has fallen since. [On 32 cores](../pacing-a-pile.md#measured-again) the worst second is 4 to 13 times that at 40,000 or 50,000 a second from one process, which is 5 to 19 ms. A machine that is nine tenths busy before the fault may not work the pile off while that load lasts. [A rolling restart](a-rolling-restart-at-full-load-refuses-calls.md) has met that too.
 
 **Test.** `TestAPileTakesOnlyWhatItsHeirHasToSpare` in `lab/sim/world/pile_test.go`, and `TestABusyShardsStandbyIsTheLeastBusyNode`. The open case has none: it is a matter of time, on more cores than a test has.
