@@ -28,7 +28,7 @@ One process went round the variants, 0.45 s each and nine times, on a busy virtu
 | every one reads, and the small room is 1,500, not 3,000 | 0.61 |
 
 A goroutine that is woken runs next on its waker's core, but only the last one. The other 15 chains stood behind up to 128 refused callers.
-And a helper that found the turn taken slept with the reader's mutex. Having every caller read gained nothing by itself, so it is one in four.
+And a helper that found the turn taken slept with the reader's mutex. A later round gave 0.56 to 0.62 with one reader in 2, 4 or 8, rooms of 700 to 2,500 and windows of up to 4,096. So it is one in eight.
 
 These ran in turn on 32 quiet cores, three times each. The surges lasted 5 and 4 s, and their first piles count.
 
@@ -37,6 +37,7 @@ These ran in turn on 32 quiet cores, three times each. The surges lasted 5 and 4
 | one process on six cores | 0.39, 0.40, 0.40 | 0.71, 0.60, 0.62 |
 | seven processes at a one-core owner, by [surge.sh](figures/surge.sh) | 0.90, 0.82, 0.86 | 0.90, 1.23, 1.16 |
 
+Over 20 s on the busy machine, one process completed 0.59 and 0.54 of peaks of 275,000 and 312,000, and its generator fell 22 and 28 s behind.
 That owner's peak varied from 189,000 to 309,000 a second between the runs, which explains a ratio above 1.
 
 ## After a stall

@@ -81,6 +81,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [An heir storms the coordinators while it waits for the old lease to end](an-heir-storms-the-coordinators-while-it-waits.md) |
 |  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |
 |  | [The clients of a zone that comes back send their whole pile at once](a-zone-that-returns-dumps-its-pile.md) |
+|  | [A client that came late after a move was told that its shard had lost its state](a-late-client-was-told-that-its-shard-had-lost-its-state.md) |
 |  | [A process with seconds of work in its run queue lost its leases](a-long-run-queue-cost-a-client-its-leases.md) |
 |  | [An owner that stalls grants an overloaded key to callers who can no longer commit](a-stalling-owner-grants-a-hot-key-too-late.md) |
 |  | [A killed Attach lengthened the grace of another victim of its client](a-killed-attach-lengthened-another-victims-grace.md) |

@@ -40,7 +40,7 @@ func (n *newcomer) LetIn() {
 // GiveWay is for a caller that has been refused. Such callers can fill the run queues, where the admitted ones would wait
 // behind them at every step. So every few of them read the replies, whose callers then run next on that core.
 func (d *Driver) GiveWay() {
-	const helpsOneIn, yieldsOneIn = 4, 256
+	const helpsOneIn, yieldsOneIn = 8, 256
 	n := rand.N(yieldsOneIn)
 	if n%helpsOneIn == 0 {
 		d.refusing.Store(true)
