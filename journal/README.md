@@ -199,6 +199,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
+| [runs-of-the-second-core](runs-of-the-second-core.md) | history: its figures against the first version and the peers, and its failovers on separate machines |
 | [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |

@@ -39,7 +39,7 @@ So the pace stays at 1.5. What is wanted is a quick replay at a shard's *new* ow
 
 ## The table, and one machine that stalled
 
-[The table](../docs/performance.md#a-failover) is of 4927f12 with a first form of [the second gate](hotspots.md), on 12 four-core virtual machines. The two fixes below came later.
+[The table](runs-of-the-second-core.md#a-failover) is of 4927f12 with a first form of [the second gate](hotspots.md), on 12 four-core virtual machines. The two fixes below came later.
 
 Thirteen of its 45 runs had a stall of up to 1.1 s, each at one and the same generator. That one also samples the nodes and probes the lost shards, so we suspected those.
 But when we dealt the roles the other way round the stalls stayed with the machine, and one lasted 3 s in a run in which no owner failed. Three of the thirteen began before the fault.

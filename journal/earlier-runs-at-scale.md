@@ -151,7 +151,7 @@ These runs are from before [coordinators were named](named-coordinators.md). The
 One-core owners, three coordinators of their own, and 16 four-core generators. The callers grow with the owners: even traffic is `uniform` with 2,048 for each, and skewed is `day` on 64 tables with 128 and no hold.
 Two runs of 6 s each, at the code of d462e60; machines were being added to the network meanwhile.
 
-![Throughput by owner machines](../docs/figures/scaling.svg)
+![Throughput by owner machines](figures/second-core/scaling.svg)
 
 | owners | 2 | 4 | 8 | 16 | 32 |
 | --- | --- | --- | --- | --- | --- |

@@ -76,7 +76,7 @@ What a settlement can still do to bystanders is [at its end](herds.md), which is
 
 ## On a rough night
 
-[These workloads](../docs/performance.md#traffic-that-goes-wrong) stopped the baseline, `e2effa3`, and the first version, `3df8beb`. Each ran in turn with `5833f33`, three times, on a quiet 32-core virtual machine with nothing pinned. Every run is shown.
+[These workloads](../lab/README.md#workloads-that-go-wrong) stopped the baseline, `e2effa3`, and the first version, `3df8beb`. Each ran in turn with `5833f33`, three times, on a quiet 32-core virtual machine with nothing pinned. Every run is shown.
 
 | | `e2effa3` | `5833f33` beside it | `3df8beb` | `5833f33` beside it |
 | --- | --- | --- | --- | --- |
