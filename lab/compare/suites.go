@@ -114,7 +114,7 @@ func nodeSuite() Suite {
 	const node = "uniform --nodes 1 --callers 2048" + brief
 	return Suite{"node", []trial{
 		{name: "one-core", systems: "rowlock previous", args: node, cores: oneCore, shown: throughput},
-		{name: "200-clients", systems: "rowlock previous", args: node + " --clients 200", cores: fourCores, shown: throughput},
+		{name: "200-clients", systems: "rowlock previous", args: node + " --clients 200", cores: fourAndRest, shown: throughput},
 		{name: "one-table", systems: "rowlock previous", args: node + " --tables 1", cores: pinning{servers: 4, generators: 10}, shown: throughput},
 	}, []target{
 		overPrevious("one-core", "txn_per_s").least(4), overPrevious("one-core", "client_cpu_per_txn_us").most(0.5),
