@@ -173,7 +173,7 @@ func streamSuite() Suite {
 func deadlocksSuite() Suite {
 	return Suite{"deadlocks", []trial{
 		{name: "rings", systems: "rowlock previous", args: "rings" + brief, shown: rings},
-		{name: "ring-1000", systems: "rowlock previous", args: "rings --ring-size 1000 --rings 1 --stagger 0" + brief, shown: rings},
+		{name: "ring-1000", systems: "rowlock previous", args: "rings --ring-size 1000 --rings 2 --stagger 0 --duration 4s --warmup 1s", shown: rings},
 		{name: "herd", systems: "rowlock previous", args: "herd --rings 20 --duration 5s --warmup 1s", shown: rings + " herd_stall_us bystander_p99_us failed"},
 	}, []target{
 		ours("rings", "ring_max_us").most(2e6), ours("ring-1000", "ring_max_us").most(2e6), ours("herd", "ring_max_us").most(2e6),
