@@ -87,7 +87,10 @@ func (c *Comparison) plan(t trial, system, seed string, round figures) run {
 }
 
 // A pinning gives the servers the first cores, and the generators the last. With none, both share all.
-type pinning struct{ servers, generators int }
+type pinning struct {
+	servers, generators int
+	oneEach             bool // each server gets one of those cores
+}
 
 // of gives the servers at most half of a small machine.
 func (p pinning) of(all cores.Set) (servers, generators cores.Set) {
@@ -104,7 +107,7 @@ func (r run) measure(ctx context.Context) (figures, error) {
 		return r.onCluster(ctx, r.generateApart)
 	}
 	servers := r.servers.String()
-	if r.coreEach {
+	if r.cores.oneEach {
 		servers = strings.ReplaceAll(servers, ",", "/")
 	}
 	return r.figuresOf(ctx, append(r.argv, "--server-cores="+servers, "--generator-cores="+r.generators.String()))

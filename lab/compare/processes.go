@@ -3,6 +3,7 @@ package compare
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,8 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/lab/bench"
+	"rowlock/lab/cores"
+	"rowlock/lab/local"
 )
 
 // onCluster is for runs with several client processes. It goes through "rowlock up", so that each version starts its own nodes.
@@ -33,10 +36,27 @@ func (r run) onCluster(ctx context.Context, measure func(ctx context.Context, ad
 	for lines.Scan() {
 		var addr string
 		if _, err := fmt.Sscanf(lines.Text(), "seed %s", &addr); err == nil {
+			if err := r.dealCores(filepath.Join(dir, "nodes", "cluster.json")); err != nil {
+				return nil, err
+			}
 			return measure(ctx, strings.TrimSuffix(addr, ","), dir)
 		}
 	}
 	return nil, errors.New("the cluster did not start")
+}
+
+// dealCores gives each of the listed nodes a core of its own, if the trial asks for that.
+func (r run) dealCores(list string) error {
+	if !r.cores.oneEach {
+		return nil
+	}
+	var cluster struct{ Nodes []local.Node }
+	raw, err := os.ReadFile(list)
+	err = errors.Join(err, json.Unmarshal(raw, &cluster))
+	for i, node := range cluster.Nodes {
+		err = errors.Join(err, cores.Set{r.servers[i%len(r.servers)]}.Pin(node.PID))
+	}
+	return err
 }
 
 // start runs a command in the background, and returns the lines that it prints.

@@ -73,6 +73,9 @@ func (t trial) describe() string {
 	if t.cores != (pinning{}) {
 		text += fmt.Sprintf("; cores: %d for servers, %d for clients", t.cores.servers, t.cores.generators)
 	}
+	if t.cores.oneEach {
+		text += "; a core for each server"
+	}
 	for _, system := range slices.Sorted(maps.Keys(t.callers)) {
 		text += fmt.Sprintf("; %s with --callers %d", system, t.callers[system])
 	}

@@ -21,7 +21,6 @@ type trial struct {
 	callers             map[string]int // in a closed loop, the number that suited each system best in the suite "tuning"
 	peak                string         // the trial whose rate is given as --peak
 	cores               pinning
-	coreEach            bool // each server gets one of its cores
 
 	// These run on a cluster of so many nodes.
 	processes int // generators
@@ -45,6 +44,7 @@ var (
 	fourCores   = pinning{servers: 4, generators: 16}
 	oneAndRest  = pinning{servers: 1, generators: 28}
 	fourAndRest = pinning{servers: 4, generators: 28}
+	fourApart   = pinning{servers: 4, generators: 28, oneEach: true}
 )
 
 // Standard are the suites that give the figures of docs/performance.md.
@@ -124,9 +124,9 @@ func nodeSuite() Suite {
 
 func uniformSuite() Suite {
 	return Suite{"uniform", []trial{
-		{name: "uniform", systems: "rowlock previous baseline redis postgres-advisory", args: "uniform --callers 2048" + brief, cores: fourAndRest, shown: throughput,
-			callers: map[string]int{"redis": 512, "postgres-advisory": 32}},
-		{name: "processes", systems: "rowlock", args: "uniform --clients 1 --callers 768" + brief, processes: 7, nodes: 4, cores: fourAndRest, shown: throughput},
+		{name: "uniform", systems: "rowlock previous baseline redis postgres-advisory", args: "uniform --callers 2048" + brief, cores: fourApart, shown: throughput,
+			callers: map[string]int{"rowlock": 4096, "postgres-advisory": 32}},
+		{name: "processes", systems: "rowlock", args: "uniform --clients 1 --callers 768" + brief, processes: 7, nodes: 4, cores: fourApart, shown: throughput},
 	}, []target{
 		{what: "from one process, txn/s over Redis's", figure: "uniform/rowlock/txn_per_s", over: "uniform/redis/txn_per_s", atLeast: 8},
 		{what: "from seven", figure: "processes/rowlock/txn_per_s", over: "uniform/redis/txn_per_s", atLeast: 10},
@@ -147,8 +147,8 @@ func hotSuite() Suite {
 // tuningSuite shows how many callers suit each system.
 func tuningSuite() Suite {
 	return Suite{Name: "tuning", trials: slices.Concat(
-		pinned(fourAndRest, series("uniform", "postgres-advisory", "uniform"+brief+" --callers", "txn_per_s", 16, 32, 64, 128)),
-		pinned(fourAndRest, series("uniform", "rowlock previous redis", "uniform"+brief+" --callers", "txn_per_s", 256, 512, 2048, 8192)),
+		pinned(fourApart, series("uniform", "postgres-advisory", "uniform"+brief+" --callers", "txn_per_s", 16, 32, 64, 128)),
+		pinned(fourApart, series("uniform", "rowlock previous redis", "uniform"+brief+" --callers", "txn_per_s", 512, 2048, 4096, 8192)),
 		pinned(fourCores, series("hot", "rowlock previous redis postgres-advisory", "hot"+brief+" --callers", "txn_per_s", 32, 128, 256, 512)))}
 }
 
@@ -255,8 +255,8 @@ func shardedSuite() Suite {
 		{"peak", "--keys 1 --callers 400"}, {"peak-30-keys", "--callers 400"}} {
 		args := "uniform --tables 1 --clients 200 " + load[1] + brief
 		s.trials = append(s.trials,
-			trial{name: "whole-" + load[0], systems: "rowlock", args: args, shown: throughput, cores: fourCores, coreEach: true},
-			trial{name: "sharded-" + load[0], systems: "rowlock", args: args + " --sharded", shown: throughput, cores: fourCores, coreEach: true})
+			trial{name: "whole-" + load[0], systems: "rowlock", args: args, shown: throughput, cores: fourApart},
+			trial{name: "sharded-" + load[0], systems: "rowlock", args: args + " --sharded", shown: throughput, cores: fourApart})
 	}
 	return s
 }
