@@ -87,6 +87,9 @@ func (r run) generateApart(ctx context.Context, addr, dir string) (figures, erro
 	}
 	running.Wait()
 	merged, err := r.figuresOf(ctx, slices.Concat(r.command, []string{"merge"}, files))
+	if stolen, ok := merged["stolen_cores"]; ok {
+		merged["stolen_cores"] = stolen / bench.Number(len(shares)) // each has counted the same machine
+	}
 	return merged, errors.Join(append(errs, err)...)
 }
 
