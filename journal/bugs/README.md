@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
@@ -76,6 +77,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [An unfinished request ended a shadow, and so hid a cycle](an-unfinished-request-ended-a-shadow.md) |
+|  | [A single request that named a stream's transaction panicked in its handler](a-single-request-for-a-streams-transaction-panicked.md) |
 |  | [A hand-over lost what its witness had missed](a-hand-over-lost-what-its-witness-had-missed.md) |
 |  | [A thousand client processes that share eight cores with their nodes complete nothing](a-thousand-client-processes-on-eight-cores-collapse.md) |
 |  | [An heir storms the coordinators while it waits for the old lease to end](an-heir-storms-the-coordinators-while-it-waits.md) |

@@ -43,16 +43,24 @@ func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 	}
 	s.Restore(h, a.Call, a.retry().Displaced)
 	changed = s.Undo(h, a.Call, a.Call, nil)
-	for s.looks = 0; h.floor < a.floor() && s.looks < mostLooks; {
-		first, last := h.floor, a.floor()-1
+	s.looks = 0
+	changed = s.absorbCalls(h, Keys, &h.floor, a.floor()) || changed
+	for spans := a.retry().Returned; len(spans) >= 2; spans = spans[2:] {
+		first := max(spans[0], a.floor())
+		changed = s.absorbCalls(h, Explicit, &first, spans[1]) || changed
+	}
+	return changed
+}
+
+// absorbCalls advances next towards end, for as far as a request's looks go.
+func (s *Store) absorbCalls(h *Holding, form Form, next *uint64, end uint64) (changed bool) {
+	for *next < end && s.looks < mostLooks {
+		first, last := *next, end-1
 		if from, to := h.calls(first, last); to-from > absorbedAtOnce {
 			last = h.records[from+absorbedAtOnce].call
 		}
-		changed = s.make(h, Change{op: opAbsorb, first: first, last: last}, 0) || changed
-		h.floor = last + 1
-	}
-	for _, call := range a.retry().Returned {
-		changed = s.looks < mostLooks && s.make(h, Change{op: opAbsorb, form: Explicit, first: call, last: call}, 0) || changed
+		changed = s.make(h, Change{op: opAbsorb, form: form, first: first, last: last}, 0) || changed
+		*next = last + 1
 	}
 	return changed
 }

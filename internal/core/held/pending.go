@@ -32,24 +32,27 @@ func (r *Retry) clone() (own *Retry, size int64) {
 	return own, size
 }
 
-// mostPending bounds the ranges that one refusal looks at.
+// mostPending bounds the ranges that one refusal looks at. It names the last of them in any case, so that the next gets further.
 const mostPending = 256
 
 func (a *Ask) hasReturned(call uint64) bool {
-	_, listed := slices.BinarySearch(a.retry().Returned, call)
-	return call < a.floor() || listed && call != a.Call
+	boundsPassed, _ := slices.BinarySearch(a.retry().Returned, call+1)
+	return call < a.floor() || boundsPassed%2 == 1 && call != a.Call
 }
 
 // PendingRanges returns the calls whose ranges would absorb something that h has or a wants, if they were known to have returned.
 func (h *Holding) PendingRanges(a *Ask) (calls []uint64) {
-	left := min(sum(&h.tally.ranges)-len(h.coarse), mostPending)
+	left, looks := sum(&h.tally.ranges)-len(h.coarse), 0
 	from, to := h.calls(a.floor(), math.MaxUint64)
-	for i := to - 1; i >= from && left > 0 && !h.Table.ID.IsSharded(); i-- {
+	for i := to - 1; i >= from && left > 0 && looks < mostPending && !h.Table.ID.IsSharded(); i-- {
 		r := h.records[i]
 		if r.form != Explicit {
 			continue
 		}
-		if left--; !a.hasReturned(r.call) && r.wouldAbsorb(a) {
+		if left--; a.hasReturned(r.call) {
+			continue
+		}
+		if looks++; looks == mostPending || r.wouldAbsorb(a) {
 			calls = append(calls, r.call)
 		}
 	}

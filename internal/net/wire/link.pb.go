@@ -628,7 +628,7 @@ type Request struct {
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a range's LOCK, and the UNDO of its call: what its latest refusal gave.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	// Those of the calls that its refusals have asked about which have returned, ascending. What holds below the floor holds for them.
+	// Spans of returned calls around those that its refusals have named, ascending: the first of each, and the one after its last. They count as below the floor.
 	Returned []uint64 `protobuf:"varint,63,rep,packed,name=returned,proto3" json:"returned,omitempty"`
 	Room     Room     `protobuf:"varint,61,opt,name=room,proto3,enum=rowlock.wire.Room" json:"room,omitempty"`
 	// With COUNT: a bit for the index of each writing mode that open calls name.

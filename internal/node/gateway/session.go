@@ -181,6 +181,8 @@ func (g *Gateway) renew(ctx context.Context, handle string) (*session, error) {
 	s, err := g.sessions.find(ctx, handle)
 	if err != nil {
 		return nil, err
+	} else if s.stream != nil { // it is remembered only for that stream
+		return nil, errUnknown
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -181,6 +181,15 @@ func TestAStreamRefusesABadCommandAndCarriesOn(t *testing.T) {
 	s.do(validateOf(1))
 }
 
+func TestASingleRequestThatNamesAStreamsFailedTransactionIsRefused(t *testing.T) {
+	t.Parallel()
+	locks, table := sharedLocks(t), newTable()
+	s := openStream(t, locks)
+	s.do(lockIn(1, table, 1))
+	s.want(s.send(&pb.Command{Txn: 1, Request: &pb.Command_Abandon{}}), connect.CodeAborted)
+	wantCode(t, second(locks.Lock(soon(t), exclusive(s.name+"/1", table, 1))), connect.CodeAborted)
+}
+
 func TestAStreamsLeasesLastForAsLongAsItsCallerSpeaks(t *testing.T) {
 	t.Parallel()
 	s, table := openStream(t, sharedLocks(t)), newTable()

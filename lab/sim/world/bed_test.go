@@ -21,6 +21,7 @@ type bed struct {
 	messages, bytes int
 	waits, locks    int
 	refusals        int
+	longestRequest  int
 	seq             uint64
 	broken          []time.Duration // from each ring's closing call to a victim's error
 	onVerdict       func(*Node, *Client)
@@ -66,6 +67,7 @@ func (d *bed) slowFailovers() {
 }
 
 func (d *bed) Requested(_ *Client, r *wire.Request) {
+	d.longestRequest = max(d.longestRequest, r.SizeVT())
 	if r.Op == wire.Op_LOCK {
 		d.locks++
 	}

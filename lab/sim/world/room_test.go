@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -527,4 +528,43 @@ func TestARangeThatWaitsToDisplaceOutlivesARollbackOfThoseKeys(t *testing.T) {
 	if d.run(time.Second); *outcome != nil || d.entries(x, 3) != 4 {
 		t.Errorf("%d entries are left: %v", d.entries(x, 3), *outcome)
 	}
+}
+
+// lockInsideRanges asks for keys that fit only inside so many ranges. A call that waits comes before each of the first few.
+// The calls of an attached transaction have long numbers, of which a full frame has room for few.
+func lockInsideRanges(t *testing.T, ranges, waits int) {
+	d := newBedWithStandbys()
+	d.prepared(d.Clients[1], "scan", 5)
+	x := d.begin(d.Clients[0])
+	if err := d.outcomeOf(x.attach, "scan"); err != nil {
+		t.Fatal(err)
+	}
+	d.setLimits(held.Limits{Budget: 1500})
+	d.take(d.begin(d.Clients[1]), 4, 1)
+	key := func(n int) keyspace.Key { return keyspace.Bytes(fmt.Appendf(nil, "%0100d", n)) }
+	inside := holder.Request{Table: 3, Mode: keyspace.Shared}
+	for i := range ranges {
+		if i < waits {
+			x.lock(4, keyspace.Exclusive, 1, ignore)
+		}
+		inside.Keys = append(inside.Keys, key(4*i), key(4*i+1), key(4*i+2), key(4*i+3))
+		x.launch(func(c *holder.Call) error { return c.SetRange(64, 3, keyspace.Shared, key(4*i), key(4*i+3)) })
+	}
+	d.run(time.Second)
+	_, outcome := x.launch(lockAllOf(inside))
+	if d.run(time.Second); *outcome != nil || d.longestRequest > wire.MaxRequest {
+		t.Errorf("%d ranges and %d waits: the longest request had %d bytes: %v", ranges, waits, d.longestRequest, *outcome)
+	}
+}
+
+// Rules 7.4 and 9.4.
+func TestRangesAbsorbKeysBesideAWaitHoweverManyTheyAre(t *testing.T) {
+	t.Parallel()
+	lockInsideRanges(t, 256, 1)
+	lockInsideRanges(t, 600, 20)
+}
+
+func TestRangesAbsorbKeysThoughAWaitComesBeforeEach(t *testing.T) {
+	suite.KnownIssue(t)
+	lockInsideRanges(t, 256, 256)
 }
