@@ -10,7 +10,7 @@ Ids: none (found later). State: open.
 
 With standbys a settlement no longer lengthens its owner's lease. But a mirrored transaction waits through any failover, so the default lease of clients is no protection for it. And a failover of 1.2 s leaves no room for the 0.8 s of a victim whose client fails just after it has resumed. [Seeds of the simulator](seeds-that-still-fail.md) show both.
 
-**What a fix needs.** Such a call could fail before the 2 s are over, though it may be on no cycle. That would start settlements over, against rule 26.4. Or a standby could take waits and report their edges before it may grant. Neither has been tried.
+**What a fix needs.** Such a call could fail before the 2 s are over, though it may be on no cycle. That would start settlements over, against rule 26.4. Or a standby could take waits and report their edges before it may grant. Neither has been tried. It is no physical limit, since live clients know all that they hold and ask.
 
 **Test.** `TestACycleEndsInTimeThoughItsOwnerPausesUnderTheLongestLease` in `lab/sim/world`.
 

@@ -4,48 +4,57 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-About one seed in 28,000 fails. None in these sweeps broke exclusion or a fence, or brought a transaction back. Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`.
+Every failure since `c64af51d` has been traced. One cause is left: [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+None in these sweeps broke exclusion or a fence, or brought a transaction back.
+
+Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
+the seeds from 1,000,000,000 are rich in faults that strike a cycle, and those from 2,000,000,000 lose an owner together with a waiter's client.
 
 | commit | seeds | failed | of those, late cycles |
 | --- | --- | --- | --- |
-| `257ddf8d` | 340,000, from 57000000 | 35 | 32 |
-| `99942446` | 195,000, from 58000000 | 35 | 18 |
-| `353e763b` | 150,000, from 80000000 | 13 | 7 |
-| `200f05d7` | 28,881, from 80600000 | 0 | 0 |
-| `391b7ce2` | 70,558, from 81000000 | 0 | 0 |
-| `59b8f2a3` | 116,554, from 82000000 | 4 | 1 |
-| `c64af51d` | 226,638, from 83000000 | 8 | 4 |
+| `257ddf8d` | 340,000 ordinary | 35 | 32 |
+| `99942446` | 195,000 ordinary | 35 | 18 |
+| `353e763b` | 150,000 ordinary | 13 | 7 |
+| `200f05d7` to `59b8f2a3` | 215,993 ordinary | 4 | 1 |
+| `c64af51d` | 226,638 ordinary | 8 | 4 |
+| `e592ee16` | 51,449, of the first two kinds | 2 | 1 |
+| six versions from `9adfc72d` on | 231,418, a third of each kind | 8 | 4 |
+| `f7236f12` and `387ddaf2` | 121,880, likewise | 2 | 2 |
 
-Not all of the fall since `353e763b` is the system's. The oracle has since come to allow these:
+## The causes
 
-- A wait that only failed processes knew of does not count. That is [an open bug](../lost-waits.md#what-no-protocol-can-do).
-- Nor does one that its owner has refused for the exact limit, or that an `Attach` or the end of a prepared transaction's lease has withdrawn.
-- After several faults it takes off the outage what one failover cost the cycle's own shards, 0.75 to 1.1 s. It took 1.1 s whenever any node had failed over.
-
-The seeds from 1,000,000,000 are rich in faults that strike a cycle. They found most of what was mended.
-
-## What is left
-
-These are at `c64af51d`, but for the last.
-
-| seeds | what happens |
+| seeds | cause |
 | --- | --- |
-| 83204405, 83212694, 83099540 | [A failover outlasts the cycle's 2 s](a-cycle-outlasts-a-slow-failover.md). The first two have a lease of 3 s. In the third the owner could send but not hear, and was replaced after 1.85 s. |
-| 83032938 | No owner has a wait of a dead client's `LockAll`, after two failovers. It was not traced. |
-| 83029742, 83146999 | A retry comes back over 0.5 s late: once after a shard was out of reach for 5 s, and once from a long queue. They were not traced. |
-| 83184515 | A connection to an overloaded owner stalls, and the transaction is aborted after 1.07 s, so its lease was shorter than the default. By reading, its client waits 0.9 s there before it dials again, and the oracle allows 0.6 s. |
-| 83152266 | An `Attach` loses to the delayed one of a client that has died. Rule 27.7 allows that, and the oracle does not. |
-| 82049706, at `59b8f2a3` | With little lock memory, a promotion seems to have kept one of a call's two waits in a shard. The other, which the searchers had, did not count beside it. |
+| 83204405 and 83212694 at `c64af51d`, 2212018368 at `387ddaf2`, and one more | **Open:** [a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md) |
+| 83099540 at `c64af51d` | [a deaf owner](a-deaf-owner-put-its-failover-off.md) |
+| 83032938 | [a part that would coarsen](a-part-that-would-coarsen-hid-a-cycle.md) |
+| 83029742, 83146999 | [a small backlog](a-small-backlog-crawled.md) |
+| 83184515 | [a short lease at an overloaded owner](a-short-lease-ran-out-before-an-overloaded-owner-was-dialled.md) |
+| 1200020345 at `e592ee16` | [the idle limit](the-idle-limit-counted-a-call-that-had-yet-to-return.md) |
+| 212000168 at `387ddaf2` | [a half-sent request](an-unfinished-request-ended-a-shadow.md) |
+| one each, on code that was not committed | [a resting client](a-client-rested-past-its-lease.md), [a young wait](a-young-wait-was-lost-with-the-first-searcher.md), [recalls in turn](recalled-calls-took-turns-for-half-a-minute.md), [a count](keys-freed-during-a-count-refused-a-call.md), [a killed `Attach`](a-killed-attach-lengthened-another-victims-grace.md), and [mistakes in the new rule for lost waits](../lost-waits.md#wrong-guesses) |
 
-## Older ones
+Seed 82049706 at `59b8f2a3`, where a promotion with little lock memory kept one of a call's two waits, was not mended or drawn again. [Five older ones](seeds-that-fail-and-were-not-traced.md) never got a cause.
 
-| seed | what became of it |
+## The oracle
+
+Not all of the fall since `353e763b` is the system's. The oracle allows these:
+
+- A wait that only failed processes knew of does not count. That is [a limit](../lost-waits.md#what-no-protocol-can-do), but the same allowance hides [an open bug](a-cycle-through-a-part-that-was-given-back-is-not-seen.md).
+- Nor does one that its owner has refused, or that an `Attach` or the end of a prepared transaction's lease has withdrawn.
+- After several faults it takes off the outage what one failover cost the cycle's own shards, 0.75 to 1.1 s.
+
+Five of the failures above were its own false alarms:
+
+| what it took for a fault | why it is none |
 | --- | --- |
-| 59063694 at `719a38f8` | A silent client's waiter had been mirrored, and as a victim it waited for a dead standby. [No waiter is mirrored so any more](../lost-waits.md). |
-| 58063626 at `99942446` | The oracle's fault. The call was refused while its transaction held nothing in that shard, and returned after another call had been granted there. |
-| 11434 at `ebf17b31` | Open. Two calls that span shards recall each other's parts over round trips of 0.57 s. A round takes 3 s, and rule 2.5 ends that only after 16, so no call returns for 30 s. No later sweep has drawn it again. |
-| 56140500 at `9c3ffd97` | The workload's fault: the lease of the client that attached was shorter than its round trip. |
+| An `Attach` lost to the delayed one of a dead client. | Rule 27.7. That request must have arrived meanwhile. |
+| A cycle ran through a wait that had been refused for memory. | Rule 11.4. It could not see a refusal to a client with no connection. |
+| A cycle ran through a call that had yielded, and whose client died before it returned. | That call waits for nobody. |
+| A call held up a key inside the range that it queued behind. | Rule 4.7. |
+| A lost wait met its holder again, after an epoch without that. | The cycle was real. |
 
-This file's history has the earlier ones. Those that were not traced never got a cause, and nor did [five older ones](seeds-that-fail-and-were-not-traced.md).
+Three excuses went or shrank. An abort for a lost wait needed only some path back to it, and a verdict now needs a real cycle and the right victim. Any refusal at a node ended a wait at the limit, and each now needs its own.
+Any part could make a victim under `keep-gaps`, and the verdict must now name another lock.
 
-This stays open until a sweep of 200,000 is clean.
+This stays open until a sweep of a million is clean.
