@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -196,14 +197,28 @@ func followHiddenLink(s *scene) {
 }
 
 // The second reader holds nothing, so it may not pass the writer.
-func followQueue(s *scene) {
+// queueBehindAYoungLock sets its scene again if the machine was so slow that the lock has turned long. All are then shown right behind that.
+func (s *scene) queueBehindAYoungLock() api.Waits {
 	a, _, _ := s.tablesApart()
-	_, err := s.client.Begin(rowlock.WithLabel("root")).Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
-	s.must(err)
-	s.ask(s.hold("writer", a, 8), a, 1)
-	s.awaitWaiting(1)
-	go s.client.Begin(rowlock.WithLabel("reader")).Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
-	w := s.awaitWaiting(2)
+	for first := time.Now(); ; s.awaitWaiting(0) {
+		root, writer, reader := s.client.Begin(rowlock.WithLabel("root")), s.hold("writer", a, 8), s.client.Begin(rowlock.WithLabel("reader"))
+		began := time.Now()
+		_, err := root.Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
+		s.must(err)
+		s.ask(writer, a, 1)
+		s.awaitWaiting(1)
+		go reader.Lock(s.Context(), a, rowlock.Shared, rowlock.Int(1))
+		if w := s.awaitWaiting(2); time.Since(began) < wire.LongAfter || time.Since(first) > time.Minute {
+			return w
+		}
+		for _, txn := range []*rowlock.Txn{reader, writer, root} {
+			s.must(txn.Release(s.Context()))
+		}
+	}
+}
+
+func followQueue(s *scene) {
+	w := s.queueBehindAYoungLock()
 	s.wantChains(w, "root/2 >writer/1 >>reader/0")
 	if len(w.Links) != 3 || w.Links[1].Wait.Queued || !w.Links[2].Wait.Queued {
 		s.Errorf("no holder is in the reader's way, so its wait alone is only a place in a queue: %+v", w.Links)
