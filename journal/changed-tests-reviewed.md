@@ -95,7 +95,7 @@ No change loosens a check of exclusion, fences or the bound.
 ## The changes since `e592ee16`
 
 A third model-run review, by a model that wrote none of them, read every line that left a test, a checker or the contract.
-No test was loosened to get past a regression. Four rules promise less, and the oracle allows more in six places.
+No test was loosened to get past a regression. Five rules promise less, and the oracle allows more in six places.
 It also found [two gaps in the new membership rules](bugs/a-hand-over-lost-what-its-witness-had-missed.md), which 20,600 simulated schedules had missed. One let fences fall. Both are fixed.
 
 ### The membership rules
@@ -127,6 +127,7 @@ The review found no other way to two clusters or a falling fence with one bad fo
 
 | rule | change |
 | --- | --- |
+| 11.8 | A new exception. For half a minute after an overflow, a client admits a burst of 20,000 patient callers, and not of 100,000. |
 | 12.6 | A known issue became a condition of the 2 s. `TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner`, which was marked as failing, has no successor as strict. |
 | 13.2 | Stricter for a withdrawal that a standby has missed. But with rule 12.7 gone, a wait that only the coordinators kept can make a healthy member the victim, though its call was withdrawn. It used to cost only its own transaction. |
 | 17.10 | New. A dead client's locks can last 1.85 s in place of 1.5, at an overloaded owner or over a slow route. That is still within rule 12's 2 s. |
@@ -156,4 +157,7 @@ Rules 9.7, 9.8, 10.3 and 17.8 lost exceptions.
 | `TestACycleThroughALostWait…`, `TestARangeDisplacesNoKeyOfALaterCall`, `TestAskingAgainIsGranted…` | Their successors ask for more: a true verdict, and no false `ErrLimit`. |
 | `TestARecallThatComesBetweenTwoWaitsIsHeededAtOnce`, `TestACallFailsIfItsShadowIsRefused`, `TestANodeThatHearsNothing…` | As exact, about the new messages. |
 | `TestEveryPromiseHolds` | More of its seeds idle, after it missed its floor of idlers. No promise had failed, and the floor is the same. |
+| `TestBreaksAtAFloodedOwnerWithASixthOfACoreAbortNobody` | It lost its mark, and went behind the tag `flood`. **CI no longer runs it.** |
+| Three tests of package `admission`, and one of lookouts | They follow changed bounds. Two now allow an eighth more than the room, where they were exact. |
+| `TestInspection`, a place in a queue | The review's own change. It failed if its scene took over 100 ms, after which the chain rightly differs. It now sets the scene again, and asserts the same. |
 | The rest | Renamed, or following renamed code, with the same assertions. |
