@@ -41,6 +41,7 @@ With the keys alone, and the lowest open call in whatever `PROGRESS` was sent an
 | Searchers other than the first get reports only every 20 ms. | The end of a wait for a mirrored holder goes to all at once. |
 | The shard that had been told then moved. | Streams carry it. |
 | The call had never been announced as waiting, so its end changed no progress. | A waiting call that fails always sends one. |
+| The lock on the cycle was taken only afterwards. | A `LOCK`'s floor counts as such word too. |
 | An earlier call was still out. No seed drew this. | 16 bits for the calls above the lowest. |
 
 The other design was to have the next owner restore the wait as a real shadow. That needs a new branch there, which `RESUME` would then take for locks that had survived. It was not built.

@@ -35,8 +35,9 @@ type Thin struct {
 	idCell [1]uint32 // positions in the filter
 	cells  [ShortEntries]uint32
 
-	Label          string // its user's, like the next two
+	Label          string // its user's, like the next three
 	Priority, Born int64
+	Floor          uint64
 
 	Since clock.Time
 	call  uint64

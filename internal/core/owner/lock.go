@@ -39,6 +39,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 			return
 		}
 	}
+	b.wanted.ended = max(b.wanted.ended, wire.EndedBelow(r.Floor))
 	b.lastCall, req.LeavesShadow = s.now, ss.lease > wire.DefaultLease
 	result := s.locks.Lock(b.locks, req, s.now)
 	hasNoRoom := first && result.Outcome == locktable.Refused && result.Why == held.OverMemory

@@ -337,3 +337,19 @@ func TestALostWaitThatIsOverHidesNoCycleThroughAnotherCall(t *testing.T) {
 	s.run(3 * time.Second)
 	s.wantCycleEnded(t, s.holder, s.held, 1)
 }
+
+func TestALostWaitThatIsOverMakesNoVictimThroughALaterLock(t *testing.T) {
+	for name, keys := range map[string]int{"a thin grant": 1, "a branch": 100} {
+		t.Run(name, func(t *testing.T) {
+			s, c := newLostWait(1), new(holder.Call)
+			s.Partition(s.etcd.shards[s.awaited].owner.node.Host, Etcd, time.Minute)
+			s.withdraw()
+			s.run(10 * time.Millisecond)
+			s.held = s.apart(3)[2]
+			s.waiter.start(c, c.SetLock(64, keyspace.Table(s.held), keyspace.Exclusive, false, consecutive(1, keys)), ignore)
+			s.run(10 * time.Millisecond)
+			s.Pause(&s.waiter.client.Process, 5*time.Second)
+			s.wantNoVictim(t)
+		})
+	}
+}
