@@ -88,24 +88,56 @@ func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 }
 
 // passAbsent returns how many of the first keys l certainly lacks. Where two lists are scattered among each other, each leap
-// is a mispredicted branch or several. These searches take none, and overlap. They give up where leaps would pass many keys at once.
+// is a mispredicted branch or several. So it leaves to those only the keys that are so many that they would pass several at once.
 func (l *keyList) passAbsent(keys []keyspace.Key) int {
-	if len(l.words) == 0 {
-		return 0
-	}
+	const manyTimes = 4
 	from, to := within(keys, keyspace.Range{Lo: l.at(0), Hi: l.at(l.len() - 1)})
-	to = min(to, from+4*len(l.words))
-	for i := from; i < to; i++ {
+	keys = keys[from:to]
+	switch few := l.len() > manyTimes*len(keys); {
+	case len(keys) > manyTimes*l.len() || few && len(l.keys) > 0:
+		return from
+	case few:
+		return from + searchWords(l.words, keys)
+	case len(l.keys) > 0:
+		return from + mergeKeys(l.keys, keys)
+	}
+	return from + mergeWords(l.words, keys)
+}
+
+// below is 1 if a is below b, and otherwise 0. It takes no branch.
+func below(a, b uint64) int {
+	_, borrow := bits.Sub64(a, b, 0)
+	return int(borrow)
+}
+
+// searchWords, like the next two, passes keys until one may be in the list.
+func searchWords(list []uint64, keys []keyspace.Key) int {
+	for i := range keys {
 		w, at := head(keys[i]), 0
-		for n := len(l.words); n > 1; n -= n / 2 {
-			_, below := bits.Sub64(w, l.words[at+n/2], 0)
-			at += n / 2 & int(below-1)
+		for n := len(list); n > 1; n -= n / 2 {
+			at += n / 2 & (below(w, list[at+n/2]) - 1)
 		}
-		if l.words[at] == w {
+		if list[at] == w {
 			return i
 		}
 	}
-	return to
+	return len(keys)
+}
+
+func mergeWords(list []uint64, keys []keyspace.Key) (i int) {
+	for j := 0; i < len(keys) && j < len(list) && head(keys[i]) != list[j]; {
+		step := below(head(keys[i]), list[j])
+		i, j = i+step, j+1-step
+	}
+	return i
+}
+
+func mergeKeys(list, keys []keyspace.Key) (i int) {
+	for j, order := 0, 1; order != 0 && i < len(keys) && j < len(list); {
+		order = keys[i].Compare(list[j])
+		i, j = i+(1-order)/2, j+(1+order)/2
+	}
+	return i
 }
 
 // seek looks at the next two keys first, because lists that meet are often dense in each other.
