@@ -104,6 +104,8 @@ These entries were written for the present core.
 | [the-clients-cpu](the-clients-cpu.md) | callers that were woken together share a write, and a batch prefetches |
 | [admission](admission.md) | a client refuses new transactions when calls pile up that wait for no lock |
 | [thin-grants](thin-grants.md) | an uncontended short transaction is one slot, and becomes a branch only when something must look at it |
+| [peak-throughput](peak-throughput.md) | larger writes, waits without `select`, a pool that grows sooner, and cheaper misses in the owner |
+| [timing-every-feature](timing-every-feature.md) | each kind of call against the second core; scattered runs are merged, and a busy sharded table needs no permits |
 | [the-cores-cpu](the-cores-cpu.md) | what a short transaction and each feature cost; a radix sort stays, and prefetching does not |
 | [the-brief-on-its-machines](the-brief-on-its-machines.md) | relays, and the brief's load on 200 one-core machines |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |

@@ -4,7 +4,7 @@
 - **Options.** Make that one turn cheaper; always run several holders; or run several only while one cannot keep up.
 - **Choice.** The last. A `Client` is a pool of drivers, and uses as few as keep each at work less than 80% of the time.
 - **Deciding number.** One `Client` now carries 0.8 to 1.2 of what four do, where it carried 0.4 to 0.6. At 40,000 a second its CPU and p99 are what they were.
-- **Status.** It stands, but the target of 6 times Redis is missed. An attempt to wake fewer threads lost again, and [the next one won](one-reader.md).
+- **Status.** It stands, but the target of 6 times Redis is missed. An attempt to wake fewer threads lost again, and [the next one won](one-reader.md). [Later work](peak-throughput.md) went further.
 
 *The code of what lost.* One holder for each `Client` is in f1a230e, and the client's polling thread in c0f8c33. The cheaper turn was not built, and the variants of one number have no commit.
 

@@ -4,7 +4,7 @@
 - **Options.** Holding writes by a timer, or until woken callers have run; prefetching; waking callers in chains; using a transaction's state again; waiting without `select`; a goroutine that owns the holder.
 - **Choice.** Writes wait for woken callers, batches prefetch, and the state is used again. Chains stay for the sake of [surges](the-lobby.md).
 - **Deciding number.** Sharing writes alone took 41 µs to 30. They had been 17% of the profile, and became 6%.
-- **Status.** It stands. **The goal of half of ae9974d2's CPU is missed:** it is 0.59 to 0.70, and a third or more of that gain is the generator's own.
+- **Status.** It stands. **The goal of half of ae9974d2's CPU is missed:** it is 0.59 to 0.70, and a third or more of that gain is the generator's own. [Later work](peak-throughput.md) went further.
 
 *The code of what lost.* Yielding before a write is in 353e763b. The trials of the last table were a line each, and have no commit.
 
