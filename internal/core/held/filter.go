@@ -31,12 +31,20 @@ const (
 	checkBits  sharers = 0x7f << (2 * slotBits)
 	kindShift          = 29
 
-	// With 1.5 hashes for each bucket, one in 6,000 finds its bucket full. The most cells do for all slots.
-	leastCells, mostCells = 16 * ways, 1 << 18
+	// With 1.5 hashes for each bucket, one in 6,000 finds its bucket full. The most cells do for 15 keys in every slot.
+	leastCells, mostCells = 16 * ways, 1 << 17
 	mostHashes            = mostCells / 4
 )
 
 func newFilter(cells int) filter { return filter{make([]uint8, cells), make([]sharers, cells)} }
+
+// larger returns an empty filter. All hashes are entered again in one step, so the last growth comes early, and is fourfold.
+func (f *filter) larger() filter {
+	if 4*len(f.tags) >= mostCells {
+		return newFilter(mostCells)
+	}
+	return newFilter(max(2*len(f.tags), leastCells))
+}
 
 func (f *filter) hasRoomFor(hashes int) bool {
 	return 16*hashes <= 3*len(f.tags) || len(f.tags) == mostCells

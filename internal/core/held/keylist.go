@@ -91,6 +91,9 @@ func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 // is a mispredicted branch or several. So it leaves to those only the keys that are so many that they would pass several at once.
 func (l *keyList) passAbsent(keys []keyspace.Key) int {
 	const manyTimes = 4
+	if len(keys) == 1 { // one leap settles it
+		return 0
+	}
 	from, to := within(keys, keyspace.Range{Lo: l.at(0), Hi: l.at(l.len() - 1)})
 	keys = keys[from:to]
 	switch few := l.len() > manyTimes*len(keys); {

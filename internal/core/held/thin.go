@@ -242,10 +242,10 @@ func (s *Store) makeThinRoom(hashes int) bool {
 	return len(g.unused) > 0 && g.hashes+hashes <= mostHashes
 }
 
-// growFilter splits each bucket in two, so all that was in the filter fits again.
+// growFilter splits each bucket, so all that was in the filter fits again.
 func (s *Store) growFilter() {
 	g := &s.thin
-	g.filter = newFilter(max(2*len(g.filter.tags), leastCells))
+	g.filter = g.filter.larger()
 	var hashes [ShortEntries]uint64
 	for _, t := range g.slots {
 		if t.Table == nil {
