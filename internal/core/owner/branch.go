@@ -178,17 +178,14 @@ func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
 		s.o.agenda.set(&b.session.expiry, b.session.end())
 		b = nil
 	}
-	for b == nil || s.unmirror(b) {
-		if !s.releaseSome(b) {
-			s.finishRelease(ss, b, r.Id)
-			return
-		}
-		if s.letOthersIn(); s.state != serving || s.epoch != r.Epoch || !ss.is(open) {
-			return // the client asks again
-		}
-		b = s.branchFor(ss, r.Txn)
+	if b != nil && !s.unmirror(b) {
+		s.oweRelease(ss, b, r.Id)
+	} else if s.releaseSome(b) { // the rest is left to tend, since this thread may be the only one that reads the node's links
+		s.oweRelease(ss, b, r.Id)
+		s.payLater(b)
+	} else {
+		s.finishRelease(ss, b, r.Id)
 	}
-	s.oweRelease(ss, b, r.Id)
 }
 
 // oweRelease ends the waits of b at once, and the edges to it, so that it is on no cycle while its keys wait for the standby.

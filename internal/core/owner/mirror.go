@@ -195,13 +195,17 @@ func clone[T any, M interface {
 func (s *shard) payDebts(b *branch) (effort int) {
 	for ; len(b.debts) > 0 && s.state == serving && s.isCopied(b, b.debts[0].changes); effort++ {
 		if effort == s.o.slice || !s.o.leased(s.now) || b.debts[0].pay() {
-			s.unswept = max(s.unswept, b.place+1)
-			s.tendBy(s.now)
+			s.payLater(b)
 			return s.o.slice
 		}
 		s.dropDebts(b, min(1, len(b.debts))) // it has none left if it has ended
 	}
 	return effort
+}
+
+func (s *shard) payLater(b *branch) {
+	s.unswept = max(s.unswept, b.place+1)
+	s.tendBy(s.now)
 }
 
 // dropDebts forgets the first n.
