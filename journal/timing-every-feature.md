@@ -11,11 +11,34 @@
 ## How it was timed
 
 One program used the Go client of each version against three nodes, with two cores for each end. The versions took turns every 0.2 s, since the machine's speed varied twofold within a minute.
-Each figure is from two turns of 0.16 s, so it can be a third out. `BenchmarkFeature` in `clustertest` times most of the same.
+Each figure is from three turns of 0.16 s, after the changes below, and can be a third out. `BenchmarkFeature` in `clustertest` times most of the same.
 
 Its callers used to have separate spans of keys, and that hid the worst gap. They now lie among one another.
 
-TABLE
+| speed over that of ae9974d2 | 6 keys, 150 callers | 50, 100 | 200, 50 | 1,500, 12 | 40,000, 1 |
+| --- | --- | --- | --- | --- | --- |
+| exclusive integers | 1.6 | 1.1 | 3.7 | 1.6 | 2.1 |
+| through `Run` | 1.2 | | | | |
+| `TryLock` | 2.1 | | | | |
+| with `Validate` | 1.6 | | | | |
+| `Shared`, all on the same keys | 1.6 | 1.4 | 1.0 | **0.9** | 2.0 |
+| `Increment`, likewise | 1.9 | 1.8 | 1.2 | **0.9** | 2.0 |
+| an upgrade | 1.2 | **0.9** | 2.8 | 1.5 | 2.2 |
+| in up to a dozen calls | 1.7 | 1.2 | 1.1 | 2.7 | 1.8 |
+| keys of 20 bytes | 1.8 | 1.3 | 4.0 | 1.3 | 1.6 |
+| of 200 | 2.5 | 3.1 | 2.8 | 1.3 | 2.5 |
+| a sharded table | 1.9 | 3.5 | 3.4 | 2.3 | 2.0 |
+| with keys of 40 bytes | 2.1 | 3.3 | 3.0 | 2.6 | 1.6 |
+| three ranges | 1.2 | | | | |
+| three prefixes | 2.2 | | | | |
+| `LockAll` in five tables | 2.5 | 2.3 | 1.2 | 1.1 | 1.5 |
+| in two modes | 1.4 | 1.3 | 4.7 | 2.6 | 1.7 |
+| three savepoints | 1.2 | | | | |
+| `RollbackTo` | 1.4 | 1.2 | 3.6 | 1.7 | 2.5 |
+| `Unlock` of half | 1.4 | 1.9 | 4.4 | 3.2 | 1.9 |
+| SKIP LOCKED | 0.9 | 2.7 | 13.9 | 6.3 | 2.7 |
+| on a sharded table | 1.7 | 1.4 | 1.7 | 1.6 | 1.6 |
+| `WithDurable` | **0.4** | **0.4** | 1.3 | **0.5** | 2.8 |
 
 ae9974d2 has no `Increment`, `LockPrefix` or `WithDurable`. In their place it ran `Shared`, the same range, and a plain transaction. With TLS, twenty of these cases had about the same ratios.
 
@@ -30,7 +53,9 @@ Up to four [runs](records.md) may lie over a key, and every call there is compar
 | Lists of about one size are merged. | 1,500 integers, in the nodes | 301 | 148 |
 | | 1,500 keys of 20 bytes | 651 | 506 |
 
-Many callers that share the same hundreds of keys are still up to a tenth slower than they were. Beyond those few runs their keys are hashed, so that a writer's step stays short.
+To merge at once made a step long where one list lay in a gap of the other, and the simulator's meter caught that. So the first three leaps stay.
+
+Many callers that share the same 1,500 keys are still a tenth slower than they were. Beyond those few runs their keys are hashed, so that a writer's step stays short.
 
 ## A busy sharded table
 

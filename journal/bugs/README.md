@@ -525,3 +525,4 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A call that had become firm was made a victim by its earlier weight](a-firm-call-was-cut-by-its-earlier-weight.md) |
 |  | [A call that becomes firm has two weights, so its cycle can have two victims](a-call-that-becomes-firm-has-two-weights.md) |
 |  | [A reader yielded to a queue that had only other readers in it](readers-yielded-to-their-own-queue.md) |
+|  | [A release of thousands of waiting calls stops its node from reading](a-large-release-stops-its-node-from-reading.md) |

@@ -29,9 +29,13 @@ type cell struct {
 	marks uint32
 }
 
-func markOf(hash uint64) uint32 { return 1 << (hash >> 32 % 32) }
+// markShift is to the bits that choose neither a segment nor a cell.
+const markShift = 32
 
-func (g *segment) home(hash uint64) *cell { return &g.cells[int(hash)&(len(g.cells)-1)] }
+// marked is 1 if g may have hash, and otherwise 0.
+func (g *segment) marked(hash uint64) uint32 {
+	return g.cells[int(hash)&(len(g.cells)-1)].marks >> (hash >> markShift % 32) & 1
+}
 
 const minCells, maxCells = 64, 4096
 
@@ -71,7 +75,7 @@ func (g *segment) probe(hash uint64) int {
 func (t *hashTable) mayHave(hashes []uint64) bool {
 	var marked uint32
 	for _, hash := range hashes {
-		marked |= t.segments[t.position(hash)].home(hash).marks & markOf(hash)
+		marked |= t.segments[t.position(hash)].marked(hash)
 	}
 	return marked != 0
 }
@@ -79,7 +83,7 @@ func (t *hashTable) mayHave(hashes []uint64) bool {
 // find returns the number under hash, or 0.
 func (t *hashTable) find(hash uint64) uint32 {
 	g := t.segments[t.position(hash)]
-	if g.home(hash).marks&markOf(hash) == 0 {
+	if g.marked(hash) == 0 {
 		return 0
 	}
 	return g.cells[g.probe(hash)].who
@@ -96,10 +100,12 @@ func (t *hashTable) claim(hash uint64) *cell {
 }
 
 func (g *segment) claim(hash uint64) *cell {
-	c := &g.cells[g.probe(hash)]
+	c := &g.cells[int(hash)&(len(g.cells)-1)]
+	if c.marks |= 1 << (hash >> markShift % 32); c.who != 0 {
+		c = &g.cells[g.probe(hash)]
+	}
 	if c.who == 0 {
 		c.hash = hash
-		g.home(hash).marks |= markOf(hash)
 		g.used++
 	}
 	return c

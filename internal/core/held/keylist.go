@@ -74,12 +74,14 @@ func (l *keyList) firstIn(r keyspace.Range) (k keyspace.Key, found bool) {
 // common yields the positions of those of keys that l has too. Each list leaps to the other's next key.
 func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i, j := l.passAbsent(keys), 0; i < len(keys); {
+		for i, j, leaps := 0, 0, 0; i < len(keys); {
 			if j = l.seek(j, keys[i]); j == l.len() {
 				return
 			}
 			if k := l.at(j); k != keys[i] {
-				i = seek(keys, i+1, k)
+				if i, leaps = seek(keys, i+1, k), leaps+1; leaps == scatteredAfter {
+					i += l.passAbsent(keys[i:])
+				}
 			} else if i++; !yield(i - 1) {
 				return
 			}
@@ -87,13 +89,13 @@ func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	}
 }
 
+// Lists that lie apart, or one in a gap of the other, need fewer leaps than this.
+const scatteredAfter = 3
+
 // passAbsent returns how many of the first keys l certainly lacks. Where two lists are scattered among each other, each leap
 // is a mispredicted branch or several. So it leaves to those only the keys that are so many that they would pass several at once.
 func (l *keyList) passAbsent(keys []keyspace.Key) int {
 	const manyTimes = 4
-	if len(keys) == 1 { // one leap settles it
-		return 0
-	}
 	from, to := within(keys, keyspace.Range{Lo: l.at(0), Hi: l.at(l.len() - 1)})
 	keys = keys[from:to]
 	switch few := l.len() > manyTimes*len(keys); {
