@@ -30,4 +30,4 @@
 Relays were brought about in two ways. 200 clients sent one owner 2,200 transactions a second while it was paused for 16 ms in every 24. Or a build had every owner think itself crowded.
 Relays and their owners were then killed, paused, cut off, stopped and drained, with TLS and without. Three more runs, with the race detector in nodes and clients, showed no race there.
 
-The checker does not use the public API's stream, which was only read.
+The checker did not use the public API's stream. [The next check](the-stream-and-the-libraries-checked-from-outside.md) did, and looked at that `TryLock` again.
