@@ -136,3 +136,38 @@ Three things add up at 40,000.
 2. **The hottest key is then wanted more often than it can be had.** It is asked for about 200 times a second, and held for a round trip or two. `LockAll` saves one of those, which is why it helps at 20,000.
 3. **Its queue then costs the owner its time.** With 5,000 calls waiting, a third of the owner's CPU went on looking at them again, and over a third on threads that waited for that one shard.
    So the owner is overloaded, and transactions that want no hot key are refused too. That is a weakness of rowlock, and not of the machines.
+
+### 1,000 nodes under load
+
+Five nodes ran on each of the 197 machines, and six on a few. With 64 shards and without TLS they formed a cluster in 11 s.
+200 clients then recorded a rough night of 20 s at 6,000 transactions a second, with planted deadlocks and both settlements, while an owner was killed (`rowlock-lab chaos record --rough --run`).
+**All 14 checks of its history held**, over 159,000 transactions. No short transaction failed, no other node was replaced, and no deadlock stood for longer than 0.77 s.
+
+- **Placement by machine has not been run at this size.** That version did not know which nodes share one. With equal capacities it put 42 of the shards on seven machines. Those were overloaded, several healthy nodes were replaced, and 70% of the transactions failed. [One check of that history](#1000-nodes), on yields, did not hold.
+  In the run above, one node on each machine had twice the others' `--capacity`. In production, run one node on a machine.
+
+### Throughput against owners
+
+These figures are of ae9974d2, which had no relays. The table gives the highest rate with a p99 of at most 25 ms, found to within a tenth, for `day --tables 64 --table-skew 0` on one-core owners. The goal is 80% of linear.
+
+| owners | 2 | 4 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| rowlock, transactions a second | 795 | 1,640 | 3,830 | 7,200 | 11,800 |
+| share of linear | | 103% | 120% | 113% | **93%** |
+| the echo | 873 | 1,800 | 3,820 | 7,180 | 12,950 |
+
+The rates are low because hardly any two messages share a packet at that p99. They are the machines' limit, since the echo's are the same. With a p99 of 100 ms, 32 owners carried 28,800 a second, and so did the echo.
+
+**A million transactions a second was not run.** A four-core owner here was full at 60,000 calls a second, so that load would take over 30 of them with nothing to spare, besides the clients' machines.
+
+### Range partitions
+
+These ran at ae9974d2 on eight four-core owners, with `--partitions`. Each transaction's keys are scattered over the whole table, which is the worst case for step 2.
+
+| partitions of each table | 1 | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| one table, 1 or 2 keys a transaction, 60,000 a second: p99, ms | 193, and 0.1% refused | 34 | 20 | 18 | 18 |
+| two tables, 1 to 30 keys with `LockAll`, 20,000 a second: p99, ms | 26, 32 | 26 | 29 | **17% failed** | **26% failed** |
+
+The settlements of those runs lay within one partition. On one machine, a settlement of 8M rows that passed through all of 2 to 16 partitions took no more than 6% longer than without any, and no transaction failed.
+With 16 partitions the peak lock memory was 0.55 MiB if each had the whole budget, and 0.27 MiB if they shared it.

@@ -4,7 +4,7 @@
 - **Options.** Add a history to `bench`; add the load to `chaos record`; or put the existing workloads, recorder and checker together in a small package.
 - **Choice.** The third, `lab/peak`. Faults are made from outside, and are told to the report afterwards, so no machine has to record them as they happen.
 - **Deciding number.** No measurement decided it. The unchanged checker took 30 to 80 µs for each transaction, the least at the highest rate, so a minute of the full load should take five minutes or more.
-- **Status.** It stands. The runs below were on one machine, at a small part of the rate.
+- **Status.** It stands. The day keeps its 3 s on separate machines, at a lower skew than the night has.
 
 *The code of what lost.* The other two were not built. `chaos record` has traps for each promise, which would not be the ledger's load.
 
@@ -37,3 +37,29 @@ One machine cannot offer this load from 1,000 clients. The smallest cluster that
 2. Once those causes are ended, does the day keep its 3 s through both faults?
 3. At what rate does that cluster give way?
 4. Do 200 one-core nodes still carry the brief's night after those changes?
+
+## The days on separate machines
+
+Every run is listed. All had 24 nodes, `--table-skew 0.4 --key-skew 0.5` and 150,000 a second unless it says otherwise. Each commit had other machines, so no row isolates one change.
+
+| commit | what was new | client machines | over 3 s: a silent zone | a rolling restart | no fault |
+| --- | --- | --- | --- | --- | --- |
+| 07b73544 | a slow node loses its light shards | 30 | 104 | 291,765 | 1,633 at 240,000 |
+| db1ff5aa | [a node whose CPU is stolen loses its heavy ones](slow-machines.md); no limit on yields to a long queue | 30 | 221 | 5 | |
+| 86f2cb16 | [a long outage's pile is replayed at its pace](replaying-a-backlog.md) | 30, all of an older kind | 183,877, and 1,467 failed | | 665,471 at 240,000, and 98 failed |
+| 4031e938 | a saturated client keeps its leases, and trims its pile; moves go to another zone | 39 | **none** | **none** | none at 220,000; 8,460 at 300,000 |
+
+One more day at 86f2cb16 never began, since its nodes were started too late.
+
+- **Machines that lost their CPU were the first cause.** In the rolling restart of the first row, the busiest shard's owner had 20 to 50% of its CPU stolen. It was marked as slow, but its restart cleared the mark, and the shard went back to it.
+- **The zone's return was the second, and not its silence.** Its clients sent ten seconds of calls within one, and were then slow holders of warm keys. One such key was held for only a quarter of the time, with 85 ms between holders.
+- The five of the second row came, it seems, from one client machine that lost 50 to 90% of its CPU. Three attempts in that run lost their lease, which fits the one loss of the earlier day.
+- In the third row the calm median was 34 ms, against 14 to 18 in the others. Three live client machines fell 2 to 4 s behind when the zone came back. A regression was not ruled out.
+- **The last row has 30% more client machines,** so its pass is not due to the code alone.
+
+*A wrong guess:* that moves for load made the first day's transactions late. The logs put those moves four seconds after the trouble began.
+
+The brief's night on 200 one-core nodes was run again for 45 s, and refused nothing. Its 15 minutes were not repeated. In its failover the slowest transaction took 5.5 s, against 3.5 s before, and the next owner's relays came 1.6 s after its promotion.
+That run's probe for the shard's return gave 0.23 s, which is before the promotion, so it must have reached the old owner.
+
+The reports of the last row are [of the zone](figures/peak-day-zone.txt) and [of the restarts](figures/peak-day-restarts.txt).
