@@ -90,7 +90,7 @@ func checkStore(t failer, s *Store, branches []*Branch, charged int64) {
 	for _, g := range slices.Compact(slices.Clone(s.points.cells.segments)) {
 		for _, c := range g.cells {
 			if c.who&crowdBit != 0 {
-				cells -= len(s.points.crowds.at(c.who &^ crowdBit).members)
+				cells -= len(slices.Collect(s.points.crowds.at(c.who&^crowdBit).between(0, groupOf(keyspace.NumModes, 0))))
 			} else if c.who != 0 {
 				cells--
 			}

@@ -134,8 +134,8 @@ func (s *Store) probe(h *Holding, c *Claim, yield func(*Claim, Lock) bool) bool 
 				continue
 			}
 			own := groupOf(m, h.eras[m])
-			for _, others := range [...][]member{crowd.between(groupOf(m, 0), own), crowd.between(own+1, groupOf(m+1, 0))} {
-				for _, o := range others {
+			for _, others := range [...][2]uint64{{groupOf(m, 0), own}, {own + 1, groupOf(m+1, 0)}} {
+				for o := range crowd.between(others[0], others[1]) {
 					if r := s.points.records.at(o.id); r.holds(t, k) && !yield(c, r.lock(only(k))) {
 						return false
 					}
@@ -215,9 +215,11 @@ func (h *Holding) meetCrowd(c *crowd, k keyspace.Key, modes modeSet, visit func(
 			continue
 		}
 		then := next
-		for own := c.between(groupOf(m, h.eras[m]), groupOf(m, h.eras[m])+1); len(own) > 0 && then == next; own = own[1:] {
-			if r := h.store.points.records.at(own[0].id); r.holds(h.Table, k) {
-				then = visit(r)
+		for own := range c.between(groupOf(m, h.eras[m]), groupOf(m, h.eras[m])+1) {
+			if r := h.store.points.records.at(own.id); r.holds(h.Table, k) {
+				if then = visit(r); then != next {
+					break
+				}
 			}
 		}
 		if then == stop {
