@@ -76,6 +76,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A shadow that a move had carried needed nothing, and so hid a cycle](a-carried-shadow-needed-nothing.md) |
 |  | [Thousands of grants of one key took quadratic time](thousands-of-grants-of-one-key-took-quadratic-time.md) |
 |  | [An unfinished request ended a shadow, and so hid a cycle](an-unfinished-request-ended-a-shadow.md) |
 |  | [A single request that named a stream's transaction panicked in its handler](a-single-request-for-a-streams-transaction-panicked.md) |

@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-Every failure since `c64af51d` has been traced. One cause is left: [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+Every failure since `c64af51d` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -19,13 +19,16 @@ the seeds from 1,000,000,000 are rich in faults that strike a cycle, and those f
 | `c64af51d` | 226,638 ordinary | 8 | 4 |
 | `e592ee16` | 51,449, of the first two kinds | 2 | 1 |
 | six versions from `9adfc72d` on | 231,418, a third of each kind | 8 | 4 |
-| `f7236f12` and `387ddaf2` | 121,880, likewise | 2 | 2 |
+| `f7236f12` to `955fdf42` | 170,300, likewise | 4 | 3 |
+| `89f7a11d` | 54,254, likewise | 1 | 1 |
+| `0e45de24` | 61,580, likewise | 3 | 3 |
 
 ## The causes
 
 | seeds | cause |
 | --- | --- |
-| 83204405 and 83212694 at `c64af51d`, 2212018368 at `387ddaf2`, and one more | **Open:** [a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md) |
+| 83204405 and 83212694 at `c64af51d`, 215010069 at `0e45de24`, and five more | **Open:** [a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md) |
+| 215001238 at `0e45de24` | **Open,** by a reading of its trace. A paused owner reads a dead client's `TRY` late. That renews its lease, and replaces its shadow by nothing, since under the default lease a refused `TRY` leaves none. The cycle stood for over 2 s. A `TRY` that replaces a shadow should leave one, and its client must know that. |
 | 83099540 at `c64af51d` | [a deaf owner](a-deaf-owner-put-its-failover-off.md) |
 | 83032938 | [a part that would coarsen](a-part-that-would-coarsen-hid-a-cycle.md) |
 | 83029742, 83146999 | [a small backlog](a-small-backlog-crawled.md) |

@@ -176,7 +176,7 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		b.earlyCall = r.Call
 	}
 	w := s.arrival(h, r)
-	if w.ask.Room, w.ask.Writing = r.Room, r.Writing; len(r.Displaced)+len(r.Returned) > 0 {
+	if len(r.Displaced)+len(r.Returned) > 0 {
 		w.ask.Retry = &held.Retry{Displaced: r.Displaced, Returned: r.Returned}
 	}
 	if b.waits > 0 {

@@ -241,6 +241,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 		w.parts = toBeAsked
 	}
 	w.ask.Call, w.ask.Floor, w.ask.Savepoint, w.ask.Total = r.Call, r.Floor, r.Savepoint, r.Total
+	w.ask.Room, w.ask.Writing = r.Room, r.Writing
 	if w.awaits = (cause{}); r.Awaits != nil {
 		w.awaits = cause{branch: r.Awaits, serial: r.Awaits.serial}
 	}
