@@ -80,3 +80,7 @@ Each coordinator was held to a quarter of a core by stopping and continuing it, 
 
 A fifth of a coordinator's time went on handshakes at an etcd port with no member behind it. We guessed that closing those connections at once would help (`no-handshake-without-a-member.patch`).
 The new group came no sooner, since the coordinator that had survived was the slow one. That run had no turns yet, and the nodes that then joined together kept it from serving within 45 s.
+
+## A question for separate machines
+
+Nodes now back off by the size of their cluster when its coordinators have no quorum. Do 1,000 still form a cluster within 30 s? One machine cannot carry their leases, and five nodes on each of 199 one-core machines can.
