@@ -84,3 +84,5 @@ The new group came no sooner, since the coordinator that had survived was the sl
 ## A question for separate machines
 
 Nodes now back off by the size of their cluster when its coordinators have no quorum. Do 1,000 still form a cluster within 30 s? One machine cannot carry their leases, and five nodes on each of 199 one-core machines can.
+
+They do. At 586fe6ce they formed in 15.8 s, against 19.4 s before, and leases lapsed 46 times, against 457. Twenty killed owners were replaced in 0.75 s (0.77 before), and twenty paused ones in 1.35 s, as before. Each is one run.
