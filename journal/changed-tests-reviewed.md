@@ -161,3 +161,6 @@ Rules 9.7, 9.8, 10.3 and 17.8 lost exceptions.
 | Three tests of package `admission`, and one of lookouts | They follow changed bounds. Two now allow an eighth more than the room, where they were exact. |
 | `TestInspection`, a place in a queue | The review's own change. It failed if its scene took over 100 ms, after which the chain rightly differs. It now sets the scene again, and asserts the same. |
 | The rest | Renamed, or following renamed code, with the same assertions. |
+
+That review changed two tests itself, and a second model read those. `TestInspection` sets its scene again only by the clock, before it asserts anything. The invariant of `held` still counts every member of a crowd.
+The marked test of a mirrored member that is lost with its owner is back, and that bug is open again.

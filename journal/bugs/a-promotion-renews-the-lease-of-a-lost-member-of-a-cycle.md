@@ -1,6 +1,6 @@
 # A promotion renews the lease of a cycle's member that was lost with its owner
 
-Ids: none (found later). State: a physical limit under rule 26.4, which the guarantees state.
+Ids: none (found later). State: open.
 
 **Found by** [the model-run check from outside](../standbys-checked-from-outside.md), on real processes.
 
@@ -12,4 +12,4 @@ Ids: none (found later). State: a physical limit under rule 26.4, which the guar
 
 That rule is a choice. A standby could count the failover against the lease, but a client's pause of a second could then cost a settlement that meets a failover. To avoid that too, every mirrored client would have to renew its lease at its standbys. Neither was built.
 
-**Test.** `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease` in `lab/sim/world` checks that the lease does end it. Its twin, which asked for 2 s and was marked as failing, is gone.
+**Test.** `TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease` in `lab/sim/world` checks that the lease does end it. `TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner` asks for 2 s, and is marked as failing.

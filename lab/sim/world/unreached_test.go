@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
+	"rowlock/lab/suite"
 )
 
 // The owner's lease outlasts the client's. After 2 s it is back, and after 5 s it has been replaced.
@@ -53,6 +54,12 @@ func cutOffWithItsOwner() (d *bed, live *txn) {
 	d.Partition(zone, ^zone, time.Minute)
 	lost.lock(0, keyspace.Exclusive, 2, ignore)
 	return d, live
+}
+
+func TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner(t *testing.T) {
+	suite.KnownIssue(t)
+	d, live := cutOffWithItsOwner()
+	d.wantCycleEnded(t, live, 0, 1)
 }
 
 func TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease(t *testing.T) {
