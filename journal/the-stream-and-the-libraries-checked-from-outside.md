@@ -51,3 +51,11 @@ The second row is the loosest. It goes by the time of the faults, since the reco
 
 The last check left a `TryLock` unexplained. By rule 4.6, a call among over 30 waiters may reserve only the key at which it is stopped, and the `TryLock` wanted that key.
 A trial on the lock table gave the same refusal with the range and without it. The record makes that cause likely, but cannot prove it.
+
+## After the last fix
+
+All 25 scenarios ran once more at 842b49be, with 967,261 transactions and 379 faults. 24 held, and no key was held twice in any.
+
+The storm on the coordinators' seats raised one alarm. A waiting call of the public API failed because its caller's lease had ended, and 37 ms later `LockAvailable` still skipped its two keys.
+By the logs, every node's lease had lapsed until about that moment, and the gateway tells such a caller before its release is confirmed. So this probably falls under rule 2.2, as a shard that was away.
+The record cannot prove that, and the checker was left as it is.
