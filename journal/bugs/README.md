@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |

@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-Every failure since `c64af51d` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -22,6 +22,7 @@ the seeds from 1,000,000,000 are rich in faults that strike a cycle, and those f
 | `f7236f12` to `955fdf42` | 170,300, likewise | 4 | 3 |
 | `89f7a11d` | 54,254, likewise | 1 | 1 |
 | `0e45de24` | 61,580, likewise | 3 | 3 |
+| `842b49be` | 1,000,000 ordinary, from 300,000,000 | 16 | 14 |
 
 ## The causes
 
@@ -29,6 +30,11 @@ the seeds from 1,000,000,000 are rich in faults that strike a cycle, and those f
 | --- | --- |
 | 83204405 and 83212694 at `c64af51d`, 215010069 at `0e45de24`, and five more | **Open:** [a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md) |
 | 215001238 at `0e45de24` | **Open,** by a reading of its trace. A paused owner reads a dead client's `TRY` late. That renews its lease, and replaces its shadow by nothing, since under the default lease a refused `TRY` leaves none. The cycle stood for over 2 s. A `TRY` that replaces a shadow should leave one, and its client must know that. |
+| 300591188 at `842b49be` | **Open:** [a false victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
+| 300284275, 300414010, 300466260, 300470159, 300606734, 300654289 and 300953295 there | **Not traced.** A shard of the cycle was away for over 2 s, as in the first row. |
+| 300003887, 300275636, 300462273 and 300473971 | **Not traced.** No owner had one of the cycle's waits, though its client's lease was 1.5 s or less. |
+| 300107213, 300701533 and 300997912 | **Not traced.** The first two cycles had no verdict, and the victim of the third kept its locks. |
+| 300577514 | **Not traced.** A retry came back late. |
 | 83099540 at `c64af51d` | [a deaf owner](a-deaf-owner-put-its-failover-off.md) |
 | 83032938 | [a part that would coarsen](a-part-that-would-coarsen-hid-a-cycle.md) |
 | 83029742, 83146999 | [a small backlog](a-small-backlog-crawled.md) |
