@@ -12,7 +12,8 @@ Read [the architecture](../docs/architecture.md) first. The core has been writte
 
 | decision | start with | then |
 | --- | --- | --- |
-| The protocol has fewer mechanisms, under a changed contract. | [the-third-core](the-third-core.md) | [a-clients-state](a-clients-state.md), [a-nodes-state](a-nodes-state.md), [the-contract-audited](the-contract-audited.md) |
+| The protocol has fewer mechanisms, under a changed contract. | [measuring-the-release](measuring-the-release.md) | a suite for each goal, the peers' best settings, and what the rehearsals showed |
+| [the-third-core](the-third-core.md) | [a-clients-state](a-clients-state.md), [a-nodes-state](a-nodes-state.md), [the-contract-audited](the-contract-audited.md) |
 | The data path has no pointers, and a fast path for short transactions. | [trial-of-the-data-path](trial-of-the-data-path.md) | [records](records.md), [thin-grants](thin-grants.md), [spinning](spinning.md) |
 | The coordinators find deadlocks, without the clients. | [searchers](searchers.md) | [lost-waits](lost-waits.md) |
 | Queues go by age, and nobody waits long while holding others up. | [queues-by-age](queues-by-age.md) | [long-queues](long-queues.md), and the earlier [yielding](yielding.md) and [jams](jams.md) |
@@ -65,6 +66,7 @@ These entries were written for the present core.
 
 | | |
 | --- | --- |
+| [measuring-the-release](measuring-the-release.md) | a suite for each goal, the peers' best settings, and what the rehearsals showed |
 | [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |
 | **The lock table** | |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |

@@ -177,7 +177,7 @@ func deadlocksSuite() Suite {
 		{name: "herd", systems: "rowlock previous", args: "herd --rings 20 --duration 5s --warmup 1s", shown: rings + " herd_stall_us bystander_p99_us failed"},
 	}, []target{
 		ours("rings", "ring_max_us").most(2e6), ours("ring-1000", "ring_max_us").most(2e6), ours("herd", "ring_max_us").most(2e6),
-		overPrevious("rings", "ring_max_us").most(1), overPrevious("herd", "herd_stall_us").most(1),
+		overPrevious("rings", "ring_max_us").most(1), overPrevious("herd", "ring_max_us").most(1), overPrevious("herd", "herd_stall_us").most(1),
 	}}
 }
 
