@@ -73,6 +73,13 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A recovery that had failed took effect later, beside the one that replaced it](a-recovery-that-had-failed-took-effect-later.md) |
 |  | [Two `rowlock init` commands at once founded two clusters if they named different coordinators](two-inits-at-once-founded-two-clusters.md) |
 
+## Found at e3ee674e or later
+
+These are fixed.
+
+| ids | what went wrong |
+| --- | --- |
+
 ## Fixed
 
 | ids | what went wrong |
