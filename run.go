@@ -54,6 +54,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 			t.standing.CompareAndSwap(admitted, begun) // it keeps its turn, so it waits in no lobby
 		}
 		if ended := t.awaitTurn(ctx, pause); ended != nil {
+			_ = t.release(ctx, releaseAfterFailure) // its wait has made a branch. ended says more
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
 	}

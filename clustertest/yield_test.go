@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 )
@@ -192,4 +193,36 @@ func TestACallForAShardThatIsAwayYields(t *testing.T) {
 			lock(t, c.Begin(rowlock.WithRetryOf(txn)), lost, x, 1)
 		})
 	}
+}
+
+func TestARunThatEndsWhileItAwaitsItsObstacleLeavesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	n := night{Client: dial(t, cluster), accounts: newTable(), journal: newTable()}
+	n.settlement = n.Begin()
+	wantOutcome(t, startRange(t, n.settlement, n.journal, x, 1, 9), nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	holding, outcome := make(chan struct{}), make(chan error, 1)
+	go func() {
+		outcome <- n.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
+			if _, err := txn.Lock(ctx, n.accounts, x, rowlock.Int(1)); err != nil {
+				return err
+			}
+			holding <- struct{}{}
+			_, err := txn.Lock(ctx, n.journal, x, rowlock.Int(4))
+			return err
+		})
+	}()
+	<-holding
+	bystander := n.Begin()
+	lock(t, bystander, n.accounts, x, 1)
+	release(t, bystander)
+	wantWaiting(t, outcome)
+	txns := func() int64 { return total(t, cluster, func(s api.Stats) int64 { return int64(s.Txns) }) }
+	eventually(t, "the retry awaits the settlement", func() bool { return txns() == 2 })
+
+	cancel()
+	wantOutcome(t, outcome, context.Canceled)
+	release(t, n.settlement)
+	eventually(t, "no transaction is left", func() bool { return txns() == 0 })
 }

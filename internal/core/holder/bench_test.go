@@ -66,8 +66,8 @@ func BenchmarkShortTransaction(b *testing.B) {
 	}
 }
 
-func TestAShortTransactionAllocatesNothing(t *testing.T) {
-	if n := testing.AllocsPerRun(1000, shortTransactions(t)); n > 0 {
+func TestAShortTransactionAllocatesOnlyThePackedKeysOfItsTwoCalls(t *testing.T) {
+	if n := testing.AllocsPerRun(1000, shortTransactions(t)); n > 2 {
 		t.Errorf("%v allocations", n)
 	}
 }

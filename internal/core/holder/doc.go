@@ -32,6 +32,7 @@
 //  6. A call is open until it is handed back, and one that fails sends its UNDOs before any floor passes it.
 //  7. An aborted transaction keeps its locks until its grace ends, and at least until the latest HeldUntil.
 //  8. No step takes time in proportion to a call's keys. Packing them is left to the caller's goroutine.
+//  9. Nothing reads a Call once it has been handed back. What outlives it is a copy, or its packed keys, which are never overwritten.
 //
 // # An example
 //

@@ -199,12 +199,17 @@ func (h *Holder) Close(now clock.Time) {
 			h.releaseAll(t, forfeited)
 		}
 	}
+	h.finishWork()
+}
+
+func (h *Holder) finishWork() {
 	for h.Busy() {
-		h.Work(now)
+		h.Work(h.now)
 	}
 }
 
 // Hangup follows Close. It closes every connection, and fails the releases that have not been confirmed.
+// Every call has then been handed back, so neither Tick nor Work need follow.
 func (h *Holder) Hangup(now clock.Time) {
 	h.now = now
 	for _, l := range h.linkList {
@@ -220,4 +225,5 @@ func (h *Holder) Hangup(now clock.Time) {
 		}
 		h.stepCalls(t)
 	}
+	h.finishWork()
 }

@@ -18,26 +18,26 @@ type Request struct {
 	Keys  []keyspace.Key
 }
 
-// packing is a call's keys as they will be sent. Its space is used again.
+// packing is a call's keys as they will be sent. Its lists are used again, and so are the Holder's only until Env.Finished.
+// Packed bytes are written once and never again, since an UNDO or a count can need a frame long after its call has returned.
 type packing struct {
 	asks   []ask
 	askOf  []int // by request, if there are several
 	parts  []part
 	frames []frame
-	packed []byte
+	packed []byte         // what the frames point into
 	keys   []keyspace.Key // scratch space for sorting
 }
 
-// inline is where a packing begins, so that a short call is one object.
+// inline is where a packing begins, so that a short call is one object beside its packed keys.
 type inline struct {
-	ask    [1]ask
-	part   [1]part
-	frame  [1]frame
-	packed [192]byte
+	ask   [1]ask
+	part  [1]part
+	frame [1]frame
 }
 
 func (i *inline) packing() packing {
-	return packing{asks: i.ask[:0], parts: i.part[:0], frames: i.frame[:0], packed: i.packed[:0]}
+	return packing{asks: i.ask[:0], parts: i.part[:0], frames: i.frame[:0]}
 }
 
 // An ask is all that a call wants in one table.
@@ -83,11 +83,11 @@ func (p *packing) empty() {
 func (p *packing) emptyParts() {
 	clear(p.parts)
 	clear(p.frames)
-	p.parts, p.frames, p.packed = p.parts[:0], p.frames[:0], p.packed[:0]
+	p.parts, p.frames, p.packed = p.parts[:0], p.frames[:0], nil
 }
 
 func (p *packing) isBig() bool {
-	return cap(p.keys) > keysPerFrame || cap(p.packed) > 2*wire.MaxKeyBytes || cap(p.frames)+cap(p.asks) > 4*keyspace.DefaultShards
+	return cap(p.keys) > keysPerFrame || cap(p.frames)+cap(p.asks) > 4*keyspace.DefaultShards
 }
 
 func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {

@@ -190,7 +190,7 @@ func (r *recount) include(c *Call, a *ask) {
 			frames = append(frames, p.frames...)
 		}
 	}
-	if c.packed = nil; len(frames) > 0 { // the count can outlive c
+	if len(frames) > 0 {
 		r.union.unread = append(r.union.unread, frames)
 	}
 }

@@ -52,5 +52,4 @@ func (h *Holder) startUnlock(c *Call) {
 			h.sendUndo(c, br, undo{first: c.savepoint, last: t.lastCall, scope: oneTable, table: table, keys: f.packed})
 		}
 	}
-	c.packed = nil // the requests can outlive c
 }
