@@ -15,7 +15,10 @@ func TestOfSeveralAddressesACommandUsesTheBestThatAnswers(t *testing.T) {
 		return s.Listener.Addr().String()
 	}
 	ready := node(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(`"ok"`)) })
-	unready := node(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	// A node's refusal has a body. After an answer without one, net/http lets a cancelled request end the next on its connection.
+	unready := node(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, api.ErrNotJoined.Error(), http.StatusServiceUnavailable)
+	})
 	silent := node(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	broken := node(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 
