@@ -94,6 +94,7 @@ These entries were written for the present core.
 | [a-thousand-owners](a-thousand-owners.md) | what all nodes ask of a coordinator is bounded, and retries no longer feed an overload |
 | [the-peak-day](the-peak-day.md) | the peak day as a recorded workload, who counts as live, and what its first runs showed |
 | [slow-machines](slow-machines.md) | why the peak day had late transactions; a node that falls behind loses its shards |
+| [silent-standbys](silent-standbys.md) | why an owner may not drop a standby that it cannot reach |
 | [mirroring](mirroring.md) | only long transactions are mirrored, their answers wait for the standby, and the core makes every decision about it |
 | [placing-standbys](placing-standbys.md) | the controller nominates a standby in another zone, the owner names it; the loss of an owner or a zone, measured |
 | [prepared-transactions](prepared-transactions.md) | a name has a home shard, each branch lists the others, and nodes clear what can no longer be attached |

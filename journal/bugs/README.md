@@ -79,6 +79,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [The test of a command with several addresses failed by chance](the-test-of-several-addresses-failed-by-chance.md) |
+|  | [A draining standby was dismissed once its owner had turned a successor down](a-draining-standby-left-when-its-owner-turned-a-successor-down.md) |
+|  | [A move that failed after the freeze cost the shard its standby](a-move-that-failed-at-its-end-cost-the-standby.md) |
+|  | [An owner with a lossy link dropped its healthy standbys](an-owner-with-a-lossy-link-dropped-its-standbys.md) |
 
 ## Fixed
 

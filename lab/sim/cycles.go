@@ -48,7 +48,7 @@ func (n timedNeed) String() string {
 }
 
 // An outage is the time up to an audit that has found some shards without an owner, or their owner without a searcher.
-// To its mirrored transactions, an owner that has lost both its standby and etcd is as good as none.
+// To its mirrored transactions, an owner that can neither hear nor replace its standby is as good as none.
 type outage struct {
 	from, to                      time.Duration
 	unserved, unsearched, stalled uint64
@@ -168,7 +168,7 @@ func (r *run) noteOutage() {
 		if !v.node.Searched(slowestFeed) {
 			o.unsearched |= 1 << shard
 		}
-		if v.node.CannotDrop(shard) {
+		if v.node.CannotReplaceStandby(shard) {
 			o.stalled |= 1 << shard
 		}
 	}

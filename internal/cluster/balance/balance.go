@@ -58,6 +58,7 @@ type Shard struct {
 // A Standby is the Node that a shard has as such, or is getting, or else Nobody.
 type Standby struct {
 	Node   int
+	Silent bool  // its owner does not hear from it, so any other is better
 	Pinned bool  // it may not change just now
 	Tried  []int // nodes that have failed to keep a copy, which are tried last
 }

@@ -85,22 +85,26 @@ func (s *succession) choose(shard Shard, present Standby) int {
 	order := func(a, b int) int {
 		return cmp.Or(byMerit(a, b), s.all[a]-s.all[b], s.machines.at(a)-s.machines.at(b))
 	}
-	best := s.first(order, append(slices.Clip(present.Tried), owner))
-	stays := present.Node != Nobody && !s.nodes[present.Node].Leaving
+	barred := []int{owner}
+	if present.Silent {
+		barred = append(barred, present.Node)
+	}
+	best := s.first(order, slices.Concat(present.Tried, barred))
+	stays := present.Node != Nobody && !present.Silent && !s.nodes[present.Node].Leaving
 	switch {
 	case stays && (best == Nobody || better(best, present.Node) >= 0):
 		return present.Node
 	case best == Nobody:
-		return s.first(order, []int{owner})
+		return s.first(order, barred)
 	}
 	return best
 }
 
-// Standbys finds a standby for each shard that has none, or whose standby is leaving or too near its owner, as a move can leave it.
+// Standbys finds a standby for each shard that has none, or whose standby is silent, leaving or too near its owner, as a move can leave it.
 func Standbys(nodes []Node, shards []Shard, standbys []Standby) []Move {
 	widest := widest(nodes)
 	return nominate(nodes, shards, standbys, func(owner int, s Standby) bool {
-		return s.Node == Nobody || nodes[s.Node].Leaving || len(s.Tried) == 0 && nodes[owner].Place.DistanceTo(nodes[s.Node].Place) < widest
+		return s.Node == Nobody || s.Silent || nodes[s.Node].Leaving || len(s.Tried) == 0 && nodes[owner].Place.DistanceTo(nodes[s.Node].Place) < widest
 	})
 }
 

@@ -40,7 +40,7 @@ func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 		if lost := r.lostBeside(s); lost != "" && alive && !busy {
 			changes[i], busy = placement.Dismiss(i, s, lost), true
 		}
-		standbys[i] = balance.Standby{Node: r.node(s.Candidate, s.Standby), Tried: r.nodes(failed.receivers),
+		standbys[i] = balance.Standby{Node: r.node(s.Candidate, s.Standby), Silent: s.Silent, Tried: r.nodes(failed.receivers),
 			Pinned: busy || !alive || !r.fit[owner] || s.Incoming().ID != "" || r.now < failed.pinned}
 		calm = calm && s.Next.ID == ""
 	}
@@ -58,21 +58,22 @@ func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 		c.shards[move.Shard].nominee = to.ID
 	}
 	for i, s := range r.Shards {
-		if _, changed := changes[i]; !changed && s.Incoming().ID == "" && r.stateOf(s.Standby.ID).draining && !c.isStillNeeded(r, nodes, i) {
+		if _, changed := changes[i]; !changed && s.Incoming().ID == "" && r.stateOf(s.Standby.ID).draining && !r.isStillNeeded(nodes, i) {
 			changes[i] = placement.Dismiss(i, s, s.Standby.ID)
 		}
 	}
 }
 
-// isStillNeeded is for a draining standby that has no successor. It may be about to be promoted, or one that could follow it may only be late.
-func (c *controller) isStillNeeded(r round, nodes []balance.Node, shard int) bool {
+// isStillNeeded is for a draining standby that has no successor. It may be about to be promoted.
+// One that could follow it may only be late, or have been turned down for a fault that is the owner's.
+func (r round) isStillNeeded(nodes []balance.Node, shard int) bool {
 	owner := r.node(r.Shards[shard].Owner)
 	if owner == balance.Nobody || !r.fit[owner] {
 		return true
 	}
 	for i, n := range nodes {
-		if i != owner && n.Cordoned && !n.Leaving && n.Capacity > 0 {
-			return r.now >= c.shards[shard].standbyFailures.pinned
+		if i != owner && !n.Leaving && n.Capacity > 0 {
+			return true
 		}
 	}
 	return false

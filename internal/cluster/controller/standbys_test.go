@@ -117,3 +117,22 @@ func TestNoMoveLeavesBothCopiesInOneZone(t *testing.T) {
 		t.Errorf("the shard is moved to %v", got)
 	}
 }
+
+func TestASilentStandbyStaysWhileEveryOtherNodeIsTried(t *testing.T) {
+	for nodes, want := range map[int][]string{2: nil, 4: {"n2", "n3"}} {
+		s := newScene(nodes)
+		s.Shards[0].Standby, s.Shards[0].Silent, s.members[1].Zone = record.Owner{ID: "n1"}, true, "other"
+		got := s.nominate(time.Minute)
+		if slices.Sort(got); !slices.Equal(slices.Compact(got), want) {
+			t.Errorf("of %d nodes, the nominees are %q", nodes, got)
+		}
+	}
+}
+
+func TestADrainingStandbyStaysThoughItsOwnerTurnsDownEverySuccessor(t *testing.T) {
+	s := newScene(3)
+	s.Shards[0].Standby, s.members[1].Draining = record.Owner{ID: "n1"}, true
+	if got := slices.Compact(s.nominate(time.Minute)); !slices.Equal(got, []string{"n2"}) {
+		t.Errorf("the writes nominate %q, so one of them has dismissed the standby", got)
+	}
+}

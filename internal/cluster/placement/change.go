@@ -80,7 +80,7 @@ func Nominate(shard int, old record.Shard, candidate record.Owner) Change {
 func Dismiss(shard int, old record.Shard, id string) Change {
 	s := old
 	if s.Standby.ID == id {
-		s.Standby, s.Stream = record.Owner{}, 0
+		s.Standby, s.Stream, s.Silent = record.Owner{}, 0, false
 	}
 	if s.Incoming().ID == id {
 		s.Next, s.Candidate = record.Owner{}, record.Owner{}

@@ -62,7 +62,8 @@ func (s *shard) takeBatch(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack 
 	if batch.Stream != in.stream || !s.isCopy() && in.discarded == "" {
 		return nil
 	}
-	if s.state == copying && !batch.Probe && batch.Position == in.position {
+	if s.isCopy() && !batch.Probe && batch.Position == in.position {
+		s.state = copying // a batch follows the last of a move that has been called off
 		s.epoch, in.position, in.whole, in.revision = batch.Epoch, in.position+1, batch.Whole, batch.Revision
 		answered := early != nil && !batch.Whole && !s.o.config.Memory.Crowded()
 		if answered {

@@ -135,6 +135,9 @@ func (s *shard) thaw(epoch uint64) {
 		if b.verdict != nil {
 			victims = append(victims, b.verdict)
 		}
+		if b.carried != nil && !b.mirrored {
+			s.streamHead(b) // a standby has got these waits if a move to it was called off, and will not hear of their end
+		}
 		s.castCarried(b)
 	})
 	if s.intake.silences = nil; handed != nil {

@@ -16,7 +16,7 @@ import (
 //  2. Replies about it leave in order, once every stream that the record names, or may yet name, has the changes that came before them.
 //     Only VICTIM and MIRRORED leave at once.
 //  3. Before it ends, or as it becomes a victim, it stops being mirrored, which is such a change. Its keys are freed only after that.
-//  4. A branch does not wait for a stream that it has not entered, and enters none that has failed or is silent.
+//  4. A branch does not wait for a stream that it has not entered, and enters none that has failed.
 //
 // So a copy that is promoted has every answered change of its branches, and no branch whose keys were freed. It may have a key that
 // was being given back, but that request is unanswered, and comes again. A branch that it lacks is reported lost, and so aborted.
@@ -60,7 +60,7 @@ func (s *shard) markMirrored(b *branch) {
 	for _, st := range s.streams {
 		if m := st.members[b]; m != nil {
 			s.enqueue(st, m, s.headOf(b, m))
-		} else if st.failure == "" && !s.isSilent(st) {
+		} else if st.failure == "" {
 			s.enter(st, b)
 		}
 	}

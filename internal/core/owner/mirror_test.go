@@ -113,51 +113,6 @@ func TestAClientThatReturnsWhileItsReapingWaitsKeepsItsBranch(t *testing.T) {
 	b.wantLost(1, []uint64{1})
 }
 
-func TestASilentStandbyIsDroppedOnlyThroughTheRecord(t *testing.T) {
-	s, a, b := newPair(t)
-	p := a.connect(1)
-	b.deaf, s.noEtcd = true, true
-	call := p.waits(durable(lockOf(1, 1, 1)))
-	s.pass(time.Second, p)
-	p.wantGranted(call, false)
-	p.ok(durable(lockOf(2, 1, 2))) // the standby cannot have this one
-	s.restoreEtcd()
-	s.wantStandby("")
-	p.wantGranted(call, true)
-
-	b.deaf = false
-	s.name(b)
-	s.failover()
-	b.wantLost(1, []uint64{1, 2})
-}
-
-func TestAStandbyIsDroppedOnlyWhileTheCoordinatorsAnswer(t *testing.T) {
-	for cutOff, want := range map[bool]string{false: "", true: "B"} {
-		s, a, b := newPair(t)
-		b.deaf, a.cutOff = true, cutOff
-		a.connect(1).waits(durable(lockOf(1, 1, 1)))
-		s.pass(standbyPatience - 10*ms)
-		s.wantStandby("B")
-		s.pass(10 * ms)
-		s.wantStandby(want)
-	}
-}
-
-func TestAStandbyWhoseAnswersOnlyTrickleIsDropped(t *testing.T) {
-	s, a, b := newPair(t)
-	p := a.connect(1)
-	for txn := range uint64(10) {
-		p.waits(durable(lockOf(txn, 1, int64(txn))))
-	}
-	b.stopped = true
-	for range standbyPatience / (100 * ms) {
-		s.deliver(s.mail[0])
-		s.mail = s.mail[1:]
-		s.pass(100*ms, p)
-	}
-	s.wantStandby("")
-}
-
 func TestAReplacedOwnerAnswersNothingMoreAboutAMirroredBranch(t *testing.T) {
 	s, a, b := newPair(t)
 	p := a.connect(1)

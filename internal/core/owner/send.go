@@ -18,21 +18,14 @@ type window struct {
 	owesBatch bool   // one is to go even if it is empty, since its answer will show that the copy has caught up
 
 	lookAt   clock.Time // for an answer, or 0
-	looks    looks      // so far
-	owedFrom looks      // when the copy began to owe the answer that it does
-	leaseEnd int64      // at the last look
-}
-
-// looks count in place of time, so that the node does not blame its own pause on the copy.
-type looks struct {
-	all     int
-	renewed int // those that have found the node's lease renewed
+	looks    int        // so far. They count in place of time, so that the node does not blame its own pause on the copy
+	owedFrom int        // the look at which the copy began to owe the answer that it does
 }
 
 type batch struct {
 	changes *wire.Changes
 	items   []item
-	sent    looks
+	sent    int // at which look
 }
 
 func (w *window) owesAnswer() bool { return len(w.batches) > 0 || w.looks != w.owedFrom }
@@ -47,13 +40,10 @@ const (
 	// An idle copy of mirrored branches is asked now and then whether it is still there.
 	probeIdleEvery = time.Second
 
-	// standbyPatience is how long answers wait for a silent standby. It outlasts one retransmission by TCP.
+	// standbyPatience is how long answers wait for a silent standby before another is asked for. It outlasts one retransmission by TCP.
 	standbyPatience = 3 * wire.LongAfter
 	// frozenPatience is a third of a client's lease, and copyPatience is for a stream that holds up nobody.
 	frozenPatience, copyPatience = wire.DefaultLease / 3, 2 * time.Second
-	// A silence counts only if the coordinators have answered so often meanwhile. One answer may have been under way.
-	// Otherwise an owner that is being cut off would drop the standby that is about to be needed.
-	renewalsInSilence = 2
 )
 
 // pump ends each step of a shard that has streams. It sends what the step has queued, and has tend do the rest.
@@ -120,18 +110,15 @@ func (s *shard) nextBatch(st *stream) *wire.Changes {
 		b.changes.Last, st.owesBatch = st.owesBatch && st.phase == full && st.heard != nil, false
 	}
 	if !st.owesAnswer() {
-		st.lookAt, st.leaseEnd = s.now.Add(probeEvery), s.o.leaseEnd.Load()
+		st.lookAt = s.now.Add(probeEvery)
 	}
 	st.batches, st.bytes = append(st.batches, b), st.bytes+bytes
 	return b.changes
 }
 
 func (s *shard) probe(st *stream) {
-	wasSilent, leaseEnd := s.isSilent(st), s.o.leaseEnd.Load()
-	if st.owesAnswer() && leaseEnd != st.leaseEnd {
-		st.looks.renewed++
-	}
-	st.looks.all, st.leaseEnd, st.lookAt = st.looks.all+1, leaseEnd, s.now.Add(probeEvery)
+	wasSilent := s.isSilent(st)
+	st.looks, st.lookAt = st.looks+1, s.now.Add(probeEvery)
 	if !wasSilent && s.isSilent(st) {
 		s.stir()
 	}
@@ -141,14 +128,14 @@ func (s *shard) probe(st *stream) {
 }
 
 func (s *shard) isSilent(st *stream) bool {
-	silence := time.Duration(st.looks.all-st.owedFrom.all) * probeEvery
+	silence := time.Duration(st.looks-st.owedFrom) * probeEvery
 	switch {
 	case st.heard != nil:
 		return silence >= frozenPatience
 	case st.heed == ignored:
 		return silence >= copyPatience
 	}
-	return silence >= standbyPatience && st.looks.renewed-st.owedFrom.renewed >= renewalsInSilence
+	return silence >= standbyPatience
 }
 
 // TakeAck sends the answers and frees the keys that were waiting for a copy.
@@ -187,8 +174,7 @@ func (s *shard) takeAck(st *stream, ack *wire.Ack) {
 
 // advance notes that the copy is there, and has the batches before position.
 func (s *shard) advance(st *stream, position uint64) {
-	if s.isSilent(st) && st.heard == nil {
-		st.left = len(s.list) // for those that have been marked meanwhile
+	if s.isSilent(st) {
 		s.stir()
 	}
 	var members []*member

@@ -29,7 +29,6 @@ type node struct {
 	adrift  bool // it is not steered
 	stopped bool // it does nothing, and its mail waits
 	deaf    bool // its mail is lost
-	cutOff  bool // its lease is not renewed
 }
 
 type letter struct {
@@ -185,9 +184,8 @@ func (s *site) stepUntil(done func() bool) {
 func (s *site) pass(d time.Duration, live ...*peer) {
 	for s.settle(); d > 0; d -= 10 * ms {
 		for _, n := range s.nodes {
-			if n.now = n.now.Add(10 * ms); !n.cutOff {
-				n.SetLease(n.now.Add(2*time.Hour), n.now)
-			}
+			n.now = n.now.Add(10 * ms)
+			n.SetLease(n.now.Add(2*time.Hour), n.now)
 		}
 		for _, p := range live {
 			p.send(&wire.Request{Op: wire.Op_PING})

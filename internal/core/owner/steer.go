@@ -20,6 +20,8 @@ const longestMove = time.Minute
 //  3. A shard is frozen once the stream to its next owner has caught up, and is never served in that epoch again.
 //     One write then gives the next epoch to the receiver, and makes this node its standby. If the receiver fails, it goes to this node.
 //  4. A node serves no epoch whose record names a standby with branches that the node lacks.
+//  5. A silent standby stays named until a candidate has caught up, or the coordinators have ended its incarnation.
+//     The fault may be this node's own, and that copy is then about to be the only one.
 func (o *Owner) Steer(number int, self string, r Record, now clock.Time) (order Order) {
 	s := o.shards[number]
 	s.lock(now)
@@ -108,13 +110,15 @@ func (s *shard) steerOwn() Order {
 		}
 		return why != ""
 	}
-	if fails("standby", w.Standby) {
-		w.Standby, w.Stream = "", 0
+	if st := s.streamTo(w.Standby); st != nil && st.failure != "" {
+		w.Standby, w.Stream, w.Silent, order.Why = "", 0, false, "its standby has failed: "+st.failure
+	} else if w.Silent = st != nil && s.isSilent(st); w.Silent && !s.record.Silent {
+		order.Why = "its standby is to be replaced: it does not answer"
 	}
 	if st := s.streamTo(w.Candidate); fails("candidate", w.Candidate) {
 		w.Candidate = ""
 	} else if st != nil && st.phase == caughtUp && st.heed != ignored {
-		w.Standby, w.Stream, w.Candidate = st.to, st.number, ""
+		w.Standby, w.Stream, w.Silent, w.Candidate = st.to, st.number, false, ""
 	}
 	if st := s.streamTo(w.Next); fails("next owner", w.Next) {
 		w.Next = ""
@@ -156,10 +160,11 @@ func (s *shard) followRecord() {
 		if st.number == r.Stream {
 			st.heed = named
 		}
-		if st.heard != nil && (st.to != r.Next || s.state == serving) {
+		switch calledOff := st.whole && st.to != r.Next || st.heard != nil && s.state == serving; {
+		case calledOff && st.heard != nil && st.heed != named:
 			s.fail(st, "a move to it was called off after the freeze")
-		} else if st.whole && st.to != r.Next {
-			st.whole = false
+		case calledOff:
+			st.whole, st.heard = false, nil
 			s.beginPass(st)
 		}
 	}

@@ -175,7 +175,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 			}
 		}
 	}
-	copying := countShards(s, m)
+	copying, silent := countShards(s, m)
 	lostForGood := slices.IndexFunc(m.Shards, func(s record.Shard) bool { return !alive[s.Owner.ID] && s.OutOfEpochs(floor) })
 
 	note := func(bad bool, format string, args ...any) {
@@ -187,6 +187,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
 	note(copying > 0, "%d shards are getting a standby", copying)
+	note(silent > 0, "%d shards' owners do not hear from their standbys, so mirrored transactions there wait", silent)
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
 	note(len(cutOff) > 0, "cannot reach etcd: %s", strings.Join(cutOff, ", "))
@@ -198,12 +199,15 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	return problems
 }
 
-// countShards also returns how many of those without a standby are being copied to one.
-func countShards(s *api.Status, m *placement.Map) (copying int) {
+// countShards also returns how many of those without a standby are being copied to one, and how many standbys are silent.
+func countShards(s *api.Status, m *placement.Map) (copying, silent int) {
 	s.WithoutStandby = []int{}
 	for i, shard := range m.Shards {
 		if shard.Next.ID != "" {
 			s.Moving++
+		}
+		if shard.Silent {
+			silent++
 		}
 		if shard.Standby.ID == "" {
 			s.WithoutStandby = append(s.WithoutStandby, i)
@@ -212,7 +216,7 @@ func countShards(s *api.Status, m *placement.Map) (copying int) {
 			}
 		}
 	}
-	return copying
+	return copying, silent
 }
 
 // lostKeepers names the keepers that do not answer, if those that do are no majority.

@@ -18,7 +18,10 @@ const namingWait = 250 * time.Millisecond
 // A write is to replace one shard's record.
 type write struct{ old, next record.Shard }
 
-func (w write) isNaming() bool { return w.old.Candidate.ID != "" && w.next.Standby == w.old.Candidate }
+// canWait is true of the naming of a standby, unless answers are waiting for the one that it replaces.
+func (w write) canWait() bool {
+	return w.old.Candidate.ID != "" && w.next.Standby == w.old.Candidate && !w.old.Silent
+}
 
 // writes are those that wait for etcd, the latest for each shard. They go together.
 type writes struct {
@@ -37,12 +40,12 @@ func (ws *writes) add(shard int, old, next record.Shard) {
 	ws.added.Send()
 }
 
-// take returns them all, unless they are only namings, and fewer than are expected. It then reports that some wait.
+// take returns them all, unless all can wait, and they are fewer than are expected. It then reports that some wait.
 func (ws *writes) take(expected int) (all map[int]write, waiting bool) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for _, w := range ws.byShard {
-		if !w.isNaming() || len(ws.byShard) >= expected {
+		if !w.canWait() || len(ws.byShard) >= expected {
 			all, ws.byShard = ws.byShard, nil
 			break
 		}

@@ -116,7 +116,7 @@ func (e *etcd) assign(members []*incarnation) {
 			}
 		}
 		if s.Standby == "" {
-			s.Stream = 0
+			s.Stream, s.Silent = 0, false
 		}
 		if len(members) > 0 && (s.owner == nil || s.owner.ended) {
 			s.Record = s.Failover(members[(first+shard)%len(members)].id)

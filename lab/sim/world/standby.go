@@ -7,14 +7,14 @@ import (
 	"rowlock/internal/core/owner"
 )
 
-// proposeEvery is how often the controller looks for shards that have no standby.
+// proposeEvery is how often the controller looks for shards that have no standby, or a silent one.
 const proposeEvery = 100 * time.Millisecond
 
 func (e *etcd) proposeStandbys() {
 	e.After(proposeEvery, e.proposeStandbys)
 	changed := false
 	for shard, s := range e.shards {
-		if s.Standby == "" && e.propose(shard) {
+		if (s.Standby == "" || s.Silent) && e.propose(shard) {
 			changed = true
 		}
 	}

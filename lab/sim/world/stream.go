@@ -124,18 +124,30 @@ func (w *World) streamsOf(shard int) (streams []*stream) {
 	return streams
 }
 
-// CannotDrop reports whether the standby or the candidate of a shard has failed n, and faults keep n from etcd, or have just done so.
-func (n *Node) CannotDrop(shard int) bool {
-	const overdue, timeToDrop = 50 * time.Millisecond, 400 * time.Millisecond
+// CannotReplaceStandby is rule 26.7. Either the standby or the candidate of a shard has failed n, and faults keep n from etcd, or have just done so.
+// Or a fault keeps the standby silent, and there is no other node, or one keeps the candidate silent too.
+func (n *Node) CannotReplaceStandby(shard int) bool {
+	const overdue, timeToReplace = 50 * time.Millisecond, 400 * time.Millisecond
 	w, r := n.world, n.Record(shard)
-	silent := func(st *stream) bool {
-		return (st.to.id == r.Standby || st.to.id == r.Candidate) && st.owedSince != 0 && w.Now-st.owedSince > overdue
+	silent := func(id string) bool {
+		return slices.ContainsFunc(n.streams[shard], func(st *stream) bool {
+			return st.to.id == id && st.owedSince != 0 && w.Now-st.owedSince > overdue
+		})
+	}
+	faulty := func(id string) bool {
+		return silent(id) && slices.ContainsFunc(w.Faults, func(f *Fault) bool {
+			return f.To+2*f.Extra+overdue > w.Now && f.Among(n.Host|w.etcd.incarnations[id].node.Host)
+		})
+	}
+	couldFollow := func(in *incarnation) bool { return in != n.incarnation && in.id != r.Standby }
+	if faulty(r.Standby) && (faulty(r.Candidate) || !slices.ContainsFunc(w.etcd.members, couldFollow)) {
+		return true
 	}
 	between := func(f *Fault) bool {
-		return slices.Contains([]Kind{Partition, OneWay, Delay, Stale}, f.Kind) && f.To+2*f.Extra+timeToDrop > w.Now && f.Among(n.Host|Etcd)
+		return slices.Contains([]Kind{Partition, OneWay, Delay, Stale}, f.Kind) && f.To+2*f.Extra+timeToReplace > w.Now && f.Among(n.Host|Etcd)
 	}
 	write := n.shards[shard].writing
 	drops := write != nil && write.Standby == "" && write.Candidate == ""
-	return (drops || slices.ContainsFunc(n.streams[shard], silent)) &&
-		(w.etcd.resumes+timeToDrop > w.Now || w.etcd.lacksMajority() || slices.ContainsFunc(w.Faults, between))
+	return (drops || silent(r.Standby) || silent(r.Candidate)) &&
+		(w.etcd.resumes+timeToReplace > w.Now || w.etcd.lacksMajority() || slices.ContainsFunc(w.Faults, between))
 }

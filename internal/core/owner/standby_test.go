@@ -1,0 +1,149 @@
+package owner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rowlock/internal/net/wire"
+)
+
+func (s *site) wantSilent(want bool) {
+	s.Helper()
+	if s.record.Silent != want {
+		s.Fatalf("the record is %+v, want Silent to be %t", s.record, want)
+	}
+}
+
+func TestASilentStandbyStillTakesOverFromAnOwnerThatFails(t *testing.T) {
+	s, a, b := newPair(t)
+	c, p := s.join(newRig(t, Config{})), a.connect(1)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	a.deaf = true
+	s.pass(probeIdleEvery+standbyPatience, p)
+	s.wantSilent(true)
+	s.propose(c, nil)
+	later := p.waits(durable(lockOf(2, 1, 2)))
+	s.pass(2*copyPatience, p)
+	p.wantGranted(later, false)
+	s.wantStandby("B")
+	s.failover()
+	b.wantLost(1, []uint64{1})
+}
+
+func TestAnswersWaitForASilentStandbyUntilTheRecordLetsItGo(t *testing.T) {
+	for name, test := range map[string]struct {
+		relief  func(s *site, b, c *node)
+		standby string
+	}{
+		"it answers":  {func(s *site, b, _ *node) { b.deaf = false; s.pass(probeEvery) }, "B"},
+		"one follows": {func(s *site, _, c *node) { s.propose(c, nil) }, "C"},
+		"it has ended": {func(s *site, _, _ *node) {
+			s.write(Record{Revision: s.record.Revision, Owner: "A", Epoch: s.record.Epoch})
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b := newPair(t)
+			c, p := s.join(newRig(t, Config{})), a.connect(1)
+			b.deaf, s.noEtcd = true, true
+			first := p.waits(durable(lockOf(1, 1, 1)))
+			s.pass(time.Second, p)
+			second := p.waits(durable(lockOf(2, 1, 2)))
+			p.ok(lockOf(3, 1, 3))
+			s.restoreEtcd()
+			s.wantSilent(true)
+			p.wantGranted(first, false)
+
+			test.relief(s, b, c)
+			s.wantStandby(test.standby)
+			s.wantSilent(false)
+			p.wantGranted(first, true)
+			p.wantGranted(second, true)
+			if b.deaf = false; test.standby == "" {
+				s.name(b)
+			}
+			s.failover()
+			s.nodes[s.record.Owner[0]-'A'].wantLost(1, []uint64{1, 2})
+		})
+	}
+}
+
+func TestAnOwnerAsksForAnotherStandbyOnceItsPatienceIsOver(t *testing.T) {
+	s, a, b := newPair(t)
+	b.deaf = true
+	a.connect(1).waits(durable(lockOf(1, 1, 1)))
+	s.pass(standbyPatience - 10*ms)
+	s.wantSilent(false)
+	s.pass(10 * ms)
+	s.wantSilent(true)
+}
+
+func TestAStandbyWhoseAnswersOnlyTrickleCountsAsSilent(t *testing.T) {
+	s, a, b := newPair(t)
+	p := a.connect(1)
+	for txn := range uint64(10) {
+		p.waits(durable(lockOf(txn, 1, int64(txn))))
+	}
+	b.stopped = true
+	for range standbyPatience / (100 * ms) {
+		s.deliver(s.mail[0])
+		s.mail = s.mail[1:]
+		s.pass(100*ms, p)
+	}
+	s.wantSilent(true)
+}
+
+// callOffAfterTheFreeze has a move from a to its standby fail, because one of the two stops hearing as the shard freezes.
+func (s *site) callOffAfterTheFreeze(a, standby, deaf *node) {
+	s.Helper()
+	epoch := s.record.Epoch
+	s.record.Next = standby.name
+	s.record.Revision++
+	s.stepUntil(func() bool { return a.shards[0].state == frozen })
+	deaf.deaf = true
+	if s.pass(frozenPatience + probeEvery); s.record.Owner != a.name || s.record.Epoch != epoch+1 {
+		s.Fatalf("the record is %+v, want the next epoch at the same owner", s.record)
+	}
+	deaf.deaf = false
+	s.wantStandby(standby.name)
+}
+
+func TestAStandbyOutlastsAMoveToItThatIsCalledOffAfterTheFreeze(t *testing.T) {
+	for deaf := range 2 {
+		for name, then := range map[string]func(s *site, p *peer, b *node){
+			"the owner fails at once": func(s *site, _ *peer, _ *node) { s.failover() },
+			"the owner fails later": func(s *site, p *peer, b *node) {
+				p.ok(resumeOf(1))
+				s.pass(probeEvery)
+				s.ok(p, lockOf(1, 2, 2))
+				s.failover()
+				b.connect(2).gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(1, 1, 2)))
+			},
+			"the move is repeated": func(s *site, _ *peer, b *node) { s.pass(probeEvery); s.move(b) },
+		} {
+			t.Run(fmt.Sprintf("node %d is deaf, and %s", deaf, name), func(t *testing.T) {
+				s, a, b := newPair(t)
+				p := a.connect(1)
+				s.ok(p, durable(lockOf(1, 1, 1)))
+				s.callOffAfterTheFreeze(a, b, s.nodes[deaf])
+				then(s, p, b)
+				b.wantLost(1, []uint64{1})
+			})
+		}
+	}
+}
+
+func TestAStandbyForgetsTheShortWaitsOfAMoveThatIsCalledOff(t *testing.T) {
+	s, a, b := newPair(t)
+	p := a.connect(1)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	p.ok(lockOf(2, 1, 2))
+	wait := lockOf(2, 2, 1)
+	wait.Holder = true
+	p.waits(wait)
+	s.callOffAfterTheFreeze(a, b, a)
+	s.pass(probeEvery)
+	if waits := b.shards[0].branches[p.id(2)].carried; len(waits) > 0 {
+		t.Errorf("the copy keeps %v, which a later move would revive", waits)
+	}
+}

@@ -1,0 +1,40 @@
+# A silent standby is replaced, and never just dropped
+
+- **Problem.** An owner whose own link lost packets blamed its standbys, dropped them, and then failed. [Prepared locks were lost](bugs/an-owner-with-a-lossy-link-dropped-its-standbys.md) to one node's fault.
+- **Options.** Ask for more evidence that the owner is well, let the coordinators decide alone, or keep the copy until there is another.
+- **Choice.** The last. The owner marks the standby as silent in the shard's record, the controller nominates a candidate, and one write swaps the two.
+- **Deciding number.** Under 35% loss and then a cut, 6 of 12 rounds on real processes lost locks before, and none of 6 after. In the simulator, 22 of 60 seeds did before, and none of 500 after.
+- **Status.** It stands. Rule 26.7 gave way.
+
+*The code of what lost.* The count of renewals is in e3ee674e. The other options were only reasoned about.
+
+## Why no evidence is enough
+
+Let owner A and standby B both keep their leases, while nothing passes between them. A may be the faulty one, or B, and every node sees the same in both cases.
+If A frees a mirrored key that B has not heard of, B's copy must never be promoted, or an ended transaction would come back (rule 26.5). If A then fails, the prepared locks are lost unless a third node has them.
+So until a third node has them, A either waits or risks rule 27.1. Longer patience, or more renewals, only makes the fault that is needed longer.
+
+The earlier design guessed that an owner which still renews its lease has a sound link. But a renewal needs only the quickest majority of three or five connections, and a stream needs its one.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| More patience, or more renewals | No fix, by the argument above. |
+| Only the coordinators dismiss a standby, when it is overdue | Safe, and the least code. But a cut between just those two nodes would stall mirrored transactions for as long as it lasts, in a cluster of any size. A standby without shards is also overdue only after 1.45 s. |
+| Drop it as before if the shard has no prepared branch | Settlements would still be lost to one node's fault, against rule 26.2, and there would be two rules. |
+| Keep it until another has caught up, or it is overdue | Chosen. Replacing a standby that has a copy existed already, for drains and rebalancing. It needs one field in the record, and the count of renewals goes. |
+
+## What it costs
+
+- Mirrored transactions wait for the patience of 0.3 s, and now also for a round of the controller, the copy and one more write.
+- If no third node can take the copy, they wait until the link is back or one of the two nodes stops. A mirrored victim's keys wait too, so its cycle stands. That is just the case of the argument.
+
+The simulator's oracle follows the new rule. It already stopped a mirrored victim's clock while an owner had lost both its standby and etcd.
+It now also does while a fault keeps the standby silent and there is no third node, or a fault keeps the candidate silent too. The time of an ordinary replacement still counts. Under the old rule, 5 of 1,000 seeds failed.
+
+Three tests of the owner required that a silent standby is dropped. Their successors in `standby_test.go` require at the same instants that it is marked.
+
+## A wrong guess
+
+A candidate for a silent standby was at first given only 0.3 s to answer, in place of 2 s. But that time includes its dial, so over a long route with TLS no candidate would ever have been named.
