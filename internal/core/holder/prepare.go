@@ -38,8 +38,8 @@ type preparation struct {
 
 // The stages of a preparation. A call that is given up leaves it where it is.
 //
-//	Prepare: naming ──► listing ──────────────► prepared
-//	Attach:  attaching ──► (finding) ──► taking ──┘
+//	Prepare: naming ──► listing ───────────────────────────► prepared
+//	Attach:  attaching ──► (finding ──► claiming) ──► taking ──┘
 type stage uint8
 
 const (
@@ -48,6 +48,7 @@ const (
 	listing         // all branches are told
 	attaching       // the home is asked for the transaction
 	finding         // it has none, so all shards are asked for remains
+	claiming        // some were found, but their Prepare may have begun meanwhile, so the home is asked for them
 	taking          // all listed branches are taken over
 )
 
@@ -89,11 +90,9 @@ func (h *Holder) startPrepare(c *Call) {
 		h.fail(c, fmt.Errorf("%w: the transaction is already called %q", ErrInvalid, p.name))
 	case p == nil:
 		p = &preparation{stage: naming, name: c.name, id: deadlock.TxnID{Client: h.id, Seq: t.Seq}}
-		for _, br := range slices.Backward(t.branches) {
+		for _, br := range t.branches {
 			if br.state == holding {
 				p.tickets = append(p.tickets, wire.Ticket(int(br.route.shard), 0))
-			} else if br.state < holding { // it would be in the way of a later client's
-				h.release(br, releasing)
 			}
 		}
 		t.prepared, t.awaits = p, nil
@@ -110,12 +109,12 @@ func (h *Holder) stepPrepare(c *Call) {
 		h.fail(c, fmt.Errorf("%w: a shard of the transaction has had no owner, or no standby, for %v", ErrUnavailable, wire.LongestDoubt))
 	case p.out > 0 || slices.ContainsFunc(t.branches, func(br *branch) bool { return br.state >= releasing }):
 	case p.stage == naming || p.stage == attaching:
-		h.branch(t, wire.Home(p.name, len(h.routes)))
+		h.branch(t, h.home(t))
 	case p.stage == finding && p.tickets == nil:
 		h.fail(c, fmt.Errorf("%w: %q", ErrNotFound, p.name))
 	case p.stage == finding:
-		p.stage, p.generation = taking, p.generation+1
-		h.takeListed(t, nil)
+		p.stage, p.generation = claiming, p.generation+1
+		h.branch(t, h.home(t))
 	case p.loss == nil && !h.enlisted(t) || h.now < p.quietAt:
 	case p.loss != nil:
 		p.frees = true
@@ -125,6 +124,8 @@ func (h *Holder) stepPrepare(c *Call) {
 		h.finish(c, nil)
 	}
 }
+
+func (h *Holder) home(t *Txn) int { return wire.Home(t.prepared.name, len(h.routes)) }
 
 // enlist is for a branch that a prepared transaction is about to use. Its PREPARE has no keys, so it leaves ahead of any LOCK.
 func (h *Holder) enlist(br *branch) {
@@ -142,15 +143,25 @@ func (h *Holder) sendPrepare(br *branch) {
 }
 
 // enlisted reports whether every branch that t is known to have lists all the others, and otherwise sees to that.
+// Prepare leaves the home until last. If that is still this client's then, any Attach finds every branch prepared.
 func (h *Holder) enlisted(t *Txn) (all bool) {
+	var last *branch
+	p := t.prepared
 	all = true
 	for _, br := range t.branches {
-		if br.state == holding && br.listed < len(t.prepared.tickets) {
+		switch {
+		case br.state != holding || br.listed >= len(p.tickets):
+		case p.stage == listing && int(br.route.shard) == h.home(t):
+			last = br
+		default:
 			all = false
 			h.sendPrepare(br)
 		}
 	}
-	return all
+	if all && last != nil {
+		h.sendPrepare(last)
+	}
+	return all && last == nil
 }
 
 // awaitsListing reports whether c must not ask yet, because it would take the first lock in a branch that others may not list.
@@ -213,14 +224,18 @@ func (h *Holder) takePrepared(br *branch, reply *wire.Reply) {
 	known := p.tickets
 	p.tickets, t.mirrored = wire.MergeTickets(known, said.Tickets), true
 	br.become(holding)
+	if again := p.stage == naming && t.holds > 1 || said.Bare && (p.stage == naming || p.stage == listing); !again {
+		br.listed = len(said.Tickets)
+	}
+	if p.stage == claiming {
+		known = []uint64{said.Ticket}
+	}
 	switch p.stage {
 	case naming:
 		p.stage = listing
-	case attaching:
+		h.releaseUnlisted(t)
+	case attaching, claiming:
 		p.stage, p.id, p.generation = taking, deadlock.IDOf(said.Txn), said.Generation
-	}
-	if p.stage != listing || !said.Bare {
-		br.listed = len(said.Tickets)
 	}
 	if p.stage == taking {
 		h.inherit(br, reply)
@@ -229,6 +244,15 @@ func (h *Holder) takePrepared(br *branch, reply *wire.Reply) {
 	for i := 1; i < len(p.tickets); i++ {
 		if shard := wire.ShardOfTicket(p.tickets[i]); shard == wire.ShardOfTicket(p.tickets[i-1]) {
 			h.noteLoss(t, shard)
+		}
+	}
+}
+
+// releaseUnlisted ends the branches that hold nothing, which would be in the way of a later client's.
+func (h *Holder) releaseUnlisted(t *Txn) {
+	for _, br := range slices.Backward(t.branches) {
+		if br.state < holding {
+			h.release(br, releasing)
 		}
 	}
 }
@@ -259,6 +283,10 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 		for shard := range h.routes {
 			h.branch(t, shard)
 		}
+	case p.stage == claiming:
+		p.stage = taking
+		h.noteLoss(t, int(br.route.shard))
+		h.takeListed(t, nil)
 	case p.stage != finding:
 		h.noteLoss(t, int(br.route.shard))
 	}

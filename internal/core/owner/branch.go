@@ -158,6 +158,7 @@ func (s *shard) orphan(b *branch) {
 	s.o.newHeir(b.handle().Client).inherit(b)
 	b.session.lease = min(b.lease, wire.DefaultLease) // or if it is killed, what is left of it could stay for an hour
 	s.forgetRequests(b)
+	s.streamWaits(b)
 }
 
 func (s *shard) endAbandoned(b *branch) {

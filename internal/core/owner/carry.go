@@ -123,7 +123,9 @@ func (s *shard) castCarried(b *branch) {
 			frames = nil
 		}
 	}
-	b.streamedWaits = unknownWaits
+	if len(locks) > 0 || b.streamedWaits != 0 {
+		b.streamedWaits = unknownWaits
+	}
 }
 
 // forgetAllButShadows is forgetRequests for a RESUME, whose client may fail before it has repeated its waits.

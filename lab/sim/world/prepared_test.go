@@ -333,3 +333,39 @@ func TestAPreparedTransactionGoesOnWithoutANewShardThatStaysAway(t *testing.T) {
 		t.Errorf("a call to a shard that is there: %v", *outcome)
 	}
 }
+
+// Rules 13.1 and 27.2.
+func TestAWaitThatEndedWithItsClientsLeaseStaysEndedThroughAFailover(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	dead, healthy := d.prepared(d.Clients[0], "x", 1), d.begin(d.Clients[1])
+	d.take(healthy, 1, 2)
+	dead.lock(1, keyspace.Exclusive, 2, ignore)
+	d.run(500 * time.Millisecond)
+	d.Crash(&dead.client.Process, true)
+	d.run(3 * time.Second)
+	_, outcome := healthy.launch(lockAllOf(exclusively(1, consecutive(1, 1))))
+	d.run(time.Second)
+	d.Crash(&d.etcd.shards[1].owner.node.Process, true)
+	if d.run(4 * time.Second); *outcome != errStillOut {
+		t.Errorf("its call has ended with %v", *outcome)
+	}
+}
+
+// Rules 2.2 and 27.4. A branch whose only call has failed can still have that call's coarsened range.
+func TestANameThatIsInUseReleasesNoBranch(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	table := (wire.Home("x", 64) + 1) % 64
+	d.prepared(d.Clients[0], "x")
+	b, inWay, owner := d.begin(d.Clients[1]), d.begin(d.Clients[2]), d.etcd.shards[table].owner.node
+	d.take(inWay, table, 1)
+	call, _ := b.launch(lockAllOf(exclusively(keyspace.Table(table), consecutive(1, 1))))
+	b.timeOut(call, 50*time.Millisecond)
+	d.run(100 * time.Millisecond)
+	before := owner.Owner.Stats(owner.Clock()).Txns
+	err := d.outcomeOf(b.prepare, "x")
+	if d.run(100 * time.Millisecond); !errors.Is(err, holder.ErrInvalid) || owner.Owner.Stats(owner.Clock()).Txns != before {
+		t.Errorf("Prepare got %v, and %d of %d branches are left", err, owner.Owner.Stats(owner.Clock()).Txns, before)
+	}
+}
