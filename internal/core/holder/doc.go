@@ -23,6 +23,7 @@
 //     and a settlement costs the client no memory.
 //  2. A request leaves only on an open route, and stays with its branch until it is answered or made void. Whenever the route
 //     opens anew, all that is unanswered goes again: first what has no keys, and then the rest in order.
+//     One that no owner would take aborts its transaction (invalid.go).
 //  3. A transaction is in doubt while the trust in a shard where it holds locks has run out. No call of it succeeds then, and those locks
 //     are not released. If they are lost, or the client's own lease ends first, it is aborted. A lost part of an open call is asked for again.
 //  4. A call tries all its parts at once. After a refusal it gives back those that come later in one fixed order, awaits the answers,

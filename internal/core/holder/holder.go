@@ -71,6 +71,7 @@ type Holder struct {
 	opening []*route // open, with branches that have yet to repeat their requests
 
 	recounts list[*recount] // those that Work has to begin or to merge
+	overlong []uint64       // see abortOverlong
 
 	branches pool[branch]
 	requests pool[request]
@@ -156,7 +157,7 @@ func (h *Holder) slice() int { return cmp.Or(h.config.Slice, defaultSlice) }
 
 // Busy reports whether Work has something to do.
 func (h *Holder) Busy() bool {
-	return h.failed.len+h.recounts.len+len(h.endings)+len(h.opening) > 0 || h.hasToAge()
+	return h.failed.len+h.recounts.len+len(h.endings)+len(h.opening)+len(h.overlong) > 0 || h.hasToAge()
 }
 
 // Work does one slice of each kind of work that was too much for its step.
@@ -167,6 +168,7 @@ func (h *Holder) Work(now clock.Time) {
 	if len(h.opening) > 0 && !h.repeatSome(h.opening[0]) {
 		h.opening = slices.Delete(h.opening, 0, 1)
 	}
+	h.abortOverlong()
 	h.ageSome()
 	if h.recounts.len > 0 {
 		h.continueRecount(h.recounts.oldest())

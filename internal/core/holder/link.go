@@ -108,14 +108,17 @@ func (h *Holder) message(op wire.Op) *wire.Request {
 // A connection that was slow to make, as through a tunnel, will be as slow to replace as one over a long route.
 const tripsToConnect = 5
 
-// write puts m on the connection.
+// write puts m on the connection, unless the node would close that for it.
 func (h *Holder) write(l *Link, m *wire.Request) {
-	l.sent = max(h.now, l.sent+1)
-	m.Sent = int64(l.sent)
-	m.ShortTrust, l.short = l.short, false
+	m.Sent, m.ShortTrust = int64(max(h.now, l.sent+1)), l.short
 	if far := max(l.quickest, l.roundTrip, l.slowness/tripsToConnect); far >= wire.LongAfter/2 {
 		m.DistanceNs = int64(far)
 	}
+	if m.SizeVT() > wire.MaxRequest {
+		h.overlong = append(h.overlong, m.Txn)
+		return
+	}
+	l.sent, l.short = clock.Time(m.Sent), false
 	l.spent += m.Cost()
 	if l.owedSince == 0 && drawsReply(m) {
 		l.owedSince = h.now
@@ -168,6 +171,7 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 	case wire.Kind_WELCOME, wire.Kind_ROUTES:
 		h.announced(l, r)
 	case wire.Kind_ANSWER, wire.Kind_PONG:
+		h.abortIfInvalid(r)
 		h.answered(l, r)
 	case wire.Kind_QUEUED:
 		h.queued(r)

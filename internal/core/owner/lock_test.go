@@ -148,10 +148,11 @@ func TestUndoFreesJustWhatItNames(t *testing.T) {
 	}
 }
 
-func TestAnUndoWithMalformedKeysIsNeverAnswered(t *testing.T) {
+func TestAnUndoWithMalformedKeysIsRefusedAndChangesNothing(t *testing.T) {
 	p := newRig(t, Config{}).connect(1)
 	p.ok(lockOf(1, 1, 5, 6))
-	if reply := p.ask(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 1, LastCall: 1, InTable: true, Keys: packed(6, 5)}); reply != nil || !p.closed {
+	reply := p.gets(wire.Status_INVALID, &wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: 1, LastCall: 1, InTable: true, Keys: packed(6, 5)})
+	if reply.Weight != 2 || p.closed {
 		t.Errorf("got %v", reply)
 	}
 }

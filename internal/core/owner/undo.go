@@ -10,7 +10,7 @@ import (
 func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 	keys, err := s.unpack(r.Keys)
 	if err != nil || len(r.Keys) > 0 && (len(keys) == 0 || !keyspace.Ascending(keys)) {
-		s.o.refuse(ss, "an UNDO has malformed keys") // any answer would be taken to say that they are free
+		s.refuseLock(ss, b, r, wire.Status_INVALID, "its keys are malformed")
 		return
 	}
 	if b == nil || b.locks == nil {
