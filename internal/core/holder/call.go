@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"time"
 
 	"rowlock/internal/clock"
@@ -128,12 +129,15 @@ func (c *Call) reset(op op) {
 	}
 }
 
-// Trim lets go of the buffers of a big call, and of all that leads to its transaction.
+var errTrimmed = errors.New("rowlock: the outcome of a call was read after it had been given up for reuse")
+
+// Trim comes before c is put aside for another caller. It wipes all but Data, and lets go of the buffers of a big call.
 func (c *Call) Trim() {
-	if c.empty(); c.isBig() {
-		c.packing, c.inline = packing{}, inline{}
+	if c.isBig() {
+		c.packing = packing{}
 	}
-	c.absent, c.locking, c.picking = nil, locking{}, picking{}
+	c.reset(lockOp)
+	c.Err = errTrimmed // and not nil, which would pass for a grant
 }
 
 // Start begins c for t. It ends with Env.Finished, perhaps before Start returns.

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/poison"
 )
 
 const (
@@ -65,6 +66,7 @@ type Conn struct {
 	arrived clock.Time // see Waited
 	busy    clock.Time // see Busy
 	large   []byte     // what has arrived of a frame that is too big for the read buffer; its capacity is the whole
+	lent    []byte     // the latest message, if it lies in the read buffer
 
 	mu      sync.Mutex
 	queued  *[]byte // from buffers; nil if there is nothing
@@ -141,6 +143,7 @@ func (c *Conn) write() (more bool) {
 	if _, err := c.stream.Write(*b); err != nil {
 		c.Close()
 	}
+	poison.Bytes(*b)
 	*b = (*b)[:0]
 	if cap(*b) <= keptBuffer {
 		buffers.Put(b)
@@ -159,7 +162,8 @@ func (c *Conn) AwaitSent() { c.socket.awaitSent() }
 
 // Read blocks for the next message. Its bytes are valid until the next Read or Next.
 func (c *Conn) Read() ([]byte, error) {
-	if c.large != nil {
+	poison.Bytes(c.lent)
+	if c.lent = nil; c.large != nil {
 		return c.readLarge()
 	}
 	header, err := c.in.Peek(headerLen)
@@ -180,7 +184,8 @@ func (c *Conn) Read() ([]byte, error) {
 		return nil, err
 	}
 	_, _ = c.in.Discard(total)
-	return frame[headerLen:], nil
+	c.lent = frame[headerLen:]
+	return c.lent, nil
 }
 
 // readLarge can be called again after a temporary error.

@@ -66,6 +66,18 @@ func TestWritersNeverBlockAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
+func TestAMessageIsOverwrittenWhenTheNextIsRead(t *testing.T) {
+	client, server := pair(t)
+	server.Queue(&wire.Reply{Text: "first"})
+	server.Queue(&wire.Reply{Text: "second"})
+	server.Flush()
+	first, _ := client.Read()
+	wasWhole := bytes.HasSuffix(first, []byte("first"))
+	if second, err := client.Read(); !wasWhole || bytes.HasSuffix(first, []byte("first")) || !bytes.HasSuffix(second, []byte("second")) {
+		t.Errorf("the messages are %q and %q: %v", first, second, err)
+	}
+}
+
 // greet opens a link to a node that answers with these numbers after the magic.
 func greet(t *testing.T, versions ...byte) (*Conn, error) {
 	near, far := net.Pipe()

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"rowlock/internal/poison"
 )
 
 // A batch is one pb.Commands or several, as they came. Each command is decoded by itself, once there is room for it:
@@ -20,6 +22,7 @@ var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) recycle() {
 	if cap(b.fields) <= 2*mergeBytes {
+		poison.Bytes(b.fields)
 		*b = batch{fields: b.fields[:0]}
 		spareBatches.Put(b)
 	}

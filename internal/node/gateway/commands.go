@@ -23,9 +23,8 @@ type intake struct {
 
 	mu              sync.Mutex // a carrier that has been replaced may still be at work
 	lastID, lastTxn uint64
-	decoder         decoder         // nothing may keep its command beyond takeOne
-	keys            [32]rowlock.Key // nor these
-	ready           []*command      // for their launch, which is put off so that they share the driver's turn and its writes
+	decoder         decoder    // nothing may keep its command beyond takeOne
+	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
 	pending         func() int64 // client.pending, as of the latest call for locks
 }
@@ -216,7 +215,7 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 		return err
 	}
 	if len(asked.Ints) > 0 {
-		in.addInts(&c.requests[0], asked.Ints)
+		addInts(&c.requests[0], asked.Ints)
 	}
 	more, err := c.admit(ctx)
 	if err == nil {
@@ -237,11 +236,7 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 	return nil
 }
 
-// addInts uses the intake's own memory where it can. Once a call is packed, only the grant of a sharded table needs its keys.
-func (in *intake) addInts(r *rowlock.Request, ints []int64) {
-	if len(r.Keys) == 0 && !r.Table.IsSharded() {
-		r.Keys = in.keys[:0]
-	}
+func addInts(r *rowlock.Request, ints []int64) {
 	r.Keys = slices.Grow(r.Keys, len(ints))
 	for _, n := range ints {
 		r.Keys = append(r.Keys, rowlock.Int(n))
@@ -279,6 +274,7 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 	}
 	switch r := asked.Request.(type) {
 	case *pb.Command_Prepare:
+		st.abandonCancelled(s)
 		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) { return &pb.Answer{}, s.prepare(ctx, r.Prepare.Name) })
 	case *pb.Command_Validate:
 		c.mostTrust = s.lease
@@ -290,6 +286,7 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 		if err != nil {
 			return err
 		}
+		st.abandonCancelled(s)
 		return in.fly(c, cost, func(call *driver.Call) error { return s.setRollback(call, unlock) })
 	case *pb.Command_Savepoint:
 		return in.savepoint(c, cost)
@@ -387,15 +384,32 @@ func (in *intake) cancel(id uint64) {
 	if len(in.ready) > 0 && id >= in.ready[0].id {
 		in.launch()
 	}
-	in.stream.mu.Lock()
-	c := in.stream.out[id]
-	if c != nil {
-		c.cancelled = true
+	st := in.stream
+	st.mu.Lock()
+	c := st.out[id]
+	isNews := c != nil && !c.cancelled
+	if isNews {
+		c.cancelled, st.cancelled[id] = true, c
 	}
-	in.stream.mu.Unlock()
-	if c != nil && c.cancel == nil {
-		c.Abandon(context.Canceled)
-	} else if c != nil {
+	st.mu.Unlock()
+	if isNews && c.cancel == nil {
+		c.Withdraw(context.Canceled)
+	} else if isNews {
 		c.cancel()
+	}
+}
+
+// abandonCancelled comes before a command that fails beside a call for locks. Its caller need not have waited for those that it has cancelled.
+func (st *stream) abandonCancelled(s *session) {
+	var calls []*command
+	st.mu.Lock()
+	for _, c := range st.cancelled {
+		if c.session == s && c.cancel == nil {
+			calls = append(calls, c)
+		}
+	}
+	st.mu.Unlock()
+	for _, c := range calls {
+		c.Abandon(context.Canceled)
 	}
 }

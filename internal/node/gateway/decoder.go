@@ -10,6 +10,7 @@ import (
 )
 
 // A decoder has the memory for the parts of a short transaction's commands, each of which the generated code would allocate.
+// Only these are used again. Any other request, and every string and key, is a copy that may be kept.
 type decoder struct {
 	command   pb.Command
 	begin     pb.BeginRequest

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/internal/poison"
 )
 
 func FuzzTheDecoderAgreesWithTheGeneratedCode(f *testing.F) {
@@ -36,4 +37,29 @@ func FuzzTheDecoderAgreesWithTheGeneratedCode(f *testing.F) {
 			t.Errorf("got {%v} and %v, want {%v}", got, err, want)
 		}
 	})
+}
+
+// Their goroutines read them after later commands have been decoded.
+func TestAPrepareAndAnAttachOutliveTheDecoderAndTheirBatch(t *testing.T) {
+	var d decoder
+	decode := func(c *pb.Command) *pb.Command {
+		defer d.reset()
+		encoded, _ := c.MarshalVT()
+		defer poison.Bytes(encoded)
+		decoded, _ := d.decode(encoded, protowire.MaxValidNumber)
+		return &pb.Command{Request: decoded.Request}
+	}
+	var sent, kept []*pb.Command
+	for _, name := range []string{"first", "second"} {
+		sent = append(sent, &pb.Command{Request: &pb.Command_Prepare{Prepare: &pb.PrepareRequest{Name: name}}},
+			&pb.Command{Request: &pb.Command_Attach{Attach: &pb.AttachRequest{Name: name}}})
+	}
+	for _, c := range sent {
+		kept = append(kept, decode(c))
+	}
+	for i := range sent {
+		if !proto.Equal(kept[i], sent[i]) {
+			t.Errorf("{%v} has become {%v}", sent[i], kept[i])
+		}
+	}
 }

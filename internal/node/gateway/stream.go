@@ -43,6 +43,7 @@ type stream struct {
 	mu        sync.Mutex // a session's may be held when this is taken
 	sessions  map[uint64]*session
 	out       map[uint64]*command // those that have yet to be answered, by id
+	cancelled map[uint64]*command // those of them that a cancel has reached
 	landed    []*command
 	unwatched bool // some sessions have no reaper yet
 	routes    callers.Routes
@@ -70,7 +71,7 @@ func (g *Gateway) openStream(ctx context.Context) (*stream, error) {
 	}
 	st := &stream{
 		gateway: g, name: url.QueryEscape(g.node) + "/" + rand.Text(), who: arrivalOf(ctx).who, payer: payer, calls: payer.Calls(), keeper: payer,
-		landings: notify.New(), sessions: map[uint64]*session{}, out: map[uint64]*command{},
+		landings: notify.New(), sessions: map[uint64]*session{}, out: map[uint64]*command{}, cancelled: map[uint64]*command{},
 	}
 	st.intake.stream = st
 	st.hear()
@@ -155,6 +156,7 @@ func (st *stream) answer(a *pb.Answer, err error) {
 	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
+	delete(st.cancelled, a.Id)
 	if delete(st.out, a.Id); st.ended == nil {
 		st.answers.add(a)
 	}
@@ -223,7 +225,7 @@ func (st *stream) compact() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.sessions, st.out = maps.Collect(maps.All(st.sessions)), maps.Collect(maps.All(st.out))
-	st.landed = slices.Clone(st.landed)
+	st.cancelled, st.landed = maps.Collect(maps.All(st.cancelled)), slices.Clone(st.landed)
 }
 
 // isOver reports whether nothing is left of the stream, and if so sees to it that nothing more comes.

@@ -17,6 +17,7 @@ import (
 	"rowlock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
@@ -115,6 +116,35 @@ func validateOf(txn uint64) *pb.Command {
 	return &pb.Command{Txn: txn, Request: &pb.Command_Validate{}}
 }
 func renewal() *pb.Command { return &pb.Command{Request: &pb.Command_Renew{}} }
+
+// The cancel finds the call on its way to the owner, which grants it with a coarsened range. That cannot be given back.
+func TestACancelledCommandSucceedsIfItsGrantWonTheRace(t *testing.T) {
+	t.Parallel()
+	s, c := openStream(t, sharedLocks(t)), native(t, shared)
+	for txn := uint64(1); txn <= 20; txn++ {
+		table := newTable()
+		s.do(lockIn(txn, table, 0))
+		lock, began := lockIn(txn, table, 2, 4, 6), time.Now()
+		s.send(lock, &pb.Command{Request: &pb.Command_Cancel{Cancel: s.lastID + 1}})
+		failed := s.await(lock.Id).Failure != nil
+		ownerWasSlow := time.Since(began) >= wire.LongAfter
+		if gapHeld := held(t, c, table, 1); gapHeld == failed && !ownerWasSlow {
+			t.Fatalf("the call has failed: %v; its range is held: %v", failed, gapHeld)
+		}
+		s.do(releaseOf(txn))
+	}
+}
+
+func TestAPrepareNeedNotWaitForTheAnswerToACancelledCommand(t *testing.T) {
+	t.Parallel()
+	s, table := openStream(t, sharedLocks(t)), newTable()
+	s.do(lockIn(1, table, 1), lockIn(2, table, 2))
+	waiting := s.send(lockIn(2, table, 1))
+	s.do(&pb.Command{Request: &pb.Command_Cancel{Cancel: waiting}},
+		&pb.Command{Txn: 2, Request: &pb.Command_Prepare{Prepare: &pb.PrepareRequest{Name: t.Name()}}})
+	s.want(waiting, connect.CodeCanceled)
+	s.do(releaseOf(1), releaseOf(2))
+}
 
 func TestAStreamsCommandsTakeEffectInOrder(t *testing.T) {
 	t.Parallel()
