@@ -144,7 +144,10 @@ func (r *run) checkStanding(t *txn) {
 }
 
 // ClientStepped is for world.Observer.
-func (r *run) ClientStepped(*world.Client) { r.checkBeliefs() }
+func (r *run) ClientStepped(*world.Client) {
+	r.recycleCalls()
+	r.checkBeliefs()
+}
 
 // checkBeliefs looks at what every client would answer if it were asked at this instant, paused or not.
 // No owner has conflicting locks, so this is what keeps two clients from relying on such.

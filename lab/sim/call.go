@@ -32,7 +32,7 @@ const (
 
 // A call is one of the workload's.
 type call struct {
-	holder.Call
+	*holder.Call
 	op           operation
 	txn          *txn
 	then         func()
@@ -278,7 +278,12 @@ func (r *run) start(c *call) {
 		c.Deadline = p.Clock().Add(patience)
 		p.After(patience, func() { r.cancel(c) })
 	}
-	p.Holder.Start(&t.Txn, &c.Call, p.Clock())
+	sent := r.requests
+	p.Holder.Start(&t.Txn, c.Call, p.Clock())
+	if unsent := r.requests == sent && c.state == out; unsent && r.givesUpUnsent(t) {
+		r.counts.Unsent++
+		p.After(0, func() { r.cancel(c) })
+	}
 	if c.op == unlock && !errors.Is(c.Err, holder.ErrInvalid) {
 		t.disown(c)
 		for _, o := range t.calls {
@@ -287,6 +292,9 @@ func (r *run) start(c *call) {
 	}
 }
 
+// givesUpUnsent reports whether the contexts of t end as soon as a call cannot leave. It takes no draw, and so leaves the other seeds their course.
+func (r *run) givesUpUnsent(t *txn) bool { return r.timeouts && r.seed%2 == 1 && t.Seq%3 == 0 }
+
 func (r *run) cancel(c *call) {
 	p := c.txn.client
 	if c.state != out {
@@ -294,11 +302,11 @@ func (r *run) cancel(c *call) {
 	}
 	r.Logf("%s: its context ends", c)
 	c.state = cancelled
-	p.Holder.Withdraw(&c.Call, p.Clock())
+	p.Holder.Withdraw(c.Call, p.Clock())
 	p.After(holder.WithdrawPatience, func() {
 		if c.state == cancelled {
 			c.state = abandoned
-			p.Holder.Abandon(&c.Call, p.Clock())
+			p.Holder.Abandon(c.Call, p.Clock())
 		}
 	})
 }
@@ -316,6 +324,7 @@ func (r *run) Finished(finished *holder.Call) {
 		r.fail(NoPanic, "%s returns twice", c)
 	}
 	c.state, c.ended, t.idleSince = returned, r.Now, r.Now
+	r.handedBack = append(r.handedBack, c)
 	t.calls = slices.DeleteFunc(t.calls, func(o *call) bool { return o == c })
 	if !t.scans {
 		r.lastReturn = r.Now

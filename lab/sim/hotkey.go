@@ -35,7 +35,7 @@ func (r *run) pay(c *world.Client, yielded *txn) {
 
 // lockOne asks for a key, and goes on a moment after the answer.
 func (r *run) lockOne(t *txn, table int, key keyspace.Key, then func(error)) {
-	one, keys := &call{op: lock, txn: t}, []keyspace.Key{key}
+	one, keys := r.newCall(lock, t), []keyspace.Key{key}
 	r.addRequest(one, table, keyspace.Exclusive, keys)
 	must(one.SetLock(r.Shards, r.tables[table].id, keyspace.Exclusive, false, keys))
 	one.then = func() { t.client.After(r.Between(scanFor/6, scanFor/3), func() { then(one.Err) }) }

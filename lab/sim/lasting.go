@@ -185,7 +185,7 @@ func (r *run) scan(c *world.Client, place int, returned func()) {
 	tb, t := r.tables[0], r.newTxn(c)
 	t.scans = true
 	half := slices.Collect(slices.Chunk(tb.keys, len(tb.keys)/2))[place]
-	lock := &call{op: lockRange, txn: t}
+	lock := r.newCall(lockRange, t)
 	r.addRequest(lock, 0, keyspace.Shared, half)
 	must(lock.SetRange(r.Shards, tb.id, keyspace.Shared, half[0], half[len(half)-1]))
 	leave := func() {

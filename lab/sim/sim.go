@@ -5,7 +5,7 @@
 // that has stepped aside; from the clients, until when each trusts its locks. What was asked and granted it learns as an application would.
 // It works out conflicts, bounds, weights and cycles by itself.
 //
-//	what a seed does    profile.go, workload.go, lasting.go, faults.go
+//	what a seed does    profile.go, workload.go, reuse.go, lasting.go, faults.go
 //	what the oracle sees    view.go, graph.go
 //	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
 //	what a fault may cost    excuses.go
@@ -92,8 +92,10 @@ func (v *Violation) Error() string {
 type run struct {
 	*world.World
 	profile
-	seed   uint64
-	counts Counts
+	callPool
+	seed     uint64
+	counts   Counts
+	requests int // that the clients have sent
 
 	txns       []*txn // by sequence number, from 1
 	open       []*txn // those that have not ended, or still have something at an owner
@@ -253,8 +255,13 @@ func (r *run) leftOver() (_ Promise, what string) {
 		case r.workers[i] > 0:
 			return Live, fmt.Sprintf("%s is still at work; open: %v", c.Name, r.open)
 		case (r.scans || r.crowd > 0) && r.atWork(): // they go on for so long
-		case c.Holder.Open() > 0 || !c.Holder.Idle():
+		case c.Holder.Open() > 0 || !c.Holder.Idle() || c.Holder.Busy():
 			return Clean, fmt.Sprintf("%s is not idle, and has %d transactions", c.Name, c.Holder.Open())
+		}
+	}
+	for _, t := range r.txns {
+		if len(t.calls) > 0 && !t.client.Dead {
+			return Clean, fmt.Sprintf("%s has not returned", t.calls[0])
 		}
 	}
 	served := 0

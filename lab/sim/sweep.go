@@ -28,6 +28,7 @@ type Counts struct {
 	Compared                             int // times that a mirrored branch was compared with its copy
 	Survived                             int // branches that a promoted standby has kept
 	Attached                             int // prepared transactions
+	Unsent                               int // calls whose context ended before any of their requests had left
 	Simulated                            time.Duration
 	LongestCycle                         time.Duration // of those that met no more than one failover, to the nearest audit
 }
@@ -37,7 +38,7 @@ func (c *Counts) all() []*int {
 	return []*int{
 		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
 		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.QueueYields, &c.Returned, &c.Idlers,
-		&c.KeptOut, &c.Compared, &c.Survived, &c.Attached,
+		&c.KeptOut, &c.Compared, &c.Survived, &c.Attached, &c.Unsent,
 	}
 }
 

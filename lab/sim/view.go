@@ -98,6 +98,7 @@ type standing struct {
 
 // Requested is for world.Observer.
 func (r *run) Requested(c *world.Client, m *wire.Request) {
+	r.requests++
 	r.ambush(c, m)
 	r.ambushAnswer(c, m)
 	if m.Op == wire.Op_HELLO {

@@ -113,7 +113,8 @@ func (r *run) step(t *txn) {
 	if r.OneIn(3) {
 		t.savepoints = append(t.savepoints, t.Savepoint())
 	}
-	c := &call{op: oneOf(r.Rand, r.operations...), txn: t, then: func() { r.next(t) }}
+	c := r.newCall(oneOf(r.Rand, r.operations...), t)
+	c.then = func() { r.next(t) }
 	switch {
 	case c.op == idle && r.OneIn(8):
 		t.client.After(r.Between(0, 3*time.Second), c.then)
@@ -148,7 +149,8 @@ func (r *run) end(t *txn) {
 }
 
 func (r *run) release(t *txn, then func()) {
-	c := &call{op: release, txn: t, then: then}
+	c := r.newCall(release, t)
+	c.then = then
 	c.SetRelease()
 	r.start(c)
 }
