@@ -79,6 +79,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A late copy of a Lock took its key back during an Unlock](a-late-lock-slipped-in-during-an-unlock.md) |
+|  | [A mistyped JSON request succeeded, and locked nothing or the wrong table](a-mistyped-json-request-locked-nothing.md) |
 |  | [The test of a command with several addresses failed by chance](the-test-of-several-addresses-failed-by-chance.md) |
 |  | [A draining standby was dismissed once its owner had turned a successor down](a-draining-standby-left-when-its-owner-turned-a-successor-down.md) |
 |  | [A move that failed after the freeze cost the shard its standby](a-move-that-failed-at-its-end-cost-the-standby.md) |

@@ -80,12 +80,13 @@ func New(config Config) *Gateway {
 // Mount adds the API, its reflection and its health checks to mux, which must be served by a callers.Frontend.
 func (g *Gateway) Mount(mux *http.ServeMux) {
 	// A compressed request could cost any amount, so none is taken.
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
+	limits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
+	options := connect.WithHandlerOptions(limits, connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mount := func(path string, h http.Handler) { mux.Handle(path, g.named(chargeBody(h))) }
 	path, locks := pb.NewLocksHandler(service{Gateway: g}, options)
 	mount(path, locks)
-	mount(pb.LocksUnlockProcedure, ifRoomToDecode(locks, connect.NewUnaryHandlerSimple(pb.LocksUnlockProcedure, service{Gateway: g}.refuseUnlock, options)))
+	mount(pb.LocksUnlockProcedure, ifRoomToDecode(locks, connect.NewUnaryHandlerSimple(pb.LocksUnlockProcedure, service{Gateway: g}.refuseUnlock, limits))) // which skips most fields
 	streams := connect.NewBidiStreamHandler(pb.LocksStreamProcedure, g.carry, options, connect.WithReadMaxBytes(maxBatchBytes), connect.WithCodec(batchCodec{}))
 	mux.Handle(pb.LocksStreamProcedure, g.named(carried(streams)))
 	mount(grpchealth.NewHandler(health(g.ready), options))

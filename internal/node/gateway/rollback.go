@@ -53,19 +53,23 @@ type rollbacks struct {
 	// A call for locks must come after the latest rollback, and after the latest unlock in each of its tables.
 	rolledBack uint32
 	unlocked   map[rowlock.Table]uint32
+	unlocking  *rollback // the unlock that is under way. It counts as the latest unless it is refused
 	refused    refusals
 }
 
 func (all *rollbacks) admits(after uint32, requests []rowlock.Request) bool {
-	overtaken := func(r rowlock.Request) bool { return after < all.unlocked[r.Table] }
+	overtaken := func(r rowlock.Request) bool {
+		u := all.unlocking
+		return after < all.unlocked[r.Table] || u != nil && u.table == r.Table && after < u.number
+	}
 	return all.rolledBack <= after && after <= all.done && !slices.ContainsFunc(requests, overtaken)
 }
 
 func (all *rollbacks) outOfTurn(number uint32) error {
 	if all.begun > all.done {
 		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d has failed and must be repeated", rowlock.ErrInvalid, number, all.begun)
-	} else if all.rolledBack > all.done {
-		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d is under way", rowlock.ErrInvalid, number, all.rolledBack)
+	} else if all.rolledBack > all.done || all.unlocking != nil {
+		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d is under way", rowlock.ErrInvalid, number, all.done+1)
 	}
 	return fmt.Errorf("%w: the request says rollbacks = %d, and %d are complete", rowlock.ErrInvalid, number, all.done)
 }
@@ -100,6 +104,8 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	case r.number <= all.done:
 		return nil
 	case r.unlocks:
+		s.noteUnlocking(&r)
+		defer s.noteUnlocking(nil)
 		s.abandonCancelled()
 		err = s.undo(ctx, r)
 	default:
@@ -113,6 +119,12 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	}
 	s.noteBegun(r, err == nil) // one that has failed goes on in the background
 	return err
+}
+
+func (s *session) noteUnlocking(r *rollback) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rollbacks.unlocking = r
 }
 
 func (s *session) savepointOf(r rollback) (holder.Savepoint, error) {

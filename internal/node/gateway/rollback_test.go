@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -259,4 +260,42 @@ func TestAnUnlockWaitsForACancelledCall(t *testing.T) {
 		}
 	}
 	t.Fatal(err)
+}
+
+// A gatedConn hands over nothing that it has read while its gate is locked.
+type gatedConn struct {
+	net.Conn
+	gate *sync.RWMutex
+}
+
+func (c gatedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.gate.RLock()
+	defer c.gate.RUnlock()
+	return n, err
+}
+
+func TestALateCopyOfALockTakesNothingWhileAnUnlockIsUnderWay(t *testing.T) {
+	t.Parallel()
+	var gate sync.RWMutex
+	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithLease(time.Minute), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return gatedConn{conn, &gate}, err
+	})}})
+	c, table, txn := native(t, shared), newTable(), begin(t, locks, minute)
+	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: table, Keys: keys(1)}
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+
+	gate.Lock()
+	unlocked := make(chan error)
+	go func() { unlocked <- second(locks.Unlock(soon(t), unlock)) }()
+	rival := c.Begin()
+	must(rival.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(1)))(t)
+	must(0, rival.Release(soon(t)))(t)
+	time.AfterFunc(100*time.Millisecond, gate.Unlock)
+	late := second(locks.Lock(soon(t), exclusive(txn, table, 1)))
+	if must(0, <-unlocked)(t); held(t, c, table, 1) {
+		t.Fatal("the key is held after its Unlock has succeeded")
+	}
+	wantCode(t, late, connect.CodeInvalidArgument)
 }
