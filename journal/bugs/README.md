@@ -79,6 +79,16 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Java's run slept past its deadline](javas-run-slept-past-its-deadline.md) |
+|  | [Java's run threw RejectedExecutionException at a dead address](javas-run-threw-at-a-dead-address.md) |
+|  | [Java's stream ended with its caller's gRPC request](javas-stream-ended-with-its-callers-grpc-request.md) |
+|  | [The libraries' error for a failed release was wrong about lost locks](a-failed-release-was-wrong-about-lost-locks.md) |
+|  | [TypeScript repeated work whose prepare had no answer](typescript-repeated-work-whose-prepare-had-no-answer.md) |
+|  | [TypeScript's attach stayed at a node that was cut off](typescripts-attach-stayed-at-a-node-that-was-cut-off.md) |
+|  | [TypeScript's begin skipped a node that was back](typescript-skipped-a-node-that-was-back.md) |
+|  | [Under TLS, Node 26 could reach no node by its IP address](node-26-refused-an-ip-address-under-tls.md) |
+|  | [A broken TLS connection could crash Node 18](a-broken-tls-connection-crashed-node-18.md) |
+|  | [The libraries trusted their locks across a suspension](the-libraries-trusted-their-locks-across-a-suspension.md) |
 |  | [A late copy of a Lock took its key back during an Unlock](a-late-lock-slipped-in-during-an-unlock.md) |
 |  | [A mistyped JSON request succeeded, and locked nothing or the wrong table](a-mistyped-json-request-locked-nothing.md) |
 |  | [The test of a command with several addresses failed by chance](the-test-of-several-addresses-failed-by-chance.md) |

@@ -1,4 +1,7 @@
+import io.grpc.Context;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -6,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import rowlock.Client;
 import rowlock.Mode;
 import rowlock.Options;
@@ -17,6 +21,7 @@ import rowlock.Txn;
 /** The library's own tests. The gateway's Go tests start a cluster and run each. Usage: java -ea Checks NAME HOST:PORT TABLE */
 record Checks(String address, Client client, long table) {
   private static final Options PATIENT = Options.DEFAULT.lease(Duration.ofMinutes(1));
+  private static final Socket DEAD = new Socket();
 
   public static void main(String[] args) throws Exception {
     try (Client client = new Client(List.of(args[1]))) {
@@ -100,6 +105,80 @@ record Checks(String address, Client client, long table) {
       return "committed";
     })));
     assert thrown instanceof ReleaseException e && e.aborted() && e.result().equals("committed") : thrown;
+  }
+
+  /** The Go test makes all connections go silent, new ones too, once this has printed its line. */
+  void aFailedReleaseSaysWhetherTheLocksWereStillTrusted() throws Exception {
+    Exception late = thrownBy(() -> client.run(PATIENT, outer -> {
+      outer.lock(table, Mode.EXCLUSIVE, 1);
+      while (!outer.trusted()) Thread.sleep(10);
+      Exception prompt = thrownBy(() -> client.run(PATIENT, inner -> {
+        System.out.println("away");
+        while (outer.trusted()) Thread.sleep(10);
+        return kindOf(() -> inner.lock(table, Mode.EXCLUSIVE, 1));
+      }));
+      assert prompt instanceof ReleaseException e && !e.aborted() : prompt;
+      return null;
+    }));
+    assert late instanceof ReleaseException e && e.aborted() : late;
+  }
+
+  void aSuspensionEndsTrustAtOnce() throws Exception {
+    var wallMs = Class.forName("rowlock.Clock").getDeclaredField("wallMs");
+    var stream = Txn.class.getDeclaredField("stream");
+    wallMs.setAccessible(true);
+    stream.setAccessible(true);
+    try (Txn txn = client.begin(PATIENT)) {
+      txn.lock(table, Mode.EXCLUSIVE, 1);
+      while (!txn.trusted()) Thread.sleep(10);
+      synchronized (stream.get(txn)) { // no renewal comes between the two
+        wallMs.set(null, (LongSupplier) () -> System.currentTimeMillis() + 60_000);
+        assert !txn.trusted();
+      }
+      while (!txn.trusted()) Thread.sleep(10);
+    }
+  }
+
+  void aTransactionOutlivesTheGrpcRequestInWhichItBegan() throws Exception {
+    try (Client fresh = new Client(List.of(address)); var request = Context.current().withCancellation(); Txn txn = request.call(() -> fresh.begin(PATIENT))) {
+      request.cancel(null);
+      txn.lock(table, Mode.EXCLUSIVE, 1);
+    }
+  }
+
+  void runDoesNotCallItsFunctionAgainAfterItsDeadline() throws Exception {
+    Exception retryable = thrownBy(() -> new Client(List.of(deadAddress())).begin(PATIENT).lock(table, Mode.SHARED, 1));
+    var late = new AtomicInteger();
+    for (int i = 0; i < 5; i++) {
+      long end = System.nanoTime() + 300_000_000;
+      assert kindOf(() -> client.run(PATIENT.deadline(Duration.ofMillis(300)), txn -> {
+        if (System.nanoTime() - end > 0) late.incrementAndGet();
+        throw retryable;
+      })) == Kind.TIMEOUT;
+    }
+    assert late.get() < 3 : late; // a deadline can pass just as the function is called
+  }
+
+  void runPassesOverAnAddressWhoseDialFailsAtOnce() throws Exception {
+    for (int i = 0; i < 4 * Runtime.getRuntime().availableProcessors() && i < 16; i++) { // so that a dial can overtake its caller
+      Thread hog = new Thread(() -> {
+        while (true) Thread.yield();
+      });
+      hog.setDaemon(true);
+      hog.start();
+    }
+    List<String> addresses = List.of(deadAddress(), address);
+    for (int i = 0; i < 300; i++) {
+      try (Client fresh = new Client(addresses)) {
+        assert fresh.run(PATIENT, txn -> txn.lock(table, Mode.EXCLUSIVE, 1)).fence() > 0;
+      }
+    }
+  }
+
+  /** The socket is bound and does not listen, so nothing else can take its port. */
+  private static String deadAddress() throws IOException {
+    if (!DEAD.isBound()) DEAD.bind(new InetSocketAddress("127.0.0.1", 0));
+    return "127.0.0.1:" + DEAD.getLocalPort();
   }
 
   private static Kind kindOf(Callable<?> call) {

@@ -91,7 +91,7 @@ export class Client {
    * and calls it again, until options.signal aborts. After a yield it first waits, holding nothing, until the obstacle has gone.
    *
    * Once work has returned it may have committed, so it is never called again, and the signal no longer counts: see ReleaseError.
-   * Nor is it called again once it has prepared the transaction, since another client may then have attached that and finished the work.
+   * Nor is it called again once it has asked to prepare the transaction, since another client may then have attached that and finished the work.
    */
   async run<T>(work: (txn: Txn) => Promise<T>, options: TxnOptions = {}): Promise<T> {
     let { retryOf } = options;
@@ -105,7 +105,7 @@ export class Client {
       } catch (thrown) {
         const err = lossBehind(thrown, txn);
         await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
-        if (!(err instanceof RowlockError && err.retryable) || txn?.prepared) throw err;
+        if (!(err instanceof RowlockError && err.retryable) || txn?.mayBePrepared) throw err;
         options.signal?.throwIfAborted(); // its reason may be retryable itself, and then no attempt would wait for anything
         retryOf = txn ?? retryOf;
         if (!(yielded = err.kind === 'yield')) {
@@ -123,8 +123,9 @@ export class Client {
   async begin({ retryOf, signal, label, mayYield, durable, priority = 0, ...limits }: TxnOptions = {}): Promise<Txn> {
     const times = timesOf(limits), begin = { ...times, label, mayYield, durable, priority: int32('priority', priority, -(2 ** 31)) };
     let lastResort: number | undefined; // a node that answers, though it is cut off from the cluster
-    for (let left = this.#addresses.length; ; left--) {
-      const at = left > 0 ? this.#choose() : lastResort!, txn = this.#newTxn(at, times, signal), { stream } = txn;
+    const order = this.#order();
+    for (let left = order.length; ; left--) {
+      const at = order.shift() ?? lastResort!, txn = this.#newTxn(at, times, signal), { stream } = txn;
       try {
         await txn.open({ begin, retryOf: retryOf?.stream === stream ? retryOf.number : 0 });
         if (!stream.cutOff || this.#addresses.length === 1 || left === 0) return txn;
@@ -143,9 +144,11 @@ export class Client {
    * It fails with `notFound` if there is none, and with `aborted` if locks were lost. After `unavailable` it may be repeated.
    */
   async attach(name: string, { signal, ...limits }: Pick<TxnOptions, 'leaseMs' | 'lockTimeoutMs' | 'signal'> = {}): Promise<Txn> {
-    const times = timesOf(limits), txn = this.#newTxn(this.#choose(), times, signal);
-    await txn.open({ attach: { name, ...times } }).catch((err: Error) => {
-      throw err === txn.stream.ended && !this.#closed ? new RowlockError('unavailable', err.message) : err; // the loss of a stream costs it no lock
+    const times = timesOf(limits), [at] = this.#order(), txn = this.#newTxn(at, times, signal);
+    await txn.open({ attach: { name, ...times } }).catch((thrown: Error) => {
+      const err = thrown === txn.stream.ended && !this.#closed ? new RowlockError('unavailable', thrown.message) : thrown; // the loss of a stream costs it no lock
+      if (err instanceof RowlockError && err.kind === 'unavailable' && err !== signal?.reason) this.#leave(at);
+      throw err;
     });
     return txn;
   }
@@ -158,9 +161,12 @@ export class Client {
     this.#streams.forEach((stream) => stream.end(new RowlockError('aborted', closed().message)));
   }
 
-  #choose(): number {
-    if (this.#latest.get(this.#addresses[this.#current])?.away) this.#leave(this.#current);
-    return this.#current;
+  // An address whose node was in trouble comes last, and is not left out, since that may be long ago.
+  #order(): number[] {
+    const trouble = this.#addresses.map((address) => this.#latest.get(address)).map((stream) => (stream?.away || stream?.cutOff ? 1 : 0));
+    const order = this.#addresses.map((_, i) => (this.#current + i) % this.#addresses.length).sort((a, b) => trouble[a] - trouble[b]);
+    [this.#current] = order;
+    return order;
   }
 
   #leave(at: number): void {

@@ -3,6 +3,7 @@ import { once } from 'node:events';
 import http2 from 'node:http2';
 import net from 'node:net';
 import { unescape } from 'node:querystring';
+import type { ConnectionOptions } from 'node:tls';
 import { fileURLToPath } from 'node:url';
 import type { ChannelCredentials } from '@grpc/grpc-js';
 import loader from '@grpc/proto-loader';
@@ -35,6 +36,13 @@ export interface LinkEvents {
   /** Part of a long message has come. */
   stirred(): void;
   failed(link: Link, why: RowlockError): void;
+}
+
+// grpc-js sends even an IP address as the server's name, which TLS forbids and Node refuses from version 25. The certificate is still checked against it.
+function withoutNumericName<T extends object>(connector: T & { connectionOptions?: ConnectionOptions }): T {
+  const options = connector.connectionOptions;
+  if (options?.servername && net.isIP(options.servername)) delete options.servername;
+  return connector;
 }
 
 const headLength = 5; // of a message in gRPC: a flag and a length
@@ -78,9 +86,10 @@ export class Link {
     this.#sockets.push(plain);
     await once(plain, 'connect');
     const connector = credentials?._createSecureConnector({ scheme: 'dns', path: this.#authority }, {});
-    if (connector) this.#sockets.push(connector);
+    if (connector) this.#sockets.push(withoutNumericName(connector));
     const { socket, secure } = (await connector?.connect(plain)) ?? { socket: plain, secure: false };
-    if (this.#closed) return;
+    this.#sockets.push(socket); // older versions of Node crash when they collect a TLS socket that has not been destroyed
+    if (this.#closed) return this.close();
     progress();
     const session = http2.connect(`${secure ? 'https' : 'http'}://${this.#authority}`, { createConnection: () => socket });
     this.#sockets.push(session);

@@ -1,4 +1,5 @@
 import type { ChannelCredentials } from '@grpc/grpc-js';
+import { now } from './clock.js';
 import { RowlockError } from './errors.js';
 import { encode, endpointsOf, Link, patienceMs, type LinkEvents } from './link.js';
 import { errorFrom, type Message } from './values.js';
@@ -174,7 +175,7 @@ export class Stream<T extends Member> implements LinkEvents {
     if (bytes.length > maxBatchBytes) return waiter?.reject(new RowlockError('limit', `the request has ${bytes.length} bytes, and may have 1 MiB: name fewer keys at once`));
     if (waiter) waiter.id = id;
     counted?.add(id);
-    this.#pending.set(id, { bytes, txn: command.txn, sent: performance.now(), waiter });
+    this.#pending.set(id, { bytes, txn: command.txn, sent: now(), waiter });
     if (this.#unsent.push(bytes) === 1) setImmediate(() => this.#unsent.length > 0 && this.#flush());
   }
 
@@ -195,7 +196,7 @@ export class Stream<T extends Member> implements LinkEvents {
     this.#pending.delete(id);
     this.#renewals.delete(id);
     this.#openings.delete(id);
-    this.#roundTripMs = Math.min(this.#roundTripMs, performance.now() - sent);
+    this.#roundTripMs = Math.min(this.#roundTripMs, now() - sent);
     answer.renewed.forEach((number: string, i: number) => this.members.get(Number(number))?.trust(sent + answer.renewedMs[i]));
     if (answer.trustMs > 0) member?.trust(sent + answer.trustMs);
     if (failure?.kind === 'aborted' || failure?.kind === 'deadlock') member?.ended(failure);

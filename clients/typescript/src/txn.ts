@@ -1,3 +1,4 @@
+import { now, timeAsleep } from './clock.js';
 import { patienceOf } from './deadline.js';
 import { RowlockError } from './errors.js';
 import { patienceMs } from './link.js';
@@ -42,6 +43,8 @@ const releaseWithinMs = 3000; // longer than a failover
 export class Txn {
   /** @internal How long its granted calls stood in queues. */
   waitedMs = 0;
+  /** @internal It has asked to be prepared, and may be so whatever became of the answer. */
+  mayBePrepared = false;
   /** @internal */
   readonly number: number;
 
@@ -71,15 +74,15 @@ export class Txn {
 
   /**
    * Whether nobody else can have been granted any of its locks at this instant. It reads the clock, so it is right at once
-   * after a pause. If it is false and `signal` has not aborted, the transaction is in doubt: `validate` waits for the answer.
+   * after a pause or a suspension. If it is false and `signal` has not aborted, the transaction is in doubt: `validate` waits for the answer.
    */
   get trusted(): boolean {
-    return !this.signal.aborted && performance.now() < this.#trustedUntil;
+    return !this.signal.aborted && now() < this.#trustedUntil;
   }
 
-  /** The instant of `performance.now()` before which nobody else can be granted its locks, unless it lets them go itself. */
+  /** The instant of `performance.now()` before which nobody else can be granted its locks, unless it lets them go itself. Read it anew after a suspension. */
   get trustedUntil(): number {
-    return this.#trustedUntil;
+    return this.#trustedUntil && this.#trustedUntil - timeAsleep();
   }
 
   /** Waits until it can have all the keys. One call takes about 100,000 integer keys at most. */
@@ -141,7 +144,12 @@ export class Txn {
 
   /** Gives it a name. Its locks then outlive this process and any one node, until `release` here or after `Client.attach`. No other call may be out. */
   async prepare(name: string, { signal }: CallOptions = {}): Promise<void> {
-    await this.#call({ prepare: { name } }, signal);
+    const answer = this.#call({ prepare: { name } }, signal), { mayBePrepared } = this;
+    this.mayBePrepared = true;
+    await answer.catch((err: unknown) => {
+      if (err instanceof RowlockError && err.kind === 'invalid') this.mayBePrepared = mayBePrepared;
+      throw err;
+    });
     this.#stage = Stage.prepared;
   }
 
@@ -150,9 +158,13 @@ export class Txn {
    * or if the node has not said within 3 s; releasing then goes on in the background. Calling it again is harmless.
    */
   release(): Promise<void> {
-    const { trusted } = this;
+    const { trusted, signal } = this, loss: RowlockError | undefined = signal.reason?.kind === 'aborted' ? signal.reason : undefined;
+    const intact = trusted || (this.#stage < Stage.holding && !signal.aborted);
     this.ended(new RowlockError('invalid', 'the transaction has been released'));
-    return (this.#released ??= this.#finish({ release: { trusted } }));
+    return (this.#released ??= this.#finish({ release: { trusted } }).catch((err: RowlockError) => {
+      if (intact && err === this.#stream.ended) throw new RowlockError('unavailable', err.message); // its stream was lost only afterwards
+      throw loss ?? err;
+    }));
   }
 
   /** @internal Ends it unasked, as its lease would. Its caller may still be at work, and must not be told that its locks lasted. */
@@ -178,11 +190,6 @@ export class Txn {
   /** @internal */
   get stream(): Stream<Txn> {
     return this.#stream;
-  }
-
-  /** @internal */
-  get prepared(): boolean {
-    return this.#stage === Stage.prepared;
   }
 
   /** @internal */

@@ -60,7 +60,7 @@ func TestJavaLibrary(t *testing.T) {
 			cmd := command(t, "Checks", string(check[1]), addr, fmt.Sprint(newTable()))
 			lines := bufio.NewScanner(must(cmd.StdoutPipe())(t))
 			for must(0, cmd.Start())(t); lines.Scan(); {
-				cutAt.Store(new(time.Now()))
+				cutAt.Store(new(time.Now().Add(map[string]time.Duration{"cut": 0, "away": time.Hour}[lines.Text()])))
 			}
 			must(0, cmd.Wait())(t)
 		})

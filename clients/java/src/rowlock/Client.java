@@ -47,14 +47,13 @@ public final class Client implements AutoCloseable {
     Deadline deadline = options.deadlineFromNow();
     Txn earlier = null;
     Kind failure = null;
-    for (long pauseMs = 0; ; Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMs + 1))) {
+    for (long pauseMs = 0; ; deadline.sleep(ThreadLocalRandom.current().nextLong(pauseMs + 1))) {
       Txn txn = new Txn(stream(), request, deadline, earlier);
       try {
         if (failure == Kind.YIELD) txn.lock(0, Mode.EXCLUSIVE); // a call for no keys only waits
         return released(txn, work.in(txn));
       } catch (RowlockException e) {
         if (!e.retryable()) throw e;
-        if (deadline.leftNanos() <= 0) throw Deadline.passed();
         earlier = txn;
         failure = e.kind();
         pauseMs = backOff(pauseMs, failure, txn.waitedMs());
@@ -87,10 +86,11 @@ public final class Client implements AutoCloseable {
   }
 
   private static <T> T released(Txn txn, T result) {
+    boolean intact = txn.intact();
     try {
       txn.close();
     } catch (RowlockException e) {
-      throw new ReleaseException(result, e);
+      throw new ReleaseException(result, e, !intact);
     }
     return result;
   }

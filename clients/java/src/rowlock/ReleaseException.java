@@ -10,10 +10,10 @@ public final class ReleaseException extends RuntimeException {
   private final transient Object result;
   private final boolean aborted;
 
-  ReleaseException(Object result, RowlockException cause) {
+  ReleaseException(Object result, RowlockException cause, boolean aborted) {
     super("the work has returned, so do not repeat it, but its release has failed: " + cause.getMessage(), cause);
     this.result = result;
-    this.aborted = cause.endsTransaction();
+    this.aborted = aborted;
   }
 
   /** What the work returned. */

@@ -1,5 +1,6 @@
 package rowlock;
 
+import io.grpc.Context;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import rowlock.v1.LocksOuterClass.Renew;
  * The node sees to it that nothing is lost or done twice.
  */
 final class Stream {
-  /** A command that has no answer yet. Trust counts from when it was first sent, by System.nanoTime. */
+  /** A command that has no answer yet. Trust counts from when it was first sent, by Clock. */
   record Pending(Command command, long sent, CompletableFuture<Answer> answer) {}
 
   // Time is counted in ticks, of which a pause of this process gets only one. So that is not held against the node.
@@ -62,8 +63,10 @@ final class Stream {
     this.address = address;
     this.tls = tls;
     this.hasAlternative = hasAlternative;
-    dial();
-    sender.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    synchronized (this) { // or the failure of the dial could end the stream between the two
+      dial();
+      sender.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   static void checkLength(Command.Builder command) {
@@ -82,7 +85,7 @@ final class Stream {
   }
 
   synchronized Pending send(Command.Builder command) {
-    Pending sent = new Pending(command.setId(++lastId).build(), System.nanoTime(), new CompletableFuture<>());
+    Pending sent = new Pending(command.setId(++lastId).build(), Clock.nanos(), new CompletableFuture<>());
     if (ended != null) {
       sent.answer.completeExceptionally(ended);
       return sent;
@@ -147,7 +150,8 @@ final class Stream {
   }
 
   private synchronized void dial() {
-    dials.put(new Link(this, address, tls, name), nowMs);
+    // The caller may be serving a gRPC request, whose end or deadline would cancel an RPC that is begun in its context.
+    Context.ROOT.run(() -> dials.put(new Link(this, address, tls, name), nowMs));
   }
 
   private void closeDials(long throughMs) {

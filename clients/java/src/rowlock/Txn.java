@@ -31,7 +31,7 @@ public final class Txn implements AutoCloseable {
   private final long retryOf;
   private final Set<CompletableFuture<Answer>> calls = ConcurrentHashMap.newKeySet();
   private long number; // 0 until its first command
-  private long trustedUntil = System.nanoTime();
+  private long trustedUntil = Clock.nanos();
   private long waitedMs;
   private boolean granted;
   private RowlockException ended;
@@ -65,12 +65,12 @@ public final class Txn implements AutoCloseable {
   }
 
   /**
-   * Whether nobody else can have been granted any of its locks at this instant. It reads the clock, so it is right at once after a pause.
+   * Whether nobody else can have been granted any of its locks at this instant. It reads the clock, so it is right at once after a pause or a suspension.
    * If it is false the transaction may only be in doubt: {@link #validate} waits for the answer.
    */
   public boolean trusted() {
     synchronized (stream) {
-      return ended == null && System.nanoTime() - trustedUntil < 0;
+      return ended == null && Clock.nanos() - trustedUntil < 0;
     }
   }
 
@@ -82,6 +82,13 @@ public final class Txn implements AutoCloseable {
   public void close() {
     RowlockException failure = release(RELEASE_AFTER_SUCCESS_MS).join();
     if (failure != null) throw failure.here();
+  }
+
+  /** Whether it is sure to have lost no lock so far. */
+  boolean intact() {
+    synchronized (stream) {
+      return trusted() || ended == null && !granted;
+    }
   }
 
   void releaseAfterFailure() {

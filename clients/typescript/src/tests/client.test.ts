@@ -270,3 +270,16 @@ test('work that has prepared is not repeated after another has finished it', asy
     await txn.validate();
   }, { leaseMs: 60_000 }), { kind: 'aborted' });
 });
+
+test('a suspension of the machine ends trust at once, and setting the clock back prolongs none', async () => {
+  const txn = await client.begin({ leaseMs: 60_000 }), wall = Date.now;
+  await txn.lock(newTable(), 'EXCLUSIVE', [1]);
+  while (!txn.trusted) await sleep(10);
+  Date.now = () => wall() + 60_000;
+  const afterWaking = [txn.trusted, txn.trustedUntil > performance.now()];
+  Date.now = wall;
+  assert.deepEqual([...afterWaking, txn.trusted], [false, false, false]);
+  while (!txn.trusted) await sleep(10);
+  assert.ok(txn.trustedUntil < performance.now() + 800);
+  await txn.release();
+});

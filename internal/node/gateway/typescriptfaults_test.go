@@ -1,0 +1,117 @@
+package gateway_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/certs/certstest"
+	"rowlock/internal/node/gateway"
+	"rowlock/lab/suite"
+)
+
+func TestTypeScriptBeginsAtANodeThatWasAwayOnceTheOtherFails(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const up = [false, true], doors = up.map((_, i) => net.createServer((socket) => (up[i] ? balancer.emit('connection', socket) : socket.destroy())).listen(0, '127.0.0.1'));
+		await Promise.all(doors.map((door) => new Promise((resolve) => door.once('listening', resolve))));
+		const both = new Client(doors.map((door) => '127.0.0.1:' + door.address().port)), txn = await both.begin({ leaseMs });
+		await txn.release();
+		up.reverse();
+		while (!txn.stream.ended) await sleep(200).then(() => sockets.forEach((socket) => socket.destroy()));
+		await Promise.all([1, 2, 3].map(() => both.begin({ leaseMs })));
+		await both.close();
+		console.log('ok');`)
+}
+
+func TestTypeScriptDoesNotRepeatAnAttachAtANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	addr := serveInClear(t, gateway.Config{CutOff: func() bool { return true }})
+	nextLine := script(t, addr+","+shared.Nodes()[0].HTTP, newTable(), `
+		const [first, second] = address.split(','), client = new Client([first, second]), leaseMs = 60_000, name = 'xid ' + table;
+		await client.attach(name, { leaseMs }).catch(() => {});
+		await (await new Client([second]).begin({ leaseMs })).prepare(name);
+		const txn = await client.attach(name, { leaseMs });
+		await txn.release();
+		console.log(txn.stream.address);`)
+	if got := nextLine(); got == addr {
+		t.Fatal("it asked that node again")
+	}
+}
+
+func TestATypeScriptReleaseReportsNoLossThatCameAfterIt(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const failure = await client.run(async (txn) => {
+		  await lock(txn, 1);
+		  while (txn.trustedUntil - performance.now() < 200) await sleep(10);
+		  freeze();
+		  balancer.on('connection', freeze);
+		}, { leaseMs: 2000 }).catch((err) => err);
+		console.log(failure.name === 'ReleaseError' && !failure.aborted ? 'ok' : 'aborted: ' + failure.message);`)
+}
+
+func TestTypeScriptDoesNotRepeatWorkWhosePrepareWentUnanswered(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		let attempts = 0;
+		const failure = await client.run(async (txn) => {
+		  if (++attempts > 1) return;
+		  freeze();
+		  balancer.on('connection', freeze);
+		  await txn.prepare('xid ' + table).finally(() => (balancer.off('connection', freeze), thaw()));
+		}, { leaseMs }).catch((err) => err);
+		console.log(attempts === 1 && failure.retryable ? 'ok' : attempts + ' attempts');`)
+}
+
+// scriptWithTLS is script for a node whose certificate is for host. The script also has the credentials of a client.
+func scriptWithTLS(t *testing.T, host, source string) (nextLine func() string) {
+	nodeCommand(t) // skip before starting a gateway
+	ca, node := certstest.NewAuthority(t), t.TempDir()
+	must(0, ca.Issue(node, certs.Identity{Role: certs.Node, Name: "n"}, time.Hour, host))(t)
+	_, addr := listen(t, http.NewServeMux(), certstest.Load(t, node))
+	return script(t, addr, newTable(), fmt.Sprintf(`
+		import { readFileSync } from 'node:fs';
+		import grpc from '@grpc/grpc-js';
+		const credentials = grpc.credentials.createSsl(...['/ca.crt', '/tls.key', '/tls.crt'].map((file) => readFileSync(%q + file))), leaseMs = 60_000;`,
+		certstest.Issue(t, ca, certs.Client, time.Hour))+source)
+}
+
+func TestTypeScriptUnderTLSChecksANodesIPAddressAndSendsItAsNoName(t *testing.T) {
+	t.Parallel()
+	for host, want := range map[string]string{"127.0.0.1": "it has begun", "127.0.0.2": "ERR_TLS_CERT_ALTNAME_INVALID", "localhost": "ERR_TLS_CERT_ALTNAME_INVALID"} {
+		nextLine := scriptWithTLS(t, host, `
+			process.on('warning', (warning) => console.log(warning.message));
+			console.log(await new Client([address], { credentials }).begin({ leaseMs }).then(() => 'it has begun', String));`)
+		if got := nextLine(); !strings.Contains(got, want) {
+			t.Errorf("with a certificate for %s: %s", host, got)
+		}
+	}
+}
+
+// Node 18 crashes now and then when it collects one that is still open.
+func TestTypeScriptDestroysTheTLSSocketOfEachConnectionThatBreaks(t *testing.T) {
+	suite.Long(t)
+	nextLine := scriptWithTLS(t, "127.0.0.1", `
+		import net from 'node:net';
+		import tls from 'node:tls';
+		const secured = [], { connect } = tls, [host, port] = address.split(':');
+		tls.connect = (...args) => connect(...args).once('secureConnect', function () { secured.push(this); });
+		const breaker = net.createServer((outer) => {
+		  const inner = net.connect({ host, port }).on('error', () => {});
+		  outer.on('error', () => {}).pipe(inner).pipe(outer);
+		  if (secured.length < 40) setTimeout(() => (inner.destroy(), outer.destroyed || outer.resetAndDestroy()), 20 + Math.random() * 100);
+		}).listen(0, '127.0.0.1');
+		await new Promise((resolve) => breaker.once('listening', resolve));
+		const client = new Client(['127.0.0.1:' + breaker.address().port], { credentials });
+		while (secured.length < 40) await client.run((txn) => txn.lock(table, 'SHARED', [1]), { leaseMs }).catch(() => {});
+		await client.close();
+		console.log(secured.filter((socket) => !socket.destroyed).length);`)
+	if got := nextLine(); got != "0" {
+		t.Fatalf("%s sockets are left", got)
+	}
+}
