@@ -13,6 +13,7 @@ import (
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func prepare(t testing.TB, c *rowlock.Client, name string, tables ...rowlock.Table) *rowlock.Txn {
@@ -119,6 +120,26 @@ func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T
 	if _, err := second.Attach(soon(t), whole); err != nil {
 		t.Errorf("the one that has lost nothing: %v", err)
 	}
+}
+
+func TestATransactionInMostOf4096ShardsIsPreparedAndAttached(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := dial(t, localtest.Start(t, local.Config{Nodes: 1, Shards: 4096}))
+	txn, keys := c.Begin(), make([]int64, 6000)
+	for i := range keys {
+		keys[i] = int64(i)
+	}
+	lock(t, txn, rowlock.Sharded(1), rowlock.Exclusive, keys...)
+	if err := txn.Prepare(soon(t), "wide"); err != nil {
+		t.Fatal(err)
+	}
+	txn, err := c.Attach(soon(t), "wide")
+	if err != nil {
+		t.Fatal(err)
+	}
+	release(t, txn)
+	lock(t, c.Begin(), rowlock.Sharded(1), rowlock.Exclusive, keys...)
 }
 
 // nodesOf returns the owner of a table, and its standby.

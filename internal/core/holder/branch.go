@@ -18,7 +18,7 @@ type branch struct {
 	weight    int64
 	retained  []retained
 	copied    bool // to a standby
-	listed    int  // how many tickets it has, if it is prepared
+	listed    int  // the edition of the tickets that it has, if it is prepared
 	enlisting bool // a PREPARE is out
 	// As it was last told.
 	told progress

@@ -303,7 +303,7 @@ func (h *Holder) castShadows(c *Call) {
 		return
 	}
 	for i := range c.parts {
-		if p := &c.parts[i]; p.state == idle && (t.prepared == nil || p.branch.state == holding) { // a prepared one must first have its branch
+		if p := &c.parts[i]; p.state == idle && (t.prepared == nil || p.branch.isEnlisted()) { // a prepared one must first have its branch
 			h.ask(c, p, wire.Manner_SHADOW)
 		}
 	}

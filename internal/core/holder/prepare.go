@@ -1,9 +1,11 @@
 package holder
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,24 +19,35 @@ import (
 // A prepared transaction has a name, by which another client can take it over. Package owner has the other half.
 //
 //  1. Each of its branches has a ticket, and a list of them all. So any one of them shows whether another is missing.
-//  2. A branch exists before any other lists it, and all list it before it is asked for a lock. So Attach finds every lock.
-//  3. It always has a branch in its name's home shard, which is asked first. So that one refuses a name that is in use,
-//     and gives each client that attaches a higher generation.
-//  4. Attach takes every listed branch, until the lists stop growing, and then waits out the earlier client's trust.
-//     Its calls are numbered above all earlier ones.
-//  5. Its locks are freed only by a Release that comes while it is active, or by an Attach that finds some of them lost.
+//  2. A branch exists, and is at its standby, before any other lists it. All list it before it is asked for a lock. So Attach finds every lock.
+//  3. It always has a branch in its name's home shard, which decides every race. It is asked first, so it refuses a name that is in use,
+//     and gives each client that attaches a higher generation. Prepare asks it last too, and so fails if an Attach has come between.
+//  4. Attach takes every listed branch, until the lists stop growing. It waits out the earlier client's trust, and has the owners
+//     confirm that. Its calls are numbered above all earlier ones.
+//  5. Its locks are freed only by a Release that was called while they lasted, or by an Attach that finds some of them lost.
 //     Whatever else ends it here leaves them with their owners.
 type preparation struct {
 	stage      stage
 	name       string
 	id         deadlock.TxnID
+	idProof    []byte
 	generation uint64
-	tickets    []uint64
+	tickets    wire.Tickets
+	edition    int        // of those: it rises whenever they change
 	out        int        // PREPAREs
 	loss       error      // that Attach has found
 	quietAt    clock.Time // when no earlier client trusts the locks any more
 	frees      bool
 }
+
+// Two values of branch.listed are no editions.
+const (
+	bare = -1          // its owner has made it, but has no standby for it yet, or no room for its list
+	gone = math.MaxInt // its owner does not have it, and is not asked again
+)
+
+// isEnlisted reports whether the owner has made br, which can then show what its calls wait for.
+func (br *branch) isEnlisted() bool { return br.state == holding || br.listed == bare }
 
 // The stages of a preparation. A call that is given up leaves it where it is.
 //
@@ -55,6 +68,7 @@ const (
 var (
 	errTaken     = errors.New("another client has attached it")
 	errPreparing = fmt.Errorf("%w: Prepare has not succeeded; repeat it, or release the transaction", ErrInvalid)
+	errNoStandby = fmt.Errorf("%w: a shard has had no owner, no standby or no lock memory for the prepared transaction for %v", ErrUnavailable, wire.LongestDoubt)
 )
 
 // SetPrepare makes c give its transaction a name.
@@ -89,12 +103,15 @@ func (h *Holder) startPrepare(c *Call) {
 	case p != nil && p.name != c.name:
 		h.fail(c, fmt.Errorf("%w: the transaction is already called %q", ErrInvalid, p.name))
 	case p == nil:
-		p = &preparation{stage: naming, name: c.name, id: deadlock.TxnID{Client: h.id, Seq: t.Seq}}
+		p = &preparation{stage: naming, name: c.name, id: deadlock.TxnID{Client: h.id, Seq: t.Seq}, idProof: wire.IDProof(h.config.Token)}
+		var shards []int
 		for _, br := range t.branches {
 			if br.state == holding {
-				p.tickets = append(p.tickets, wire.Ticket(int(br.route.shard), 0))
+				shards = append(shards, int(br.route.shard))
 			}
 		}
+		slices.Sort(shards)
+		p.learn(wire.TicketsOf(0, shards...))
 		t.prepared, t.awaits = p, nil
 	}
 }
@@ -106,16 +123,19 @@ func (h *Holder) stepPrepare(c *Call) {
 	t, p := c.txn, c.txn.prepared
 	switch h.watch(t); {
 	case h.now.Sub(c.since) > wire.LongestDoubt:
-		h.fail(c, fmt.Errorf("%w: a shard of the transaction has had no owner, or no standby, for %v", ErrUnavailable, wire.LongestDoubt))
+		h.fail(c, errNoStandby)
 	case p.out > 0 || slices.ContainsFunc(t.branches, func(br *branch) bool { return br.state >= releasing }):
 	case p.stage == naming || p.stage == attaching:
 		h.branch(t, h.home(t))
 	case p.stage == finding && p.tickets == nil:
-		h.fail(c, fmt.Errorf("%w: %q", ErrNotFound, p.name))
+		h.fail(c, p.notFound())
 	case p.stage == finding:
 		p.stage, p.generation = claiming, p.generation+1
 		h.branch(t, h.home(t))
-	case p.loss == nil && !h.enlisted(t) || h.now < p.quietAt:
+	case h.now < p.quietAt || !h.enlisted(t):
+	case p.loss != nil && t.weight == 0 && t.branchIn(&h.routes[h.home(t)]).listed == gone: // only empty branches have outlived it
+		p.frees = true
+		h.fail(c, p.notFound())
 	case p.loss != nil:
 		p.frees = true
 		h.abort(t, p.loss)
@@ -125,11 +145,22 @@ func (h *Holder) stepPrepare(c *Call) {
 	}
 }
 
+func (p *preparation) notFound() error { return fmt.Errorf("%w: %q", ErrNotFound, p.name) }
+
+// learn adds to the list, and reports whether that has changed it.
+func (p *preparation) learn(tickets wire.Tickets) (changed bool) {
+	merged := p.tickets.Merge(tickets)
+	if changed = !bytes.Equal(merged, p.tickets); changed {
+		p.tickets, p.edition = merged, p.edition+1
+	}
+	return changed
+}
+
 func (h *Holder) home(t *Txn) int { return wire.Home(t.prepared.name, len(h.routes)) }
 
 // enlist is for a branch that a prepared transaction is about to use. Its PREPARE has no keys, so it leaves ahead of any LOCK.
 func (h *Holder) enlist(br *branch) {
-	if p := br.txn.prepared; p != nil && (br.state < holding || p.stage == naming) {
+	if p := br.txn.prepared; p != nil && br.txn.state == active && (br.state < holding || p.stage == naming) {
 		h.sendPrepare(br)
 	}
 }
@@ -150,7 +181,7 @@ func (h *Holder) enlisted(t *Txn) (all bool) {
 	all = true
 	for _, br := range t.branches {
 		switch {
-		case br.state != holding || br.listed >= len(p.tickets):
+		case br.state != holding || br.listed >= p.edition:
 		case p.stage == listing && int(br.route.shard) == h.home(t):
 			last = br
 		default:
@@ -176,28 +207,40 @@ func (h *Holder) awaitsListing(c *Call) bool {
 func (h *Holder) stepListing(c *Call) {
 	h.watch(c.txn)
 	for i := range c.parts {
-		if br := c.parts[i].branch; br.waitsForShard(h.now) && h.giveUp(c, br) {
+		br := c.parts[i].branch
+		if br.waitsForShard(h.now) && h.giveUp(c, br) {
 			return
 		}
+		if br.state < holding && !br.enlisting && h.now.Sub(c.since) > wire.LongestDoubt {
+			h.fail(c, errNoStandby)
+			return
+		}
+		h.enlist(br)
 	}
 }
 
-// takeListed asks for the branches that have been listed since known was the list.
-func (h *Holder) takeListed(t *Txn, known []uint64) {
-	for _, ticket := range t.prepared.tickets {
-		if _, has := slices.BinarySearch(known, ticket); !has {
-			h.branch(t, wire.ShardOfTicket(ticket))
+// takeListed asks for the listed branches that have not been asked for.
+func (h *Holder) takeListed(t *Txn) {
+	for shard := range t.prepared.tickets.Shards {
+		if br := t.branchIn(&h.routes[shard]); br == nil || br.listed != gone {
+			h.branch(t, shard)
 		}
 	}
 }
 
 func describePrepare(m *wire.Request, br *branch) {
 	t, p := br.txn, br.txn.prepared
-	steps := [...]wire.Prepared_Step{naming: wire.Prepared_NAME, attaching: wire.Prepared_ATTACH, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
+	steps := [...]wire.Prepared_Step{attaching: wire.Prepared_ATTACH, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
 	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
 	m.Prepared = &wire.Prepared{
 		Step: steps[p.stage], Name: p.name, Txn: p.id.Wire(), Generation: p.generation, Tickets: p.tickets,
-		Creates: br.state < holding && p.stage <= naming,
+		Creates: br.state < holding && p.stage <= naming, Preparer: t.Preparer, IdProof: p.idProof,
+	}
+}
+
+func (p *preparation) describeRelease(m *wire.Request) {
+	if p != nil {
+		m.IsPrepared, m.Prepared = !p.frees, &wire.Prepared{Txn: p.id.Wire(), Generation: p.generation}
 	}
 }
 
@@ -205,45 +248,58 @@ func (h *Holder) prepareAnswered(br *branch, reply *wire.Reply) {
 	t, p := br.txn, br.txn.prepared
 	switch {
 	case t.state != active:
+	case p.stage == listing && reply.Status == wire.Status_OVER_MEMORY,
+		reply.Prepared.GetBare() && (p.stage == listing || p.stage == prepared && br.state < holding):
+		br.listed = bare
+		return // it is asked again at the next tick
 	case reply.Status != wire.Status_OK || !reply.Prepared.Valid(len(h.routes)):
 		h.prepareRefused(br, reply.Status)
 	case p.stage != finding:
 		h.takePrepared(br, reply)
 	case p.tickets == nil || deadlock.IDOf(reply.Prepared.Txn) == p.id:
 		p.id, p.generation = deadlock.IDOf(reply.Prepared.Txn), max(p.generation, reply.Prepared.Generation)
-		p.tickets = wire.MergeTickets(p.tickets, reply.Prepared.Tickets)
+		p.learn(reply.Prepared.Tickets)
 	}
-	// A shard that has no standby is asked again at the next tick.
-	if p.out == 0 && (p.stage != listing || !reply.Prepared.GetBare()) {
+	if p.out == 0 {
 		h.stepCalls(t)
 	}
 }
 
 func (h *Holder) takePrepared(br *branch, reply *wire.Reply) {
 	t, p, said := br.txn, br.txn.prepared, reply.Prepared
-	known := p.tickets
-	p.tickets, t.mirrored = wire.MergeTickets(known, said.Tickets), true
+	isNews := p.learn(said.Tickets)
 	br.become(holding)
-	if again := p.stage == naming && t.holds > 1 || said.Bare && (p.stage == naming || p.stage == listing); !again {
-		br.listed = len(said.Tickets)
-	}
-	if p.stage == claiming {
-		known = []uint64{said.Ticket}
+	t.mirrored = true
+	if isAskedAgain := p.stage == naming && (t.holds > 1 || said.Bare) || said.TrustedNs > 0; !isAskedAgain && bytes.Equal(said.Tickets, p.tickets) {
+		br.listed = p.edition
 	}
 	switch p.stage {
 	case naming:
 		p.stage = listing
 		h.releaseUnlisted(t)
 	case attaching, claiming:
-		p.stage, p.id, p.generation = taking, deadlock.IDOf(said.Txn), said.Generation
+		p.stage, p.id, p.generation, isNews = taking, deadlock.IDOf(said.Txn), said.Generation, true
+		p.idProof, t.Preparer = bytes.Clone(said.IdProof), strings.Clone(said.Preparer)
 	}
 	if p.stage == taking {
-		h.inherit(br, reply)
-		h.takeListed(t, known)
+		if h.inherit(br, reply); isNews {
+			h.takeListed(t)
+		}
 	}
-	for i := 1; i < len(p.tickets); i++ {
-		if shard := wire.ShardOfTicket(p.tickets[i]); shard == wire.ShardOfTicket(p.tickets[i-1]) {
-			h.noteLoss(t, shard)
+	if shard := int(br.route.shard); !p.tickets.Has(shard, said.Ticket) {
+		h.noteLoss(t, shard)
+	} else if p.stage == prepared && p.out == 0 {
+		h.enlisted(t) // even if the call that wanted br has gone, or a later client's Release would miss it
+	}
+}
+
+// freeListed is for a Release that was called in time, and finds that t has been aborted since, and may have left its branches.
+func (h *Holder) freeListed(t *Txn) {
+	t.prepared.frees = true
+	for shard := range t.prepared.tickets.Shards {
+		if br := h.branch(t, shard); br.state != holding {
+			br.state = max(br.state, asked)
+			h.release(br, releasing)
 		}
 	}
 }
@@ -278,16 +334,19 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 		h.refuseCalls(t, fmt.Errorf("%w: another transaction is prepared as %q", ErrInvalid, p.name))
 	case status == wire.Status_OVER_MEMORY:
 		h.refuseCalls(t, fmt.Errorf("%w: the owner of shard %d has no room for a prepared transaction", ErrLimit, br.route.shard))
+	case status == wire.Status_DENIED && p.stage == attaching:
+		h.refuseCalls(t, fmt.Errorf("%w: %q was prepared with another certificate, and only that one or an admin's can attach it", ErrInvalid, p.name))
 	case p.stage == attaching:
 		p.stage = finding
 		for shard := range h.routes {
 			h.branch(t, shard)
 		}
 	case p.stage == claiming:
-		p.stage = taking
+		p.stage, br.listed = taking, gone
 		h.noteLoss(t, int(br.route.shard))
-		h.takeListed(t, nil)
+		h.takeListed(t)
 	case p.stage != finding:
+		br.listed = gone
 		h.noteLoss(t, int(br.route.shard))
 	}
 }

@@ -37,15 +37,29 @@ func (h *Holder) startRelease(c *Call) {
 		h.releaseAll(t, released)
 	case victim:
 		h.releaseAll(t, released)
-	case aborted:
-		outcome := forfeited
-		if c.Called != 0 && c.Called < t.lastedUntil { // the news of the loss has overtaken it
-			outcome, t.err, t.neededUntil = released, errReleased, c.Called
+	case aborted, forfeited:
+		if c.Called != 0 && c.Called < t.lastedUntil {
+			h.releaseAsOf(t, c.Called)
+		} else if t.state == aborted {
+			h.releaseAll(t, forfeited)
 		}
-		h.releaseAll(t, outcome)
 	}
 	t.others.push(&c.place, c)
 	h.step(c)
+}
+
+// releaseAsOf is for a release that the news of a loss has overtaken. It is to succeed, so it waits for every owner after all.
+func (h *Holder) releaseAsOf(t *Txn, called clock.Time) {
+	t.err, t.neededUntil, t.lastedUntil = errReleased, called, 0
+	for _, br := range t.branches {
+		if br.state == abandoned {
+			br.become(releasing)
+		}
+	}
+	if t.prepared != nil {
+		h.freeListed(t)
+	}
+	h.releaseAll(t, released)
 }
 
 func (h *Holder) releaseAll(t *Txn, state txnState) {

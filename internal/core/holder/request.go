@@ -142,7 +142,7 @@ func (h *Holder) transmit(q *request) {
 		describePrepare(m, br)
 		br.state = max(br.state, asked)
 	case wire.Op_RELEASE:
-		m.IsPrepared = br.txn.prepared != nil && !br.txn.prepared.frees
+		br.txn.prepared.describeRelease(m)
 	case wire.Op_UNDO:
 		m.Call, m.LastCall, m.Keys, m.Displaced = u.first, u.last, u.keys, u.displaced
 		m.Table, m.InTable, m.OnlyWaits = uint64(u.table), u.scope != allTables, u.scope == waitsInTable

@@ -196,12 +196,7 @@ func (h *Holder) resumed(l *Link, reply *wire.Reply) {
 func (h *Holder) missing(br *branch) {
 	switch t := br.txn; br.state {
 	case holding:
-		lasted := min(h.now, t.leastTrusted().route.trustedUntil())
-		if t.state != active || t.prepared != nil {
-			lasted = min(lasted, t.lastedUntil)
-		}
 		h.lose(br, h.causeOfLoss(br.route))
-		t.lastedUntil = lasted
 	case asked:
 		br.weigh(0)
 		for _, c := range t.locking.snapshot() {

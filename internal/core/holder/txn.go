@@ -26,6 +26,8 @@ type Txn struct {
 	Durable  bool // it is mirrored from its first lock
 	// Persistent says that a failure will be retried, so the retry had better wait for the shard that was missing before it locks anything.
 	Persistent bool
+	// Preparer is the client's certificate for which a node prepares or attaches the transaction, if it does. Attach sets it to what the owners have.
+	Preparer string
 	// RelayedAnswer is until when the answer to a call was last kept from the process for which the transaction is held.
 	// That was not idle meanwhile.
 	RelayedAnswer clock.Time
@@ -36,7 +38,7 @@ type Txn struct {
 	graceEnds   clock.Time   // of a victim, or of one that is aborted
 	promised    clock.Time   // the latest HeldUntil
 	neededUntil clock.Time   // when its release was called, or 0
-	lastedUntil clock.Time   // its locks did, if it is aborted only because owners have said that they lost some; or 0
+	lastedUntil clock.Time   // its locks did, if it is aborted only because it can no longer rely on some; or 0
 	safeUntil   atomic.Int64 // see Safe
 	dropped     atomic.Bool  // see Drop
 	heldUp      map[*route]doubts
@@ -236,7 +238,12 @@ func (h *Holder) endGrace(t *Txn) {
 // lose aborts a transaction that can no longer rely on a branch that was holding. The owner may have the locks yet, so they are released.
 func (h *Holder) lose(br *branch, cause error) {
 	t := br.txn
+	lasted := min(h.now, t.leastTrusted().route.trustedUntil())
+	if t.state != active {
+		lasted = min(lasted, t.lastedUntil)
+	}
 	h.abort(t, cause)
+	t.lastedUntil = lasted
 	for t.locking.len > 0 { // their parts lead to br
 		h.failSome(h.endings[slices.IndexFunc(h.endings, func(e ending) bool { return e.txn == t })])
 	}

@@ -169,7 +169,9 @@ func (s *shard) endAbandoned(b *branch) {
 }
 
 func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
-	if r.IsPrepared && b != nil && b.isPrepared() {
+	if b == nil && r.Prepared != nil {
+		s.repeatTaken(ss, r)
+	} else if b != nil && b.isPrepared() && (r.IsPrepared || s.isHandingOver(b)) {
 		s.orphan(b)
 		b = nil
 	} else if b != nil && b.verdict != nil && b.prepared != nil && b.prepared.generation > 0 && s.now < b.verdict.deadline {

@@ -217,7 +217,7 @@ func TestAPrepareIsNotConfirmedByAStandbyThatHasNoRoomForIt(t *testing.T) {
 	p := s.nodes[0].connect(1)
 	s.ok(p, lockOf(1, 1, span(0, 1000)...))
 	memory.Reserve(memory.Limit() - memory.Used())
-	id := p.send(&wire.Request{Op: wire.Op_PREPARE, Txn: 1, Prepared: &wire.Prepared{Step: wire.Prepared_NAME, Name: "a", Txn: p.id(1).Wire()}})
+	id := p.send(&wire.Request{Op: wire.Op_PREPARE, Txn: 1, Prepared: &wire.Prepared{Name: "a", Txn: p.id(1).Wire()}})
 	s.settle()
 	if reply := p.answer(id); !reply.Prepared.GetBare() {
 		t.Errorf("the standby has %q, and the answer is %v", s.nodes[1].contents(), reply)

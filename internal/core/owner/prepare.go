@@ -12,33 +12,60 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// A prepared branch outlives its client, and any client that knows its name can take it over. Package holder has the other half.
+// A prepared branch outlives its client, and can be taken over by its name. Package holder has the other half, and
+// docs/architecture.md says what each event does in each of these states:
 //
-//  1. It is mirrored, and stops being prepared as it stops being that: at a RELEASE that is meant to free it, or when it is killed.
-//  2. When its session ends it loses only its waits. A deadlock fails only its calls.
-//  3. It keeps its id. Its handle, by which requests find it, is that of the client with the highest generation.
-//  4. TAKEN comes before any later renewal of the earlier client, and the later one is told when that one's trust has run out.
-//  5. Only PREPARE creates one, and gives it the ticket of its generation. So a new branch never passes for one that was lost.
+//		plain ── PREPARE ──► held ◄── the earlier trust ends ── handed over ◄── PREPARE of a higher generation,
+//		                     │  ▲                                  │            in any of the three
+//		   its client leaves,│  │ it is back                       │ its client leaves,
+//		   or its lease ends ▼  │                                  │ or its lease ends
+//		                    orphaned ◄─────────────────────────────┘
+//
+//	 1. It is mirrored, and stops being prepared as it stops being that: at a RELEASE that is meant to free it, or when it is killed.
+//	    Each PREPARE is answered once the standby has it, so a promotion or a move takes back no answer.
+//	 2. When its session ends it loses only its waits. A deadlock fails only its calls.
+//	 3. It keeps its id. Its handle, by which requests find it, is that of the client with the highest generation.
+//	 4. TAKEN comes before any later renewal of the earlier client. Until that one's trust has run out, no request changes the locks.
+//	 5. Only PREPARE creates one, and gives it the ticket of its generation. So a new branch never passes for one that was lost.
+//	 6. A client's certificate reaches only what it has prepared, and creates a branch only under an id whose proof it has.
 type preparation struct {
 	name       string
+	preparer   string // see Session.actsFor
+	idProof    []byte
 	handle     deadlock.TxnID
 	generation uint64
-	ticket     uint64   // its own
-	tickets    []uint64 // all its transaction's, as far as it has been told. The slice never changes.
+	ticket     uint64       // the generation of its own
+	tickets    wire.Tickets // all its transaction's, as far as it has been told
 	since      clock.Time
+	quietAt    clock.Time // when no earlier client trusts its locks any more
+	brokenAt   clock.Time // when a branch that it lists was found missing, or 0
 }
 
 // preparedBytes is what a preparation takes beside its name and tickets, with its places in the shard's maps.
-const preparedBytes = 320
+const preparedBytes = 400
 
 func (p *preparation) bytes() int64 {
 	if p == nil {
 		return 0
 	}
-	return int64(preparedBytes + len(p.name) + 8*len(p.tickets))
+	return int64(preparedBytes + len(p.name) + len(p.preparer) + len(p.tickets))
 }
 
 func (b *branch) isPrepared() bool { return b.prepared != nil && b.mirrored }
+
+func (s *shard) isHandingOver(b *branch) bool {
+	return b != nil && b.prepared != nil && s.now < b.prepared.quietAt
+}
+
+// actsFor returns the client's certificate in whose name a PREPARE is made. It is empty for an admin, who may attach anything.
+func (ss *Session) actsFor(asked *wire.Prepared) string {
+	if ss.Unprivileged {
+		return ss.Caller
+	}
+	return asked.Preparer
+}
+
+func (p *preparation) isOpenTo(caller string) bool { return caller == "" || caller == p.preparer }
 
 func (b *branch) handle() deadlock.TxnID {
 	if b.prepared != nil {
@@ -65,9 +92,17 @@ func (s *shard) tellTaken(ss *Session, seq uint64) {
 	s.o.send(ss, &wire.Reply{Kind: wire.Kind_TAKEN, Txn: seq, Shard: uint32(s.number)})
 }
 
-// named returns a branch that is prepared under a name, or nil. Only away from the name's home can there be several.
-func (s *shard) named(name string) *branch {
-	if i := slices.IndexFunc(s.names[name], (*branch).isPrepared); i >= 0 {
+// repeatTaken is for a RELEASE that has found no branch. Nothing leads from the handle of a client that had attached, once it is overtaken.
+func (s *shard) repeatTaken(ss *Session, r *wire.Request) {
+	b := s.branches[deadlock.IDOf(r.Prepared.Txn)]
+	if b != nil && b.prepared != nil && b.prepared.generation >= r.Prepared.Generation {
+		s.tellTaken(ss, r.Txn)
+	}
+}
+
+// named returns a branch that is prepared under a name and open to a caller, or nil. Only away from the name's home can there be several.
+func (s *shard) named(name, caller string) *branch {
+	if i := slices.IndexFunc(s.names[name], func(b *branch) bool { return b.isPrepared() && b.prepared.isOpenTo(caller) }); i >= 0 {
 		return s.names[name][i]
 	}
 	return nil
@@ -101,13 +136,13 @@ func (s *shard) unlist(b *branch) {
 func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 	asked := r.Prepared
 	if !asked.Valid(len(s.o.shards)) || len(r.Label) > wire.MaxLabel {
-		s.o.refuse(ss, "a PREPARE is malformed")
+		s.refuseLock(ss, nil, r, wire.Status_INVALID, "the PREPARE is malformed")
 		return
 	}
 	if s.o.config.Memory.Scarce() {
 		defer s.ration(ss, r.Txn)()
 	}
-	b, status := s.toPrepare(own, asked)
+	b, status := s.toPrepare(own, asked, ss.actsFor(asked))
 	switch {
 	case status != wire.Status_OK:
 		s.o.send(ss, s.newAnswer(r.Id, status))
@@ -125,22 +160,24 @@ func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 }
 
 // toPrepare returns the branch that a PREPARE is about, which with OK is nil if it is to be created. own is what its handle leads to.
-func (s *shard) toPrepare(own *branch, asked *wire.Prepared) (*branch, wire.Status) {
-	b, byName := s.branch(deadlock.IDOf(asked.Txn)), asked.Step == wire.Prepared_ATTACH || asked.Step == wire.Prepared_FIND
-	named := s.named(asked.Name)
+func (s *shard) toPrepare(own *branch, asked *wire.Prepared, caller string) (*branch, wire.Status) {
+	id, byName := deadlock.IDOf(asked.Txn), asked.Step != wire.Prepared_LIST
+	b, named := s.branch(id), s.named(asked.Name, "")
 	if byName {
-		b = named
+		b = cmp.Or(s.named(asked.Name, caller), named)
 	}
+	creates := b == nil && own == nil && asked.Creates && !byName && wire.ProvenID(asked.IdProof) == id.Client
 	switch {
-	case asked.Step == wire.Prepared_NAME && named != nil && named != b:
-		return nil, wire.Status_CONFLICT
-	case b == nil && own == nil && asked.Creates && !byName:
-		return nil, wire.Status_OK
-	case b == nil || b.isEnding() || own != nil && own != b:
+	case !creates && (b == nil || b.isEnding() || own != nil && own != b):
 		return nil, wire.Status_LOST
-	case b.prepared == nil && own == b:
+	case creates || b.prepared == nil && own == b:
+		if named != nil && s.number == wire.Home(asked.Name, len(s.o.shards)) {
+			return nil, wire.Status_CONFLICT
+		}
 	case !b.isPrepared() || b.prepared.name != asked.Name:
 		return nil, wire.Status_LOST
+	case !b.prepared.isOpenTo(caller):
+		return nil, wire.Status_DENIED
 	case own == nil && (!byName && asked.Generation <= b.prepared.generation || b.prepared.generation == wire.MaxGeneration):
 		return nil, wire.Status_SUPERSEDED
 	}
@@ -149,37 +186,52 @@ func (s *shard) toPrepare(own *branch, asked *wire.Prepared) (*branch, wire.Stat
 
 // enlist brings the preparation of b up to date and answers. It reports whether there was room.
 func (s *shard) enlist(ss *Session, b *branch, r *wire.Request) bool {
-	asked, handle := r.Prepared, deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}
-	p := preparation{name: strings.Clone(asked.Name), ticket: wire.Ticket(s.number, asked.Generation), since: s.now}
-	if b.prepared != nil {
-		p = *b.prepared
-	}
-	if asked.Step == wire.Prepared_ATTACH && p.handle != handle {
-		p.generation++
-	}
-	earlier := b.prepared
-	p.handle, p.generation, p.tickets = handle, max(p.generation, asked.Generation), wire.MergeTickets(p.tickets, asked.Tickets, []uint64{p.ticket})
-	if len(p.tickets) > 2*len(s.o.shards) || !s.setPrepared(b, &p) {
+	earlier, p := b.prepared, s.nextPreparation(ss, b, r)
+	if !s.setPrepared(b, p) {
 		s.o.send(ss, s.newAnswer(r.Id, wire.Status_OVER_MEMORY)) // b may still be another session's
 		return false
 	}
-	trusted := wire.MaxTrust // if this is a repeat, whoever had it before is no longer known
-	if from := b.session; earlier != nil && earlier.handle != handle {
+	if from := b.session; earlier != nil && earlier.handle != p.handle {
 		s.tellTaken(from, earlier.handle.Seq)
-		trusted = from.lastHeard().Add(wire.MaxTrust).Sub(s.now)
+		if isLeftOver := r.Prepared.Creates && b.weight() == 0; !isLeftOver {
+			p.quietAt = max(p.quietAt, from.lastHeard().Add(wire.MaxTrust))
+		}
+		b.wanted.ended = wire.EndedBelow(p.generation << wire.GenerationShift)
 		s.forgetRequests(b) // or they would stay as shadows, which this client will never undo
 		s.resume(b, ss)
 	}
 	s.markMirrored(b)
-	s.answerPrepare(ss, b, r.Id, trusted)
+	s.answerPrepare(ss, b, r.Id)
 	return true
 }
 
-func (s *shard) answerPrepare(ss *Session, b *branch, id uint64, trusted time.Duration) {
+// nextPreparation returns what a PREPARE makes of that of b.
+func (s *shard) nextPreparation(ss *Session, b *branch, r *wire.Request) *preparation {
+	asked, handle := r.Prepared, deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}
+	var p preparation
+	if b.prepared != nil {
+		p = *b.prepared
+	} else {
+		p.name, p.preparer, p.idProof, p.since = strings.Clone(asked.Name), strings.Clone(ss.actsFor(asked)), slices.Clone(asked.IdProof), s.now
+	}
+	if asked.Step == wire.Prepared_ATTACH && p.handle != handle {
+		p.generation++
+	}
+	p.handle, p.generation = handle, max(p.generation, asked.Generation)
+	if b.prepared == nil || asked.Creates { // one that an earlier client has left unlisted begins anew
+		p.ticket, p.tickets, p.brokenAt = p.generation, wire.TicketsOf(p.generation, s.number), 0
+	}
+	p.tickets = p.tickets.Merge(asked.Tickets)
+	return &p
+}
+
+// answerPrepare says of the earlier trust what the standby has just been sent. So once that is 0, no later owner holds the client back.
+func (s *shard) answerPrepare(ss *Session, b *branch, id uint64) {
+	trustedNs := s.describePrepared(b).TrustedNs
 	answer := func() (more bool) {
 		reply := s.newAnswer(id, wire.Status_OK)
 		reply.Prepared, reply.Weight = s.describePrepared(b), b.weight()
-		reply.Prepared.TrustedNs, reply.Prepared.Bare = int64(max(trusted, 0)), !s.isAtStandby(b) && !s.isAlone()
+		reply.Prepared.TrustedNs, reply.Prepared.Bare = trustedNs, !s.isAtStandby(b) && !s.isAlone()
 		for _, h := range b.holdings() {
 			reply.Retained = appendRetained(reply.Retained, h.Table.ID, h.Retained())
 		}
@@ -208,8 +260,8 @@ func (s *shard) describePrepared(b *branch) *wire.Prepared {
 		return nil
 	}
 	return &wire.Prepared{
-		Name: p.name, Txn: b.id.Wire(), Generation: p.generation, Tickets: p.tickets, Label: b.label,
-		Handle: p.handle.Wire(), Ticket: p.ticket, AgeNs: int64(s.now.Sub(p.since)),
+		Name: p.name, Txn: b.id.Wire(), Generation: p.generation, Tickets: p.tickets, Label: b.label, Preparer: p.preparer, IdProof: p.idProof,
+		Handle: p.handle.Wire(), Ticket: p.ticket, AgeNs: int64(s.now.Sub(p.since)), TrustedNs: int64(max(p.quietAt, s.now).Sub(s.now)),
 	}
 }
 
@@ -218,6 +270,7 @@ func (s *shard) replayPrepared(b *branch, p *wire.Prepared) bool {
 	return p == nil || b.locks == nil || s.setPrepared(b, &preparation{
 		name: strings.Clone(p.Name), handle: deadlock.IDOf(p.Handle), generation: p.Generation,
 		ticket: p.Ticket, tickets: slices.Clone(p.Tickets), since: s.now.Add(-time.Duration(p.AgeNs)),
+		preparer: strings.Clone(p.Preparer), idProof: slices.Clone(p.IdProof), quietAt: s.now.Add(time.Duration(p.TrustedNs)),
 	})
 }
 
@@ -231,53 +284,4 @@ func (s *shard) breakCycle(b *branch, cycle *wire.Cycle, overdue bool) {
 	reply := s.newNotice(wire.Kind_CYCLE, b)
 	reply.Cycle = cycle
 	s.o.send(b.session, reply)
-}
-
-// Prepared is what one shard knows of a prepared transaction.
-type Prepared struct {
-	ID          deadlock.TxnID
-	Name, Label string
-	Shard       int
-	Shards      []int // where it should have a branch
-	Age         time.Duration
-	Weight      int64
-	Attached    bool // a client is connected for it
-	Blocks      bool // somebody waits for it
-}
-
-// Prepared calls yield with each prepared branch in the shards that are served, perhaps twice. It works in slices.
-func (o *Owner) Prepared(now clock.Time, yield func(Prepared)) {
-	for _, s := range o.shards {
-		if s.lock(now); len(s.names) > 0 {
-			s.inSlices(func(b *branch) {
-				if s.state == serving && b.isPrepared() {
-					yield(s.sightPrepared(b))
-				}
-			})
-		}
-		s.mu.Unlock()
-	}
-}
-
-func (s *shard) sightPrepared(b *branch) Prepared {
-	p := Prepared{
-		ID: b.id, Name: b.prepared.name, Label: b.label, Shard: s.number,
-		Age: s.now.Sub(b.prepared.since), Weight: b.weight(), Attached: b.session.Open(),
-	}
-	for _, ticket := range b.prepared.tickets {
-		p.Shards = append(p.Shards, wire.ShardOfTicket(ticket))
-	}
-	_, p.Blocks = b.locks.Blocking()
-	return p
-}
-
-// Lacks reports whether the node serves a shard, and has no locks of the transaction there. For a branch that is listed, that is final.
-func (o *Owner) Lacks(number int, id deadlock.TxnID, now clock.Time) (lacks bool) {
-	if s := o.shard(number); s != nil {
-		s.look(now, func() {
-			b := s.branch(id)
-			lacks = s.state == serving && o.leased(s.now) && (b == nil || b.locks == nil)
-		})
-	}
-	return lacks
 }

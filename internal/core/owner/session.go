@@ -36,10 +36,11 @@ const reapGrace = 5 * wire.Tick / 2
 // A Session is one connection from a client, and the lease of the branches that are bound to it.
 type Session struct {
 	// These are set before its first request.
-	Caller     string // whose certificate it has shown
-	Footprint  int64  // the lock memory that its connection takes
-	Relayed    bool   // its packets are another node's
-	MostCredit int    // unless 0, its window never has more bytes; the simulator narrows it
+	Caller       string // whose certificate it has shown
+	Footprint    int64  // the lock memory that its connection takes
+	Relayed      bool   // its packets are another node's
+	MostCredit   int    // unless 0, its window never has more bytes; the simulator narrows it
+	Unprivileged bool   // its certificate is only a client's
 
 	// These are set when it opens.
 	client   *client

@@ -172,6 +172,10 @@ func (s *shard) serve(ss *Session, r *wire.Request) {
 	if b != nil && b.session != ss && !s.resume(b, ss) {
 		return
 	}
+	if s.isHandingOver(b) && (r.Op == wire.Op_LOCK || r.Op == wire.Op_UNDO) { // a LOCK too can free what its call had
+		s.refuseLock(ss, b, r, wire.Status_INVALID, "the transaction's earlier client may still trust its locks")
+		return
+	}
 	switch r.Op {
 	case wire.Op_LOCK:
 		s.lockKeys(ss, b, r)

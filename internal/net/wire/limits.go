@@ -47,7 +47,16 @@ func (r *Request) Cost() uint64 {
 }
 
 // ClientID returns the public id of the client that knows token.
-func ClientID(token []byte) uint64 {
+func ClientID(token []byte) uint64 { return ProvenID(IDProof(token)) }
+
+// IDProof returns what lets another client add branches to a transaction that it has attached. Unlike the token, it opens no session.
+func IDProof(token []byte) []byte {
 	sum := sha256.Sum256(token)
+	return sum[:TokenLen]
+}
+
+// ProvenID returns the id of the client that has given out a proof.
+func ProvenID(proof []byte) uint64 {
+	sum := sha256.Sum256(proof)
 	return binary.BigEndian.Uint64(sum[:])
 }

@@ -462,6 +462,8 @@ const (
 	Status_LOST Status = 6
 	// PREPARE: the branch belongs to a generation that is at least as high.
 	Status_SUPERSEDED Status = 12
+	// PREPARE: another caller has prepared the branch.
+	Status_DENIED Status = 13
 )
 
 // Enum value maps for Status.
@@ -475,6 +477,7 @@ var (
 		5:  "INVALID",
 		6:  "LOST",
 		12: "SUPERSEDED",
+		13: "DENIED",
 	}
 	Status_value = map[string]int32{
 		"OK":            0,
@@ -485,6 +488,7 @@ var (
 		"INVALID":       5,
 		"LOST":          6,
 		"SUPERSEDED":    12,
+		"DENIED":        13,
 	}
 )
 
@@ -519,28 +523,25 @@ type Prepared_Step int32
 
 const (
 	// Prepare the branch of txn, add the tickets to its list, and take it over if the generation is higher.
+	// The name's home answers CONFLICT if another transaction has the name.
 	Prepared_LIST Prepared_Step = 0
-	// Likewise, but answer CONFLICT if another transaction has the name.
-	Prepared_NAME Prepared_Step = 1
 	// Take over the branch that has the name, under its next generation.
-	Prepared_ATTACH Prepared_Step = 2
+	Prepared_ATTACH Prepared_Step = 1
 	// Only describe that branch.
-	Prepared_FIND Prepared_Step = 3
+	Prepared_FIND Prepared_Step = 2
 )
 
 // Enum value maps for Prepared_Step.
 var (
 	Prepared_Step_name = map[int32]string{
 		0: "LIST",
-		1: "NAME",
-		2: "ATTACH",
-		3: "FIND",
+		1: "ATTACH",
+		2: "FIND",
 	}
 	Prepared_Step_value = map[string]int32{
 		"LIST":   0,
-		"NAME":   1,
-		"ATTACH": 2,
-		"FIND":   3,
+		"ATTACH": 1,
+		"FIND":   2,
 	}
 )
 
@@ -646,8 +647,9 @@ type Request struct {
 	// LOCK: it is a MIRROR too.
 	Mirror bool `protobuf:"varint,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// The transaction is prepared. A LOCK then begins no branch, and a RELEASE leaves a prepared one for another client.
-	IsPrepared bool      `protobuf:"varint,52,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
-	Prepared   *Prepared `protobuf:"bytes,53,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	IsPrepared bool `protobuf:"varint,52,opt,name=is_prepared,json=isPrepared,proto3" json:"is_prepared,omitempty"`
+	// PREPARE. A RELEASE has the txn and the generation, so that its client is sent TAKEN if it has missed that.
+	Prepared *Prepared `protobuf:"bytes,53,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// UNDO. Without in_table it is for all of the shard's tables, and with only_waits it frees nothing.
 	LastCall  uint64 `protobuf:"varint,31,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	InTable   bool   `protobuf:"varint,32,opt,name=in_table,json=inTable,proto3" json:"in_table,omitempty"`
@@ -1593,19 +1595,24 @@ type Prepared struct {
 	// The id stays when another client attaches.
 	Txn        *TxnID `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	// One for each of the transaction's branches: see Ticket.
-	Tickets []uint64 `protobuf:"varint,4,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	// One for each of the transaction's branches: see Tickets.
+	Tickets []byte `protobuf:"bytes,4,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	// The client's certificate that has prepared it, or empty for any other caller. A request from such another caller may name one to act for.
+	Preparer string `protobuf:"bytes,13,opt,name=preparer,proto3" json:"preparer,omitempty"`
+	// The IDProof of the client that txn names. No branch is made without it.
+	IdProof []byte `protobuf:"bytes,14,opt,name=id_proof,json=idProof,proto3" json:"id_proof,omitempty"`
 	// In a request.
 	Step Prepared_Step `protobuf:"varint,5,opt,name=step,proto3,enum=rowlock.wire.Prepared_Step" json:"step,omitempty"`
-	// No other branch lists this one yet, so it is made if it is missing.
+	// No other branch lists this one yet, so it is made if it is missing, and gets a ticket of this generation.
 	Creates bool `protobuf:"varint,6,opt,name=creates,proto3" json:"creates,omitempty"`
-	// In an answer: for how much longer an earlier client may trust the locks; and that no standby has them, though one should.
+	// In an answer and in a stream: for how much longer an earlier client may trust the locks; and the generation of its own ticket.
 	TrustedNs int64  `protobuf:"varint,7,opt,name=trusted_ns,json=trustedNs,proto3" json:"trusted_ns,omitempty"`
-	Bare      bool   `protobuf:"varint,8,opt,name=bare,proto3" json:"bare,omitempty"`
-	Label     string `protobuf:"bytes,9,opt,name=label,proto3" json:"label,omitempty"`
-	// In a stream: its present client and that one's sequence number; its own ticket; and how long ago it was prepared.
+	Ticket    uint64 `protobuf:"varint,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// In an answer: no standby has the locks, though one should.
+	Bare  bool   `protobuf:"varint,8,opt,name=bare,proto3" json:"bare,omitempty"`
+	Label string `protobuf:"bytes,9,opt,name=label,proto3" json:"label,omitempty"`
+	// In a stream: its present client and that one's sequence number; and how long ago it was prepared.
 	Handle        *TxnID `protobuf:"bytes,10,opt,name=handle,proto3" json:"handle,omitempty"`
-	Ticket        uint64 `protobuf:"varint,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	AgeNs         int64  `protobuf:"varint,12,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1662,9 +1669,23 @@ func (x *Prepared) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *Prepared) GetTickets() []uint64 {
+func (x *Prepared) GetTickets() []byte {
 	if x != nil {
 		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Prepared) GetPreparer() string {
+	if x != nil {
+		return x.Preparer
+	}
+	return ""
+}
+
+func (x *Prepared) GetIdProof() []byte {
+	if x != nil {
+		return x.IdProof
 	}
 	return nil
 }
@@ -1690,6 +1711,13 @@ func (x *Prepared) GetTrustedNs() int64 {
 	return 0
 }
 
+func (x *Prepared) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 func (x *Prepared) GetBare() bool {
 	if x != nil {
 		return x.Bare
@@ -1709,13 +1737,6 @@ func (x *Prepared) GetHandle() *TxnID {
 		return x.Handle
 	}
 	return nil
-}
-
-func (x *Prepared) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
 }
 
 func (x *Prepared) GetAgeNs() int64 {
@@ -2048,30 +2069,31 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bdeadline\x18  \x01(\x10R\bdeadline\x12)\n" +
 	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x122\n" +
 	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\x12\x16\n" +
-	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xa1\x03\n" +
+	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xce\x03\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x03txn\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x03txn\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\atickets\x18\x04 \x03(\x04R\atickets\x12/\n" +
+	"\atickets\x18\x04 \x01(\fR\atickets\x12\x1a\n" +
+	"\bpreparer\x18\r \x01(\tR\bpreparer\x12\x19\n" +
+	"\bid_proof\x18\x0e \x01(\fR\aidProof\x12/\n" +
 	"\x04step\x18\x05 \x01(\x0e2\x1b.rowlock.wire.Prepared.StepR\x04step\x12\x18\n" +
 	"\acreates\x18\x06 \x01(\bR\acreates\x12\x1d\n" +
 	"\n" +
-	"trusted_ns\x18\a \x01(\x03R\ttrustedNs\x12\x12\n" +
+	"trusted_ns\x18\a \x01(\x03R\ttrustedNs\x12\x16\n" +
+	"\x06ticket\x18\v \x01(\x04R\x06ticket\x12\x12\n" +
 	"\x04bare\x18\b \x01(\bR\x04bare\x12\x14\n" +
 	"\x05label\x18\t \x01(\tR\x05label\x12+\n" +
 	"\x06handle\x18\n" +
-	" \x01(\v2\x13.rowlock.wire.TxnIDR\x06handle\x12\x16\n" +
-	"\x06ticket\x18\v \x01(\x04R\x06ticket\x12\x15\n" +
-	"\x06age_ns\x18\f \x01(\x03R\x05ageNs\"0\n" +
+	" \x01(\v2\x13.rowlock.wire.TxnIDR\x06handle\x12\x15\n" +
+	"\x06age_ns\x18\f \x01(\x03R\x05ageNs\"&\n" +
 	"\x04Step\x12\b\n" +
-	"\x04LIST\x10\x00\x12\b\n" +
-	"\x04NAME\x10\x01\x12\n" +
+	"\x04LIST\x10\x00\x12\n" +
 	"\n" +
-	"\x06ATTACH\x10\x02\x12\b\n" +
-	"\x04FIND\x10\x03\":\n" +
+	"\x06ATTACH\x10\x01\x12\b\n" +
+	"\x04FIND\x10\x02\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +
@@ -2149,7 +2171,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bMIRRORED\x10\v\x12\t\n" +
 	"\x05TAKEN\x10\f\x12\t\n" +
 	"\x05CYCLE\x10\r\x12\t\n" +
-	"\x05RELAY\x10\x14*y\n" +
+	"\x05RELAY\x10\x14*\x85\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x11\n" +
@@ -2160,7 +2182,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\x12\b\n" +
 	"\x04LOST\x10\x06\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\fB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"SUPERSEDED\x10\f\x12\n" +
+	"\n" +
+	"\x06DENIED\x10\rB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_link_proto_rawDescOnce sync.Once

@@ -3,15 +3,15 @@ package wire
 import (
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"unicode/utf8"
 )
 
 const (
 	// MaxName is the most bytes in the name of a prepared transaction. Any id of PostgreSQL's or of XA's fits.
 	MaxName = 256
-	// MaxGeneration is how often a transaction can be attached. The calls of each generation have GenerationShift bits to themselves.
-	MaxGeneration, GenerationShift = 1<<22 - 1, 40
+	// MaxGeneration is how often a transaction can be attached. It takes three bytes in a list of Tickets.
+	// The calls of each generation have GenerationShift bits to themselves.
+	MaxGeneration, GenerationShift = 1<<21 - 2, 40
 )
 
 // CheckName says why a transaction cannot be prepared under name, if it cannot.
@@ -25,21 +25,7 @@ func CheckName(name string) error {
 // Home returns the shard in which every transaction that is prepared under name has a branch.
 func Home(name string, shards int) int { return int(crc32.ChecksumIEEE([]byte(name)) % uint32(shards)) }
 
-// Ticket names the branch that a generation of a prepared transaction has made in a shard.
-func Ticket(shard int, generation uint64) uint64 { return uint64(shard)<<32 | generation }
-
-// ShardOfTicket is the inverse of Ticket.
-func ShardOfTicket(ticket uint64) int { return int(ticket >> 32) }
-
-// MergeTickets returns a new list, in ascending order.
-func MergeTickets(lists ...[]uint64) []uint64 {
-	all := slices.Concat(lists...)
-	slices.Sort(all)
-	return slices.Clone(slices.Compact(all))
-}
-
 // Valid reports whether p, which may be nil, can be a request in a cluster of so many shards.
 func (p *Prepared) Valid(shards int) bool {
-	return CheckName(p.GetName()) == nil && p.Generation <= MaxGeneration && len(p.Tickets) <= 2*shards &&
-		!slices.ContainsFunc(p.Tickets, func(ticket uint64) bool { return ticket>>32 >= uint64(shards) })
+	return CheckName(p.GetName()) == nil && p.Generation <= MaxGeneration && len(p.IdProof) <= TokenLen && Tickets(p.Tickets).valid(shards)
 }

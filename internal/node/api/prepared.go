@@ -10,6 +10,7 @@ type PreparedTxn struct {
 	AgeMs    float64 `json:"age_ms"` // since it was prepared
 	Shards   int     `json:"shards"` // in which it was found
 	Locked   int64   `json:"locked"`
+	HasName  bool    `json:"has_name"` // Attach would find it. Otherwise it is only remains, and another transaction may have the name by now
 	Attached bool    `json:"attached"` // a client is connected for it
 	Blocks   bool    `json:"blocks"`   // somebody waits for it
 }
@@ -32,7 +33,7 @@ func (c Client) PreparedHere(ctx context.Context, addr string, q Query) (Prepare
 	return get[Prepared](ctx, c, addr, "/v1/node/prepared?"+q.Encode())
 }
 
-// Lacking returns those of the transactions that the node at addr knows to have no locks in one of the shards given for them.
-func (c Client) Lacking(ctx context.Context, addr string, shards map[string][]int) ([]string, error) {
-	return post[[]string](ctx, c, addr, "/v1/node/lacking", shards)
+// Lacking is given some shards for each of some transactions. It returns those where the node at addr knows the transaction to have no whole branch.
+func (c Client) Lacking(ctx context.Context, addr string, shards map[string][]int) (map[string][]int, error) {
+	return post[map[string][]int](ctx, c, addr, "/v1/node/lacking", shards)
 }

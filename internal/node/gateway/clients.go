@@ -62,6 +62,7 @@ type client struct {
 	closer    *time.Timer // nil unless it is running
 
 	connected     atomic.Bool
+	hasPrepared   atomic.Bool // its caller can then learn its wire.IDProof, so it is given to no other
 	mayHaveUnused atomic.Bool // a call or a transaction has ended since its links were last looked at
 
 	preparing sync.Mutex
@@ -104,7 +105,7 @@ func (cs *clients) choose(caller string) *client {
 	for _, c := range cs.all {
 		if c.caller == caller {
 			return c
-		} else if c.txns == 0 && idle == nil {
+		} else if c.txns == 0 && idle == nil && !c.hasPrepared.Load() {
 			idle = c
 		}
 	}

@@ -5,6 +5,10 @@ import (
 	"fmt"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/net/certs"
 	"rowlock/internal/net/wire"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
@@ -14,7 +18,19 @@ func (s *session) prepare(ctx context.Context, name string) error {
 	if err := s.gateway.clients.reach(ctx, s.client, []rowlock.Request{{Table: home}}); err != nil {
 		return err
 	}
+	if preparer := s.preparer(); preparer != "" {
+		s.client.hasPrepared.Store(true)
+		s.with(func(_ *holder.Holder, state *holder.Txn, _ clock.Time) { state.Preparer = preparer })
+	}
 	return s.explain(s.txn.Prepare(ctx, name))
+}
+
+// preparer names the caller to the owners, who see only this node's certificate. It is empty for one that may attach anything.
+func (s *session) preparer() string {
+	if s.who.Role != certs.Client {
+		return ""
+	}
+	return s.who.String()
 }
 
 // attach pays for every shard, since it cannot know which the transaction has.
@@ -32,6 +48,10 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 		if err := g.clients.reach(ctx, s.client, []rowlock.Request{{Table: rowlock.Sharded(0)}}); err != nil {
 			return nil, err
 		}
-		return s.client.Attach(ctx, r.Name)
+		return s.client.Attach(ctx, r.Name, func(txn *rowlock.Txn) {
+			_, state := driver.Unwrap(txn)
+			defer driver.Rewrap(txn, nil)
+			state.Preparer = s.preparer()
+		})
 	})
 }

@@ -1,13 +1,20 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"rowlock"
+	"rowlock/internal/net/certs"
+	"rowlock/internal/net/certs/certstest"
+	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 )
 
@@ -34,4 +41,57 @@ func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *test
 		t.Error("its key is still held")
 	}
 	wantCode(t, second(first.Attach(soon(t), &pb.AttachRequest{Name: name})), connect.CodeNotFound)
+}
+
+func TestAReleaseFreesPreparedLocksThoughTheLeasesTimerFiresBesideIt(t *testing.T) {
+	t.Parallel()
+	g, locks := serve(t, gateway.Config{})
+	s, single, c, table := openStream(t, locks), begin(t, locks, minute), native(t, shared), newTable()
+	s.do(lockIn(1, table, 1))
+	s.do(&pb.Command{Txn: 1, Request: &pb.Command_Prepare{Prepare: &pb.PrepareRequest{Name: fmt.Sprint("stream ", table)}}})
+	must(locks.Lock(soon(t), exclusive(single, table, 2)))(t)
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: single, Name: fmt.Sprint("single ", table)}))(t)
+	g.ReapAsReleasesBegin()
+	s.do(releaseOf(1))
+	if must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: single}))(t); held(t, c, table, 1) || held(t, c, table, 2) {
+		t.Error("a key is still held")
+	}
+}
+
+func TestAReleaseThatWasSentUnderTrustSucceedsThoughItArrivesAfterTheLease(t *testing.T) {
+	t.Parallel()
+	locks, c, table := sharedLocks(t), native(t, shared), newTable()
+	txn := begin(t, locks, 3000)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	rival(t, c.Begin(), table, 1)()
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn, Trusted: true}))(t)
+}
+
+// Rule 27.6.
+func TestWithTLSOnlyThePreparerOrAnAdminAttaches(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 2, TLS: true})
+	must(0, cluster.Authority().Issue(cluster.Certs("other"), certs.Identity{Role: certs.Client, Name: "other"}, time.Hour))(t)
+	apis, clients := map[string]pb.LocksClient{}, map[string]*rowlock.Client{}
+	for _, who := range []string{"client", "other", "admin"} {
+		web := &http.Client{Transport: &http.Transport{TLSClientConfig: certstest.Presenting(t, cluster.Certs(who)), ForceAttemptHTTP2: true}}
+		apis[who] = pb.NewLocksClient(web, "https://"+cluster.Nodes()[0].HTTP, connect.WithGRPC())
+		clients[who] = must(rowlock.Dial(soon(t), cluster.Seeds(), rowlock.WithTLS(certstest.Presenting(t, cluster.Certs(who)))))(t)
+		t.Cleanup(func() { clients[who].Close() })
+	}
+	must(0, clients["client"].Begin().Prepare(soon(t), "in Go"))(t)
+	must(apis["client"].Prepare(soon(t), &pb.PrepareRequest{Txn: begin(t, apis["client"], minute), Name: "by the API"}))(t)
+	for _, name := range []string{"in Go", "by the API"} {
+		for _, who := range []string{"admin", "client"} { // the client must be able to take what the admin has added, too
+			if _, err := clients["other"].Attach(soon(t), name); !errors.Is(err, rowlock.ErrInvalid) {
+				t.Fatalf("another client's Attach of %q got %v", name, err)
+			}
+			wantCode(t, second(apis["other"].Attach(soon(t), &pb.AttachRequest{Name: name})), connect.CodeInvalidArgument)
+			attached := must(apis[who].Attach(soon(t), &pb.AttachRequest{Name: name, LeaseMs: minute}))(t)
+			must(apis[who].Lock(soon(t), exclusive(attached.Txn, newTable(), 1)))(t)
+			txn := must(clients[who].Attach(soon(t), name))(t)
+			must(txn.Lock(soon(t), rowlock.Table(newTable()), rowlock.Exclusive, rowlock.Int(1)))(t)
+		}
+	}
 }

@@ -237,8 +237,11 @@ func (s *session) reap() {
 		return
 	}
 	cause := s.forfeit(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
+	asked := s.interest == releasing
 	s.mu.Unlock()
-	s.leave(cause)
+	if !asked { // otherwise this is the caller's release, whose own call may not have been launched yet
+		s.leave(cause)
+	}
 	s.tellVerdict(cause)
 	_ = s.txn.Release(context.Background()) // if a shard is away, the client carries on
 	s.forget(true)
@@ -319,6 +322,7 @@ func (s *session) beginRelease(r *pb.ReleaseRequest, arrived clock.Time) (called
 	s.end(errReleased)
 	first, s.interest = s.interest != releasing, releasing
 	if r.GetTrusted() && s.promised != 0 {
+		s.reaped = false // no lease ends before a promise
 		return min(arrived, s.promised-1), first
 	}
 	return arrived, first

@@ -56,7 +56,8 @@ func (in *Inspector) PreparedHere(_ context.Context, q api.Query) (api.Prepared,
 		o.Prepared(now, func(p owner.Prepared) {
 			if (f.Txns == nil || f.Txns[p.ID]) && strings.Contains(p.Label, f.Label) && p.Age >= f.Older && (q.Name == "" || p.Name == q.Name) {
 				sums.add(api.PreparedTxn{
-					Name: p.Name, ID: p.ID.String(), Label: p.Label, AgeMs: millis(p.Age), Shards: 1, Locked: p.Weight, Attached: p.Attached, Blocks: p.Blocks,
+					Name: p.Name, ID: p.ID.String(), Label: p.Label, AgeMs: millis(p.Age), Shards: 1, Locked: p.Weight,
+					HasName: p.AtHome, Attached: p.Attached, Blocks: p.Blocks,
 				})
 			}
 		})
@@ -72,7 +73,7 @@ type preparedSums map[string]api.PreparedTxn
 func (sums preparedSums) add(t api.PreparedTxn) {
 	sum := sums[t.ID]
 	t.AgeMs, t.Shards, t.Locked = max(t.AgeMs, sum.AgeMs), t.Shards+sum.Shards, t.Locked+sum.Locked
-	t.Attached, t.Blocks = t.Attached || sum.Attached, t.Blocks || sum.Blocks
+	t.HasName, t.Attached, t.Blocks = t.HasName || sum.HasName, t.Attached || sum.Attached, t.Blocks || sum.Blocks
 	sums[t.ID] = t
 }
 
@@ -82,14 +83,18 @@ func (sums preparedSums) oldest(limit int) api.Prepared {
 	})}
 }
 
-// idOfName returns the id of the oldest transaction that is prepared under a name.
+// mostOfOneName is far more than the remains that one name can leave before they are cleared.
+const mostOfOneName = 1000
+
+// idOfName returns the id of the transaction that has a name, or else of the oldest remains of one that had it.
 func (in *Inspector) idOfName(ctx context.Context, name string) (string, error) {
-	found, err := in.Prepared(ctx, api.Query{Name: name, Limit: 1})
+	found, err := in.Prepared(ctx, api.Query{Name: name, Limit: mostOfOneName})
+	named := slices.IndexFunc(found.Txns, func(t api.PreparedTxn) bool { return t.HasName })
 	switch silent := union(found.Unanswered, found.Moved); {
 	case err != nil:
 		return "", err
 	case len(found.Txns) > 0:
-		return found.Txns[0].ID, nil
+		return found.Txns[max(named, 0)].ID, nil
 	case len(silent) > 0:
 		return "", fmt.Errorf("no transaction was found to be prepared as %q, but %s gave no full answer", name, strings.Join(silent, ", "))
 	}

@@ -2,12 +2,11 @@ package inspect
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
@@ -18,93 +17,128 @@ import (
 // Nobody can attach such a transaction any more, and no lease ends it. So each node looks for these remains among the
 // branches that it has without a client, and kills them.
 const (
-	// remainsKept is how long a recovering client has to be told of the loss, and not just that the name is unknown.
-	remainsKept = wire.LongestDoubt
-	// A round asks about so many branches and kills so many transactions at most. They are chosen at random, so all get their turn.
-	checkedAtOnce, killedAtOnce = 1000, 64
+	// remainsEvery leaves time to find a branch broken, and then those that list only that one, within half of owner.RemainsKept.
+	remainsEvery = owner.RemainsKept / 10
+	// checkedAtOnce is how many branches one request asks about.
+	checkedAtOnce = 4096
 )
 
 // ClearRemains does that until ctx ends.
 func (in *Inspector) ClearRemains(ctx context.Context) {
-	found := map[string]time.Time{}
-	for clock.Sleep(ctx, remainsKept/5) == nil {
-		orphans := in.orphans()
-		maps.DeleteFunc(found, func(id string, _ time.Time) bool { return orphans[id] == nil })
-		maps.DeleteFunc(orphans, func(id string, _ []int) bool { return !found[id].IsZero() })
-		for _, id := range in.findRemains(ctx, orphans) {
-			found[id] = time.Now()
+	for clock.Sleep(ctx, remainsEvery) == nil {
+		srv, incarnation := in.config.Server(), in.config.Incarnation()
+		if srv == nil || incarnation == nil {
+			continue
 		}
-		var kills sync.WaitGroup
-		left := killedAtOnce
-		for id, since := range found {
-			if time.Since(since) >= remainsKept && left > 0 {
-				left--
-				kills.Go(func() {
-					_, _ = in.Kill(ctx, api.Kill{Txn: id, Reason: "it is prepared, but has lost some of its locks"})
-				}) // or the next round does
-			}
-		}
-		kills.Wait()
-	}
-}
-
-// orphans returns the shards of each prepared transaction that has a branch here without a client.
-func (in *Inspector) orphans() map[string][]int {
-	orphans := map[string][]int{}
-	if srv := in.config.Server(); srv != nil {
+		var orphans []owner.Prepared
 		srv.Look(func(o *owner.Owner, now clock.Time) {
 			o.Prepared(now, func(p owner.Prepared) {
-				if id := p.ID.String(); !p.Attached && len(p.Shards) > len(orphans[id]) {
-					orphans[id] = p.Shards
+				if !p.Attached {
+					orphans = append(orphans, p)
 				}
 			})
 		})
+		m, _ := incarnation.View.Map()
+		broken, killed := in.findBroken(ctx, m, orphans), 0
+		srv.Each(func(o *owner.Owner, now clock.Time) {
+			for _, p := range orphans {
+				if (p.Broken || broken[listOf(p)]) && o.NoteBroken(p, now) {
+					killed++
+				}
+			}
+		})
+		if killed > 0 {
+			in.config.Log.Warn("freeing the remains of prepared transactions that have lost some of their locks", "branches", killed)
+		}
 	}
-	return orphans
 }
 
-func (in *Inspector) findRemains(ctx context.Context, orphans map[string][]int) []string {
-	incarnation := in.config.Incarnation()
-	if len(orphans) == 0 || incarnation == nil {
-		return nil
+// A list is where a transaction should have branches. Mostly all of those have the same.
+type list struct {
+	id      deadlock.TxnID
+	tickets string
+}
+
+func listOf(p owner.Prepared) list { return list{p.ID, string(p.Tickets)} }
+
+// findBroken returns the lists of the orphans in which some branch is lacking.
+func (in *Inspector) findBroken(ctx context.Context, m *placement.Map, orphans []owner.Prepared) map[list]bool {
+	broken := map[list]bool{}
+	for _, p := range orphans {
+		if !p.Broken {
+			broken[listOf(p)] = false
+		}
 	}
-	m, _ := incarnation.View.Map()
-	questions, asked := map[string]map[string][]int{}, 0
-	var nodes []api.NodeStatus
-	for id, shards := range orphans {
-		for _, shard := range shards {
-			addr := m.Shards[shard].Owner.Addr
-			if questions[addr] == nil {
-				questions[addr] = map[string][]int{}
-				nodes = append(nodes, api.NodeStatus{})
-				nodes[len(nodes)-1].Addr = addr
+	ctx, cancel := context.WithTimeout(ctx, reportWithin)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for addr, all := range questionsByOwner(m, broken) {
+		asking.Go(func() {
+			for some := range slices.Chunk(all, checkedAtOnce) {
+				lacking := in.askLacking(ctx, addr, some)
+				mu.Lock()
+				for _, l := range lacking {
+					broken[l] = true
+				}
+				mu.Unlock()
 			}
-			questions[addr][id] = append(questions[addr][id], shard)
-		}
-		if asked += len(shards); asked >= checkedAtOnce {
-			break
+		})
+	}
+	asking.Wait()
+	return broken
+}
+
+// A question is whether one branch of a list is lacking.
+type question struct {
+	list
+	shard int
+}
+
+func questionsByOwner(m *placement.Map, lists map[list]bool) map[string][]question {
+	questions := map[string][]question{}
+	for l := range lists {
+		for shard := range wire.Tickets(l.tickets).Shards {
+			if addr := m.Shards[shard].Owner.Addr; addr != "" {
+				questions[addr] = append(questions[addr], question{l, shard})
+			}
 		}
 	}
-	answers, _, _ := askAll(ctx, in.config.Log, nodes, reportWithin, func(ctx context.Context, addr string) ([]string, error) {
-		return in.config.Peers.Lacking(ctx, addr, questions[addr])
-	})
-	return slices.Concat(answers...)
+	return questions
+}
+
+// askLacking returns the lists of the questions that a node has said yes to. One that does not answer is asked in the next round.
+func (in *Inspector) askLacking(ctx context.Context, addr string, questions []question) (lists []list) {
+	shards := map[string][]int{}
+	for _, q := range questions {
+		shards[q.id.String()] = append(shards[q.id.String()], q.shard)
+	}
+	lacking, _ := in.config.Peers.Lacking(ctx, addr, shards)
+	for _, q := range questions {
+		if slices.Contains(lacking[q.id.String()], q.shard) {
+			lists = append(lists, q.list)
+		}
+	}
+	return lists
 }
 
 // Lacking answers api.Client.Lacking.
-func (in *Inspector) Lacking(_ context.Context, shards map[string][]int) (lacking []string, _ error) {
+func (in *Inspector) Lacking(_ context.Context, shards map[string][]int) (map[string][]int, error) {
 	srv := in.config.Server()
 	if srv == nil {
 		return nil, api.ErrNotJoined
 	}
+	lacking := map[string][]int{}
 	for text, numbers := range shards {
 		id, err := deadlock.ParseTxnID(text)
 		if err != nil {
 			return nil, api.Invalid(err)
 		}
 		srv.Look(func(o *owner.Owner, now clock.Time) {
-			if slices.ContainsFunc(numbers, func(shard int) bool { return o.Lacks(shard, id, now) }) {
-				lacking = append(lacking, text)
+			for _, shard := range numbers {
+				if o.Lacks(shard, id, now) {
+					lacking[text] = append(lacking[text], shard)
+				}
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
+	"rowlock/internal/net/certs"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
@@ -139,6 +140,7 @@ func (s *Server) Serve(caller *callers.Link) {
 	l := &link{server: s, conn: caller.Conn, caller: caller}
 	l.session = owner.NewSession(l)
 	l.session.Caller, l.session.Footprint = caller.Name, int64(caller.Footprint)
+	l.session.Unprivileged = certs.NamesClient(caller.Name)
 	l.heard.Store(int64(clock.Now()))
 	caller.WhenUnused(l.unused)
 	var err error = refusal("the node is stopping")

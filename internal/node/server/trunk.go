@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
+	"rowlock/internal/net/certs"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
@@ -106,6 +107,7 @@ func (t *Trunk) handle(m *wire.Relayed, now clock.Time) bool {
 		l = &relayedLink{trunk: t, from: strings.Clone(m.From)}
 		l.frame.Link, l.session, t.links[m.Link] = m.Link, owner.NewSession(l), l
 		l.session.Caller, l.session.Footprint, l.session.Relayed = strings.Clone(m.Caller), int64(transport.Footprint(false)), true
+		l.session.Unprivileged = certs.NamesClient(m.Caller)
 	}
 	switch {
 	case m.Link == 0:

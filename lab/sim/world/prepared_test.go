@@ -266,7 +266,7 @@ func TestAVictimOfAPrepareThatIsUnderWayFreesAllItsLocks(t *testing.T) {
 func TestAnAttachThatFindsNoLockMemoryIsToldSo(t *testing.T) {
 	d := newBedWithStandbys()
 	home := wire.Home("night", 64)
-	full, added := (home+1)%64, (home+2)%64
+	full, added := (home+1)%64, (home+3)%64 // a neighbour would add no bytes to the list
 	x, n := d.prepared(d.Clients[0], "night", full), d.etcd.shards[full].owner.node
 	d.Partition(x.client.Host, n.Host, time.Minute) // so that its list there stays short
 	x.lock(added, keyspace.Exclusive, 1, ignore)
@@ -352,6 +352,28 @@ func TestAWaitThatEndedWithItsClientsLeaseStaysEndedThroughAFailover(t *testing.
 	}
 }
 
+// Rule 27.1. The loss of that one node would cost the transaction all its other locks too.
+func TestAPreparedTransactionEntersNoShardWithoutAStandby(t *testing.T) {
+	t.Parallel()
+	d, home := newBed(1, time.Millisecond), wire.Home("x", 64)
+	d.etcd.After(0, func() {
+		d.etcd.propose(home)
+		d.etcd.publish()
+	})
+	a, bare := d.prepared(d.Clients[0], "x", home), (home+1)%64
+	lock := lockAllOf(exclusively(keyspace.Table(bare), consecutive(1, 1)))
+	_, outcome := a.launch(lock)
+	if d.run(wire.LongestDoubt + time.Second); !errors.Is(*outcome, holder.ErrUnavailable) || a.Cause() != nil {
+		t.Fatalf("the call: %v; the transaction: %v", *outcome, a.Cause())
+	}
+	_, outcome = a.launch(lock)
+	d.run(time.Second)
+	d.nameStandbys()
+	if d.run(time.Second); *outcome != nil || !d.isAtStandby(a, bare) {
+		t.Errorf("once there is a standby: %v", *outcome)
+	}
+}
+
 // Rules 2.2 and 27.4. A branch whose only call has failed can still have that call's coarsened range.
 func TestANameThatIsInUseReleasesNoBranch(t *testing.T) {
 	t.Parallel()
@@ -367,5 +389,87 @@ func TestANameThatIsInUseReleasesNoBranch(t *testing.T) {
 	err := d.outcomeOf(b.prepare, "x")
 	if d.run(100 * time.Millisecond); !errors.Is(err, holder.ErrInvalid) || owner.Owner.Stats(owner.Clock()).Txns != before {
 		t.Errorf("Prepare got %v, and %d of %d branches are left", err, owner.Owner.Stats(owner.Clock()).Txns, before)
+	}
+}
+
+// Rule 27.6. The earlier client has made a branch that no other lists, so the Release does not reach it.
+func TestAnEmptyBranchThatOutlivesTheReleaseIsNoLoss(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	home := wire.Home("x", 64)
+	a, b := d.prepared(d.Clients[0], "x", home), d.begin(d.Clients[1])
+	d.take(d.begin(a.client), (home+1)%64, 2) // so that it is connected
+	a.lock((home+1)%64, keyspace.Exclusive, 1, ignore)
+	d.run(time.Millisecond / 2)
+	d.Pause(&a.client.Process, time.Minute)
+	must(0, d.outcomeOf(b.attach, "x"))
+	b.release()
+	d.run(3 * time.Second)
+	if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "x"); !errors.Is(err, holder.ErrNotFound) {
+		t.Errorf("after the release Attach got %v", err)
+	}
+}
+
+// Rules 16.1 and 18.5. A caller of the public API asks while it trusts its locks, and its request is held up.
+func TestAReleaseThatWasCalledUnderTrustSucceedsHoweverLateItStarts(t *testing.T) {
+	t.Parallel()
+	for _, prepared := range []bool{false, true} {
+		for _, late := range []time.Duration{0, 2 * time.Second} {
+			d := newBedWithStandbys()
+			tables, a := d.apart(5), d.begin(d.Clients[0])
+			for _, table := range tables {
+				d.take(a, table, 1)
+			}
+			if prepared {
+				must(0, d.outcomeOf(a.prepare, "x"))
+			}
+			called, lost := a.client.Clock(), d.etcd.shards[tables[0]]
+			d.Crash(&d.etcd.incarnations[lost.Standby].node.Process, false)
+			for d.Crash(&lost.owner.node.Process, false); a.Cause() == nil; {
+				d.Step()
+			}
+			d.run(late)
+			_, outcome := a.launch(func(c *holder.Call) error {
+				c.SetRelease()
+				c.Called = called
+				return nil
+			})
+			if d.run(2 * time.Second); *outcome != nil || d.freeOf(tables) != len(tables) {
+				t.Errorf("prepared: %t; %v after the news, Release got %v and freed %d keys", prepared, late, *outcome, d.freeOf(tables))
+			}
+		}
+	}
+}
+
+// Rule 27.5. ErrLimit would say that nothing has changed, but the home has the name by then.
+func TestPrepareWaitsForLockMemoryOnceItHasItsName(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	a, full := d.begin(d.Clients[0]), (wire.Home("x", 64)+1)%64
+	d.take(a, full, 1)
+	memory := d.etcd.shards[full].owner.node.memory
+	left := memory.Left()
+	memory.Reserve(left)
+	if err := d.outcomeOf(a.prepare, "x"); !errors.Is(err, holder.ErrUnavailable) {
+		t.Fatalf("it got %v", err)
+	}
+	d.After(time.Second, func() { memory.Free(left) })
+	if err := d.outcomeOf(a.prepare, "x"); err != nil {
+		t.Errorf("its repeat got %v", err)
+	}
+}
+
+func TestANewBranchIsListedThoughItsCallHasBeenGivenUp(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	a, b, added := d.prepared(d.Clients[0], "x"), d.begin(d.Clients[1]), (wire.Home("x", 64)+1)%64
+	call, _ := a.launch(lockAllOf(exclusively(keyspace.Table(added), consecutive(1, 1))))
+	a.timeOut(call, time.Millisecond)
+	d.run(time.Second)
+	must(0, d.outcomeOf(b.attach, "x"))
+	b.release()
+	d.run(time.Second)
+	if n := d.etcd.shards[added].owner.node; n.Owner.Stats(n.Clock()).Txns > 0 {
+		t.Error("it has outlived the release")
 	}
 }

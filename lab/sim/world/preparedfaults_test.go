@@ -176,23 +176,29 @@ func (r *relay) ClientStepped(*Client) {
 	}
 }
 
-// finish attaches until the name is unknown, since a client that was overtaken can have left an empty branch.
+// finish attaches until nothing is left, since a client that was overtaken can have left an empty branch.
 func (r *relay) finish() {
 	last := r.begin(r.Clients[0])
 	if err := r.outcomeOf(last.attach, "x"); err != nil || last.Locked() < int64(len(r.keys)) {
 		r.t.Fatalf("the last Attach got %d keys of %d, and %v", last.Locked(), len(r.keys), err)
 	}
 	last.release()
-	for err := holder.ErrAborted; !errors.Is(err, holder.ErrNotFound); err = r.outcomeOf(r.begin(r.Clients[0]).attach, "x") {
-		if r.run(2 * time.Second); !errors.Is(err, holder.ErrAborted) || r.Now > 2*time.Minute {
-			r.t.Fatalf("after the release Attach got %v", err)
+	for left := true; left; {
+		r.run(2 * time.Second)
+		left = r.hasBranches()
+		if err := r.outcomeOf(r.begin(r.Clients[0]).attach, "x"); !errors.Is(err, holder.ErrNotFound) || r.Now > 2*time.Minute {
+			r.t.Fatalf("after the release Attach got %v, and branches are left: %t", err, left)
 		}
 	}
+}
+
+func (r *relay) hasBranches() (has bool) {
 	for _, n := range r.Nodes {
 		for shard := range 64 {
-			n.Owner.Txns(shard, func(b *locktable.Branch) { r.t.Errorf("%s still has %v in shard %d", n.Name, b.ID, shard) })
+			n.Owner.Txns(shard, func(*locktable.Branch) { has = true })
 		}
 	}
+	return has
 }
 
 func TestAVictimKeepsItsLocksNoLongerForAKilledAttachOfItsClient(t *testing.T) {

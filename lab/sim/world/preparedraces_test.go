@@ -3,12 +3,187 @@
 package world
 
 import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
+
+var (
+	contestSeeds = flag.Uint64("contest-seeds", 300, "how many seeds TestPrepareAttachReleaseAndKillAnswerTrulyInAnyOrder runs")
+	contestSeed  = flag.Uint64("contest-seed", 0, "run only this one of them, with a trace")
+)
+
+// A contest is one transaction's Prepare, and other clients' Attaches, with their Releases, perhaps a kill, and faults.
+// Each event comes within a few round trips of another, and some connections stand still for a moment.
+type contest struct {
+	*bed
+	t       *testing.T
+	tables  []int
+	first   *txn
+	holders []*txn // whose Prepare or Attach has returned nil
+	ending  bool   // a Release that may free the locks has been called, or a kill
+	killed  bool
+	named   bool // the home has answered the Prepare
+}
+
+func TestPrepareAttachReleaseAndKillAnswerTrulyInAnyOrder(t *testing.T) {
+	for seed := uint64(1); seed <= max(*contestSeeds, *contestSeed); seed++ {
+		if *contestSeed == 0 || seed == *contestSeed {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				newContest(t, seed).play()
+			})
+		}
+	}
+}
+
+func newContest(t *testing.T, seed uint64) *contest {
+	c := &contest{bed: new(bed), t: t}
+	config := Config{
+		Nodes: 4, Shards: 64, Latency: time.Millisecond, Jitter: time.Millisecond, Memory: 1 << 30,
+		Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} },
+	}
+	if *contestSeed != 0 {
+		config.Trace = os.Stdout
+	}
+	c.World = New(config, rand.New(rand.NewPCG(seed, 0)), c)
+	for range 3 {
+		c.AddClient(holder.DefaultLease)
+	}
+	c.run(time.Second)
+	c.nameStandbys()
+	return c
+}
+
+func (c *contest) play() {
+	home := wire.Home("x", 64)
+	c.tables, c.first = []int{home, (home + 1) % 64, (home + 2) % 64}, c.begin(c.Clients[0])
+	for _, table := range c.tables {
+		c.take(c.first, table, 1)
+		for _, client := range c.Clients {
+			c.take(c.begin(client), table, -int(client.Host))
+		}
+	}
+	c.soon(func() { c.first.prepare("x", func(err error) { c.returned(c.first, err) }) })
+	c.soon(func() { c.attach(c.Clients[1]) })
+	moment := []time.Duration{0, wire.MaxTrust, 2 * wire.MaxTrust}
+	c.After(moment[c.Rand.IntN(3)], func() { c.soon(func() { c.attach(c.Clients[2]) }) })
+	c.After(moment[c.Rand.IntN(3)], func() { c.soon(c.harm) })
+	c.run(5 * time.Second)
+	if c.killed && c.stillHeld() > 0 {
+		c.t.Errorf("%d locks have outlasted the kill", c.stillHeld())
+	}
+	if len(c.holders) > 0 && !c.ending {
+		last := c.begin(c.AddClient(holder.DefaultLease))
+		c.run(2 * time.Second)
+		if err := c.outcomeOf(last.attach, "x"); err != nil || c.stillHeld() < len(c.tables) {
+			c.t.Errorf("nobody has released it, but it has %d locks, and Attach gets %v", c.stillHeld(), err)
+		}
+	}
+}
+
+// holdSome has about half of the ways to and from a client stand still for a moment.
+func (c *contest) holdSome(client *Client) {
+	for _, k := range c.conns {
+		for _, way := range []*pipe{&k.up, &k.down} {
+			if k.client == client && c.OneIn(2) {
+				way.held = c.Now + c.Between(0, 100*time.Millisecond)
+			}
+		}
+	}
+}
+
+func (c *contest) soon(do func()) { c.After(c.Between(0, 10*time.Millisecond), do) }
+
+func (c *contest) stillHeld() (locks int) {
+	for _, table := range c.tables {
+		locks += c.entries(c.first, table)
+	}
+	return locks
+}
+
+func (c *contest) attach(client *Client) {
+	t := c.begin(client)
+	c.soon(func() { c.holdSome(client) })
+	t.attach("x", func(err error) { c.returned(t, err) })
+}
+
+// returned follows a Prepare or an Attach. Half of those that succeed release, some in a break during which another client attaches.
+func (c *contest) returned(t *txn, err error) {
+	if c.Logf("%s is told %v", t.client.Name, err); err != nil {
+		return
+	}
+	if c.holders = append(c.holders, t); c.OneIn(2) {
+		return
+	}
+	if c.OneIn(2) {
+		c.breakLinks(t.client, 100*time.Millisecond)
+		c.attach(c.Clients[c.Rand.IntN(3)])
+	}
+	c.soon(func() { c.release(t) })
+}
+
+func (c *contest) release(t *txn) {
+	call := new(holder.Call)
+	call.SetRelease()
+	c.ending = c.ending || t.Cause() == nil
+	t.start(call, nil, func(err error) {
+		if c.Logf("%s has released with %v", t.client.Name, err); err == nil && c.stillHeld() > 0 {
+			c.t.Errorf("at %v Release has returned nil, and %d locks stay", c.Now, c.stillHeld())
+		}
+	})
+}
+
+func (c *contest) harm() {
+	client, table := c.Clients[c.Rand.IntN(3)], c.tables[c.Rand.IntN(len(c.tables))]
+	switch c.Rand.IntN(7) {
+	case 0:
+		c.ending, c.killed = true, true
+		killAt(deadlock.TxnID{Client: c.first.client.Holder.ID(), Seq: c.first.Seq}, c.Nodes...)
+	case 1:
+		c.Crash(&client.Process, c.OneIn(2))
+	case 2:
+		c.breakLinks(client, c.Between(0, time.Second))
+	case 3:
+		c.Crash(&c.etcd.shards[table].owner.node.Process, c.OneIn(2))
+	case 4:
+		c.Move(table, c.Nodes[c.Rand.IntN(len(c.Nodes))], func(_, _ *Node) {})
+	}
+}
+
+// ClientStepped requires that at most one client trusts the locks, and only while they are all there.
+func (c *contest) ClientStepped(*Client) {
+	if c.first != nil && c.first.Mirrored() && !c.named {
+		c.named = true
+		if c.holdSome(c.first.client); c.OneIn(2) {
+			c.attach(c.Clients[2])
+		}
+	}
+	trusting := 0
+	for _, t := range c.holders {
+		if !t.client.Dead && t.Trusted(t.client.Clock()) {
+			trusting++
+		}
+	}
+	if trusting > 1 || trusting == 1 && c.stillHeld() < len(c.tables) {
+		c.t.Fatalf("at %v, %d clients trust the locks, of which %d are left", c.Now, trusting, c.stillHeld())
+	}
+}
+
+// breakLinks ends the connections of a client with all that is under way there, and lets it make no new ones for so long.
+func (d *bed) breakLinks(c *Client, length time.Duration) {
+	d.Partition(c.Host, ^c.Host, length)
+	d.sever(c)
+}
 
 // Rule 27.1. The Attach reaches the second shard before the Prepare does, and the news of it is slow to reach the preparer.
 func TestAPrepareThatAnAttachOvertakesFailsOrKeepsItsLocks(t *testing.T) {
