@@ -139,7 +139,7 @@ func (t *Txn) LockTable(ctx context.Context, table Table, mode Mode) (Grant, err
 // limit of them, as SKIP LOCKED does. If passing the budget would mean waiting for others in the gaps,
 // it takes only the keys that fit.
 //
-// It can take several rounds, on a sharded table or with thousands of candidates. If one of them fails, or the context ends,
+// It can take several rounds, on a sharded table or with thousands of candidates. If one of them fails, or the context ends before the last is sent,
 // it gives back the keys that it had taken, and returns the error. But if a later round meets a limit where the transaction has a
 // coarsened range, it returns the keys of the earlier rounds.
 func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit int, keys ...Key) ([]Key, Grant, error) {

@@ -261,6 +261,8 @@ func (r *run) start(c *call) {
 		if !c.canWait() {
 			t.awaits = nil // that ends the wait for its whole transaction
 		}
+	case c.op == unlock:
+		t.unlocks[c.frees.table] |= c.frees.keys
 	case c.op == rollback:
 		t.rollbacks++
 		t.disown(c)

@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 func (r *run) judgeSuccess(c *call) {
@@ -175,7 +176,7 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if !c.locks() || !r.calm(t.client, c.began) || t.client.BacksOff() {
 		return
 	}
-	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && c.op != lockAvailable && r.greeted[t.client] < c.began {
+	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && !r.mayTakeRounds(c) && r.greeted[t.client] < c.began {
 		r.fail(WonRace, "%s: %v", c, c.Err)
 	}
 	if errors.Is(c.Err, holder.ErrLimit) && (c.coarsened || t.coarse != c.coarse && c.wasAlone()) && r.Memory == ampleMemory && r.calm(t.client, t.began) {
@@ -183,6 +184,12 @@ func (r *run) judgeFailure(c *call, was callState) {
 	}
 	c.void = Whole
 	r.checkRightsOf(t)
+}
+
+// mayTakeRounds reports whether c is a LockAvailable that one grant need not complete.
+func (r *run) mayTakeRounds(c *call) bool {
+	const fitAFrame = wire.MaxKeyBytes/keyspace.MaxKeyLen - 1
+	return c.op == lockAvailable && (r.tables[c.requests[0].table].id.IsSharded() || len(c.candidates) > fitAFrame)
 }
 
 // wasAlone reports whether no other call for locks of its transaction has been out beside c.

@@ -3,6 +3,7 @@ package sim
 import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // callPool uses each holder.Call again, as a real client does, so that a holder which keeps anything of one is caught.
@@ -32,4 +33,14 @@ func (r *run) recycleCalls() {
 		r.spare = append(r.spare, used)
 	}
 	r.handedBack = r.handedBack[:0]
+}
+
+// checkUndoneKeys need not wait for a stray key to be one that the transaction holds.
+func (r *run) checkUndoneKeys(t *txn, m *wire.Request) {
+	if len(m.Keys) == 0 {
+		return
+	}
+	if keys, err := keyspace.Unpack(nil, m.Keys); err != nil || setOf(keys)&^t.unlocks[placeOf(keyspace.Table(m.Table))] != 0 {
+		r.fail(OwnKeys, "an UNDO of %s names %v (%v)", t, setOf(keys), err)
+	}
 }

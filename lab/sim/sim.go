@@ -63,6 +63,7 @@ const (
 	RetryWaits  Promise = "a retry holds nothing until its obstacle has gone"           // 23
 	IdleLimit   Promise = "the idle limit ends those who idle in others' way, and no others"
 	Picks       Promise = "LockAvailable takes the first keys that are free, and no others"
+	OwnKeys     Promise = "an Unlock frees only the keys that it names"
 	Quiet       Promise = "who neither waits nor blocks costs no detection message"
 	Copied      Promise = "a copy of a shard has just what its owner has"
 	Survives    Promise = "a mirrored transaction outlives its owner"

@@ -105,6 +105,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		r.greeted[c] = r.Now
 	}
 	if t := r.txn(m.Txn); m.Op == wire.Op_UNDO {
+		r.checkUndoneKeys(t, m)
 		r.noteWithdrawn(t, int(m.Shard), m.Call, m.LastCall)
 	} else if m.Op == wire.Op_PROGRESS && m.Txn == t.Seq {
 		r.noteFailing(t, wire.EndedCalls(m.EndedCalls))

@@ -32,7 +32,8 @@ type txn struct {
 	lastKeys   []keyspace.Key
 	savepoints []holder.Savepoint
 	rollbacks  int
-	calls      []*call // not yet finished
+	unlocks    [maxTables]keySet // all that those have named
+	calls      []*call           // not yet finished
 
 	hasty                       bool // it starts all its calls without waiting for any
 	scans                       bool // it is one of an endless stream, and no part of the work

@@ -100,7 +100,7 @@ func (c *Call) planRound(shards int, peek bool) {
 // A part that has been granted keeps no room for the keys that it skipped. So a round guesses anew whenever it is about to ask.
 func (h *Holder) nextPick(c *Call) (peeks bool) {
 	switch peeked := len(c.parts) > 0 && c.parts[0].keys == 0; {
-	case len(c.Picked) > 0 && len(c.taken) == 0:
+	case c.mustStartOver():
 		h.startOver(c)
 		h.beginRound(c, false)
 	case peeked:
@@ -124,9 +124,32 @@ func (h *Holder) turnDown(c *Call, err error) {
 		h.fail(c, err)
 		return
 	}
+	h.endRounds(c)
+}
+
+// stopPicking is for a call that has been withdrawn, once its present round has been granted. It succeeds if it needs no other.
+func (h *Holder) stopPicking(c *Call) {
+	complete := !c.mustStartOver()
+	if complete && len(c.parts) > 0 {
+		c.endRound()
+		complete = c.missing() == 0
+		h.endRounds(c)
+	}
+	if complete {
+		h.succeed(c)
+	} else {
+		h.fail(c, ErrWithdrawn)
+	}
+}
+
+// endRounds leaves c with the keys that it has, and no parts.
+func (h *Holder) endRounds(c *Call) {
 	c.limit = len(c.Picked)
 	h.beginRound(c, false)
 }
+
+// mustStartOver reports whether the keys of the earlier rounds have been given back.
+func (c *Call) mustStartOver() bool { return len(c.Picked) > 0 && len(c.taken) == 0 }
 
 // takeAsPeek is for an owner that will not coarsen for keys that it has chosen among others. The next round names just those.
 func (c *Call) takeAsPeek(p *part, free []uint32) {

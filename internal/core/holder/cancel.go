@@ -15,7 +15,7 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	if c.awaited != nil {
 		c.StoppedBy = c.Blocker
 	}
-	if c.state != asking || c.op > tryOp || !c.hasAllOut() {
+	if c.state != asking || !c.keepsLateGrant() || !c.hasAllOut() {
 		h.fail(c, ErrWithdrawn)
 		return
 	}
@@ -24,6 +24,11 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 		h.sendUndo(c, p.branch, undo{first: c.number, last: c.number, scope: waitsInTable, table: p.ask.table})
 	}
 	h.step(c)
+}
+
+// keepsLateGrant leaves out a LockAvailable on a sharded table, which mostly needs further rounds, and can give all its keys back.
+func (c *Call) keepsLateGrant() bool {
+	return c.op <= tryOp || c.op == pickOp && !c.asks[0].table.IsSharded()
 }
 
 // hasAllOut reports whether nothing more need be sent for c to succeed.
@@ -35,7 +40,10 @@ func (h *Holder) stepCancel(c *Call) {
 	switch out := c.count[trying] + c.count[waiting]; {
 	case int(out+c.count[held]) < len(c.parts) || h.absentAt(c) != nil:
 		h.fail(c, ErrWithdrawn)
-	case out == 0:
+	case out > 0:
+	case c.op == pickOp:
+		h.stopPicking(c)
+	default:
 		h.succeed(c)
 	}
 }

@@ -252,6 +252,29 @@ func TestACancelledCallEndsAsItsOwnerDecides(t *testing.T) {
 	}
 }
 
+func TestACancelledLockAvailableSucceedsIfTheRoundThatIsOutCompletesIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		limit int
+		then  []string
+		want  error
+	}{
+		"it has its keys":        {1, nil, nil},
+		"it needs another round": {2, []string{"undo 0"}, ErrWithdrawn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, keys := newRig(t), intKeys(0, 2*keysPerFrame)
+			c := r.start(r.begin(), func(c *Call) { _ = c.SetAvailable(shards, 0, keyspace.Exclusive, test.limit, keys) })
+			round := r.want("no_wait 0")[0]
+			r.Withdraw(c, r.clock)
+			r.answer(round, &wire.Reply{Fence: 1, Weight: 1, Picked: []uint32{3}})
+			r.confirm(r.want(test.then...)...)
+			if r.wantOutcome(c, test.want); test.want == nil && (len(c.Picked) != 1 || c.Picked[0] != keys[3]) {
+				t.Errorf("it has picked %v", c.Picked)
+			}
+		})
+	}
+}
+
 func TestAnUndoIsRepeatedAheadOfTheFloorThatPassesIt(t *testing.T) {
 	r := newRig(t)
 	txn := r.begin()
