@@ -327,3 +327,15 @@ func TestAnAuditUnderFaultsFindsNoWrongAnswerNorCrash(t *testing.T) {
 		t.Error("there was no fault, or a node has crashed")
 	}
 }
+
+func TestAnAuditLeavesNoTransactionInAnyClient(t *testing.T) {
+	suite.Long(t)
+	r, err := Audit{Config: Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Nodes: 1, Rate: 200, Kinds: []string{"none"}},
+		Duration: 3 * time.Second, Crowds: true}.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log(r); slices.ContainsFunc(r.Problems, func(p string) bool { return strings.Contains(p, neverReleased) || strings.Contains(p, endedByItself) }) {
+		t.Error(r.Problems)
+	}
+}

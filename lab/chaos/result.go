@@ -38,10 +38,15 @@ type Second struct {
 // Held reports whether all was well.
 func (r *Result) Held() bool { return len(r.Problems) == 0 && r.Report.Held() }
 
+const neverReleased = "transactions that were never released"
+
 func (r *run) noteProgress(client string, p traffic.Progress) {
 	const idleGoroutines, idleHeap = 200, 64 << 20
 	if p.Idle && (p.Goroutines > idleGoroutines+8*r.Nodes || p.LiveHeap > idleHeap) {
 		r.problem("client %s is left with %d goroutines and %d MiB of heap", client, p.Goroutines, p.LiveHeap>>20)
+	}
+	if p.Left > 0 {
+		r.problem("client %s has %d %s", client, p.Left, neverReleased)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -86,6 +86,7 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 	}
 	a.Recorder = trusting(client, out)
 	defer a.Close()
+	defer tally.countLeft(client)
 	if t.Audit.Faults != nil {
 		go a.network.obey(t.Audit.Faults)
 	}

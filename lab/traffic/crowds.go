@@ -3,6 +3,7 @@ package traffic
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // crowdScenes are played only if asked for, because they more than double the load.
 var crowdScenes = []scene{
 	{"backlog", backlog}, {"upgraders", upgraders}, {"retry", retry}, {"outgrow", outgrow}, {"sharded limit", shardedLimit},
-	{"given back", givenBack}, {"recall", recall},
+	{"given back", givenBack}, {"recall", recall}, {"impatient run", impatientRun},
 }
 
 // Rules 5 and 16 for calls that their client holds back: a burst, then arrivals that go on through any outage.
@@ -191,4 +192,25 @@ func recall(s *stage) {
 	s.want(timely, ask(other, exclusive(s.table, of(1))), history.OK)
 	s.must(release(other))
 	s.want(timely, <-both, history.OK)
+}
+
+// Rule 23: a Run yields, and its deadline passes while it awaits the obstacle. The end of the audit shows whether it has left anything.
+func impatientRun(s *stage) {
+	s.lock(s.enter(), of(1))
+	ran := make(chan result, 1)
+	go func() {
+		ran <- timed(4*queued, func(ctx context.Context) error {
+			return s.RunWith(ctx, func(t *history.Txn) error {
+				if r := ask(t, exclusive(s.table+1, of(1))); r.err != nil {
+					return r.err
+				}
+				return ask(t, exclusive(s.table, of(1)).within(4*queued)).err
+			}, true)
+		})
+	}()
+	time.Sleep(queued)
+	wanted := ask(s.enter(), exclusive(s.table+1, of(1)))
+	r := <-ran
+	s.want(timely, wanted, history.OK)
+	s.expect(timely, errors.Is(r.err, context.DeadlineExceeded), "Run returned %v", r.err)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
@@ -58,6 +59,7 @@ type Progress struct {
 	Goroutines int            `json:"goroutines"`
 	LiveHeap   int64          `json:"live_heap"`
 	Idle       bool           `json:"idle,omitempty"` // the last line: all has ended, and the clients are still open
+	Left       int            `json:"left,omitempty"` // the transactions that they still have once all has ended
 }
 
 // Prepare gives a cluster's tables the limits that the Settings of its traffic name.
@@ -107,10 +109,12 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, t.Duration)
 		defer cancel()
 		tally.printDuring(func() { err = t.audit(ctx, out, tally) })
+		tally.print(false)
 		return err
 	}
 	env := workload.Env{Seed: t.Seed, Part: t.Part, Parts: t.Parts, Report: tally.add}
 	var shards int
+	var clients []*rowlock.Client
 	for range 2 { // so that a ring spans clients
 		client, err := dial(ctx, t.Seeds, end.Add(Patience), t.Options.list()...)
 		if err != nil {
@@ -121,7 +125,7 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 		if t.Varied {
 			recorder.MoreOptions = drawTxnOptions
 		}
-		shards = client.Shards()
+		shards, clients = client.Shards(), append(clients, client)
 		if t.Retry {
 			env.Clients = append(env.Clients, history.Retrier{Recorder: recorder})
 		} else {
@@ -132,10 +136,26 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
 	}
 	tally.printDuring(func() { t.nights(ctx, env, end, shards, out) })
+	tally.countLeft(clients...)
 	runtime.GC()
 	runtime.GC() // the first only sets aside what is in the pools
 	tally.print(true)
 	return nil
+}
+
+// countLeft gives the releases that go on in the background time to end. It must come before Close, which would release what has leaked.
+func (t *tally) countLeft(clients ...*rowlock.Client) {
+	txns, until := 0, clock.Now().Add(Patience)
+	for _, client := range clients {
+		drivers := driver.UnwrapClient(client)
+		for drivers.Open() > 0 && clock.Now() < until {
+			time.Sleep(10 * ms)
+		}
+		txns += drivers.Open()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.Left = txns
 }
 
 // dial keeps trying, as a fault may be in force.

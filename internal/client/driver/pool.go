@@ -92,6 +92,16 @@ func (p *Pool) HangUpUnused(shards []bool) (closed, open int) {
 	return closed, open
 }
 
+// Open returns how many transactions have asked for something and are not yet confirmed as released.
+func (p *Pool) Open() (open int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.all {
+		d.With(func(h *holder.Holder, _ clock.Time) { open += h.Open() })
+	}
+	return open
+}
+
 // KeepOneDriver must come before the first transaction.
 func (p *Pool) KeepOneDriver() { p.nextReview.Store(math.MaxInt64) }
 
