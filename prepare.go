@@ -16,9 +16,9 @@ import (
 // The transaction may go on locking. It no longer yields, no idle limit ends it, and it is no deadlock's victim. If all on a cycle are
 // prepared, the waiting calls of one fail with ErrDeadlock, and it keeps its locks.
 //
-// A name is 1 to 256 bytes of UTF-8, and any client that knows it can take the transaction over. Prepare fails with ErrInvalid, and
-// changes nothing, if the name is in use or another call is out. It waits for each of its shards to have a standby, unless one node
-// has all shards, and fails with ErrUnavailable after 10 s. After that, or if ctx ends first, repeat it or release the transaction.
+// A name is 1 to 256 bytes of UTF-8. The first Prepare fails with ErrInvalid, and changes nothing, if the name is in use or another
+// call is out. It waits for each of its shards to have a standby, unless one node has all shards, and fails with ErrUnavailable after
+// 10 s. After that, or if ctx ends first, repeat it or release the transaction. A later call for locks in a new shard waits likewise.
 func (t *Txn) Prepare(ctx context.Context, name string) error {
 	call := driver.NewCall()
 	defer call.Free()
@@ -27,9 +27,13 @@ func (t *Txn) Prepare(ctx context.Context, name string) error {
 	}
 	t.admitAlways()
 	err := t.do(ctx, call, 0)
-	if err == nil {
-		t.prepared.Store(true)
-	}
+	state := t.borrow()
+	defer t.giveBack()
+	t.driver.With(func(*holder.Holder, clock.Time) {
+		if err == nil || state.MayBeAttached() {
+			t.prepared.Store(true)
+		}
+	})
 	return err
 }
 
@@ -37,6 +41,7 @@ func (t *Txn) Prepare(ctx context.Context, name string) error {
 // The client that had it is aborted, and can free nothing. Attach returns only once that one has stopped trusting the locks,
 // which takes up to 0.8 s. To get a fence for a key that is held, lock it again.
 //
+// With TLS it fails with ErrInvalid unless the client's certificate has the name of the one that prepared the transaction, or is an admin's.
 // It fails with ErrNotFound if nothing has that name. It fails with ErrAborted if some locks have been lost, and then frees the rest,
 // or if another client has attached meanwhile. After any other error the transaction stays prepared.
 func (c *Client) Attach(ctx context.Context, name string, opts ...TxnOption) (*Txn, error) {

@@ -30,7 +30,7 @@ const (
 // Once f has returned nil it may have committed, so it is never called again. Run then releases even if ctx has ended,
 // waits up to 3 s for that, and returns nil or a *ReleaseError. Any other error means that f has not returned nil.
 // If f fails with the ReleaseError of a nested Run, Run returns that, and does not call f again either.
-// Nor does it once f has prepared the transaction, since another client may then have attached it and finished the work.
+// Nor does it once a Prepare may have taken effect, even one that failed, since another client may then have attached it and finished the work.
 func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, opts ...TxnOption) error {
 	t := c.begin(true, opts)
 	defer func() { t.leave() }()

@@ -3,8 +3,11 @@ package clustertest
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,6 +76,51 @@ func TestRunDoesNotRepeatWorkThatAnotherClientHasAttachedAndFinished(t *testing.
 	if calls != 1 || !errors.Is(err, rowlock.ErrAborted) {
 		t.Errorf("Run made %d calls, and returned %v", calls, err)
 	}
+}
+
+// The client cannot tell how far its Prepare had come, and so whether the recovery has got the whole transaction.
+func TestRunDoesNotRepeatWorkWhosePrepareAnAttachHasOvertaken(t *testing.T) {
+	t.Parallel()
+	var attach atomic.Pointer[func()]
+	c := dial(t, shared, rowlock.WithLease(time.Minute), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return heldConn{conn, &attach}, err
+	}))
+	recovery, name, calls := dial(t, shared), newTable().String(), 0
+	err := c.Run(soon(t), func(ctx context.Context, txn *rowlock.Txn) error {
+		if calls++; calls > 1 {
+			return nil
+		}
+		home := rowlock.Table(wire.Home(name, c.Shards()))
+		for _, table := range []rowlock.Table{home, home + 1} {
+			if _, err := txn.Lock(ctx, table, rowlock.Exclusive, rowlock.Bytes([]byte(name))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		attach.Store(new(sync.OnceFunc(func() {
+			for err := rowlock.ErrNotFound; errors.Is(err, rowlock.ErrNotFound); {
+				_, err = recovery.Attach(ctx, name)
+			}
+		})))
+		return txn.Prepare(ctx, name)
+	})
+	if calls != 1 || !errors.Is(err, rowlock.ErrAborted) {
+		t.Errorf("Run made %d calls, and returned %v", calls, err)
+	}
+}
+
+// A heldConn passes on nothing that it has read until a function, if there is one, has returned.
+type heldConn struct {
+	net.Conn
+	until *atomic.Pointer[func()]
+}
+
+func (c heldConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if f := c.until.Load(); f != nil {
+		(*f)()
+	}
+	return n, err
 }
 
 func TestABadPrepareOrAttachChangesNothing(t *testing.T) {

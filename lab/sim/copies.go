@@ -106,7 +106,13 @@ func (r *run) checkOpening(shard int, was *view) {
 }
 
 // checkCarried requires that a promotion keeps a mirrored transaction waiting. The searchers would end its cycle too, but with no true verdict.
+// Nor may it bring back a wait that had ended.
 func (r *run) checkCarried(shard int, was *view) {
+	for _, w := range r.views[shard].waits {
+		if was.open && !slices.ContainsFunc(was.waits, func(o wait) bool { return o.txn == w.txn }) {
+			r.fail(NoRevival, "shard %d is promoted with a wait of %s that had ended", shard, w.call)
+		}
+	}
 	hasLongKeys := func(t table) bool { return t.keys[0] == longKeys[1] } // for which there may be no room
 	for _, w := range was.waits {
 		due := w.manner == wire.Manner_WAIT && slices.Contains(was.mirrored, w.txn) && was.isBlocked(w.ask) && !slices.ContainsFunc(r.tables, hasLongKeys)

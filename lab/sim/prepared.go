@@ -28,7 +28,8 @@ const (
 	finishing // an heir may have begun to free its locks
 )
 
-// auditPrepared finds an heir for each transaction that its client has left with a name, and now and then for one that it has not.
+// auditPrepared finds an heir for each transaction that its client has left with a name, and now and then for one that it has not,
+// or is still preparing.
 func (r *run) auditPrepared() {
 	for shard := range r.views {
 		for _, b := range r.views[shard].branches {
@@ -41,7 +42,7 @@ func (r *run) auditPrepared() {
 				r.AddClient(holder.DefaultLease)
 				r.workers = append(r.workers, 0)
 			}
-			if (left && r.OneIn(10) || t.stage == prepared && r.OneIn(50)) && (r.canAttach(heir) || !t.taken && !r.closing[heir]) && heir.Holder.Shards() > 0 {
+			if (left && r.OneIn(10) || t.stage <= prepared && r.OneIn(50)) && (r.canAttach(heir) || !t.taken && !r.closing[heir]) && heir.Holder.Shards() > 0 {
 				t.heir = heir
 				heir.After(0, func() { r.finish(t, heir) })
 			}
@@ -72,7 +73,9 @@ func (r *run) finish(t *txn, heir *world.Client) {
 		if attach.Err == nil {
 			t.stage = finishing
 			r.counts.Attached++
-			r.checkErr(t, holder.ErrAborted)
+			if whole || len(t.granted) > 0 { // otherwise its client has nothing to trust, until its Prepare is answered
+				r.checkErr(t, holder.ErrAborted)
+			}
 		} else if errors.Is(attach.Err, holder.ErrLimit) && r.Memory < ampleMemory {
 			r.killOne(t)
 		} else if whole && !t.raced && t.mustKeepItsLocks() && !t.releasing && r.calm(heir, began) && !r.closing[heir] {

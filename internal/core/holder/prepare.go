@@ -66,7 +66,7 @@ const (
 )
 
 var (
-	errTaken     = errors.New("another client has attached it")
+	errTaken     = errors.New("a later Attach has taken it over")
 	errPreparing = fmt.Errorf("%w: Prepare has not succeeded; repeat it, or release the transaction", ErrInvalid)
 	errNoStandby = fmt.Errorf("%w: a shard has had no owner, no standby or no lock memory for the prepared transaction for %v", ErrUnavailable, wire.LongestDoubt)
 )
@@ -88,6 +88,9 @@ func (c *Call) setName(op op, name string) error {
 // PreparedID returns the id of the transaction that t has attached.
 func (t *Txn) PreparedID() deadlock.TxnID { return t.prepared.id }
 
+// MayBeAttached reports whether another client may get t, or have got it. That can be so after a Prepare that has failed.
+func (t *Txn) MayBeAttached() bool { return t.prepared != nil && !t.prepared.frees }
+
 // Leave aborts t if it is prepared, so that a release leaves its locks for another client.
 func (h *Holder) Leave(t *Txn, cause error, now clock.Time) {
 	if h.now = now; t.prepared != nil {
@@ -98,7 +101,7 @@ func (h *Holder) Leave(t *Txn, cause error, now clock.Time) {
 func (h *Holder) startPrepare(c *Call) {
 	t := c.txn
 	switch p := t.prepared; {
-	case t.locking.len > 0 || t.others.len > 1:
+	case p == nil && (t.locking.len > 0 || t.others.len > 1):
 		h.fail(c, fmt.Errorf("%w: Prepare must wait until the transaction's other calls have returned", ErrInvalid))
 	case p != nil && p.name != c.name:
 		h.fail(c, fmt.Errorf("%w: the transaction is already called %q", ErrInvalid, p.name))

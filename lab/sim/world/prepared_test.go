@@ -473,3 +473,22 @@ func TestANewBranchIsListedThoughItsCallHasBeenGivenUp(t *testing.T) {
 		t.Error("it has outlived the release")
 	}
 }
+
+// A caller of the public API repeats a request whose answer is late. ErrInvalid would tell it that nothing is prepared.
+func TestARepeatOfPrepareSucceedsBesideOtherCalls(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	a := d.begin(d.Clients[0])
+	d.take(a, 1, 1)
+	_, first := a.launch(func(c *holder.Call) error { return c.SetPrepare("x") })
+	d.run(time.Millisecond)
+	err := d.outcomeOf(a.prepare, "x")
+	if d.run(time.Millisecond); err != nil || *first != nil {
+		t.Fatalf("the first got %v, and its repeat %v", *first, err)
+	}
+	d.take(d.begin(d.Clients[1]), 1, 2)
+	a.lock(1, keyspace.Exclusive, 2, ignore)
+	if err := d.outcomeOf(a.prepare, "x"); err != nil {
+		t.Errorf("beside a call that waits, it got %v", err)
+	}
+}
