@@ -24,7 +24,7 @@ func init() {
 		} else if len(args) == 0 {
 			return printJSON(cmd, b)
 		}
-		if err := folder.Write(args[0], b); err != nil {
+		if err := folder.WriteChecked(args[0], b); err != nil {
 			return err
 		} else if t.json {
 			return printJSON(cmd, b)

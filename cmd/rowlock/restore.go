@@ -46,7 +46,7 @@ or say that there is none. FILE is updated with the epoch that was chosen, so th
 				return err
 			}
 			fields["epoch"] = fmt.Append(nil, b.Epoch)
-			if err := folder.Write(args[0], fields); err != nil {
+			if err := folder.WriteChecked(args[0], fields); err != nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), "cannot note the new epoch in the backup, so take a new one once the cluster runs:", err)
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "a cluster founded in %s will have %d shards, and epochs above %d\n", dir, b.Shards, b.Epoch)

@@ -34,7 +34,10 @@ func Read(path string, v any) (found bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	if err := json.Unmarshal(data, v); err != nil {
+	if data, err = verify(data); err == nil {
+		err = json.Unmarshal(data, v)
+	}
+	if err != nil {
 		return false, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return true, nil
@@ -42,7 +45,12 @@ func Read(path string, v any) (found bool, err error) {
 
 // Write replaces a file with v. A reader, or a power cut, finds the old file or the new one, whole.
 // It follows a symbolic link, and keeps the old file's permissions.
-func Write(path string, v any) error {
+func Write(path string, v any) error { return write(path, v, func(data []byte) []byte { return data }) }
+
+// WriteChecked is Write with a checksum, which Read verifies. v must be an object with at least one field.
+func WriteChecked(path string, v any) error { return write(path, v, addChecksum) }
+
+func write(path string, v any, finish func([]byte) []byte) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
 		return err
@@ -55,7 +63,7 @@ func Write(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(append(data, '\n'))
+	_, err = f.Write(finish(append(data, '\n')))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
