@@ -65,11 +65,11 @@ func init() {
 		Long: `Make the running nodes at these addresses the cluster's coordinators: one, three or five of them.
 Use it only when "rowlock status" says that the cluster waits for nodes that you cannot start, or whose folders are lost.
 
-Each old coordinator that does not answer must be named with --stopped. That is your promise that it is not just out of reach.
-If enough keepers answer with their folders, that is all: the cluster keeps its id, and loses nothing.
+Name each coordinator and keeper that does not answer with --stopped. That is your promise that it is not just out of reach.
+If enough keepers answer with their folders, that is all: the cluster keeps its id, and loses nothing unless several of those folders are old copies.
 
-Otherwise the recovery is forced, and the cluster gets a new id. Every keeper that does not answer must be named with --stopped too,
-and the promise is that none of them will ever start again with its data folder or a copy of that: empty the folders first.
+Otherwise the recovery is forced, and the cluster gets a new id.
+The promise is then that none of the stopped nodes will ever start again with its data folder or a copy of that: empty the folders first.
 The command knows only the keepers that the folders in reach list, so stop any other node that is out of reach too.
 If a promise is false, two clusters may grant the same locks.
 
@@ -172,8 +172,8 @@ func init() {
 		Use:   "give-up --addr ADDR KEEPER...",
 		Short: "Promise that a keeper's data folder is gone for good",
 		Long: `Promise that these keepers, given by name or address, have stopped, and will never start again with their data folders or copies of those.
-Other nodes then take their places. The cluster does that by itself after a minute, except where there are only three keepers:
-the silent one's folder and one old folder could then start a second cluster. "rowlock status" says when this command is needed.`,
+A start after a full stop then no longer waits for them, and other nodes take their places. The cluster replaces a silent keeper
+by itself after a minute, unless that is a coordinator or one of only three keepers. "rowlock status" says when this command is needed.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	adminCommand(cmd, 15*time.Second, func(ctx context.Context, t target, args []string) error {

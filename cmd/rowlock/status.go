@@ -72,7 +72,8 @@ func printCoordinators(out io.Writer, s api.Status) {
 func printAwaitedKeepers(out io.Writer, s api.Status) {
 	for _, k := range s.Keepers.Nodes {
 		listed := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Addr == k.Addr })
-		if s.Quorum && len(s.Keepers.Nodes) == 3 && !listed && !slices.Contains(s.Keepers.GivenUp, k.Addr) {
+		stays := len(s.Keepers.Nodes) == 3 || s.Coordinators.Has(k.Addr)
+		if s.Quorum && stays && !listed && !slices.Contains(s.Keepers.GivenUp, k.Addr) {
 			fmt.Fprintf(out, "a full start would wait for the keeper %s: start it, or if its folder is gone for good, run \"rowlock give-up %[1]s\"\n", k.Name)
 		}
 	}

@@ -113,15 +113,20 @@ func (n *node) drain(ctx context.Context, d api.Drain) (none struct{}, err error
 	if in == nil {
 		return none, api.ErrNotJoined
 	}
-	n.drained.Store(!d.Undo)
+	was := n.drained.Swap(!d.Undo)
 	check, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()
-	if err := in.Check(check); err != nil || d.Undo {
+	if err := in.Check(check); err != nil {
+		n.drained.Store(was) // or a command that has failed would take effect once etcd is back
 		return none, err
+	} else if d.Undo {
+		return none, nil
 	}
 	err = n.awaitEmpty(ctx, in)
 	if errors.Is(err, errAlone) {
 		n.drained.Store(false)
+	} else if err != nil {
+		err = fmt.Errorf(`%w; the drain has begun, and goes on until "rowlock drain --undo"`, err)
 	}
 	return none, err
 }

@@ -66,9 +66,11 @@ func TestMovingEveryCoordinatorAbortsNobody(t *testing.T) {
 	c.wantCoordinators("n3 n4 n5")
 	check()
 
-	// The new ones start again with one more keeper, which is all that they need of the old.
+	// The new ones start again without those of the old that have left.
 	c.setBudget("7", 70)
-	c.kill(everyNode(6)...)
+	c.term(0)
+	c.term(1)
+	c.kill(2, 3, 4, 5)
 	c.start(2, 3, 4, 5)
 	c.status()
 	c.wantBudget(3, "7", 70)
@@ -254,7 +256,8 @@ func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
 	t.Parallel()
 	c := moveFromASilentCoordinator(t)
 	c.kill(3, 2, 1, 0)
-	c.start(1, 2, 3)
+	c.empty(0)
+	c.start(0, 1, 2, 3)
 	c.wantMoveToFinish(3)
 }
 
@@ -341,7 +344,7 @@ func TestTwoOfThreeWaitForAKeeperAfterACrashBesideTheLastNewcomer(t *testing.T) 
 	c.start(1)
 	time.Sleep(15 * time.Second)
 	c.waitsFor(1, "n2", 1)
-	c.start(0) // which is no coordinator
+	c.start(0, 2)
 	c.hold(c.dialVia(3), 0)
 }
 
@@ -376,7 +379,7 @@ func TestThreeOfFiveKeepersWaitAfterOneOfThemCrashes(t *testing.T) {
 	c.start(1)
 	time.Sleep(15 * time.Second) // time for the three to draw any conclusion
 	c.waitsFor(1, "n3", 1)
-	c.start(3)
+	c.start(3, 4)
 	c.awaitVotes(0, 1)
 	c.hold(c.dialVia(0), 0)
 	c.wantBudget(0, "7", 70)
@@ -457,7 +460,7 @@ func TestAnEmptiedFormerCoordinatorAndAnOldDiskStartNoSecondCluster(t *testing.T
 	c.empty(1)
 	goBack()
 	c.start(0, 1, 2)
-	c.waitsFor(0, "keepers", 0, 1, 2)
+	c.waitsFor(0, "keeper", 0, 1, 2)
 	heal()
 	c.wantCoordinators("n2 n3 n4")
 	c.wantBudget(0, "7", 70)
@@ -481,7 +484,7 @@ func TestEmptiedSeedsHelpToStartNoSecondCluster(t *testing.T) {
 	c.empty(1, 3, 4)
 	goBack()
 	c.start(3, 4, 0, 1, 2)
-	c.waitsFor(0, "keepers", 0, 1, 2)
+	c.waitsFor(0, "keeper", 0, 1, 2)
 	heal()
 	c.wantCoordinators("n2 n5 n6")
 }
@@ -563,7 +566,7 @@ func TestASecondClusterGivesWayOnceItMeetsTheRealOne(t *testing.T) {
 func TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	c, held, _, heal := startFormerCoordinators(t, 2, false)
-	c.waitsFor(0, "4 of the 5 keepers must answer", 0, 1, 2)
+	c.waitsFor(0, "a silent keeper", 0, 1, 2)
 	c.must(held.Validate(t.Context()))
 	heal()
 	c.wantCoordinators("n2 n3 n4")
@@ -576,7 +579,7 @@ func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c, network, lasting := startWithThreeKeepers(t, 4)
-	goBack := []func(){c.copyDisk(1), c.copyDisk(2)}
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
 	lasting()
 	c.move(2, 0, 3)
 	c.status()
@@ -585,7 +588,6 @@ func TestOldDisksFromBeforeOneMoveAndAPairMakeNoSecondCluster(t *testing.T) {
 	network.apart([]int{0, 2}, []int{3})
 	heal := network.apart([]int{1}, []int{3})
 	c.kill(1)
-	c.empty(0)
 	for _, restore := range goBack {
 		restore()
 	}
@@ -618,7 +620,7 @@ func TestOneOldFolderAndACoordinatorThatMissedTheMoveStartNothing(t *testing.T) 
 	c.empty(0)
 	goBack()
 	c.start(0, 1, 2)
-	c.waitsFor(0, "3 of the 4 keepers must answer", 0, 1, 2)
+	c.waitsFor(0, "waiting for n3", 0, 1, 2)
 	heal()
 	c.wantCoordinators("n1 n2 n3")
 }
@@ -644,7 +646,7 @@ func TestTwoBadDisksAndAPartitionStartNoSecondCluster(t *testing.T) {
 	goBack()
 	c.empty(1)
 	c.start(0, 1)
-	c.waitsFor(0, "all but one of n2", 0, 1)
+	c.waitsFor(0, "waiting for n2", 0, 1)
 	c.hold(c.dialVia(2, 3, 4), 5)
 	heal()
 	wantKept()

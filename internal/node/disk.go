@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -58,8 +59,6 @@ func readDisk(cfg Config) (savedDisk, error) {
 	case d.Cluster.ID == "":
 	case d.Cluster.Name() != cfg.clusterName():
 		return d, fmt.Errorf("%s is the data folder of another cluster (%s, and this node is for %q)", cfg.Dir, d.Cluster.ID, cfg.Cluster)
-	case cfg.pinned() != "" && cfg.pinned() != d.Cluster.ID:
-		return d, errOtherID(cfg, d.Cluster.ID)
 	case (len(listed) == 0) != cfg.external():
 		return d, fmt.Errorf("%s is the data folder of a cluster %s an external etcd, and that changes only by a backup and a restore", cfg.Dir, with(len(listed) == 0))
 	case !cfg.external() && d.TLS != (cfg.Certs != ""):
@@ -76,12 +75,22 @@ func migrateDisk(cfg Config, path string) (d savedDisk, err error) {
 		return d, fmt.Errorf("%s is not a data folder that can be read, so give the node another: %w", cfg.Dir, err)
 	}
 	cfg.Log.Info("migrating a data folder from before named coordinators", "cluster", d.Cluster.ID, "epoch", d.Epoch, "settings", len(d.Tables))
-	return d, folder.Write(path, d)
+	return d, folder.WriteChecked(path, d)
 }
 
-func errOtherID(cfg Config, id string) error {
+// checkPin refuses a folder with another ID than the node was started for, unless a node in reach shows that it has only missed a forced recovery.
+func (n *node) checkPin(ctx context.Context) error {
+	pinned, id := n.cfg.pinned(), n.id()
+	if pinned == "" || id == "" || id == pinned {
+		return nil
+	}
+	for a := range n.greeter.Ask(ctx, n.greeter.Known()) {
+		if a.Err == nil && a.Disk.Cluster.ID == pinned && a.Disk.Cluster.Replaces(id) {
+			return nil
+		}
+	}
 	return fmt.Errorf("%s is the data folder of the cluster %s, and this node is for %s: "+
-		"if a forced recovery has changed the ID, start it with the new one as --cluster", cfg.Dir, id, cfg.Cluster)
+		"if a forced recovery has changed the ID, start it with the new one as --cluster, and with a running node in --join", n.cfg.Dir, id, pinned)
 }
 
 // isForeign reports whether the file is whole, and holds something other than a savedDisk.
@@ -146,7 +155,7 @@ func (n *node) write(d savedDisk) error {
 		return errStalled
 	}
 	done := make(chan error, 1)
-	go func() { done <- folder.Write(filepath.Join(n.cfg.Dir, diskFile), d) }()
+	go func() { done <- folder.WriteChecked(filepath.Join(n.cfg.Dir, diskFile), d) }()
 	for !n.diskClosed {
 		select {
 		case err := <-done:
@@ -199,7 +208,7 @@ func Restore(dir string, b record.Backup) error {
 	if old, err := readBackup(dir, record.Cluster{}); err != nil || old != nil && !b.Origin().Covers(*old) {
 		return fmt.Errorf("%s already holds another backup, or a higher epoch: restore into an empty folder", dir)
 	}
-	return folder.Write(filepath.Join(dir, restoreFile), b)
+	return folder.WriteChecked(filepath.Join(dir, restoreFile), b)
 }
 
 // readBackup returns what Restore left, or nil if it left nothing or the folder's cluster has used that.

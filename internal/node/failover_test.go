@@ -90,5 +90,6 @@ func TestWithoutAQuorumNothingIsGrantedUntilItIsBack(t *testing.T) {
 	c.waitsFor(1, "n0", 1, 2)
 	c.empty(0)
 	c.start(0)
+	c.followAdvice(1, "are empty", 0, 1, 2)
 	c.fencesRose(before)
 }

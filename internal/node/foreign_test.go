@@ -145,6 +145,8 @@ func TestAnEmptiedCoordinatorThatStartsFirstFoundsNoSecondCluster(t *testing.T) 
 
 			ps[1].run(join...)
 			ps[2].run(join...)
+			ps[1].awaitComplaint("are empty")
+			c.command("recover", ps[0].addr, ps[1].addr, ps[2].addr)
 			for _, p := range append(others, ps...) {
 				if got := p.awaitReady(3 + newNodes).Cluster; got != id {
 					t.Fatalf("cluster %s became %s", id, got)

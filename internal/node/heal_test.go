@@ -91,7 +91,7 @@ func TestAPowerLossOfEveryMachineNeedsNoOperator(t *testing.T) {
 // Neither the node that kept running nor its clients know yet that etcd is gone, so the new group must outwait their leases.
 func TestANewGroupGrantsNothingThatAnOldOwnerStillMay(t *testing.T) {
 	t.Parallel()
-	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4})
+	c, network := startBehindProxies(t, local.Config{Nodes: 4, Shards: 4, Args: scratch(3)})
 	table := rowlock.Table(c.status().Nodes[3].Shards[0])
 	held, fence := c.hold(c.dial(), table)
 	defer network.apart([]int{3}, []int{0, 1, 2})()
@@ -371,12 +371,12 @@ func TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile(t *testing.
 	}
 }
 
-// Two of three disks take no more writes, and then the third is lost.
+// Two of three disks take no more writes, and then the third goes back.
 func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 1})
-	fences := c.fences(1)
+	fences, goBack := c.fences(1), c.copyDisk(0)
 	obstacles := []string{filepath.Join(c.Nodes()[1].Dir, "node.json.new"), filepath.Join(c.Nodes()[2].Dir, "node.json.new")}
 	for _, path := range obstacles {
 		c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(path, 0o700) == nil })
@@ -408,7 +408,7 @@ func TestNothingThatAMajorityHasNotSavedIsReliedOn(t *testing.T) {
 		t.Errorf("the last grant was in epoch %d, and the margin ends at %d", last, record.EpochMargin)
 	}
 	c.kill(0, 1, 2)
-	c.empty(0)
+	goBack()
 	c.must(errors.Join(os.Remove(obstacles[0]), os.Remove(obstacles[1])))
 	c.start(0, 1, 2)
 	c.fencesRose(fences)
@@ -432,14 +432,14 @@ func TestFiveCoordinatorsThatHaveLostTwoKeepServing(t *testing.T) {
 	c.must(held.Validate(t.Context()))
 }
 
-func TestThreeOfFiveWaitForAFourth(t *testing.T) {
+func TestThreeOfFiveWaitForTheOtherKeepers(t *testing.T) {
 	suite.Long(t)
 	for name, wayOut := range map[string]func(cluster){
-		"with its disk": func(c cluster) { c.start(3) },
+		"with their disks": func(c cluster) { c.start(3, 4) },
 		"and an empty one is not enough": func(c cluster) {
 			c.empty(3)
 			c.start(3)
-			c.waitsFor(0, "4 of the 5 keepers must answer", 0, 1, 2)
+			c.waitsFor(0, "waiting for n4", 0, 1, 2)
 			c.start(4)
 		},
 		"both empty, and recovered": func(c cluster) {
@@ -458,7 +458,7 @@ func TestThreeOfFiveWaitForAFourth(t *testing.T) {
 			fences := c.fences(5)
 			c.kill(everyNode(5)...)
 			c.start(0, 1, 2)
-			c.waitsFor(0, "all but one of n3", 0, 1, 2)
+			c.waitsFor(0, "waiting for n3", 0, 1, 2)
 			wayOut(c)
 			c.fencesRose(fences)
 		})
@@ -466,7 +466,7 @@ func TestThreeOfFiveWaitForAFourth(t *testing.T) {
 }
 
 // The fifth is the old group's leader, and wakes when the others have started another.
-func TestFourOfFiveStartWithoutTheFifth(t *testing.T) {
+func TestFourOfFiveStartWithoutTheFifthByTheCommandThatTheStatusGives(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Shards: 5})
@@ -475,6 +475,7 @@ func TestFourOfFiveStartWithoutTheFifth(t *testing.T) {
 	c.must(c.Signal(leader, syscall.SIGSTOP))
 	c.kill(others...)
 	c.start(others...)
+	c.followAdvice(others[0], "waiting for n"+itoa(leader)+" ("+c.addr(leader)+"):", others...)
 	c.fencesRose(fences)
 	c.must(c.Signal(leader, syscall.SIGCONT))
 	wantKept()
@@ -536,6 +537,7 @@ func TestADamagedFolderCountsAsEmpty(t *testing.T) {
 	c.kill(0, 1, 2)
 	c.must(os.WriteFile(filepath.Join(c.Nodes()[1].Dir, "node.json"), []byte(`{"cluster": {"id`), 0o600))
 	c.start(0, 1, 2)
+	c.followAdvice(0, "are empty", 0, 1, 2)
 	wantKept()
 	if copies, _ := filepath.Glob(filepath.Join(c.Nodes()[1].Dir, "node.json.damaged-*")); len(copies) != 1 {
 		t.Errorf("the file may have been another program's, and its copies are %q", copies)

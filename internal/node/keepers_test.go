@@ -3,6 +3,8 @@ package node_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +32,38 @@ func (c cluster) awaitKeepers(via int, want string) {
 		slices.SortFunc(names, record.CompareNames)
 		return !s.Keepers.Changing() && strings.Join(names, " ") == want
 	})
+}
+
+// followAdvice is waitsFor, and then runs the command that the status gives once all the idle nodes answer.
+func (c cluster) followAdvice(via int, text string, idle ...int) {
+	c.Helper()
+	c.waitsFor(via, text, idle...)
+	var command []string
+	c.eventually("the status gives a command", func() bool {
+		s, _ := c.admin.Status(c.Context(), c.addr(via))
+		command = regexp.MustCompile(`"rowlock (recover [\d.: ]+(--stopped [^"]+)?)"`).FindStringSubmatch(s.Problem)
+		return command != nil && !slices.ContainsFunc(idle, func(i int) bool { return strings.Contains(command[2], c.addr(i)) })
+	})
+	c.command(strings.Fields(command[1])...)
+}
+
+func TestFourOldFoldersWaitForTheKeeperThatHasTheGoodOne(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2), c.copyDisk(3)}
+	wantKept := c.makeHistory(3)
+	c.eventually("n4 has saved the setting", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(c.Nodes()[4].Dir, "node.json"))
+		return strings.Contains(string(saved), `"budget": 70`)
+	})
+	c.kill(everyNode(5)...)
+	for _, restore := range goBack {
+		restore()
+	}
+	c.start(0, 1, 2, 3)
+	c.waitsFor(0, "waiting for n4", 0, 1, 2)
+	c.start(4)
+	wantKept()
 }
 
 // As on Kubernetes, where the owners come back with empty folders.
@@ -84,14 +118,14 @@ func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {
 	wantKept()
 }
 
-// n0 has missed its replacement. Its folder and one old one would be two of the three keepers.
+// n0 has missed its replacement. Its folder and two old ones would be all the keepers.
 func TestOneOfThreeKeepersIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Shards: 3})
 	c.kill(0)
 	p := c.newProcess().run("--cluster", c.ClusterName(), "--name", "n3", "--join", c.addr(1))
 	giveUp := "give-up --addr " + c.addr(1) + " "
-	localtest.WantMistake(t, giveUp+"n0", "move-coordinator")
+	localtest.WantMistake(t, giveUp+"n2", "still answers")
 	c.eventually("n3 has joined", func() bool { return c.admin.Ready(t.Context(), p.addr) == nil })
 	out, err := exec.Command(localtest.Binary(t), "move-coordinator", "--addr", c.addr(1), "n0", p.addr).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), `run "rowlock give-up n0"`) {
@@ -127,4 +161,16 @@ func TestANodeThatIsGivenAWholeIDBelongsToNoOther(t *testing.T) {
 	})
 	p.kill()
 	p.run("--cluster", next.Cluster).awaitReady(2)
+}
+
+// Its only live seed comes after a comma and a space.
+func TestANodeThatMissedAForcedRecoveryTakesTheNewID(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Shards: 1})
+	p := c.newProcess().run("--cluster", c.status().Cluster, "--scratch", "--join", c.addr(0))
+	p.awaitReady(3)
+	p.kill()
+	c.lose(0)
+	next := c.recoverVia(1, onto(c.addr(1), "n0"))
+	p.run("--cluster", next.Cluster, "--scratch", "--join", c.addr(0)+", "+c.addr(1)).awaitReady(2)
 }

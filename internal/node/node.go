@@ -137,9 +137,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 		return nil, err
 	}
 	if successor := unsaved.Swap(nil); successor != nil {
-		if saved = *successor; cfg.pinned() != "" {
-			return nil, errOtherID(cfg, saved.Cluster.ID)
-		}
+		saved = *successor
 	}
 	disk := saved.Disk
 	backup, err := readBackup(cfg.Dir, disk.Cluster)
@@ -162,6 +160,9 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 		Store: n.store, Disk: disk, Save: n.save, Replaced: n.followUnsaved, Promised: n.stopGranting,
 		Survey: n.greeter.Survey, Ask: n.network.peers.Take, Canvass: n.greeter.Canvass, Scratch: cfg.Scratch, Seeds: cfg.Join, Log: n.log})
 	n.greeter.Supervisor = n.supervisor
+	if err := n.checkPin(ctx); err != nil {
+		return nil, err
+	}
 	n.epochs.sawOnDisk(disk.Checkpoint, saved.Earlier)
 	n.earlier = append(slices.Concat(earlier, saved.Earlier), disk.Checkpoint)
 	n.detector = n.newDetector()

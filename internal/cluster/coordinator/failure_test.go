@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -178,4 +179,19 @@ func TestACoordinatorWithAFullDiskActsOnWhatItHears(t *testing.T) {
 			t.Errorf("epochs begin above %d, and %d was used", floor, later.Epoch)
 		}
 	})
+}
+
+func TestAMemberWhoseWritesHangDoesNotCountAsAVoter(t *testing.T) {
+	t.Parallel()
+	rigs := voters(t, 3)
+	r := rigs[2]
+	tx := r.member.Load().Server.Backend().BatchTx()
+	tx.LockOutsideApply()
+	mend := sync.OnceFunc(tx.Unlock)
+	defer mend()
+	_, err := store.KV(connect(t, rigs[0].member.Load())).Put(t.Context(), "key", "")
+	must(t, err)
+	stepUntil(t, "it says that it has no vote", func() bool { return !r.Votes() && !r.Report().Serves() })
+	mend()
+	stepUntil(t, "it votes again", func() bool { return r.Votes() && r.Report().Serves() })
 }

@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -49,6 +50,7 @@ type member struct {
 	outdated clock.Time // since when there have been others
 	caughtUp clock.Time // since when it has had a leader, and has listed itself
 	restarts int
+	stuck    atomic.Bool         // it names a leader, and cannot read through the quorum
 	founding *placement.Founding // what it has yet to write, if it began its group
 }
 
@@ -142,6 +144,7 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 		return nil, m.err()
 	}
 	m.ports = openPorts(m.Server)
+	go m.probe()
 	if newGroup != "" && len(peers) == 1 {
 		m.electItself()
 	}

@@ -85,8 +85,8 @@ func PlanRecovery(r Recovery, latest record.Checkpoint, states []State, maker st
 	}
 	consulted := record.Union(r.Coordinators, Consulted(latest, states))
 	parties := only(states, func(s State) bool { return record.Among(consulted, s.Node.Addr) })
-	p, forced := newPlan(latest, parties), checkKeepers(latest, parties) != nil
-	p.stopped = silent(record.Union(latest.Coordinators.All(), p.Earlier), parties)
+	p, forced := newPlan(latest, parties), !hasFolders(latest, parties)
+	p.stopped = silent(record.Union(latest.Coordinators.All(), awaited(latest, parties), p.Earlier), parties)
 	if forced {
 		p.stopped = silent(consulted, parties)
 	}
@@ -108,6 +108,7 @@ func PlanRecovery(r Recovery, latest record.Checkpoint, states []State, maker st
 	// The version stays, or by rule 11 the record of a recovery that has failed could outrank a later group's.
 	next.Coordinators = record.Coordinators{Version: next.Coordinators.Version, Nodes: r.Coordinators}
 	next.Seating, next.Cluster.Expect = next.Seating.Naming(r.Coordinators), 0
+	next.Cluster.ZeroHour = 0 // or the hours would take a year to catch up with the epochs that it skips
 	p.First, p.needed = next, r.Coordinators
 	p.startGroup(maker, parties)
 	return p, err
@@ -144,7 +145,7 @@ func (r Recovery) checkStopped(away, consulted []record.Node, forced bool) error
 			"Stop any other node that is out of reach too, since these folders may not know of it",
 			describe(away...))
 	}
-	return fmt.Errorf("there is no answer from %s, where a coordinator may still serve out of reach: "+
+	return fmt.Errorf("there is no answer from %s, where the cluster may still serve out of reach: "+
 		"make sure that each has stopped, and name it with --stopped", describe(away...))
 }
 

@@ -190,15 +190,15 @@ func planStart(self State, states []State) Decision {
 // awaitSilent tells an operator whom the coordinators wait for. If enough answer, it is only for what they are busy with.
 func awaitSilent(c record.Checkpoint, states []State, busy string) Decision {
 	list := c.Coordinators
-	if away := silent(list.All(), states); hasEnded(list, away, nil) || hasEnded(list, away, states) && checkKeepers(c, states) == nil {
-		return because(Wait, "etcd has no leader yet: waiting for %s", busy)
+	away, lacksKeepers := silent(list.All(), states), checkKeepers(c, states)
+	switch {
+	case !hasEnded(list, away, states):
+		return because(Wait, "waiting for %s: start the node at each address, or if that cannot be done and they have stopped for good, run %q",
+			describe(record.Union(silent(list.Nodes, states), awaited(c, states))...), recoverCommand(c, states))
+	case lacksKeepers != nil && !slices.ContainsFunc(states, State.Serves): // beside one that serves, no keeper was asked
+		return because(Wait, "%v", lacksKeepers)
 	}
-	whom := describe(silent(list.Nodes, states)...)
-	if mayOmit(list) > 0 {
-		whom = "all but one of " + whom
-	}
-	return because(Wait, "waiting for %s: start the node at each address, if need be with an empty folder, "+
-		"or if that cannot be done and they have stopped for good, run \"rowlock recover\"", whom)
+	return because(Wait, "etcd has no leader yet: waiting for %s", busy)
 }
 
 // whileAccepted tries to start its member for as long as the others may be counting on that. If they serve without it, it can join them.

@@ -53,19 +53,23 @@ func takeAll(round Round, states []State) (took []State) {
 
 func TestWhenTheCoordinatorsStartAfterAFullStop(t *testing.T) {
 	for disks, waitsFor := range map[string]string{
-		"g": "", "ggg": "", "ogg": "", "egg": "", "gggg-": "", "-oggg": "", "egggg": "", "eee gggggggggggg": "", "ggg gggggg------": "",
+		"g": "", "ggg": "", "ogg": "", "oog": "", "oooog": "", "egggg": "", "eee gggggggggggg": "", "ooo ooooooooooog": "",
 		"e":                "are empty",
+		"egg":              "those of a are empty",
 		"eeg":              "those of a, b are empty",
 		"eegg-":            "those of a, b are empty",
 		"eeggg":            "those of a, b are empty",
-		"eggg-":            "waiting for e: 4 of the 5 keepers",
-		"ooo --":           "waiting for d, e: 4 of the 5 keepers",
-		"g g-":             "waiting for c: 3 of the 3 keepers",
-		"ooo ooooo-------": "9 of the 15 keepers",
+		"eggg-":            "waiting for e:",
+		"oooo-":            "waiting for e:",
+		"-oggg":            "waiting for a:",
+		"ooo --":           "waiting for d, e:",
+		"g g-":             "waiting for c:",
+		"ooo ooooo-------": "waiting for i, j, k, l, m, n, o:",
+		"ooo ooooooooooo-": "waiting for o:",
 		"gg-":              "waiting for c:",
 		"og-":              "waiting for c:",
 		"g--":              "waiting for b, c:",
-		"ggg--":            "waiting for all but one of d, e:",
+		"ggg--":            "waiting for d, e:",
 	} {
 		states := coordinators(disks)
 		// However long they wait, a silent node may be serving out of reach.
@@ -124,7 +128,7 @@ func TestNoPlanGoesOnWithAPartyThatHasChanged(t *testing.T) {
 		"has saved an epoch":   func(s State) State { s.Disk.Epoch++; return s },
 		"has promised another": func(s State) State { s.Disk.Promised = 8; return s },
 	} {
-		states := coordinators("gggg-")
+		states := survive(coordinators("gggg-"), 0, 1, 2)
 		promise := decide(states, 0).Plan.Rounds()[0]
 		states[3] = change(states[3])
 		if err := promise.Enough(takeAll(promise, states)); (err == nil) != (name == "unchanged") {
@@ -189,7 +193,7 @@ func TestAGenerationIsAboveEveryPlanThatWasAccepted(t *testing.T) {
 			states[i] = s.Stop(s.Attempt + "'")
 		}
 	}
-	if plan := decide(states[:4], 0).Plan; plan.Generation <= states[4].Disk.Cluster.Generation {
+	if plan := decide(survive(states[:4], 0, 1, 2), 0).Plan; plan.Generation <= states[4].Disk.Cluster.Generation {
 		t.Errorf("generation %d follows %d", plan.Generation, states[4].Disk.Cluster.Generation)
 	}
 }
@@ -212,6 +216,7 @@ func moving(t *testing.T) (states []State, before record.Checkpoint) {
 // The old coordinator and any one other may be the group's only voters.
 func TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator(t *testing.T) {
 	states, _ := moving(t)
+	survive(states, 0, 1, 2, 3)
 	for silent, want := range map[int]Action{1: Wait, 2: Propose, 3: Wait} {
 		if d := decide(slices.Delete(slices.Clone(states), silent, silent+1), time.Hour); d.Action != want {
 			t.Errorf("without %s: got %+v", states[silent].Node.Name, d)
@@ -221,10 +226,10 @@ func TestAPlanDuringAMoveLeavesOutOnlyTheOldCoordinator(t *testing.T) {
 
 // The two may be a majority of the voters.
 func TestAPlanLeavesOutNoTwoOnTheWayBetweenThreeSeatsAndFive(t *testing.T) {
-	if d := decide(survive(coordinators("gg-- ggg"), 0, 1), time.Hour); d.Action != Wait {
+	if d := decide(survive(coordinators("gg-- ggg"), 0, 1, 2, 3, 4), time.Hour); d.Action != Wait {
 		t.Errorf("with four seats: got %+v", d)
 	}
-	states := survive(coordinators("gg--g gg"), 0, 1)
+	states := survive(coordinators("gg--g gg"), 0, 1, 3, 4)
 	for i := range states {
 		states[i].Disk.Coordinators.Move.To = states[2].Node
 	}
@@ -310,7 +315,7 @@ func TestAMemberStaysForAsLongAsItsQuorumMayReturn(t *testing.T) {
 func TestAPlanNeedsAMajorityThatCanSaveIt(t *testing.T) {
 	for disks, mayBeFull := range map[string]int{"ggg": 1, "gggg-": 1, "ggggg": 2} {
 		for full := range mayBeFull + 2 {
-			states := coordinators(disks)
+			states := survive(coordinators(disks), 0, 1, 2)
 			promise := decide(states, 0).Plan.Rounds()[0]
 			took := takeAll(promise, states)
 			for i := range full {
@@ -343,10 +348,12 @@ func TestWhenARecoveryIsForced(t *testing.T) {
 		forced         bool
 		refusal        string
 	}{
-		{"g-- gggg-", "b c", false, ""},
-		{"g-- gggg-", "b", false, "no answer from c,"},
+		{"g-- gggg-", "b c h", false, ""},
+		{"g-- gggg-", "b c", false, "no answer from h,"},
+		{"g-- gggg-", "b h", false, "no answer from c,"},
 		{"g-- ggg--", "b c", true, "may still serve at g, h:"},
 		{"g-- ggg--", "b c g h", true, ""},
+		{"gge", "", false, ""},
 		{"gee", "", true, ""},
 		{"gg-", "", true, "may still serve at c:"},
 	} {
@@ -405,9 +412,9 @@ func TestAGroupFromBeforeAMoveGivesWayAndStartsAgainWithTheNewcomer(t *testing.T
 	}
 }
 
-// Of five voters, a is silent, and b and c have restarted. Only a plan can do without a, and that needs d and e to stop.
+// Of five voters, a is silent, b has restarted, and c has lost its member. Only a plan can do without a, and that needs d and e to stop.
 func TestTheLastTwoMembersOfFiveStopWaitingForASilentThird(t *testing.T) {
-	states := coordinators("ggggg")
+	states := survive(coordinators("ggggg"), 2, 3, 4)
 	var voters []Voter
 	for _, s := range states {
 		voters = append(voters, s.Voter())

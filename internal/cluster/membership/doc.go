@@ -24,7 +24,7 @@
 //     Each of their processes must have caught up, unless the record is a group's first.
 //     A read through a serving group fills a folder, and lifts the promises made before the read. Hearsay does neither.
 //     A setting is acknowledged only once it is saved, and an owner opens no epoch more than record.EpochMargin above a saved one.
-//  4. A Steward adds keepers while there is room, and drops one that has been silent for a minute, unless that is a coordinator.
+//  4. A Steward adds keepers while there is room, and drops one that is stopping, or has been silent for a minute, unless that is a coordinator.
 //     Until a change is saved, the record has both lists. Of a list of three, all must have saved it, or be given up by an operator.
 //  5. A cluster's only coordinator is never moved. It may be the only keeper, and no disk of its own could tell it that it had been.
 //  6. A move replaces, adds or removes one seat. No member is added or removed for it, nor is it finished, until it is saved, and a majority
@@ -34,11 +34,12 @@
 //     Its parties are idle: all the coordinators, or four of five, or during a move all but the one that leaves or else is added;
 //     and a Quorum of each list of keepers, with filled folders. Outside a move, any minority may be left out if as many parties are survivors:
 //     processes that have voted, and know that their address still has a voter. Every coordinator has one in the new group, if need be a dead one.
-//     Of three keepers one may be empty. A party accepts if its attempt is the same, it has nothing that the plan
+//     Every keeper that has not been given up is a party, unless half of its list vouch: they are parties, and have caught up in this process.
+//     A party accepts if its attempt is the same, it has nothing that the plan
 //     lacks, and it has promised less. It then stops granting leases, and saves its promise, as a majority of the keepers must.
-//     No member starts before the group's first record is saved. Its epochs begin record.EpochMargin above that record's.
-//  8. A recovery is rule 7 with other coordinators. An operator's word that the silent ones have stopped stands in for their being idle.
-//     Without the keepers' quorum it is forced: every silent keeper must be given up for good, and it founds a successor with a new ID.
+//     No member starts before the group's first record is saved. Its epochs begin at least record.EpochMargin above that record's.
+//  8. A recovery is rule 7 with other coordinators. An operator's word that the silent ones have stopped stands in for their answers.
+//     Of three keepers one may then be empty. Otherwise, without a Quorum it is forced: every silent keeper must be given up for good, and it founds a successor with a new ID.
 //  9. An init's parties are the named nodes and all their seeds, and each must be empty. To found a cluster, every party must save its
 //     promise, which names the founders. One of those then adopts the cluster, unless it has promised more since, and the rest follow.
 //     A later plan that meets such a promise needs the founders as parties, or given up.
@@ -50,7 +51,7 @@
 //     and three where three could. It replaces one that is gone, or does not vote. It spreads them so that no zone or machine
 //     has a majority, and beyond that goes by the operator's preference. The newcomer finishes its move once it votes.
 //     The steward finishes one that has no newcomer, or has lost it, while a majority of the new list vote.
-//  13. A coordinator that stops by choice, and so ends its group, hands over if too few keepers run for a Quorum. The parties are enough
+//  13. A coordinator that stops by choice, and so ends its group, hands over if too few keepers would run for rule 7. The parties are enough
 //     coordinators for rule 7, and a majority of each list of keepers, all idle, caught up in this process, and bound by no promise.
 //     They promise, and the others take its record, and remember that as witnesses. While every witness does, a plan needs only a majority of the keepers.
 //     A witness forgets once it promises any other plan, or saves that one's first record, as each must before its group starts.
@@ -59,7 +60,9 @@
 //
 // # Nothing that was saved is lost
 //
-// A plan's keepers share two folders with any majority, and at most one is bad. Each either had the saved record when it accepted,
+// A plan meets every majority in a keeper that has forgotten nothing. If half of the list vouch, one of those is in it, whatever the folders.
+// Otherwise all of that majority are parties, and one good folder is enough. A Quorum has two of its folders filled, so one old folder
+// is harmless however many are empty. That keeper either had the saved record when it accepted,
 // and so the plan has it, or had promised first, and then did not count. A promise is lifted only by a group that served after it was made,
 // and the next section shows that its plan can then never succeed. So a plan has every saved setting, epoch and list, and no earlier
 // generation saves again. A plan by an old list of keepers meets the record that began to change it, and so goes by the new one too.
@@ -69,8 +72,8 @@
 // It cannot have counted afterwards: this process had promised, and the next has no group to catch up with.
 // The next group's plan shares two keepers with the hand-over, so one is a witness, and forgets it.
 //
-// Three keepers count an empty folder as their one bad folder. But a former keeper's may be emptied at any time, and that is why all
-// three must hear of a change: otherwise one old folder, one that was away and one that was emptied would look like a cluster.
+// Fewer than half cannot vouch, since a process that was cut off has missed as much as an old folder. So has a keeper that was dropped
+// while it was away. That is why all of three must hear of a change: otherwise it and two old folders would look like a cluster.
 //
 // # There is one group at a time
 //
@@ -100,7 +103,7 @@
 //
 // # A second group gives way
 //
-// Enough old folders, out of reach of all that knows better, see just what they would after a power loss on the day of the copies.
+// Keepers whose folders are all old, out of reach of all that knows better, see just what they would after a power loss on the day of the copies.
 // They must start then, so they start now. If coordinators have been moved since, their group can have the higher generation, but its
 // list is from before a finished move. By rule 6 that never holds for a later group of the same history. So rule 11 ends that group once
 // it meets the real one, and never ends the real one. The exception is a second group that has made as many moves, by rule 12 or

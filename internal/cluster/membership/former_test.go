@@ -9,7 +9,7 @@ import (
 )
 
 // TestFormerCoordinatorsReturn is TestSeededSchedules with an ending that chance would hardly find. Coordinators are moved, often
-// while one is away. Then those of an earlier list start again, cut off from the rest, and any that has been replaced may have been emptied.
+// while one is away. Then those of an earlier list start again, cut off from the rest, and any may have been emptied.
 // There is a second group only if as many folders are out of date as the assumptions rule out. It must then give way once the partition has healed.
 func TestFormerCoordinatorsReturn(t *testing.T) {
 	search(t, *seeds/3, 0, (*world).runWithFormerCoordinators)
@@ -141,12 +141,12 @@ func (w *world) bringBack(past pastList) (known int) {
 			continue
 		}
 		w.cutOff(m, side)
-		switch replaced := !present.Keepers.Has(m.Node.Addr); {
+		switch {
 		case slices.Contains(present.Keepers.GivenUp, m.Node.Addr):
 		case m.Node.Addr == one.Addr || many && w.IntN(4) > 0:
 			m.Disk = past.copies[m]
 			old++
-		case (replaced || len(present.Keepers.Nodes) > 3 && len(present.Keepers.Old) != 3) && m.Disk.Keepers.Version > past.keepers.Version && w.IntN(4) > 0:
+		case m.Disk.Keepers.Version > past.keepers.Version && w.IntN(4) > 0:
 			m.Disk, w.emptied = Disk{}, true
 		}
 		w.trace("%v %s returns with generation %d, list %d", w.now, m.Node.Name, m.Disk.Cluster.Generation, m.Disk.Coordinators.Version)
@@ -156,16 +156,15 @@ func (w *world) bringBack(past pastList) (known int) {
 	return known
 }
 
-// couldStartFromOldFolders counts as the documents do: 2 of 3 keepers, 4 of 5, and so on, those that have been away among them.
+// couldStartFromOldFolders counts as the documents do: every keeper that was not given up is on that side, and none knows better.
 func (w *world) couldStartFromOldFolders(side []record.Node, past pastList) bool {
 	return slices.ContainsFunc(side, func(n record.Node) bool {
 		c := w.at(n.Addr).Disk.Checkpoint
 		return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
-			old := slices.DeleteFunc(slices.Clone(list), func(k record.Node) bool {
-				d := w.at(k.Addr).Disk
-				return !record.Among(side, k.Addr) || !d.Filled || d.Coordinators.Version > past.Version+2
+			return len(list) > 0 && !slices.ContainsFunc(list, func(k record.Node) bool {
+				knowsBetter := w.at(k.Addr).Disk.Coordinators.Version > past.Version+2
+				return !slices.Contains(c.Keepers.GivenUp, k.Addr) && (!record.Among(side, k.Addr) || knowsBetter)
 			})
-			return len(old) >= map[int]int{3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 5}[len(list)] && len(list) > 0
 		})
 	})
 }

@@ -37,6 +37,6 @@ func (w *world) runWithFullDisks() {
 		m.full = false
 	}
 	if !w.anyDisks && !w.emptied {
-		w.runUntil("it has not healed", w.whole)
+		w.heals(w.whole)
 	}
 }

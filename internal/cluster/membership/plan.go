@@ -83,6 +83,11 @@ func (p *Plan) startGroup(maker string, parties []State) {
 		c.Cluster.Floor += record.EpochMargin
 		c.Cluster.Expect = 0 // some of the nodes that founded the cluster may be gone by now
 	}
+	var hour int64
+	for _, s := range parties {
+		hour = max(hour, s.Hour)
+	}
+	c.Cluster = c.Cluster.KeepPace(hour)
 	c.Cluster.Ancestors, c.Changes = c.Bequeath()
 	c.Cluster.Group, c.Cluster.Generation, c.Revision = fmt.Sprintf("%s/%s-%d", c.Cluster.ID, maker, p.Generation), p.Generation, 0
 	p.First = c
@@ -174,13 +179,15 @@ func (p *Plan) checkPromises(took []State) error {
 		return fmt.Errorf("%s %w, so mend or stop that first", describe(without(except(nodes, took, hasSaved), silent(nodes, took))...), ErrUnwritable)
 	}
 	left := without(silent(p.From.Coordinators.All(), took), p.stopped)
+	filled := only(took, func(s State) bool { return s.Disk.isFilledFor(p.From) }) // no other can save the first record
+	hasKeepers := hasFolders(p.From, took) && len(without(awaited(p.From, took), p.stopped)) == 0
 	switch {
 	case p.Founding != nil && count(p.needed, took, hasSaved) < len(p.needed):
 		return unsaved(p.needed)
 	case p.Founding != nil:
-	case !hasEnded(p.From.Coordinators, left, took) || p.Handover == nil && checkKeepers(p.From, took) != nil:
+	case !hasEnded(p.From.Coordinators, left, took) || p.Handover == nil && !hasKeepers:
 		return fmt.Errorf("%w: too few have agreed to start etcd afresh", ErrChanged)
-	case !byMajorities(p.From.Keepers, took, hasSaved):
+	case !byMajorities(p.From.Keepers, filled, hasSaved):
 		return unsaved(p.From.Keepers.All())
 	}
 	return nil

@@ -21,22 +21,25 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
 	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace",
-		"away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "minority": "RestartsBesideASilentMinority"}
+		"away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "folders": "OneGoodFolder", "minority": "RestartsBesideASilentMinority"}
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
-	first := map[string]int{"a bare majority of the coordinators starts": 1018, "the only coordinator is moved": 2912, "a steward ends a move that is not saved": 398,
+	first := map[string]int{"one of three folders may be empty": 1964, "the only coordinator is moved": 2912, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
-		"an init that has been superseded takes effect":       976, "empty folders count among more than three": 6180, "a bare majority of the keepers starts": 6180}
+		"an init that has been superseded takes effect":       976, "a bare majority of the keepers starts": 1964}
 	for _, bug := range []struct{ name, file, old, new, want string }{
-		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "two groups"},
+		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "TestAPlanLeavesOutAsManyAsHaveSurvived"},
 		{"a restarted coordinator counts as a survivor", "quorum.go", "s.Seated != 0 && s.Seated == list.Version", "true", "TestAPlanLeavesOutAsManyAsHaveSurvived"},
 		{"the absent have no voters", "plan.go", `p.Voters = append(p.Voters, Voter{n.Peer, fmt.Sprint("absent", i)})`, "_ = i", "minority: two groups"},
 		{"an old folder takes part in a hand-over", "handover.go", "s.HasRead && s.Disk.Counts()", "s.Disk.Counts()", "TestAHandoverNeedsProcessesThatHaveCaughtUp"},
 		{"a hand-over outlasts another plan", "plan.go", "p.Handover == nil || !p.Handover.isWith(s)", "false", "TestAHandoverEndsOnceAnotherGroupMayStart"},
-		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "former: two groups"},
-		{"empty folders count among more than three", "quorum.go", "if len(list) == 3 {\n\t\t\tfilled = 2", "if len(list) >= 3 {\n\t\t\tfilled = 2", "former: two groups"},
+		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "fences fall|setting is lost"},
+		{"empty folders count", "disk.go", "return d.Filled && d.Cluster.ID ==", "return d.Cluster.ID ==", "former: two groups"},
+		{"a start waits for no silent keeper", "quorum.go", "2*count(list, states, vouches) < len(list)", "count(list, states, vouches) < 0", "folders: two groups|fences fall|setting is lost"},
+		{"one process vouches for all", "quorum.go", "2*count(list, states, vouches) < len(list)", "count(list, states, vouches) < 1", "folders: two groups|fences fall|setting is lost"},
+		{"one of three folders may be empty", "quorum.go", "min((keepers+1)/2+1, keepers)", "min((keepers+1)/2+1, max(keepers-1, 1))", "fences fall|setting is lost"},
 		{"a minority saves", "quorum.go", "<= len(list)/2", "< len(list)/2", "fences fall|setting is lost"},
 		{"the new keepers alone save a change of keepers", "../record/keepers.go", "{k.Nodes, k.Old}", "{k.Nodes}", "TestAChangeOfKeepersTakesMajoritiesOfBothListsAndAllOfThree"},
-		{"two of three keepers change the keepers", "steward.go", "len(list) == 3 &&", "false &&", "former: two groups"},
+		{"two of three keepers change the keepers", "steward.go", "len(list) == 3 &&", "false &&", "TestAChangeOfKeepersTakesMajoritiesOfBothListsAndAllOfThree"},
 		{"a folder counts under a list that it has left", "quorum.go", "d.Keepers.Version == c", "d.Keepers.Version >= c", "TestAFolderCountsOnlyUnderItsOwnListOfKeepers"},
 		{"a keeper saves below its promise", "disk.go", "d.Filled && d.Promised <= max(d.Cluster.Generation, d.Lifted)", "d.Filled", "TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup"},
 		{"a read from before a promise lifts it", "state.go", "before.generation()", "s.Disk.generation()", "TestAKeeperThatHasPromisedSavesNothingForAnEarlierGroup"},
@@ -44,13 +47,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a party accepts though its attempt has changed", "plan.go", ":= sameAttempt && s.Phase == Idle &&", ":= s.Phase == Idle &&", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
 		{"a party accepts though its folder has changed", "plan.go", " && p.covers(s.Known())", "", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
 		{"a group starts before its first record is saved", "plan.go", "if !isKept(p.First, took) {", "if false {", "TestNoMemberStartsBeforeAMajorityHaveSavedItsFirstRecord"},
-		{"a plan starts that only one party has saved", "plan.go", "case !byMajorities(p.From.Keepers, took, hasSaved):", "case false:", "TestAPlanNeedsAMajorityThatCanSaveIt"},
-		{"a party that cannot write holds the others up", "plan.go", "case !byMajorities(p.From.Keepers, took, hasSaved):", "case count(p.From.Keepers.All(), took, hasSaved) < len(took):", "TestFullDisks"},
+		{"a plan starts that only one party has saved", "plan.go", "case !byMajorities(p.From.Keepers, filled, hasSaved):", "case len(filled) == 0:", "TestAPlanNeedsAMajorityThatCanSaveIt"},
+		{"a party that cannot write holds the others up", "plan.go", "case !byMajorities(p.From.Keepers, filled, hasSaved):", "case count(p.From.Keepers.All(), took, hasSaved) < len(filled):", "TestFullDisks"},
 		{"the first party's checkpoint is taken", "disk.go", "(c.After(d.Checkpoint) ||", "(c.Cluster.Generation > d.Cluster.Generation ||", "TestNoPlanGoesOnWithAPartyThatHasChanged"},
 		{"no epochs are skipped", "plan.go", "c.Cluster.Floor += record.EpochMargin", "", "fences fall"},
-		{"a recovery needs no quorum of keepers", "commands.go", "checkKeepers(latest, parties) != nil", "false", "TestWhenARecoveryIsForced"},
-		{"a recovery leaves out a silent coordinator", "commands.go", "silent(record.Union(latest.Coordinators.All(), p.Earlier), parties)", "nil", "TestWhenARecoveryIsForced"},
-		{"a forced recovery leaves out a silent keeper", "commands.go", "p.stopped = silent(consulted, parties)", "", "forced: two groups"},
+		{"a recovery needs no quorum of keepers", "commands.go", "!hasFolders(latest, parties)", "false", "TestWhenARecoveryIsForced"},
+		{"a recovery leaves out a silent coordinator", "commands.go", "silent(record.Union(latest.Coordinators.All(), awaited(latest, parties), p.Earlier), parties)", "nil", "TestWhenARecoveryIsForced"},
+		{"a forced recovery leaves out a silent keeper", "commands.go", "silent(consulted, parties)", "silent(record.Union(latest.Coordinators.All(), p.Earlier), parties)", "forced: two groups"},
 		{"a forced recovery forgets one that has failed", "plan.go", "s.Disk.Founding = p.Founding", "s.Disk.Founding = &Founding{ID: p.Founding.ID, Generation: p.Generation}", "forced: two groups"},
 		{"an init goes on beside a silent seed", "commands.go", "answer, ok := answers[seed]\n\t\t\tif !ok {", "answer, ok := answers[seed]\n\t\t\tif !ok {\ncontinue", "init: two clusters"},
 		{"an init forgets one that has failed", "plan.go", "s.Disk.Founding = p.Founding", "s.Disk.Founding = &Founding{ID: p.Founding.ID, Generation: p.Generation}", "init: two clusters"},

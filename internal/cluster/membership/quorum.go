@@ -30,28 +30,65 @@ func isKept(c record.Checkpoint, states []State) bool {
 	return byMajorities(c.Keepers, states, func(s State) bool { return s.keeps(c) })
 }
 
-// Quorum is how many keepers of a list a plan needs: enough to share two folders with any majority.
+// Quorum is how many filled folders of a list of keepers a plan needs: enough to share two with any majority.
 func Quorum(keepers int) int { return min((keepers+1)/2+1, keepers) }
+
+// hasFolders reports whether a Quorum of each list of keepers have answered with filled folders, which makes up for one that is old.
+// If all of three answer, one may be empty. Only an operator may rely on that, so that the loss of a machine need not cost the cluster its ID.
+func hasFolders(c record.Checkpoint, states []State) bool {
+	return !slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
+		needed := Quorum(len(list))
+		if len(list) == 3 && len(silent(list, states)) == 0 {
+			needed = 2
+		}
+		return count(list, states, func(s State) bool { return s.Disk.isFilledFor(c) }) < needed
+	})
+}
+
+// awaited returns the silent keepers of which any one may have the only folder that is not old. A list has none if half of it
+// answer from processes that have caught up: one of those is in every majority, and a process forgets nothing.
+func awaited(c record.Checkpoint, states []State) (nodes []record.Node) {
+	vouches := func(s State) bool { return s.HasRead && s.Disk.isFilledFor(c) }
+	for _, list := range c.Keepers.Lists() {
+		if 2*count(list, states, vouches) < len(list) {
+			nodes = record.Union(nodes, silent(list, states))
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n record.Node) bool { return slices.Contains(c.Keepers.GivenUp, n.Addr) })
+}
 
 // checkKeepers is the keepers' half of rule 7.
 func checkKeepers(c record.Checkpoint, states []State) error {
-	isFilled := func(s State) bool { return s.Disk.isFilledFor(c) }
 	for _, list := range c.Keepers.Lists() {
-		needed, away := Quorum(len(list)), silent(list, states)
-		filled := needed
-		if len(list) == 3 {
-			filled = 2 // so that three coordinators outlive the loss of a machine
-		}
-		switch empty := except(list, states, isFilled); {
-		case len(list)-len(empty)+len(away) < filled:
-			return fmt.Errorf(`too few keepers have their data folders to be sure of the last epoch, for those of %s are empty: `+
-				`start them with their own folders, or run "rowlock recover"`, describe(without(empty, away)...))
-		case len(list)-len(away) < needed || len(list)-len(empty) < filled:
-			return fmt.Errorf(`waiting for %s: %d of the %d keepers must answer with their own data folders, so start those, `+
-				`or if they have stopped for good, run "rowlock recover"`, describe(away...), needed, len(list))
+		lost := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool {
+			s, answers := stateOf(n, states)
+			return s.Disk.isFilledFor(c) || !answers && !slices.Contains(c.Keepers.GivenUp, n.Addr)
+		})
+		if len(list)-len(lost) < Quorum(len(list)) {
+			return fmt.Errorf("too few keepers have their data folders to be sure of the last epoch, for those of %s are empty: "+
+				"start them with their own folders, or run %q", describe(lost...), recoverCommand(c, states))
 		}
 	}
+	if !hasFolders(c, states) || len(awaited(c, states)) > 0 {
+		return fmt.Errorf("waiting for %s: a silent keeper may have a later record than those that answer, so start each, "+
+			"or if they have stopped for good, run %q", describe(silent(c.Keepers.All(), states)...), recoverCommand(c, states))
+	}
 	return nil
+}
+
+// recoverCommand is what an operator types to go on without the silent. It has ADDR for a seat that no keeper in reach can take.
+func recoverCommand(c record.Checkpoint, states []State) string {
+	nodes := record.Union(c.Coordinators.All(), c.Keepers.All())
+	away := silent(nodes, states)
+	addrs, seats := record.Addrs(without(nodes, away)), min(len(c.Coordinators.Nodes), record.FewSeats)
+	if min(len(c.Coordinators.Nodes), len(addrs)) >= record.MostSeats {
+		seats = record.MostSeats
+	}
+	words := append(addrs, slices.Repeat([]string{"ADDR"}, seats)...)[:seats]
+	if len(away) > 0 {
+		words = append(words, "--stopped", strings.Join(record.Addrs(away), ","))
+	}
+	return "rowlock recover " + strings.Join(words, " ")
 }
 
 // hasEnded is the coordinators' half of rule 7: too few are left for a quorum, if only these may still have a member.

@@ -39,8 +39,7 @@ func (w *world) runWithOneSilent() {
 			w.boot(m)
 		}
 	}
-	w.runUntil("it has not healed", w.wholeAndQuiet)
-	if w.broken != "" {
+	if !w.heals(w.wholeAndQuiet) {
 		return
 	}
 	nodes := slices.Clone(w.live(w.machines[0]).holds.Coordinators.Nodes)

@@ -73,7 +73,7 @@ type machine struct {
 	since       time.Duration
 	next        func() // what its supervisor does next; nil between decisions
 	copies      []Disk
-	bad         bool // its folder is old, or one of three and empty, and has not caught up since
+	bad         bool // its folder is old, or was emptied and may come back old, and has not caught up since
 }
 
 func (m *machine) then(next func()) { m.next = next }
@@ -169,8 +169,20 @@ func (w *world) run() {
 		}
 	}
 	if *heal && !w.anyDisks && !w.emptied {
-		w.runUntil("it has not healed", w.whole)
+		w.heals(w.whole)
 	}
+}
+
+// heals fails unless the cluster does, or has lost its group while one of three keepers has an empty folder. Then it reports false.
+func (w *world) heals(isWhole func() bool) bool {
+	isEmpty := func(n record.Node) bool { return !w.at(n.Addr).Disk.Filled }
+	lacksOneOfThree := func(c record.Checkpoint) bool {
+		return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool { return len(list) == 3 && slices.ContainsFunc(list, isEmpty) })
+	}
+	w.runUntil("it has not healed", func() bool {
+		return isWhole() || len(w.able()) == 0 && slices.ContainsFunc(w.latest(), lacksOneOfThree)
+	})
+	return w.broken == "" && isWhole()
 }
 
 func (w *world) runUntil(problem string, holds func() bool) {
@@ -698,7 +710,7 @@ func (w *world) spoil(m *machine) {
 		m.Disk = pick(w, append(m.copies, Disk{}))
 	case fewest < 3 || w.size == 1 && m == w.machines[0]:
 		return
-	case empty && fewest > 3 && (!anotherIsEmpty && !anotherIsBad || w.IntN(4) == 0):
+	case empty && (!anotherIsEmpty && !anotherIsBad || w.IntN(4) == 0):
 		m.Disk, m.copies, w.emptied = Disk{}, nil, w.emptied || anotherIsEmpty || anotherIsBad
 	case anotherIsBad:
 		return

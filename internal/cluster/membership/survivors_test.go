@@ -131,15 +131,7 @@ func (w *world) cutOffAMinority(spared *machine) {
 			away = append(away, m.Node)
 		}
 	}
-	w.trace("%v %v are cut off", w.now, record.Addrs(away))
-	clear(w.cuts)
-	for _, a := range w.machines {
-		for _, b := range w.machines {
-			if record.Among(away, a.Node.Addr) != record.Among(away, b.Node.Addr) {
-				w.cuts[[2]*machine{a, b}] = w.now + time.Hour
-			}
-		}
-	}
+	w.split(away)
 }
 
 // survive marks the states at those places as processes that have voted in the last group.
@@ -159,8 +151,8 @@ func TestAPlanLeavesOutAsManyAsHaveSurvived(t *testing.T) {
 		survivors []int
 		want      Action
 	}{
-		{"go- g", []int{0}, Propose}, {"gg- g", nil, Wait}, {"gg-", []int{0}, Wait},
-		{"ggo-- g", []int{0, 1}, Propose}, {"ggg-- g", []int{0}, Wait}, {"ggg--", []int{0, 1}, Wait},
+		{"go- g", []int{0, 2}, Propose}, {"gg- ggg", []int{2, 3, 4}, Wait}, {"gg-", []int{0}, Wait},
+		{"ggo-- g", []int{0, 1, 3}, Propose}, {"ggg-- ggg", []int{0, 3, 4, 5}, Wait}, {"ggg--", []int{0, 1}, Wait},
 	} {
 		if d := decide(survive(coordinators(c.disks), c.survivors...), 0); d.Action != c.want {
 			t.Errorf("%+v: got %+v", c, d)

@@ -103,34 +103,48 @@ func ReadCheckpoint(ctx context.Context, s *store.Store, id string) (record.Chec
 
 // ChangeCoordinators replaces the list of coordinators, if it is still old. The outcome is learnt by reading.
 func ChangeCoordinators(ctx context.Context, s *store.Store, old, next record.Coordinators) error {
-	return changeFrom(ctx, s, put(coordinatorsKey, old), put(coordinatorsKey, next))
+	_, err := changeFrom(ctx, s, put(coordinatorsKey, old), put(coordinatorsKey, next))
+	return err
 }
 
 // FinishMove is ChangeCoordinators for the end of a move.
 func FinishMove(ctx context.Context, s *store.Store, old record.Coordinators, moved record.Moved) error {
-	return changeFrom(ctx, s, put(coordinatorsKey, old), put(coordinatorsKey, old.Finish()), put(movedKey, moved))
+	_, err := changeFrom(ctx, s, put(coordinatorsKey, old), put(coordinatorsKey, old.Finish()), put(movedKey, moved))
+	return err
 }
 
 // ChangeKeepers is ChangeCoordinators for the keepers.
 func ChangeKeepers(ctx context.Context, s *store.Store, old, next record.Keepers) error {
-	return changeFrom(ctx, s, put(keepersKey, old), put(keepersKey, next))
+	_, err := changeFrom(ctx, s, put(keepersKey, old), put(keepersKey, next))
+	return err
 }
 
 // ChangeSeating is ChangeCoordinators for the operator's preference.
-func ChangeSeating(ctx context.Context, s *store.Store, old, next record.Seating) error {
+func ChangeSeating(ctx context.Context, s *store.Store, old, next record.Seating) (store.Outcome, error) {
 	return changeFrom(ctx, s, put(seatingKey, old), put(seatingKey, next))
 }
 
 // changeFrom makes the writes if a record is still as old would write it.
-func changeFrom(ctx context.Context, s *store.Store, old clientv3.Op, writes ...clientv3.Op) error {
+func changeFrom(ctx context.Context, s *store.Store, old clientv3.Op, writes ...clientv3.Op) (store.Outcome, error) {
 	same := clientv3.Compare(clientv3.Value(string(old.KeyBytes())), "=", string(old.ValueBytes()))
-	_, err := s.Txn(ctx, []clientv3.Cmp{same}, append(writes, clientv3.OpPut(versionKey, "")))
-	return err
+	return s.Write(ctx, []clientv3.Cmp{same}, append(writes, clientv3.OpPut(versionKey, "")))
 }
+
+// ErrOvertaken is why an operator's change is not made a second time: that could undo a later one, which has been confirmed.
+var ErrOvertaken = errors.New("another change of the same setting came at the same time, and is in force: look at it, and repeat this one if it is still wanted")
 
 // ChangeTable applies change, which must be harmless to repeat, to one table's settings.
 func ChangeTable(ctx context.Context, s *store.Store, table string, change func(*record.Settings) error) error {
 	key, packKey := tablePrefix+table, tablePrefix+record.PackOf(table)
+	mayBeMade := false
+	once := func(settings *record.Settings) error {
+		before := *settings
+		err := change(settings)
+		if mayBeMade && *settings != before {
+			return ErrOvertaken
+		}
+		return err
+	}
 	for {
 		resp, err := s.Do(ctx, clientv3.OpGet(key), clientv3.OpGet(packKey))
 		if err != nil {
@@ -144,14 +158,16 @@ func ChangeTable(ctx context.Context, s *store.Store, table string, change func(
 				}
 			}
 		}
-		writes, err := rewriteTable(table, own, pack, change)
+		writes, err := rewriteTable(table, own, pack, once)
 		if err != nil {
 			return err
 		}
 		same := []clientv3.Cmp{unchanged(key, modified(resp, 0)), unchanged(packKey, modified(resp, 1))}
-		if resp, err = s.Txn(ctx, same, append(writes, clientv3.OpPut(versionKey, ""))); err != nil || resp.Succeeded {
+		outcome, err := s.Write(ctx, same, append(writes, clientv3.OpPut(versionKey, "")))
+		if err != nil || outcome == store.Applied {
 			return err
 		}
+		mayBeMade = mayBeMade || outcome == store.Unknown
 	}
 }
 

@@ -32,6 +32,7 @@ type Cluster struct {
 	Expect     int    `json:"expect"`     // no shard is placed before this many nodes have joined
 	Floor      uint64 `json:"floor"`      // every epoch is higher; 0 only if nothing came before this group
 
+	ZeroHour  int64   `json:"zero_hour,omitempty"` // when the floor that follows the time was 0: see KeepPace
 	Ancestors []Point `json:"ancestors,omitempty"` // where its history left each earlier group, the earliest first
 }
 
@@ -185,8 +186,10 @@ func (b Backup) Check() error {
 func (b Backup) Skip(epochs uint64, fence int64) (Backup, error) {
 	if b.Shards < 1 {
 		return b, errors.New("not a rowlock backup")
+	} else if fence < 0 {
+		return b, fmt.Errorf("--above-fence is %d, and no fence is below 0", fence)
 	}
-	b.Epoch = max(min(b.Epoch, wire.MaxEpoch), uint64(max(fence, 0))>>wire.FenceCountBits) + min(epochs, wire.MaxEpoch)
+	b.Epoch = max(min(b.Epoch, wire.MaxEpoch), uint64(fence)>>wire.FenceCountBits) + min(epochs, wire.MaxEpoch)
 	if b.Epoch >= wire.MaxEpoch {
 		return b, fmt.Errorf("epoch %d is past the last that fits in a fence, %d", b.Epoch, wire.MaxEpoch)
 	}

@@ -28,6 +28,9 @@ func TestARestoreSkipsPastTheMarginAndTheFence(t *testing.T) {
 	if got, err := b.Skip(100, 500<<43|9); err != nil || got.Epoch != 600 {
 		t.Errorf("by the fence: %d, %v", got.Epoch, err)
 	}
+	if _, err := b.Skip(100, -1); err == nil {
+		t.Error("a fence below 0 is ignored")
+	}
 	if _, err := b.Skip(1<<64-1, 0); err == nil {
 		t.Error("skipped past the last epoch")
 	}

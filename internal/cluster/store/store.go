@@ -173,6 +173,32 @@ func (s *Store) Txn(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op
 	})
 }
 
+// An Outcome is what became of a conditional write.
+type Outcome int
+
+// The outcomes.
+const (
+	Refused Outcome = iota // its conditions did not hold
+	Unknown                // they did not hold for one copy, which may be because another had taken effect
+	Applied
+)
+
+// Write is Txn for a change that must not be made again if it has taken effect.
+func (s *Store) Write(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op) (Outcome, error) {
+	var copies atomic.Int32
+	resp, err := Hedge(ctx, s, func(ctx context.Context, conn *grpc.ClientConn) (*clientv3.TxnResponse, error) {
+		copies.Add(1)
+		return KV(conn).Txn(ctx).If(when...).Then(then...).Commit()
+	})
+	switch {
+	case err == nil && resp.Succeeded:
+		return Applied, nil
+	case err == nil && copies.Load() == 1:
+		return Refused, nil
+	}
+	return Unknown, err
+}
+
 // Do runs ops as one linearizable step.
 func (s *Store) Do(ctx context.Context, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	return s.Txn(ctx, nil, ops)

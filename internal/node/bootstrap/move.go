@@ -56,7 +56,7 @@ func readSeats(ctx context.Context, readMap MapReader) (*store.Store, record.Che
 
 // prefer returns the node that the operator means by a name or an address, once the map has the preference.
 func prefer(ctx context.Context, word string, to record.Node, readMap MapReader) (from record.Node, _ error) {
-	for {
+	for outcome := store.Refused; ; {
 		etcd, present, members, err := readSeats(ctx, readMap)
 		if err != nil {
 			return from, err
@@ -68,8 +68,10 @@ func prefer(ctx context.Context, word string, to record.Node, readMap MapReader)
 		}
 		if present.Seating.Relieves(from.Addr) && present.Seating.Names(to.Addr) {
 			return from, nil
+		} else if outcome != store.Refused {
+			return from, placement.ErrOvertaken
 		}
-		if err := placement.ChangeSeating(ctx, etcd, present.Seating, present.Seating.Prefer(from, to)); err != nil {
+		if outcome, err = placement.ChangeSeating(ctx, etcd, present.Seating, present.Seating.Prefer(from, to)); err != nil {
 			return from, err
 		}
 	}
@@ -108,14 +110,16 @@ func (c Commands) SetSeating(ctx context.Context, r api.SetSeating, readMap MapR
 	if c.External() {
 		return record.Seating{}, errExternal
 	}
-	for {
+	for outcome := store.Refused; ; {
 		in, m, err := readMap(ctx)
 		if err != nil {
 			return record.Seating{}, err
 		} else if m.Seating.Auto == r.Auto {
 			return m.Seating, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
+		} else if outcome != store.Refused {
+			return m.Seating, placement.ErrOvertaken
 		}
-		if err := placement.ChangeSeating(ctx, in.Store(), m.Seating, record.Seating{Auto: r.Auto}.Naming(m.Coordinators.Nodes)); err != nil {
+		if outcome, err = placement.ChangeSeating(ctx, in.Store(), m.Seating, record.Seating{Auto: r.Auto}.Naming(m.Coordinators.Nodes)); err != nil {
 			return record.Seating{}, err
 		}
 	}
@@ -153,8 +157,6 @@ func (c Commands) silentKeepers(ctx context.Context, m *placement.Map, words []s
 			return nil, api.Invalid(err)
 		case i < 0:
 			return nil, api.Invalid(fmt.Errorf(`%s is not a keeper: "rowlock status" lists them`, word))
-		case m.Coordinators.Has(keepers[i].Addr):
-			return nil, api.Invalid(fmt.Errorf(`%s is a coordinator: replace it with "rowlock move-coordinator" first`, word))
 		default:
 			named = append(named, keepers[i])
 		}

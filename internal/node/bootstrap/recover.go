@@ -96,7 +96,7 @@ func (c Commands) survey(ctx context.Context, addrs []string) (s survey, _ error
 // checkMoment is the second half of rule 4. A node that has started since the operator looked has no member, unless there is another group.
 func checkMoment(r api.Recover, now api.Moment) error {
 	then, within := r.As, min(cmp.Or(time.Duration(r.WithinMs)*time.Millisecond, wordLasts), wordLasts)
-	const next = `nothing has changed, so look at "rowlock status", and repeat the command if it is still needed`
+	const next = `it goes no further, though an earlier try of it may yet take effect, so look at "rowlock status", and repeat the command if it is still needed`
 	switch {
 	case then.Process != now.Process:
 		return errors.New("the node has restarted since this command began, or its address leads to several nodes: " + next)

@@ -1,0 +1,15 @@
+# A space after a comma hid an address
+
+Ids: none (found later). State: fixed.
+
+**Found by** a model-run check from outside.
+
+**How it showed.** With `--etcd "a:1, b:2"`, or such a `join`, a node reached only the first address. Nothing showed until that one failed.
+
+**Cause.** The space became part of the host.
+
+**Fix.** Addresses are trimmed, as those of `--addr` are.
+
+**Cost.** None.
+
+**Test.** `TestANodeThatMissedAForcedRecoveryTakesTheNewID` in `internal/node`, whose only live seed follows a space.
