@@ -88,6 +88,7 @@ These entries were written for the present core.
 | [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
 | [pacing-a-pile](pacing-a-pile.md) | a replay follows the client's round trips, and standbys go by load |
 | [keepers](keepers.md) | up to 15 nodes hold the record, and every start, recovery and init needs their promises |
+| [old-folders](old-folders.md) | a start waits for every keeper unless half of them vouch, and epochs follow the time |
 | [seats](seats.md) | the cluster adds, replaces and removes its coordinators, and what that needed of the proof of leases |
 | [a-restart-beside-a-dead-minority](a-restart-beside-a-dead-minority.md) | survivors, a hand-over, and the crash that no protocol outlives |
 | [the-map-over-lease-links](the-map-over-lease-links.md) | only coordinators watch etcd, waking them cost more than answering, and slow ones get no extra work |

@@ -79,6 +79,15 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A coordinator whose disk hung counted as a voter](a-coordinator-whose-disk-hung-counted-as-a-voter.md) |
+|  | [A drain that had failed took effect later](a-failed-drain-took-effect-later.md) |
+|  | [A flipped bit in one folder spread to all](a-flipped-bit-in-one-folder-spread-to-all.md) |
+|  | [A node that had missed a forced recovery refused the new id](a-node-that-missed-a-forced-recovery-refused-the-new-id.md) |
+|  | [Plans were half saved beside an empty folder and an unwritable one](a-plan-was-half-saved-beside-an-empty-folder.md) |
+|  | [A setting took effect twice, and undid a later one](a-setting-took-effect-twice.md) |
+|  | [A space after a comma hid an address](a-space-after-a-comma-hid-an-address.md) |
+|  | [Old folders started the cluster without the keeper that had a good one](old-folders-outvoted-a-good-one.md) |
+|  | [`recover` ignored a negative fence](recover-ignored-a-negative-fence.md) |
 |  | [Java's run slept past its deadline](javas-run-slept-past-its-deadline.md) |
 |  | [Java's run threw RejectedExecutionException at a dead address](javas-run-threw-at-a-dead-address.md) |
 |  | [Java's stream ended with its caller's gRPC request](javas-stream-ended-with-its-callers-grpc-request.md) |

@@ -19,3 +19,5 @@ Only something that does not go back with a folder can help: an operator's word 
 **Test.** `TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster` in `internal/node/coordinators_test.go` shows the open case. `TestOldFoldersWaitForTheCoordinatorsThatTheirJoinNowNames` beside it, and `TestOnlyASeedThatHasTakenACoordinatorsPlaceIsWaitedFor` in `internal/cluster/membership/decide_test.go`, are for a changed `--join`.
 
 **Changed rule.** A full start now needs a quorum of up to 15 [keepers](../keepers.md), so the three folders of this case wait, in any cluster that had five nodes with lasting folders when they were copied. The rule that went by `--join` is gone. What no protocol can prevent is now [a stated assumption](../../docs/guarantees.md#there-is-one-cluster): 2 old folders of 3 keepers, 4 of 5, or 9 of 15. `TestSeveralOldDisksFromBeforeTwoMovesStartNoSecondCluster` passes, and `TestASecondClusterGivesWayOnceItMeetsTheRealOne` covers what is beyond the assumption.
+
+**Later.** One good folder among the keepers is [now enough](old-folders-outvoted-a-good-one.md).
