@@ -83,6 +83,7 @@ These entries were written for the present core.
 | [trial-of-standbys](trial-of-standbys.md) | three ways to outlive an owner, in a model |
 | [trial-of-the-coordinators](trial-of-the-coordinators.md) | keepers and five seats in a model, and why etcd stays |
 | [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
+| [recycled-memory](recycled-memory.md) | packed keys are written once, and all other memory that is used again has one rule |
 | [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
 | [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |

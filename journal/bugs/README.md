@@ -79,6 +79,13 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An `Unlock` that timed out freed another key](an-unlock-that-timed-out-freed-another-key.md) |
+|  | [A count read the keys of a recycled call, and panicked](a-count-read-the-keys-of-a-recycled-call.md) |
+|  | [A request that a node refused was repeated for ever](a-refused-request-was-repeated-for-ever.md) |
+|  | [`Run` leaked a retry that timed out behind its obstacle](run-leaked-a-retry-that-timed-out.md) |
+|  | [`Close` left some calls of `Release` waiting for ever](close-stranded-releases.md) |
+|  | [A cancelled command of the stream kept its range](a-cancelled-command-kept-its-range.md) |
+|  | [A `LockAvailable` that timed out kept its range](a-late-lockavailable-kept-its-range.md) |
 |  | [A coordinator whose disk hung counted as a voter](a-coordinator-whose-disk-hung-counted-as-a-voter.md) |
 |  | [A drain that had failed took effect later](a-failed-drain-took-effect-later.md) |
 |  | [A flipped bit in one folder spread to all](a-flipped-bit-in-one-folder-spread-to-all.md) |
