@@ -58,9 +58,7 @@ func (e *etcd) start(w *World) {
 	for _, name := range e.coordinators {
 		e.startCoordinator(name).follow(e.snapshot())
 	}
-	if w.Standbys {
-		e.After(proposeEvery, e.proposeStandbys)
-	}
+	e.After(proposeEvery, e.proposeStandbys)
 }
 
 // request runs f in etcd, and what that returns in n. Either can be lost.

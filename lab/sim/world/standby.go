@@ -14,7 +14,7 @@ func (e *etcd) proposeStandbys() {
 	e.After(proposeEvery, e.proposeStandbys)
 	changed := false
 	for shard, s := range e.shards {
-		if (s.Standby == "" || s.Silent) && e.propose(shard) {
+		if (s.Standby == "" && e.world.Standbys || s.Silent) && e.propose(shard) { // a move leaves a standby in any world
 			changed = true
 		}
 	}
