@@ -79,6 +79,20 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An `Attach` during `Prepare` freed locks that `Prepare` then confirmed](an-attach-during-prepare-freed-confirmed-locks.md) |
+|  | [Any client that knew a name could free locks that their holder still trusted](a-name-was-enough-to-free-prepared-locks.md) |
+|  | [A client could make a prepared branch under another's id](a-client-could-make-a-branch-under-anothers-id.md) |
+|  | [`Release` returned nil and freed nothing, after a second `Attach`](release-returned-nil-after-a-second-attach.md) |
+|  | [A promotion revived the wait of a prepared transaction's dead client](a-promotion-revived-a-dead-clients-wait.md) |
+|  | [A transaction in over 2,500 shards could not be prepared](a-transaction-in-thousands-of-shards-could-not-be-prepared.md) |
+|  | [The remains of prepared transactions were cleared at 32 a second](remains-were-cleared-at-32-a-second.md) |
+|  | [The public API's reaper aborted a release of prepared locks](the-reaper-aborted-a-release-of-prepared-locks.md) |
+|  | [A `Release` that was sent under trust reported a loss if it came late, or was of prepared locks](a-late-release-under-trust-reported-a-loss.md) |
+|  | [A prepared transaction could come to depend on a shard without a standby](a-prepared-transaction-entered-a-shard-without-a-standby.md) |
+|  | [A `Prepare` said that nothing had changed, when something had](a-refused-prepare-had-changed-the-transaction.md) |
+|  | [An empty branch outlived its prepared transaction, and passed for a loss](an-empty-branch-outlived-its-prepared-transaction.md) |
+|  | [No call was known to have ended from the 256th `Attach` on](ended-calls-overflowed-after-255-attaches.md) |
+|  | [`Run` repeated work whose failed `Prepare` another client had attached](run-repeated-work-after-a-failed-prepare.md) |
 |  | [An `Unlock` that timed out freed another key](an-unlock-that-timed-out-freed-another-key.md) |
 |  | [A count read the keys of a recycled call, and panicked](a-count-read-the-keys-of-a-recycled-call.md) |
 |  | [A request that a node refused was repeated for ever](a-refused-request-was-repeated-for-ever.md) |
