@@ -156,7 +156,7 @@ func TestPrepareWaitsForAStandby(t *testing.T) {
 	if err := d.outcomeOf(a.prepare, "x"); !errors.Is(err, holder.ErrUnavailable) {
 		t.Fatalf("without a standby it got %v", err)
 	}
-	d.etcd.After(time.Second, d.etcd.proposeStandbys)
+	d.After(time.Second, func() { d.Standbys = true })
 	if err := d.outcomeOf(a.prepare, "x"); err != nil || !d.isAtStandby(a, 1) {
 		t.Errorf("its repeat got %v", err)
 	}

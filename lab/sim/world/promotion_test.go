@@ -14,7 +14,7 @@ import (
 
 // nameStandbys gives every shard one, now and after each loss.
 func (d *bed) nameStandbys() {
-	d.etcd.After(0, d.etcd.proposeStandbys)
+	d.Standbys = true
 	d.run(time.Second)
 }
 
