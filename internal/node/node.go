@@ -196,7 +196,7 @@ func (n *node) run(ctx context.Context) error {
 	inspector := n.newInspector()
 	n.tasks.Go(func() { inspector.ClearRemains(ctx) })
 	routes := n.routes(inspector)
-	public := gateway.New(gateway.Config{Node: n.self.Name, Seeds: []string{n.self.Addr}, Options: n.clientOptions(), Ready: n.ready,
+	public := gateway.New(gateway.Config{Node: n.self.Name, Cluster: n.id, Seeds: []string{n.self.Addr}, Options: n.clientOptions(), Ready: n.ready,
 		CutOff: func() bool { return n.lease.Left() == 0 }, Locate: (&addressBook{node: n}).locate, TLS: n.dialling()})
 	defer public.Close()
 	public.Mount(routes)

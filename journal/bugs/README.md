@@ -79,6 +79,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [TypeScript took a prefix that was a string for base64](typescript-took-a-string-prefix-for-base64.md) |
+|  | [TypeScript's attach believed another cluster](typescripts-attach-believed-another-cluster.md) |
+|  | [The stream's unlock ignored keys in ints](the-streams-unlock-ignored-ints.md) |
+|  | [A refused RollbackTo barred all later calls for locks](a-refused-rollback-barred-later-locks.md) |
 |  | [An `Attach` during `Prepare` freed locks that `Prepare` then confirmed](an-attach-during-prepare-freed-confirmed-locks.md) |
 |  | [Any client that knew a name could free locks that their holder still trusted](a-name-was-enough-to-free-prepared-locks.md) |
 |  | [A client could make a prepared branch under another's id](a-client-could-make-a-branch-under-anothers-id.md) |

@@ -145,7 +145,7 @@ export class Client {
    */
   async attach(name: string, { signal, ...limits }: Pick<TxnOptions, 'leaseMs' | 'lockTimeoutMs' | 'signal'> = {}): Promise<Txn> {
     const times = timesOf(limits), [at] = this.#order(), txn = this.#newTxn(at, times, signal);
-    await txn.open({ attach: { name, ...times } }).catch((thrown: Error) => {
+    await txn.open({ attach: { name, ...times, cluster: this.#options.cluster } }).catch((thrown: Error) => {
       const err = thrown === txn.stream.ended && !this.#closed ? new RowlockError('unavailable', thrown.message) : thrown; // the loss of a stream costs it no lock
       if (err instanceof RowlockError && err.kind === 'unavailable' && err !== signal?.reason) this.#leave(at);
       throw err;

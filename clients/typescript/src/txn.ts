@@ -112,6 +112,7 @@ export class Txn {
   /** Locks the range of all keys that begin with prefix. */
   async lockPrefix(table: number | bigint, mode: Mode, prefix: Uint8Array, { signal }: CallOptions = {}): Promise<Grant> {
     if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
+    if (isInt(prefix)) throw new RowlockError('invalid', 'a prefix must be a Uint8Array');
     return grantFrom((await this.#lock({ lockPrefix: { ...tableTo(table), mode, prefix } }, signal)).grants[0], 0);
   }
 

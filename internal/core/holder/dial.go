@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"rowlock/internal/clock"
@@ -188,7 +187,7 @@ func (h *Holder) welcome(l *Link, r *wire.Reply) error {
 	switch {
 	case r.Kind != wire.Kind_WELCOME || shards < 1 || shards > keyspace.MaxShards:
 		return errors.New("the node's welcome makes no sense")
-	case h.config.Cluster != "" && !strings.HasPrefix(r.Cluster.Id+"/", h.config.Cluster+"/"): // a name, or a whole id
+	case !wire.IsCluster(r.Cluster.Id, h.config.Cluster):
 		return fmt.Errorf("the node belongs to the cluster %s, and the client is for %q: correct the seeds, or WithCluster", r.Cluster.Id, h.config.Cluster)
 	case len(h.routes) == 0:
 		h.join(r.Cluster.Id, shards)

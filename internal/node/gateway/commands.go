@@ -164,6 +164,8 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 	}
 	if err != nil {
 		return err
+	} else if asked.GetLock() == nil && len(asked.Ints) > 0 {
+		return fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
 	} else if r := lockRequestOf(asked); r != nil {
 		return in.lock(ctx, c, r, asked, cost)
 	}
@@ -209,9 +211,7 @@ func lockRequestOf(asked *pb.Command) lockRequest {
 }
 
 func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb.Command, cost int64) error {
-	if asked.GetLock() == nil && len(asked.Ints) > 0 {
-		return fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
-	} else if err := c.open(c.session, r); err != nil {
+	if err := c.open(c.session, r); err != nil {
 		return err
 	}
 	if len(asked.Ints) > 0 {

@@ -40,7 +40,8 @@ const maxRequestBytes = 1 << 20
 
 // Config describes a Gateway.
 type Config struct {
-	Node    string // its name, which every answer bears in the header Rowlock-Node
+	Node    string        // its name, which every answer bears in the header Rowlock-Node
+	Cluster func() string // its cluster's id, once it has joined
 	Seeds   []string
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
@@ -54,6 +55,7 @@ type Config struct {
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
 type Gateway struct {
 	node     string
+	cluster  func() string
 	ready    func() error
 	cutOff   func() bool
 	locate   func(string) (string, error)
@@ -72,7 +74,7 @@ func New(config Config) *Gateway {
 		config.Locate = func(string) (string, error) { return "", errors.New("this node knows no others") }
 	}
 	return &Gateway{
-		node: config.Node, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
+		node: config.Node, cluster: config.Cluster, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
 		sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf},
 	}
 }

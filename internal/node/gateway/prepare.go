@@ -40,6 +40,9 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 	}
 	begin := &pb.BeginRequest{LeaseMs: r.LeaseMs, LockTimeoutMs: r.LockTimeoutMs}
 	return g.begin(ctx, begin, at, func(ctx context.Context, s *session, _ *pb.BeginRequest) (*rowlock.Txn, error) {
+		if r.Cluster != "" && !wire.IsCluster(g.cluster(), r.Cluster) {
+			return nil, fmt.Errorf("%w: the node belongs to the cluster %s, and the request is for %q", rowlock.ErrInvalid, g.cluster(), r.Cluster)
+		}
 		s.shards = s.client.Shards()
 		s.holds.Store(true)
 		if err := s.grow(int64(s.shards) * shardCost); err != nil {

@@ -53,14 +53,14 @@ type rollbacks struct {
 	// A call for locks must come after the latest rollback, and after the latest unlock in each of its tables.
 	rolledBack uint32
 	unlocked   map[rowlock.Table]uint32
-	unlocking  *rollback // the unlock that is under way. It counts as the latest unless it is refused
+	underWay   *rollback // it counts as the latest unless it is refused
 	refused    refusals
 }
 
 func (all *rollbacks) admits(after uint32, requests []rowlock.Request) bool {
 	overtaken := func(r rowlock.Request) bool {
-		u := all.unlocking
-		return after < all.unlocked[r.Table] || u != nil && u.table == r.Table && after < u.number
+		u := all.underWay
+		return after < all.unlocked[r.Table] || u != nil && (!u.unlocks || u.table == r.Table) && after < u.number
 	}
 	return all.rolledBack <= after && after <= all.done && !slices.ContainsFunc(requests, overtaken)
 }
@@ -68,7 +68,7 @@ func (all *rollbacks) admits(after uint32, requests []rowlock.Request) bool {
 func (all *rollbacks) outOfTurn(number uint32) error {
 	if all.begun > all.done {
 		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d has failed and must be repeated", rowlock.ErrInvalid, number, all.begun)
-	} else if all.rolledBack > all.done || all.unlocking != nil {
+	} else if all.underWay != nil {
 		return fmt.Errorf("%w: the request says rollbacks = %d, and number %d is under way", rowlock.ErrInvalid, number, all.done+1)
 	}
 	return fmt.Errorf("%w: the request says rollbacks = %d, and %d are complete", rowlock.ErrInvalid, number, all.done)
@@ -103,15 +103,12 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 		err = all.outOfTurn(r.number)
 	case r.number <= all.done:
 		return nil
-	case r.unlocks:
-		s.noteUnlocking(&r)
-		defer s.noteUnlocking(nil)
-		s.abandonCancelled()
-		err = s.undo(ctx, r)
 	default:
-		s.mu.Lock()
-		s.rollbacks.rolledBack = r.number // which shuts out the calls that it has overtaken
-		s.mu.Unlock()
+		s.noteUnderWay(&r) // which shuts out the calls that it has overtaken
+		defer s.noteUnderWay(nil)
+		if r.unlocks {
+			s.abandonCancelled()
+		}
 		err = s.undo(ctx, r)
 	}
 	if errors.Is(err, rowlock.ErrInvalid) {
@@ -121,10 +118,10 @@ func (s *session) rollBack(ctx context.Context, r rollback) error {
 	return err
 }
 
-func (s *session) noteUnlocking(r *rollback) {
+func (s *session) noteUnderWay(r *rollback) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rollbacks.unlocking = r
+	s.rollbacks.underWay = r
 }
 
 func (s *session) savepointOf(r rollback) (holder.Savepoint, error) {

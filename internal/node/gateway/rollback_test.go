@@ -275,13 +275,37 @@ func (c gatedConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func TestALateCopyOfALockTakesNothingWhileAnUnlockIsUnderWay(t *testing.T) {
-	t.Parallel()
+// serveGated runs a gateway that hears nothing from the owners while the gate is locked.
+func serveGated(t *testing.T) (pb.LocksClient, *sync.RWMutex) {
 	var gate sync.RWMutex
 	_, locks := serve(t, gateway.Config{Options: []rowlock.Option{rowlock.WithLease(time.Minute), rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		return gatedConn{conn, &gate}, err
 	})}})
+	return locks, &gate
+}
+
+func TestARollbackThatIsRefusedBarsNoLaterCall(t *testing.T) {
+	t.Parallel()
+	locks, gate := serveGated(t)
+	table, txn := newTable(), begin(t, locks, minute)
+	rollback, prepare := &pb.RollbackToRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1}, &pb.PrepareRequest{Txn: txn, Name: txn}
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	gate.Lock()
+	briefly, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	unfinished, refusal := second(locks.Prepare(briefly, prepare)), second(locks.RollbackTo(soon(t), rollback))
+	gate.Unlock()
+	wantCode(t, unfinished, connect.CodeDeadlineExceeded)
+	wantCode(t, refusal, connect.CodeInvalidArgument)
+	must(locks.Prepare(soon(t), prepare))(t)
+	defer locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})
+	must(locks.Lock(soon(t), exclusive(txn, table, 2)))(t)
+}
+
+func TestALateCopyOfALockTakesNothingWhileAnUnlockIsUnderWay(t *testing.T) {
+	t.Parallel()
+	locks, gate := serveGated(t)
 	c, table, txn := native(t, shared), newTable(), begin(t, locks, minute)
 	unlock := &pb.UnlockRequest{Txn: txn, Savepoint: savepoint(t, locks, txn), Rollbacks: 1, Table: table, Keys: keys(1)}
 	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)

@@ -198,6 +198,8 @@ func TestAStreamRefusesABadCommandAndCarriesOn(t *testing.T) {
 		{Txn: 1, Request: &pb.Command_Lock{}},
 		{Txn: 1, Request: &pb.Command_LockRange{LockRange: &pb.LockRangeRequest{Mode: pb.Mode_SHARED}}},
 		{Txn: 1, Request: &pb.Command_LockAll{}, Ints: []int64{1}},
+		{Txn: 1, Request: &pb.Command_Validate{}, Ints: []int64{1}},
+		{Txn: 1, Ints: []int64{1}},
 		{Txn: 1, Request: &pb.Command_RollbackTo{}},
 		{Txn: 1, Request: &pb.Command_Prepare{}},
 		{Txn: 1, Request: &pb.Command_Attach{Attach: &pb.AttachRequest{Name: "not first"}}},

@@ -50,6 +50,9 @@ test('a mistake gets one error and costs no lock', async () => {
   const table = newTable(), txn = await client.begin();
   await txn.lock(table, 'SHARED', [1]);
   for (const key of [2 ** 53, 0.5, 2n ** 63n]) await assert.rejects(txn.lock(table, 'SHARED', [key]), { kind: 'invalid' });
+  const text = 'accounts/1' as unknown as Uint8Array; // as JavaScript allows
+  await assert.rejects(txn.lock(table, 'SHARED', [text]), { kind: 'invalid' });
+  await assert.rejects(txn.lockPrefix(table, 'SHARED', text), { kind: 'invalid' });
   await assert.rejects(txn.lock(table, 'UPDATE' as Mode, [2]), { kind: 'invalid' });
   await assert.rejects(txn.lock(table, 'SHARED', [2, 3, 4]), { kind: 'limit' });
   await assert.rejects(client.begin({ leaseMs: 1 }), { kind: 'invalid' });
@@ -222,6 +225,7 @@ test('a grant has the id of its cluster, and a client that is for another neithe
     if (fits) await grants.then(() => txn.release());
     else await assert.rejects(grants, { kind: 'invalid' }).then(() => assert.rejects(txn.validate())).then(() => assert.rejects(txn.release()));
     if (!fits) await assert.rejects(pinned.run((t) => t.lock(table, 'EXCLUSIVE', [1])), /belongs to the cluster/);
+    await assert.rejects(pinned.attach(`xid ${table}`), fits ? { kind: 'notFound' } : /belongs to the cluster/);
     await pinned.close();
     assert.ok(await free(table, 1));
   }

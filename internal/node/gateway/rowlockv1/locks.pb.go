@@ -3255,6 +3255,8 @@ type AttachRequest struct {
 	// As in BeginRequest. The end of this lease ends only the handle.
 	LeaseMs       uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	LockTimeoutMs uint32 `protobuf:"varint,3,opt,name=lock_timeout_ms,json=lockTimeoutMs,proto3" json:"lock_timeout_ms,omitempty"`
+	// If set, a cluster's name or whole id. A node of any other says INVALID_ARGUMENT, since its NOT_FOUND would mislead a recovery.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3308,6 +3310,13 @@ func (x *AttachRequest) GetLockTimeoutMs() uint32 {
 		return x.LockTimeoutMs
 	}
 	return 0
+}
+
+func (x *AttachRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // As in BeginResponse. It brings no trust: KeepAlive or Validate does.
@@ -3588,11 +3597,12 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0ePrepareRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x11\n" +
-	"\x0fPrepareResponse\"f\n" +
+	"\x0fPrepareResponse\"\x80\x01\n" +
 	"\rAttachRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12&\n" +
-	"\x0flock_timeout_ms\x18\x03 \x01(\rR\rlockTimeoutMs\"2\n" +
+	"\x0flock_timeout_ms\x18\x03 \x01(\rR\rlockTimeoutMs\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"2\n" +
 	"\x0eAttachResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id*h\n" +
