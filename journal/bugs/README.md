@@ -87,6 +87,7 @@ These are fixed.
 |  | [Any client that knew a name could free locks that their holder still trusted](a-name-was-enough-to-free-prepared-locks.md) |
 |  | [A client could make a prepared branch under another's id](a-client-could-make-a-branch-under-anothers-id.md) |
 |  | [`Release` returned nil and freed nothing, after a second `Attach`](release-returned-nil-after-a-second-attach.md) |
+|  | [`Release` returned nil for a killed transaction that had been attached, and its locks stayed](release-of-a-killed-attached-transaction-freed-nothing.md) |
 |  | [A promotion revived the wait of a prepared transaction's dead client](a-promotion-revived-a-dead-clients-wait.md) |
 |  | [A transaction in over 2,500 shards could not be prepared](a-transaction-in-thousands-of-shards-could-not-be-prepared.md) |
 |  | [The remains of prepared transactions were cleared at 32 a second](remains-were-cleared-at-32-a-second.md) |

@@ -117,8 +117,21 @@ func (r *run) mayFailAsPrepared(c *call) bool {
 	if cycle, is := errors.AsType[*deadlock.Error](c.Err); is {
 		return !slices.ContainsFunc(cycle.Cycle, func(w deadlock.Wait) bool { return r.txn(w.Waiter.Seq).stage == unprepared })
 	}
-	return c.op == prepare && errors.Is(c.Err, holder.ErrUnavailable) && r.Now-c.began > fast(longestDoubt) ||
+	awaitsStandby := c.op == prepare || t.stage >= prepared && slices.ContainsFunc(c.requests, r.needsNewStandby)
+	return awaitsStandby && errors.Is(c.Err, holder.ErrUnavailable) && r.Now-c.began > fast(longestDoubt) ||
 		t.stage != unprepared && errors.Is(c.Err, holder.ErrLimit) && r.Memory < ampleMemory
+}
+
+// needsNewStandby is rule 27.5. It reports whether q may be for a shard where its transaction has no lock, and no branch at a standby.
+func (r *run) needsNewStandby(q *request) bool {
+	for shard, there := range r.tables[q.table].in {
+		v := &r.views[shard]
+		hasLock := slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == q.txn })
+		if (q.keys&there != 0 || q.isRange() && r.tables[q.table].id.IsSharded()) && !hasLock && !slices.Contains(v.mirrored, q.txn) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsPreparedClient reports whether all on a cycle are prepared, and none's client has been in touch for the last 2 s.

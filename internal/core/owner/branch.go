@@ -174,8 +174,8 @@ func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
 	} else if b != nil && b.isPrepared() && (r.IsPrepared || s.isHandingOver(b)) {
 		s.orphan(b)
 		b = nil
-	} else if b != nil && b.verdict != nil && b.prepared != nil && b.prepared.generation > 0 && s.now < b.verdict.deadline {
-		// It may have been killed in the middle of an Attach, while the client before still counts on its locks.
+	} else if s.isHandingOver(b) && b.verdict != nil && s.now < b.verdict.deadline {
+		// It has been killed in the middle of an Attach, and the client before may still count on its locks.
 		s.orphan(b)
 		b.session.lease = b.verdict.deadline.Sub(b.session.heard)
 		s.o.agenda.set(&b.session.expiry, b.session.end())

@@ -219,3 +219,19 @@ func TestAPrepareThatAnAttachOvertakesFailsOrKeepsItsLocks(t *testing.T) {
 		}
 	}
 }
+
+// Rule 16.1. The kill's verdict is still on its way when the client releases.
+func TestAReleaseThatCrossesAKillFreesAnAttachedTransactionsLocks(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	a, b := d.prepared(d.Clients[0], "x", 1), d.begin(d.Clients[1])
+	must(0, d.outcomeOf(b.attach, "x"))
+	killAt(a.PreparedID(), d.Nodes...)
+	_, outcome := b.launch(func(c *holder.Call) error {
+		c.SetRelease()
+		return nil
+	})
+	if d.run(50 * time.Millisecond); *outcome != nil || d.entries(a, 1) > 0 {
+		t.Errorf("Release got %v, and %d locks stay", *outcome, d.entries(a, 1))
+	}
+}
