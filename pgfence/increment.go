@@ -21,6 +21,7 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 	if err != nil {
 		return err
 	}
+	needArguments(batch, set, args)
 	var statements [3]statement // they need the layout, and so the connection
 	for i := range statements {
 		batch.Queue("", lateQuery(func(conn *pgx.Conn) (_ string, _ []any, err error) {

@@ -43,6 +43,22 @@ func TestIncrements(t *testing.T) {
 			b.wantStale(paused())
 			b.wantBalances(10, 20)
 		},
+		"rows are locked in the order of their ids, wherever they are stored": func(b bank) {
+			b.must(b.credit(1)()) // which stores it behind the others
+			b.exec("analyze accounts")
+			first, err := b.db.Begin(b.Context())
+			b.must(err)
+			defer first.Rollback(b.Context())
+			_, err = first.Exec(b.Context(), "select from accounts where id = 1 for update")
+			b.must(err)
+			credit, done := b.credit(1, 2, 3), make(chan error, 1)
+			go func() { done <- credit() }()
+			for waits := false; !waits && len(done) == 0; {
+				waits = b.number("select count(*) from pg_locks where not granted") > 0
+			}
+			_, err = first.Exec(b.Context(), "select from accounts where id in (2, 3) for update nowait")
+			b.must(errors.Join(err, first.Rollback(b.Context()), <-done))
+		},
 		"a missing row is no reason to retry": func(b bank) {
 			for _, ids := range [][]int64{{99}, {1, 99}} {
 				if err := b.credit(ids...)(); err == nil || pgfence.Stale(err) {

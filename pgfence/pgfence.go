@@ -42,8 +42,7 @@
 //   - A row that does not exist cannot be stamped. Let a unique index refuse the second of two inserts.
 //   - Leave the column fence out of an INSERT. A fence that is copied from another key's row can be too high for every holder.
 //   - A row that is only read is protected until the read, and by Validate. If a commit must depend on it, update it too.
-//   - If you use both a partitioned table and a view of it, give the view the column tableoid. Without it no update is lost,
-//     but a write by one name is not refused until the later holder has written by the other.
+//   - Give the column tableoid to a view of a table that has partitions, or tables that inherit from it. It is refused otherwise.
 //   - If the connection breaks during a commit, its outcome is unknown. Record an id for the work in the same transaction.
 //
 // docs/pgfence.md covers roles, schemas, poolers and the cost.

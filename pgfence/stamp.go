@@ -44,10 +44,11 @@ func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layou
 // row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
 //
 // A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
-// It fails with another error if a trigger or a policy skips a row.
+// It fails with another error if a trigger or a policy skips a row, and with [rowlock.ErrInvalid] if a parameter has no argument.
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
+	needArguments(batch, set, args)
 	if s.single() && s.layout.namesRows {
 		s.updateOne(batch, set, args)
 		return

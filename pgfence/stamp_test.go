@@ -99,22 +99,43 @@ func TestStamps(t *testing.T) {
 				create view of_partition as select * from accounts; create view of_parent as select *, tableoid from parent;
 				create view blind as select * from parent`)
 			defer b.exec("drop table parent cascade")
-			for _, name := range []string{"parent", "of_partition", "of_parent", "blind"} {
+			for _, name := range []string{"parent", "of_partition", "of_parent"} {
 				paused := b.read(1)
 				later, err := b.readAs(name, 1)
 				b.must(err)
-				if name != "blind" {
-					b.wantStale(b.write(7, paused))
-				}
+				b.wantStale(b.write(7, paused))
 				b.must(b.write(8, later))
 				b.wantStale(b.write(7, paused))
 			}
-			paused, err := b.readAs("blind", 1)
-			b.must(err)
-			later := b.read(1)
-			if b.write(7, paused) == nil {
-				b.wantStale(b.write(8, later)) // or that update would be lost
+			for _, ids := range [][]int64{{1}, {1, 2}} {
+				if _, err := b.readAs("blind", ids...); err == nil || !strings.Contains(err.Error(), "tableoid") {
+					b.Errorf("got %v from a view that would give the rows %v a second stamp", err, ids)
+				}
 			}
+		},
+		"one row can be updated under a lower fence than its former key had": func(b bank) {
+			lower := b.grant(0) // as that of another shard can be
+			b.must(b.update("id = 0", 1))
+			_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, lower, []int64{0}, "balance", pgx.RowTo[int64])
+			b.must(err)
+			b.must(b.write(7, stamp))
+			b.read(0)
+			b.wantStale(b.write(8, stamp))
+			b.wantBalances(7, 20)
+		},
+		"a parameter without an argument fails the batch, and text that looks like one does not": func(b bank) {
+			for _, ids := range [][]int64{{1}, {1, 2}} {
+				var credit pgx.Batch
+				b.must(accounts.Increment(b.Context(), &credit, b.grant(ids...), ids, "balance = length($1::text)"))
+				for _, err := range []error{b.db.SendBatch(b.Context(), &credit).Close(), b.update("balance = $1", ids...)} {
+					if !errors.Is(err, rowlock.ErrInvalid) {
+						b.Errorf("%v: got %v", ids, err)
+					}
+				}
+			}
+			b.wantBalances(10, 20)
+			b.must(b.update(`balance = (select length('$9' || E'''\'$9' || $a$ $9$a$) as "$9" from (select) as t$9) /* /* */ $9 */ -- $9`+"\n", 1))
+			b.wantBalances(9)
 		},
 		"a row has one stamp in every time zone": func(b bank) {
 			days := pgfence.Table[time.Time]{Name: "days", Key: "day", KeyType: "timestamptz", LockKey: func(time.Time) rowlock.Key { return rowlock.Int(1) }}

@@ -83,8 +83,9 @@ func (s Stamp[ID]) lockOne(id string) string {
 	return s.lock("", " where "+s.table.Key+" = "+id)
 }
 
+// lockAll keeps to the order of the ids. Left to the plan, two increments of the same rows could deadlock.
 func (s Stamp[ID]) lockAll() string {
-	return s.lock(", rowlock_mine, rowlock_n", ", "+s.rows(3))
+	return s.lock(", rowlock_mine, rowlock_n", ", "+s.rows(3)+" order by rowlock_n")
 }
 
 // stampForRead also selects a number of rows, and that of the ids which have one. A single id gets that answer for each of its rows.

@@ -82,6 +82,22 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			b.must(read(later))
 		}
 	}
+	scenes["e3ee674e's stamps and pin are kept, and its rows with new keys become usable"] = func(b bank) {
+		b.exec(`drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null);
+			insert into accounts values (1, 10), (2, 20), (3, 30)`)
+		b.exec(b.installOf("e3ee674e"))
+		lower, paused, later, credit := b.grant(4), b.read(1), b.read(1), b.credit(2)
+		b.must(errors.Join(b.credit(2)(), b.update("id = 4", 3)))
+
+		b.must(accounts.Install(b.Context(), b.db))
+		_, _, err := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{Cluster: "another", Fence: 1}, []int64{4}, "balance", pgx.RowTo[int64])
+		b.wantWrongCluster(err)
+		b.wantStale(b.write(7, paused))
+		_, moved, err := pgfence.Read(b.Context(), b.db, accounts, lower, []int64{4}, "balance", pgx.RowTo[int64])
+		b.must(err)
+		b.must(errors.Join(b.write(8, later, moved), credit()))
+		b.wantBalances(8, 22, 8)
+	}
 	scenes["Install mends what an earlier release has installed after it"] = func(b bank) {
 		b.exec(b.installOf("ae9974d2"))
 		b.must(accounts.Install(b.Context(), b.db))

@@ -25,6 +25,12 @@ begin
     return case operation when 'READ' then '' else set_config('rowlock.checked', top::oid::text, true) end;
 end $$;
 
+-- rowlock_has_stamp changes nothing. A stamp outranks the row's column fence, which may be that of its former key.
+create or replace function rowlock_has_stamp(its_table oid, key text, last_write bigint, mine bigint)
+    returns boolean language sql security definer set search_path = pg_catalog, pg_temp as $$
+    select exists (select from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine))
+$$;
+
 -- An UPDATE of one row locks it by itself, and has its stamp checked afterwards. That spares a statement, and its plan.
 -- Nothing is counted: it names the version of the row that it replaces, and the guard refuses the change of any other.
 --
@@ -33,7 +39,7 @@ end $$;
 create or replace function rowlock_open_one(top regclass, relation oid, place tid, key text, written bigint, mine bigint) returns bigint language plpgsql as $$
 begin
     if written > mine then -- before a constraint can object to what a later holder has written
-        perform @home@.rowlock_fence(written, mine, true);
+        perform @home@.rowlock_fence(written, mine, true) where not @home@.rowlock_has_stamp(relation, key, written, mine);
     end if;
     return case when current_setting('rowlock.new_key', true) <> '' then mine -- the id has a second row, which the guard is to refuse
         when num_nulls(set_config('rowlock.row', concat(relation, place), true), set_config('rowlock.key', key, true),

@@ -94,6 +94,10 @@ begin
             or top = tables[1] and cardinality(tables) > 1 and array_position(relations, null) > 0 then
             raise undefined_function using message = format('%s is not the table that this connection has looked up: try again', top);
         end if;
+        -- A view that hides the row's table would give it a second stamp too, which no write by another name would see.
+        if cardinality(tables) > 1 and array_position(relations, null) > 0 then
+            raise object_not_in_prerequisite_state using message = format('the view %s shows several tables or partitions: give it the column tableoid', top);
+        end if;
         top := tables[1];
     end if;
     perform @home@.rowlock_need_pin(cluster);
