@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"rowlock"
 	"rowlock/examples/ledger/books"
@@ -196,4 +199,40 @@ func TestNothingCommitsAfterAFirstStatementThatCouldNotBePrepared(t *testing.T) 
 	if failed == nil || committed {
 		t.Fatalf("Do says %v, and the second statement has committed: %t", failed, committed)
 	}
+}
+
+// Nobody calls Recover here, so a prepared part that gets no connection stays for good.
+func TestPaymentsEndWithFewerConnectionsThanPayers(t *testing.T) {
+	t.Parallel()
+	sc := defaults
+	sc.Settled, sc.Busy = 3, 16
+	s, err := openSite(t.Context(), sc, t.Output())
+	defer s.close()
+	check(t, err)
+	l, hangUp, err := s.openLedger(t.Context(), 0, nil)
+	check(t, err)
+	defer hangUp()
+	b := l.(books.Books)
+	b.Servers = nil
+	for _, server := range s.servers {
+		config := server.Config()
+		config.MinConns, config.MaxConns = 0, 2
+		pool, err := pgxpool.NewWithConfig(t.Context(), config)
+		check(t, err)
+		defer pool.Close()
+		b.Servers = append(b.Servers, pool)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var payers errgroup.Group
+	for from := int64(4); from < 20; from++ {
+		payers.Go(func() (err error) {
+			for i := 0; i < 3 && err == nil; i++ {
+				err = b.Pay(ctx, fmt.Sprint(from, i), from, 1+from%2, 1)
+			}
+			return err
+		})
+	}
+	check(t, payers.Wait())
 }

@@ -37,7 +37,7 @@ type Tx struct {
 	work    string
 	home    int
 	attempt string
-	parts   []*pgxpool.Conn // by server, while a transaction is open there
+	parts   []*pgxpool.Conn // by server, from its first statement until the attempt ends
 	last    []pgx.Batch     // by server: see AtCommit
 }
 
@@ -69,17 +69,17 @@ func (s Servers) attempt(ctx context.Context, work string, home int, f func(*Tx)
 	if err := f(tx); err != nil {
 		return err
 	}
+	if err := tx.connect(ctx); err != nil {
+		return err
+	}
 	prepared, err := tx.prepare(ctx)
 	if err == nil {
 		err = tx.commitHome(ctx)
 	}
-	tx.rollBack(ctx)
 	if err != nil && ctx.Err() != nil {
 		return err // the decision may be unknown, so the prepared parts are left to Recover
 	}
-	for _, server := range prepared {
-		_ = s.finish(ctx, server, tx.attempt, err == nil) // if that fails, Recover does it
-	}
+	tx.finishPrepared(ctx, prepared, err == nil)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.ConstraintName == "work_is_done_once" {
 		return nil
 	}
@@ -95,43 +95,78 @@ func (tx *Tx) Send(ctx context.Context, server int, batch *pgx.Batch) (err error
 		if tx.parts[server], err = tx.servers[server].Acquire(ctx); err != nil {
 			return err
 		}
-		batch = &pgx.Batch{QueuedQueries: append([]*pgx.QueuedQuery{{SQL: "begin"}}, batch.QueuedQueries...)}
+		batch = afterBegin(batch)
 	} else if tx.parts[server].Conn().PgConn().TxStatus() == 'I' {
 		return errNoPart
 	}
 	return tx.parts[server].SendBatch(ctx, batch).Close()
 }
 
+func afterBegin(batch *pgx.Batch) *pgx.Batch {
+	return &pgx.Batch{QueuedQueries: append([]*pgx.QueuedQuery{{SQL: "begin"}}, batch.QueuedQueries...)}
+}
+
 // AtCommit returns a batch that will be sent to a server together with the end of its part.
 // A process that is paused then leaves no open transaction behind, whose row locks Recover could not end.
 func (tx *Tx) AtCommit(server int) *pgx.Batch { return &tx.last[server] }
 
-// end sends the last statements of a part, and gives its connection back.
+// end sends the last statements of a part. It keeps the connection: statements that wait for a prepared
+// part's rows could use up the pool, and leave none to finish it with.
 func (tx *Tx) end(ctx context.Context, server int, sql string) error {
 	tx.last[server].Queue("select") // fails if an earlier statement has: sql would roll back and report no error
 	tx.last[server].Queue(sql)
-	err := tx.Send(ctx, server, &tx.last[server])
-	if err == nil {
-		tx.parts[server].Release()
-		tx.parts[server] = nil
-	}
-	return err
+	return tx.parts[server].SendBatch(ctx, &tx.last[server]).Close()
 }
 
+// finishPrepared leaves a part to Recover if it fails.
+func (tx *Tx) finishPrepared(ctx context.Context, prepared []int, committed bool) {
+	var left []int
+	for _, server := range prepared {
+		if conn := tx.parts[server]; conn == nil || finish(ctx, conn, tx.attempt, committed) != nil {
+			left = append(left, server)
+		}
+	}
+	tx.rollBack(ctx) // so that it holds no connection while it waits for one
+	for _, server := range left {
+		_ = finish(ctx, tx.servers[server], tx.attempt, committed)
+	}
+}
+
+// rollBack ends the parts that are still open, and gives all connections back.
 func (tx *Tx) rollBack(ctx context.Context) {
 	for server, conn := range tx.parts {
 		if conn != nil {
-			_, _ = conn.Exec(ctx, "rollback") // if that fails, Release closes the connection, which rolls back too
+			if conn.Conn().PgConn().TxStatus() != 'I' {
+				_, _ = conn.Exec(ctx, "rollback") // if that fails, Release closes the connection, which rolls back too
+			}
 			conn.Release()
 			tx.parts[server] = nil
 		}
 	}
 }
 
+// connect takes every connection that the commit needs, before its statements lock a row. It takes them in the servers' order,
+// or two attempts could each have the last one that the other needs.
+func (tx *Tx) connect(ctx context.Context) (err error) {
+	for server, conn := range tx.parts {
+		needed := server == tx.home || tx.last[server].Len() > 0
+		switch {
+		case conn != nil && conn.Conn().PgConn().TxStatus() == 'I':
+			return errNoPart
+		case conn == nil && needed:
+			if tx.parts[server], err = tx.servers[server].Acquire(ctx); err != nil {
+				return err
+			}
+			tx.last[server] = *afterBegin(&tx.last[server])
+		}
+	}
+	return nil
+}
+
 // prepare returns the servers that may have a prepared part.
 func (tx *Tx) prepare(ctx context.Context) (prepared []int, err error) {
 	for server, conn := range tx.parts {
-		if err == nil && server != tx.home && (conn != nil || tx.last[server].Len() > 0) {
+		if err == nil && server != tx.home && conn != nil {
 			prepared, err = append(prepared, server), tx.end(ctx, server, "prepare transaction '"+tx.attempt+"'")
 		}
 	}
@@ -148,7 +183,10 @@ func (tx *Tx) commitHome(ctx context.Context) error {
 	if err == nil {
 		return nil
 	} else if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.ConstraintName == "decisions_pkey" {
-		err = errGivenUp
+		return errGivenUp
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.SeverityUnlocalized == "ERROR" {
+		return err // the home has refused it
 	}
 	// If the connection broke, the commit may have happened all the same.
 	tx.rollBack(ctx)
@@ -169,12 +207,17 @@ func (s Servers) decide(ctx context.Context, home int, attempt string) (committe
 	return committed && err == nil, err
 }
 
-func (s Servers) finish(ctx context.Context, server int, attempt string, committed bool) error {
+// An executor is a pool or one of its connections.
+type executor interface {
+	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)
+}
+
+func finish(ctx context.Context, server executor, attempt string, committed bool) error {
 	verb := "rollback"
 	if committed {
 		verb = "commit"
 	}
-	_, err := s[server].Exec(ctx, verb+" prepared '"+attempt+"'")
+	_, err := server.Exec(ctx, verb+" prepared '"+attempt+"'")
 	return err
 }
 
@@ -192,7 +235,7 @@ func (s Servers) Recover(ctx context.Context, server int, patience time.Duration
 			decision, err = s.decide(ctx, home, attempt)
 		}
 		if err == nil {
-			err = s.finish(ctx, server, attempt, decision)
+			err = finish(ctx, s[server], attempt, decision)
 		}
 		switch {
 		case err != nil: // the home is down, or another process got there first
