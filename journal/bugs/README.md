@@ -79,6 +79,11 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence lost an update through a view of a partitioned table](pgfence-lost-an-update-through-a-view.md) |
+|  | [pgfence wrote a row's id in place of a missing argument](pgfence-wrote-the-id-for-a-missing-argument.md) |
+|  | [pgfence refused every update of one row after its key had changed](pgfence-refused-one-rows-update-after-its-key-changed.md) |
+|  | [pgfence's increments deadlocked though their ids had one order](pgfences-increments-deadlocked-in-one-order.md) |
+|  | [The ledger's payments starved their own pool](the-ledgers-payments-starved-their-pool.md) |
 |  | [TypeScript took a prefix that was a string for base64](typescript-took-a-string-prefix-for-base64.md) |
 |  | [TypeScript's attach believed another cluster](typescripts-attach-believed-another-cluster.md) |
 |  | [The stream's unlock ignored keys in ints](the-streams-unlock-ignored-ints.md) |
