@@ -129,6 +129,7 @@ func violates(err error, constraint string) bool {
 // Run is [rowlock.Client.Run] for a function whose last act is to commit. It also retries after a [Stale] error, but after no other of PostgreSQL's,
 // such as a deadlock or a failure to serialize beside a former holder that has yet to commit.
 // Once f has returned nil, so does Run: the fences have vouched for the commit, whatever Release says afterwards.
+// Prepared locks stay if that release fails. If f calls Prepare, go on to Attach and Release until the name is not found.
 func Run(ctx context.Context, client *rowlock.Client, f func(context.Context, *rowlock.Txn) error, opts ...rowlock.TxnOption) error {
 	committed := false
 	err := client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {

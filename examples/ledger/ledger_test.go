@@ -236,3 +236,39 @@ func TestPaymentsEndWithFewerConnectionsThanPayers(t *testing.T) {
 	}
 	check(t, payers.Wait())
 }
+
+// beforeCommit is a tracer that is called before each commit is sent.
+type beforeCommit func()
+
+func (f beforeCommit) TraceBatchStart(ctx context.Context, _ *pgx.Conn, data pgx.TraceBatchStartData) context.Context {
+	if slices.ContainsFunc(data.Batch.QueuedQueries, func(q *pgx.QueuedQuery) bool { return q.SQL == "commit" }) {
+		f()
+	}
+	return ctx
+}
+
+func (beforeCommit) TraceBatchQuery(context.Context, *pgx.Conn, pgx.TraceBatchQueryData) {}
+func (beforeCommit) TraceBatchEnd(context.Context, *pgx.Conn, pgx.TraceBatchEndData)     {}
+func (beforeCommit) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData)     {}
+func (beforeCommit) TraceQueryStart(ctx context.Context, _ *pgx.Conn, _ pgx.TraceQueryStartData) context.Context {
+	return ctx
+}
+
+func TestASettlementWhoseReleaseFailsIsNotCalledDone(t *testing.T) {
+	t.Parallel()
+	ctx, sc := t.Context(), defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(ctx, sc, t.Output())
+	defer s.close()
+	check(t, err)
+	var b books.Books
+	l, hangUp, err := s.openLedger(ctx, 0, beforeCommit(func() { b.Locks.Close() }))
+	check(t, err)
+	defer hangUp()
+	b = l.(books.Books)
+	if b.Settle(ctx, "night", sc.Settled, interest) == nil {
+		t.Fatal("Settle says nil, and its prepared locks stay")
+	}
+	var done bool
+	check(t, s.servers[0].QueryRow(ctx, "select committed from decisions where work = 'night'").Scan(&done))
+}

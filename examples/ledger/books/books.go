@@ -113,15 +113,20 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 // there are, rowlock soon holds them as one range for each server, and accounts above last stay free.
 //
 // Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
-// with that name. So no payment into those accounts gets ahead of the recovery.
+// with that name. So no payment into those accounts gets ahead of the recovery. After an error they may stay too, so call it again.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
+	finish := func(ctx context.Context, _ *rowlock.Txn) error { return b.finishEarlier(ctx, name) }
 	// Within the work, a failure of this would be dropped if the work has committed, and the earlier locks would stay for good.
-	if err := pgfence.Run(ctx, b.Locks, func(ctx context.Context, _ *rowlock.Txn) error { return b.finishEarlier(ctx, name) }); err != nil {
+	if err := pgfence.Run(ctx, b.Locks, finish); err != nil {
 		return err
 	}
 	for {
 		// Run repeats nothing after Prepare, since another process may have finished it. Here that is safe: a name commits only once.
-		if err := b.trySettling(ctx, name, last, interest); !twophase.Transient(err) || ctx.Err() != nil {
+		err := b.trySettling(ctx, name, last, interest)
+		if err == nil { // Run reports no failed release, and no lease ends prepared locks
+			return pgfence.Run(ctx, b.Locks, finish)
+		}
+		if !twophase.Transient(err) || ctx.Err() != nil {
 			return err
 		}
 	}
