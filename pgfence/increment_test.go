@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
+	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -130,4 +131,16 @@ func (b bank) pauseAtRandom(ids ...int64) {
 	if got := b.number(fmt.Sprint("select balance from accounts where id = ", ids[0])); got != balance || balance < 1000 {
 		b.Errorf("the balance is %d, want %d", got, balance)
 	}
+}
+
+func TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow(t *testing.T) {
+	suite.KnownIssue(t)
+	play(t, map[string]func(bank){"in one transaction": func(b bank) {
+		paused := b.credit(1)
+		var batch pgx.Batch
+		b.read(1).Delete(&batch)
+		batch.Queue("insert into accounts values (1, 0)")
+		b.must(b.db.SendBatch(b.Context(), &batch).Close())
+		b.wantStale(paused())
+	}})
 }

@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence accepts a stale increment of a row that was replaced](pgfence-accepts-a-stale-increment-of-a-replaced-row.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
@@ -84,6 +85,7 @@ These are fixed.
 |  | [pgfence refused every update of one row after its key had changed](pgfence-refused-one-rows-update-after-its-key-changed.md) |
 |  | [pgfence's increments deadlocked though their ids had one order](pgfences-increments-deadlocked-in-one-order.md) |
 |  | [The ledger's payments starved their own pool](the-ledgers-payments-starved-their-pool.md) |
+|  | [The ledger's settlement hid a failed release](the-ledgers-settlement-hid-a-failed-release.md) |
 |  | [TypeScript took a prefix that was a string for base64](typescript-took-a-string-prefix-for-base64.md) |
 |  | [TypeScript's attach believed another cluster](typescripts-attach-believed-another-cluster.md) |
 |  | [The stream's unlock ignored keys in ints](the-streams-unlock-ignored-ints.md) |
