@@ -205,3 +205,18 @@ func TestMaxQueueRefusesOnlyTheCallsForAKeyThatHasSoManyWaiting(t *testing.T) {
 		r.open(Waiting, ints(0)...)
 	}
 }
+
+// After a break or a move, later calls can arrive before a waiting call is repeated.
+func TestMaxQueueCountsNoCallThatBeganLater(t *testing.T) {
+	for _, most := range []int{1, 5, 100} {
+		r := newRig(t, 100, 1<<30, withoutGates)
+		r.limits.MaxQueue = most
+		r.open(Granted, ints(0)...)
+		repeat := r.request(exclusive, ints(0)...)
+		repeat.Began = r.now
+		r.sleep(time.Millisecond)
+		r.queueUp(most)
+		r.lockAs(Waiting, repeat)
+		r.open(QueueFull, ints(0)...)
+	}
+}
