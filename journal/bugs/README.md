@@ -11,6 +11,20 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
+|  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
+|  | [A few callers can shut others out](callers-can-shut-others-out.md) |
+| m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
+|  | [A process with seconds of work in its run queue lost its leases](a-long-run-queue-cost-a-client-its-leases.md) |
+|  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
+|  | [Cycles at owners that are far from every coordinator do not end](cycles-at-far-owners-do-not-end.md) |
+|  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
+|  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
+|  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |
+|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
+|  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
+|  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
+|  | [An owner that wakes during its failover prolongs it](an-owner-that-wakes-prolongs-its-failover.md) |
 |  | [pgfence accepts a stale increment of a row that was replaced](pgfence-accepts-a-stale-increment-of-a-replaced-row.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
@@ -80,6 +94,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [--max-queue evicted waiting calls after a break or a move](max-queue-evicted-waiters-after-a-break.md) |
 |  | [pgfence lost an update through a view of a partitioned table](pgfence-lost-an-update-through-a-view.md) |
 |  | [pgfence wrote a row's id in place of a missing argument](pgfence-wrote-the-id-for-a-missing-argument.md) |
 |  | [pgfence refused every update of one row after its key had changed](pgfence-refused-one-rows-update-after-its-key-changed.md) |
@@ -152,14 +167,12 @@ These are fixed.
 |  | [A transaction that is cut off during a move stays in doubt long after its locks have gone](a-doubt-after-a-move-outlasts-the-lease.md) |
 |  | [The clients of a zone that comes back send their whole pile at once](a-zone-that-returns-dumps-its-pile.md) |
 |  | [A client that came late after a move was told that its shard had lost its state](a-late-client-was-told-that-its-shard-had-lost-its-state.md) |
-|  | [A process with seconds of work in its run queue lost its leases](a-long-run-queue-cost-a-client-its-leases.md) |
 |  | [An owner that stalls grants an overloaded key to callers who can no longer commit](a-stalling-owner-grants-a-hot-key-too-late.md) |
 |  | [A killed Attach lengthened the grace of another victim of its client](a-killed-attach-lengthened-another-victims-grace.md) |
 |  | [A call that 64 short ranges have passed holds up keys outside the range that stops it](short-ranges-end-a-calls-stepping-aside-early.md) |
 |  | [A failed call keeps its range if that fitted only by absorbing other locks](a-range-that-fits-only-by-absorbing-cannot-be-taken-back.md) |
 |  | [Keys that were freed during a count got a call refused](keys-freed-during-a-count-refused-a-call.md) |
 |  | [Two spanning calls over a slow route recalled each other for half a minute](recalled-calls-took-turns-for-half-a-minute.md) |
-|  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [A young wait was lost with its owner and the first searcher](a-young-wait-was-lost-with-the-first-searcher.md) |
 |  | [A wait that was lost with its owner aborted its own transaction, on a guess](a-lost-wait-aborted-its-own-transaction.md) |
 |  | [The idle limit counted the time of a call that had yet to return](the-idle-limit-counted-a-call-that-had-yet-to-return.md) |
@@ -168,7 +181,6 @@ These are fixed.
 |  | [A short lease ran out before an overloaded owner was dialled again](a-short-lease-ran-out-before-an-overloaded-owner-was-dialled.md) |
 |  | [An owner that could send but not hear put its failover off](a-deaf-owner-put-its-failover-off.md) |
 |  | [A part that would coarsen hid a dead client's cycle](a-part-that-would-coarsen-hid-a-cycle.md) |
-|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [`Release` through the public API reported a loss that came after it was asked for](a-release-through-the-public-api-reported-a-later-loss.md) |
 |  | [A busy client's `Release` reported locks as lost that had lasted until it was called](a-busy-clients-release-reported-a-later-loss.md) |
 |  | [Transactions in doubt kept new ones from a shard that was well](transactions-in-doubt-filled-a-healthy-shards-window.md) |
@@ -176,7 +188,6 @@ These are fixed.
 |  | [A silent standby kept transactions that were not mirrored in the lobby](a-silent-standby-filled-its-shards-window.md) |
 |  | [`Prepare` succeeded though its standby had no room for the locks](a-full-standby-confirmed-a-prepare.md) |
 |  | [`Run` failed if an overload refused the wait after a yield](an-overload-ended-runs-wait-after-a-yield.md) |
-|  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |
 |  | [A client that failed between two frames hid its cycle](a-client-that-failed-between-two-frames-hid-its-cycle.md) |
@@ -284,7 +295,6 @@ These are fixed.
 | m4 | [A recovery lost confirmed settings that the running nodes had in force](a-recovery-lost-settings-that-running-nodes-had.md) |
 | m5 | [An owner that was refused every lease was never replaced](an-owner-that-was-refused-every-lease-was-never-replaced.md) |
 | m7 | [One full disk kept the other coordinators from starting after a full stop](one-full-disk-kept-the-other-coordinators-from-starting.md) |
-| m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
 | m9 | [An idle cluster filled its external etcd in two or three weeks, and then could not fail over](an-idle-cluster-filled-its-external-etcd.md) |
 | m10 | [After a full stop during a move, the cluster waited for the dead coordinator that was being replaced](a-full-stop-during-a-move-waits-for-the-dead-coordinator.md) |
 | m10 | [A move from a dead coordinator stopped the cluster if its target restarted](a-move-stopped-the-cluster-when-its-target-restarted.md) |
@@ -582,7 +592,6 @@ These are fixed.
 |  | [A call that spans shards can still starve, among statements that span shards or if a part is large](a-call-that-spans-shards-can-still-starve.md) |
 |  | [A call took a round trip for each of its shards after all had come free](a-call-took-a-round-trip-for-each-shard-that-had-come-free.md) |
 |  | [A writer's `LockAll` can be passed more than 64 times for each call ahead](a-lockall-loses-its-count-of-passes.md) |
-|  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
 | x3 | [Bystanders are refused beside a very large exact transaction](bystanders-are-refused-when-a-huge-exact-transaction-ends.md) |
 |  | [Keys that a range had absorbed counted against a later call](absorbed-keys-counted-against-a-later-call.md) |
 |  | [A busy client could draw its caller's whole ration of lock memory](a-busy-client-drew-its-callers-whole-ration.md) |

@@ -1,6 +1,6 @@
 # Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open in part.
 
 **Found by** the first test of a standby beside an external etcd.
 
@@ -16,3 +16,5 @@ A doubt of 15 s would have told every cut-off settlement of its loss later.
 **Cost.** That failover still takes up to 13 s. A majority of the old list could say that they have stopped, which would cut it to 3 s, and needs a new step in the proof of package `lease`. That was not tried.
 
 **Test.** `TestASettlementOutlivesItsOwnerJustAfterTheGrantorsHaveChanged` in `internal/node/standby_test.go`.
+
+**Still open.** Such a failover can take 13 s, and nobody ends a cycle in a shard without an owner. No further fix has been tried yet.

@@ -1,6 +1,6 @@
 # A process with seconds of work in its run queue lost its leases
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open in part.
 
 **How it showed.** On separate machines, generators whose cores were full had transactions aborted with "its lease ran out". In a model-run trial, 4,000 goroutines took turns on two cores, a millisecond at a time. All 20 clients in that process lost their locks, in three runs of three.
 
@@ -12,3 +12,5 @@ Connections from `WithDialer`, and those on other systems than Linux, still wait
 **Cost.** One system call in such a tick.
 
 **Test.** `TestAProcessWithSecondsOfWorkInItsRunQueueKeepsItsLeases` in `clustertest/admission_test.go`.
+
+**Still open.** The fix leaves out `WithDialer`, and all systems but Linux. No further fix has been tried yet.

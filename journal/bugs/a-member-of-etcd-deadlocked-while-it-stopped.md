@@ -1,6 +1,6 @@
 # A member of etcd could deadlock while it stopped
 
-Ids: m8. State: fixed.
+Ids: m8. State: open in part.
 
 **Found by** the review of 01b90d7.
 
@@ -13,3 +13,5 @@ Ids: m8. State: fixed.
 **Cost.** An abandoned member leaves some goroutines and one mapping until the process ends.
 
 **Test.** `TestAMemberStopsThoughAReadIsUnderWay` and `TestANodeGoesOnWithoutAMemberWhoseDatabaseNeverCloses` in `internal/cluster/coordinator/failure_test.go`.
+
+**Still open.** A member that stops by itself can still deadlock, and is then abandoned with its goroutines and its mapping. No further fix has been tried yet.

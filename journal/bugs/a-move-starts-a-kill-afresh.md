@@ -1,6 +1,6 @@
 # A move of the shard starts `rowlock kill` afresh
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run check of the running system.
 
@@ -17,3 +17,5 @@ Ids: none (found later). State: fixed.
 **Still open.** The time for which the shard is frozen is added, so a freeze of over about 0.8 s takes a kill past its 5 s. With one of 1.5 s the lock lasted 5.65 s. The snapshot gives a kill's age at the freeze, and the new owner counts on from its arrival, since the two clocks cannot be compared. The sender could say how long ago it froze the shard, which has not been tried. That would mend short freezes only: a frozen shard frees nothing, and the new owner must still outwait any lease that it has given. `TestAKillTakesNoLongerThoughItsShardIsLongFrozen` in `internal/core/owner/kill_test.go` shows it.
 
 **In the third core.** A kill is a verdict with a deadline of 0.8 s, which moves with its branch. A shard serves while it is copied, and a deadline that passes while it is frozen is kept when it opens. `TestAKillTakesNoLongerThoughItsShardMoves` in `lab/sim/world` and `TestADeadlineThatPassesInAFrozenShardIsKeptWhenItOpens` in `internal/core/owner` show it. A frozen shard still frees nothing.
+
+**Still open.** A frozen shard frees nothing, so a slow move keeps a victim's locks past the 0.8 s of rule 15.2. No further fix has been tried yet.

@@ -1,6 +1,6 @@
 # A wait that its owner knew to be withdrawn makes a victim after a failover
 
-Ids: none (found later). State: fixed, but for a physical limit.
+Ids: none (found later). State: open in part.
 
 **Found by** [the audit of the contract](../the-contract-audited.md).
 
@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed, but for a physical limit.
 **Cost.** Five bytes in a `PROGRESS`. A waiting call that fails sends one to each shard where its transaction holds locks, as most already did.
 
 **Test.** `TestAMirroredWaitWhoseWithdrawalItsOwnerHasHeardMakesNoVictim` in `lab/sim/world`.
+
+**Still open.** A healthy transaction can be the victim if client and owner both fail before passing a withdrawal on. That is a limit only while a silent client keeps its whole lease. No fix has been tried yet.

@@ -1,6 +1,6 @@
 # A cycle through a transaction stands until its owner has read that transaction's burst of calls
 
-Ids: none (found later). State: fixed, but for a physical limit.
+Ids: none (found later). State: open in part.
 
 **Found by** those who mended or checked the other bugs. Which of them was not recorded.
 
@@ -46,3 +46,5 @@ The burst itself takes up to 1% longer. These are simulated, at 0.2 ms for a mes
 
 What is left is a burst whose keys alone take 2 s to read, as argued above. So is one with 2 s of calls that all wait, though there the argument needs a larger burst than this design does.
 `TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst` in `lab/sim/world` and `TestTheCallsOfABurstThatWillWaitGoFirstButPassNoUnlock` in `internal/core/holder` are the tests.
+
+**Still open.** The 2 s are missed at fewer waiting calls than a transaction is allowed. No further fix has been tried yet.

@@ -10,6 +10,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // nameStandbys gives every shard one, now and after each loss.
@@ -120,5 +121,19 @@ func (d *bed) wantCycleEnded(t *testing.T, member *txn, table, key int) {
 	member.lock(table, keyspace.Exclusive, key, func(error) { returned = true })
 	if d.run(wire.CycleBound); !returned {
 		t.Error("the cycle still stands")
+	}
+}
+
+func TestAnOwnerThatWakesDuringItsFailoverDoesNotProlongIt(t *testing.T) {
+	suite.KnownIssue(t)
+	for pause := 650 * time.Millisecond; pause < 900*time.Millisecond; pause += 4 * time.Millisecond {
+		d := newBed(1, 10*time.Millisecond)
+		d.nameStandbys()
+		d.run(2 * time.Second)
+		s := d.etcd.shards[0]
+		d.Pause(&s.owner.node.Process, pause)
+		if d.run(1500 * time.Millisecond); s.owner.ended && d.etcd.latest[0] == s.Epoch {
+			t.Fatalf("after a pause of %v the shard is still away at 1.5 s", pause)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/suite"
 )
 
 // overload keeps the owner of a table busy: every 2 ms, a call begins to wait there for 100 readers.
@@ -556,5 +557,53 @@ func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
 	job.start(call, call.SetLock(64, 3, keyspace.Exclusive, false, consecutive(0, 112_000)), ignore)
 	if d.run(2 * time.Second); !job.lost() && !worker.lost() {
 		t.Error("the cycle still stands")
+	}
+}
+
+// Forty writers each hold a range of their own for a moment, again and again. Another wants one over them all.
+func TestAWideRangeIsPassedByAtMost64ShortRangesOfWriters(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	const table = 3
+	d := newBed(1, time.Millisecond)
+	var waiting, granted bool
+	var passed int
+	var write func(place int)
+	write = func(place int) {
+		writer, later := d.begin(d.Clients[2+place%14]), waiting
+		writer.lockRange(table, keyspace.Exclusive, int64(10*place), int64(10*place+5), func(error) {
+			if later && !granted {
+				passed++
+			}
+			d.After(d.Between(5*time.Millisecond, 25*time.Millisecond), func() { writer.release(); write(place) })
+		})
+	}
+	for place := range 40 {
+		write(place)
+	}
+	d.run(100 * time.Millisecond)
+	d.begin(d.Clients[0]).lockRange(table, keyspace.Exclusive, 0, 400, func(err error) { granted = must(true, err) })
+	d.After(5*time.Millisecond, func() { waiting = true })
+	if d.run(5 * time.Second); !granted || passed > 64 {
+		t.Errorf("the wide range was passed %d times, and granted: %t", passed, granted)
+	}
+}
+
+func TestAnUpgradeKeepsItsPlaceThroughABreakOfItsConnection(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	upgrader, passed := d.begin(d.Clients[0]), false
+	upgrader.lock(3, keyspace.Shared, 1, ignore)
+	d.begin(d.Clients[1]).lock(3, keyspace.Shared, 1, ignore)
+	d.run(20 * time.Millisecond)
+	upgrader.lock(3, keyspace.Exclusive, 1, ignore)
+	d.run(20 * time.Millisecond)
+	d.begin(d.Clients[2]).lock(3, keyspace.Shared, 1, func(error) { passed = true })
+	if d.run(20 * time.Millisecond); passed {
+		t.Fatal("a later reader was granted before the break")
+	}
+	d.sever(upgrader.client)
+	if d.run(time.Second); passed {
+		t.Error("a later reader was granted")
 	}
 }

@@ -1,0 +1,19 @@
+# Sightings on real processes that have no known cause
+
+Ids: none (found later). State: open.
+
+**Found by** model-run checks from outside.
+
+**How it showed.** Each was seen once or a few times:
+
+- [A `TryLock` was refused](../thin-grants-and-relays-checked-from-outside.md) behind a call that waited for a range elsewhere.
+- Cycles stood for [2.1 s](../checked-from-outside-again.md) to [3.6 s](../standbys-checked-from-outside.md), amid successive faults or at a starved owner. One stood for 4.9 s, while a mirrored member's client was cut off from just the owner that it was calling.
+- Transactions were aborted [under a lease of 0.5 s](../checked-from-outside-again.md) with no fault, and [in rolling restarts](../the-peak-day.md).
+- Under TLS on two cores, cutting off four relays aborted 41 to 54 of 120 holders. On four cores it aborted none.
+- [A call waited for 0.83 s](../ci-in-lanes.md) with nothing in its way.
+
+**Cause.** Not traced.
+
+**Attempts.** None yet.
+
+**Test.** None yet.

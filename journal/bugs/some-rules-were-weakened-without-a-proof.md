@@ -1,0 +1,13 @@
+# Some rules were weakened without a proof
+
+Ids: none (found later). State: open.
+
+**Found by** a model-run reading of the journal.
+
+**How it showed.** Rules 4.6, 4.10, 10.3, 11.4, 17.8 to 17.10, 22.1 and 22.2 promise less than those of ae9974d2. [The review of that change](../changed-tests-reviewed.md) has most of them.
+
+**Cause.** Each was changed to fit the third core, and nothing shows that it had to be.
+
+**Attempts.** None yet.
+
+**Test.** None yet.
