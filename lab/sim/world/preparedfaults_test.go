@@ -37,11 +37,16 @@ type relay struct {
 }
 
 func TestAPreparedTransactionIsHandedOnWholeThroughFaults(t *testing.T) {
-	for seed := uint64(1); seed <= max(*relaySeeds, *relaySeed); seed++ {
-		if *relaySeed == 0 || seed == *relaySeed {
+	playSeeds(t, *relaySeeds, *relaySeed, func(t *testing.T, seed uint64) { newRelay(t, seed).play() })
+}
+
+// playSeeds runs so many side by side, or only one unless that is 0.
+func playSeeds(t *testing.T, seeds, only uint64, play func(*testing.T, uint64)) {
+	for seed := uint64(1); seed <= max(seeds, only); seed++ {
+		if only == 0 || seed == only {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				newRelay(t, seed).play()
+				play(t, seed)
 			})
 		}
 	}

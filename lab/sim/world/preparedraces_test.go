@@ -4,7 +4,6 @@ package world
 
 import (
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -36,14 +35,7 @@ type contest struct {
 }
 
 func TestPrepareAttachReleaseAndKillAnswerTrulyInAnyOrder(t *testing.T) {
-	for seed := uint64(1); seed <= max(*contestSeeds, *contestSeed); seed++ {
-		if *contestSeed == 0 || seed == *contestSeed {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				newContest(t, seed).play()
-			})
-		}
-	}
+	playSeeds(t, *contestSeeds, *contestSeed, func(t *testing.T, seed uint64) { newContest(t, seed).play() })
 }
 
 func newContest(t *testing.T, seed uint64) *contest {
