@@ -46,6 +46,7 @@ func groupCommands() {
 
 func main() {
 	groupCommands()
+	useDecimals(root)
 	// The first signal ends the command's context; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

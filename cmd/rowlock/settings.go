@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -50,8 +53,15 @@ func fromFile(flags *pflag.FlagSet, path string) error {
 	}
 	// Nodes keep each value as it was written, for the flag to read in its own way.
 	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &settings); err != nil {
+	documents := yaml.NewDecoder(bytes.NewReader(text))
+	if err := documents.Decode(&settings); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	for err == nil {
+		var more any
+		if err = documents.Decode(&more); more != nil || err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("%s has more than one document: take out the --- between them", path)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		setting := settings[name]

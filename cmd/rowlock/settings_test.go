@@ -21,6 +21,8 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 		"":                                                        `required flag(s) "dir" not set`,
 		"dir: d\ndri: d":                                          `node.yaml:2: there is no setting "dri"`,
 		"dir: {a: b}":                                             "node.yaml:1: dir takes a plain value",
+		"dir: d\n---\njoin: a":                                    "more than one document",
+		"---\ndir: d\n---\n":                                      "flag 2048 d []",
 		"shards: many":                                            `node.yaml:1: invalid argument "many"`,
 	} {
 		if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
@@ -37,6 +39,22 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 		cmd.SetArgs([]string{"--name", "flag"})
 		if got := cmd.Execute().Error(); !strings.Contains(got, want) {
 			t.Errorf("with the file %q: got %q, want %q", file, got, want)
+		}
+	}
+}
+
+func TestANumberIsReadAsItWasMeantOrRefused(t *testing.T) {
+	cmd := &cobra.Command{}
+	fence := cmd.Flags().Int64("fence", 0, "")
+	useDecimals(cmd)
+	for text, want := range map[string]int64{"0": 0, "000": 0, "0020": 20, "0089": 89, "100": 100, "0x10": 16} {
+		if err := cmd.Flags().Set("fence", text); err != nil || *fence != want {
+			t.Errorf("%s reads as %d (%v)", text, *fence, err)
+		}
+	}
+	for text, valid := range map[string]bool{"1,5GiB": false, "1.5GiB": true, "1,048,576": true} {
+		if err := new(size).Set(text); valid != (err == nil) {
+			t.Errorf("%s: got %v", text, err)
 		}
 	}
 }

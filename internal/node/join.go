@@ -152,7 +152,7 @@ func (n *node) hearsEtcd() bool {
 // connect waits for a quorum of an etcd that holds this node's cluster.
 func (n *node) connect(ctx context.Context) (cluster record.Cluster, err error) {
 	err = n.retryUntilQuorum(ctx, func(ctx context.Context) error {
-		if n.cfg.external() && n.supervisor.Disk().Cluster.Group == "" { // the folder has just been migrated
+		if n.cfg.external() && n.incarnation() == nil {
 			if err := placement.MigrateExternal(ctx, n.store, n.id()); err != nil {
 				return err
 			}

@@ -34,10 +34,11 @@ func commonVersion(next http.Handler) http.HandlerFunc {
 // would be given the shards of one that fails, and could get no lease for them.
 //
 // A record is not enough to stay out, since it outlives its node if the whole cluster was stopped for an upgrade.
+// Where there are coordinators, the cluster's version is theirs: an owner that an upgrade has overlooked keeps nobody out.
 func (n *node) checkVersions(ctx context.Context, members []record.Member) error {
 	var others []string
 	for _, m := range members {
-		if _, err := wire.Spoken.Agree(m.Versions); err != nil {
+		if _, err := wire.Spoken.Agree(m.Versions); err != nil && (n.cfg.external() || n.supervisor.Known().Coordinators.Has(m.Addr)) {
 			others = append(others, m.Addr)
 		}
 	}

@@ -47,7 +47,7 @@ func NewFounding(c record.Checkpoint) *Founding {
 		batches = append(batches, clientv3.OpTxn(nil, batch, nil))
 	}
 	// The cluster's own record comes last, so nobody joins before the tables are there.
-	last := []clientv3.Op{put(clusterKey, c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
+	last := []clientv3.Op{putCluster(c.Cluster), clientv3.OpPut(store.GroupKey, c.Cluster.Group),
 		put(coordinatorsKey, c.Coordinators), put(seatingKey, c.Seating), put(keepersKey, c.Keepers), put(movedKey, c.Moved), clientv3.OpPut(versionKey, "")}
 	return &Founding{append(slices.AppendSeq(packs, slices.Chunk(batches, batchesInWrite)), last)}
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/cluster/store"
 )
@@ -48,7 +50,22 @@ func claim(ctx context.Context, s *store.Store, id string) error {
 	return err
 }
 
-// MigrateExternal gives the ID to a cluster that was founded in an external etcd before 0.1.0, when an ID had no name and there were no groups.
+// A clusterRecord is a record.Cluster as etcd holds it.
+type clusterRecord struct {
+	record.Cluster
+	// Versioned is true. A node from before 0.1.0 checks no version, and would take over the shards of any cluster that it could read.
+	// It expects a string under this name.
+	Versioned any `json:"founder"`
+}
+
+func putCluster(c record.Cluster) clientv3.Op { return put(clusterKey, clusterRecord{c, true}) }
+
+// oldRenewalWithin is over three of the pauses after which a node from before 0.1.0 writes its record again.
+const oldRenewalWithin = 1500 * time.Millisecond
+
+var errOldNodesRun = errors.New("nodes of a release before 0.1.0 still serve this cluster, and speak another version of the protocol: stop every one of them first")
+
+// MigrateExternal brings the record of the cluster with that ID up to date, if an earlier release founded it in an external etcd.
 // It changes nothing in any other etcd. The settings and the shards' records have kept their form, so epochs go on from where they were.
 func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey))
@@ -56,13 +73,31 @@ func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 		return err
 	}
 	old := found(resp, 0)[0]
-	c, damage := decode(old, record.Cluster{}, nil)
-	if damage != nil || c.Group != "" || !strings.HasSuffix(id, "/"+c.ID) {
-		return nil // ReadCluster says what is wrong, if anything
+	switch c, damage := decode(old, clusterRecord{}, nil); {
+	case damage != nil: // ReadCluster says what is wrong
+	case c.Group == "" && strings.HasSuffix(id, "/"+c.ID):
+		c.ID, c.Group, c.Expect = id, id, 0
+		return rename(ctx, s, c.Cluster, resp.Header.Revision)
+	case c.ID == id && c.Versioned != true:
+		writes := []clientv3.Op{putCluster(c.Cluster)}
+		if old.Version == 1 { // a record that has been written twice must have a tally
+			first := clientv3.OpTxn([]clientv3.Cmp{unchanged(placedKey, 0)}, []clientv3.Op{put(placedKey, tally{}), clientv3.OpPut(versionKey, "")}, nil)
+			writes = append(writes, first)
+		}
+		_, err = s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, old.ModRevision)}, writes)
 	}
-	c.ID, c.Group, c.Expect = id, id, 0
-	_, err = s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, old.ModRevision)}, []clientv3.Op{put(clusterKey, c), clientv3.OpPut(store.GroupKey, id),
-		put(placedKey, tally{}), clientv3.OpPut(versionKey, ""), clientv3.OpDelete(memberPrefix, clientv3.WithPrefix())})
+	return err
+}
+
+// rename writes c over a cluster from before 0.1.0, when an ID had no name and there were no groups, unless a member has run since the revision.
+func rename(ctx context.Context, s *store.Store, c record.Cluster, revision int64) error {
+	_ = clock.Sleep(ctx, oldRenewalWithin) // the write fails with ctx
+	resp, err := s.Txn(ctx, []clientv3.Cmp{notWrittenAfter(clusterKey, revision), exists(clusterKey), notWrittenAfter(memberPrefix, revision).WithPrefix()},
+		[]clientv3.Op{putCluster(c), clientv3.OpPut(store.GroupKey, c.Group), put(placedKey, tally{}), clientv3.OpPut(versionKey, ""),
+			clientv3.OpDelete(memberPrefix, clientv3.WithPrefix())}, clientv3.OpGet(clusterKey))
+	if err == nil && !resp.Succeeded && modified(resp, 0) <= revision {
+		return errOldNodesRun
+	}
 	return err
 }
 
