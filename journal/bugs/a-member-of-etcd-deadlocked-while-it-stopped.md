@@ -14,4 +14,4 @@ Ids: m8. State: open in part.
 
 **Test.** `TestAMemberStopsThoughAReadIsUnderWay` and `TestANodeGoesOnWithoutAMemberWhoseDatabaseNeverCloses` in `internal/cluster/coordinator/failure_test.go`.
 
-**Still open.** A member that stops by itself can still deadlock, and is then abandoned with its goroutines and its mapping. No further fix has been tried yet.
+**Still open.** A member that stops by itself now also ends its requests before etcd closes its database. `TestAMemberThatStopsByItselfEndsItsRequestsBeforeItsDatabaseCloses` checks that order. Ten such stops under a long read did not show the deadlock itself, even without that change, so it is not shown to be gone.

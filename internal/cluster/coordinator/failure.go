@@ -66,7 +66,6 @@ func (m *member) stop() (closed bool) {
 		}
 	}()
 	// Requests end first. A read that meets the closed database panics with a lock held, and the database then waits for that for ever.
-	// That can still happen to a member that stops by itself.
 	finishesInTime(healthy, m.ports.close)
 	if closed = finishesInTime(healthy, m.Server.HardStop); !closed {
 		abandon(m.Server)

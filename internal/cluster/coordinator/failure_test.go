@@ -195,3 +195,17 @@ func TestAMemberWhoseWritesHangDoesNotCountAsAVoter(t *testing.T) {
 	mend()
 	stepUntil(t, "it votes again", func() bool { return r.Votes() && r.Report().Serves() })
 }
+
+// A request that met the closed database would panic with a lock held, and the member would never finish its stop.
+func TestAMemberThatStopsByItselfEndsItsRequestsBeforeItsDatabaseCloses(t *testing.T) {
+	t.Parallel()
+	m := voters(t, 1)[0].member.Load()
+	keepsItOpen := m.Server.Backend().ConcurrentReadTx()
+	defer keepsItOpen.RUnlock()
+	go m.Server.HardStop()
+	select {
+	case <-m.clientPipes.closed:
+	case <-time.After(20 * time.Second):
+		t.Error("it still serves its clients")
+	}
+}

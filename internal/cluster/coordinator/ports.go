@@ -40,6 +40,11 @@ func openPorts(s *etcdserver.EtcdServer) ports {
 	}
 	go p.clients.Serve(p.clientPipes)
 	go p.peers.Serve(p.peerPipes)
+	// A member that is removed stops by itself. etcd waits for this before it closes the database under the requests.
+	s.GoAttach(func() {
+		<-s.StoppingNotify()
+		p.close()
+	})
 	return p
 }
 
