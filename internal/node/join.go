@@ -236,11 +236,17 @@ func (n *node) join(ctx context.Context, cluster record.Cluster) (*placement.Inc
 		return placement.Join(ctx, cfg)
 	}
 	var before []record.Member
+	var grantors record.Coordinators
 	err := n.retryUntilQuorum(ctx, func(ctx context.Context) (err error) {
-		before, err = placement.Rivals(ctx, n.store.In(cluster.Group), n.member())
+		s := n.store.In(cluster.Group)
+		if before, err = placement.Rivals(ctx, s, n.member()); len(before) == 0 {
+			return err
+		}
+		m, err := placement.NewView(s, cluster.Shards).Refresh(ctx)
+		grantors = m.Grantors()
 		return err
 	})
-	if err = cmp.Or(err, n.checkVersions(ctx, before), n.checkName(ctx, before)); err != nil {
+	if err = cmp.Or(err, n.checkVersions(ctx, before, grantors), n.checkName(ctx, before)); err != nil {
 		return nil, err
 	}
 	in, err := placement.Join(ctx, cfg)

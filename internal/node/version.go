@@ -30,15 +30,15 @@ func commonVersion(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// checkVersions keeps this node from joining while a member runs that it shares no version with. As a member it
+// checkVersions keeps this node from joining while a grantor runs that it shares no version with. As a member it
 // would be given the shards of one that fails, and could get no lease for them.
 //
 // A record is not enough to stay out, since it outlives its node if the whole cluster was stopped for an upgrade.
-// Where there are coordinators, the cluster's version is theirs: an owner that an upgrade has overlooked keeps nobody out.
-func (n *node) checkVersions(ctx context.Context, members []record.Member) error {
+// Nor is any other member, such as an owner that an upgrade has overlooked: without a lease it is given no shard.
+func (n *node) checkVersions(ctx context.Context, members []record.Member, grantors record.Coordinators) error {
 	var others []string
 	for _, m := range members {
-		if _, err := wire.Spoken.Agree(m.Versions); err != nil && (n.cfg.external() || n.supervisor.Known().Coordinators.Has(m.Addr)) {
+		if _, err := wire.Spoken.Agree(m.Versions); err != nil && grantors.Has(m.Addr) {
 			others = append(others, m.Addr)
 		}
 	}

@@ -8,8 +8,9 @@ Ids: none (found later). State: fixed.
 
 **Cause.** A node gave way to any member of another version.
 
-**Fix.** Where there are coordinators, it gives way only to those.
+**Fix.** It gives way only to those that grant the leases: the coordinators, or with an external etcd, the nodes chosen for that.
+A first fix went by the coordinators alone. With an external etcd, an owner of ae9974d2 or e3ee674e that had been paused through the upgrade still kept nodes out.
 
-**Cost.** None. With an external etcd it still gives way to any running member, since no node there stands for the cluster.
+**Cost.** One more read of the map, by a node that finds a namesake or another version among the members. The old owner goes on joining until it is stopped. It gets no shard, and the status says that it does not answer.
 
 **Test.** `TestAnOwnerOfAnotherVersionKeepsNoNodeOut` in `internal/node`.
