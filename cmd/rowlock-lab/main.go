@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"rowlock/internal/flagvalue"
 )
 
 // Each command lives in a file of its own, whose init adds it to root.
@@ -24,6 +26,7 @@ var root = &cobra.Command{
 var self, _ = os.Executable() // if it is unknown, running it fails
 
 func main() {
+	flagvalue.IgnorePadding(root)
 	// The first signal ends the command's context; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

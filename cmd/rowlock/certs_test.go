@@ -26,10 +26,10 @@ func TestANodesCertificateIsIssuedOnlyForHostsThatCanMatch(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "pki")
 	mustRun(t, "certs", "ca", "--dir", dir)
-	for _, hosts := range []string{"", "[::1]", "a, b", "a,,b"} {
+	for _, hosts := range []string{"", "[::1]", "a b", "a,,b"} {
 		if out, err := exec.Command(localtest.Binary(t), "certs", "node", "n1", "--dir", dir, "--host", hosts).CombinedOutput(); err == nil {
 			t.Errorf("with the hosts %q: %s", hosts, out)
 		}
 	}
-	mustRun(t, "certs", "node", "n1", "--dir", dir, "--host", "::1,10.0.0.1,n1.example.com,*.rowlock.svc,db_1")
+	mustRun(t, "certs", "node", "n1", "--dir", dir, "--host", "::1, 10.0.0.1,n1.example.com,*.rowlock.svc,db_1")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/flagvalue"
 	"rowlock/internal/node"
 )
 
@@ -46,7 +47,7 @@ func groupCommands() {
 
 func main() {
 	groupCommands()
-	useDecimals(root)
+	flagvalue.IgnorePadding(root)
 	// The first signal ends the command's context; a second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

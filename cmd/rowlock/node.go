@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/core/owner"
+	"rowlock/internal/flagvalue"
 	"rowlock/internal/logqueue"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/node"
@@ -18,7 +19,7 @@ func init() {
 	var cfg node.Config
 	var level slog.Level
 	var logJSON bool
-	memory := size(node.DefaultLockMemory)
+	memory := flagvalue.Size(node.DefaultLockMemory)
 	cmd := &cobra.Command{
 		Use:   "node --dir DIR (--cluster NAME --join ADDRS [--etcd ADDRS] | --single)",
 		Short: "Run one node",

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"rowlock/internal/flagvalue"
 )
 
 func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
@@ -29,7 +31,7 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 			t.Fatal(err)
 		}
 		cmd := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
-		f, memory := cmd.Flags(), size(1)
+		f, memory := cmd.Flags(), flagvalue.Size(1)
 		name, dir, join := f.String("name", "", ""), f.String("dir", "", ""), f.StringSlice("join", nil, "")
 		f.Var(&memory, "lock-memory", "")
 		f.Int("shards", 0, "")
@@ -39,22 +41,6 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 		cmd.SetArgs([]string{"--name", "flag"})
 		if got := cmd.Execute().Error(); !strings.Contains(got, want) {
 			t.Errorf("with the file %q: got %q, want %q", file, got, want)
-		}
-	}
-}
-
-func TestANumberIsReadAsItWasMeantOrRefused(t *testing.T) {
-	cmd := &cobra.Command{}
-	fence := cmd.Flags().Int64("fence", 0, "")
-	useDecimals(cmd)
-	for text, want := range map[string]int64{"0": 0, "000": 0, "0020": 20, "0089": 89, "100": 100, "0x10": 16} {
-		if err := cmd.Flags().Set("fence", text); err != nil || *fence != want {
-			t.Errorf("%s reads as %d (%v)", text, *fence, err)
-		}
-	}
-	for text, valid := range map[string]bool{"1,5GiB": false, "1.5GiB": true, "1,048,576": true} {
-		if err := new(size).Set(text); valid != (err == nil) {
-			t.Errorf("%s: got %v", text, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/flagvalue"
 	"rowlock/internal/node"
 	"rowlock/lab/local"
 )
@@ -14,7 +15,7 @@ import (
 func init() {
 	var cfg local.Config
 	var noRestart bool
-	memory := size(node.DefaultLockMemory)
+	memory := flagvalue.Size(node.DefaultLockMemory)
 	cmd := &cobra.Command{
 		Use:   "up --nodes N --dir DIR",
 		Short: "Run a cluster of node processes on this machine",

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"rowlock/internal/cluster/record"
@@ -119,7 +118,6 @@ func (c *Config) complete() error {
 	case !c.Single && !c.external() && (c.Shards != 0 || c.Defaults != record.Settings{}):
 		return errors.New(`a cluster's shards, budget and exact limit are given to "rowlock init", not to its nodes`)
 	}
-	c.Join, c.Etcd = trimmed(c.Join), trimmed(c.Etcd)
 	for _, addr := range slices.Concat(c.Join, c.Etcd) {
 		if _, _, err := split(addr); err != nil {
 			return err
@@ -167,14 +165,6 @@ func (c *Config) completePorts() error {
 		}
 	}
 	return nil
-}
-
-// trimmed returns the addresses without the spaces that may follow a list's commas.
-func trimmed(addrs []string) (clean []string) {
-	for _, addr := range addrs {
-		clean = append(clean, strings.TrimSpace(addr))
-	}
-	return clean
 }
 
 func split(addr string) (host string, port int, err error) {

@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The space became part of the host.
 
-**Fix.** Addresses are trimmed, as those of `--addr` are.
+**Fix.** The items of every list are trimmed, as those of `--addr` are. `--stopped`, `--http-names` and `--txn` had kept the space too.
 
 **Cost.** None.
 
-**Test.** `TestANodeThatMissedAForcedRecoveryTakesTheNewID` in `internal/node`, whose only live seed follows a space.
+**Test.** `TestANodeThatMissedAForcedRecoveryTakesTheNewID` in `internal/node`, whose only live seed follows a space, and `TestAValueIsReadAsItWasMeantOrRefused` in `internal/flagvalue`.

@@ -8,8 +8,9 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The libraries that read flags, sizes and YAML do so by default.
 
-**Fix.** Leading zeros mean nothing in any integer flag. A decimal comma and a second document are refused.
+**Fix.** Leading zeros mean nothing in any integer flag or list of integers. A second document is refused, and so is a comma in a size that has a unit.
+A first rule allowed a comma before three digits, and still read `1,250GiB` as 1250 GiB. `rowlock bench` had a reader of sizes of its own, which is gone.
 
-**Cost.** None.
+**Cost.** A size such as `2,048MiB` must lose its comma.
 
-**Test.** `TestANumberIsReadAsItWasMeantOrRefused` and `TestAFlagBeatsTheEnvironmentWhichBeatsTheFile` in `cmd/rowlock`.
+**Test.** `TestAValueIsReadAsItWasMeantOrRefused` in `internal/flagvalue`, and `TestAFlagBeatsTheEnvironmentWhichBeatsTheFile` in `cmd/rowlock`.

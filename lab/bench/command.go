@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"rowlock/internal/flagvalue"
 	"rowlock/lab/workload"
 )
 
@@ -104,11 +104,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Zones, "zones", 0, "zones to deal them out to; an owner's --fault then hits its whole zone")
 	f.IntVar(&c.Shards, "shards", c.Shards, "shards of the cluster that it starts")
 	f.IntVar(&c.Budget, "budget", c.Budget, "budget of the cluster that it starts")
-	f.Func("lock-memory", "lock memory of each node that it starts, a `size` (default 2GiB)", func(s string) error {
-		n, err := humanize.ParseBytes(s)
-		c.LockMemory = int64(n)
-		return err
-	})
+	f.Var((*flagvalue.Size)(&c.LockMemory), "lock-memory", "lock memory of each node that it starts")
 	// --tls and --public-api gain nothing: they measure what those paths cost. They are off because the published figures are of plain
 	// links. Turn them on to size a cluster that uses them (journal/earlier-runs-on-one-machine.md has the figures of TLS).
 	f.BoolVar(&c.TLS, "tls", false, "start the cluster with mutual TLS")
