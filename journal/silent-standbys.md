@@ -22,18 +22,34 @@ The earlier design guessed that an owner which still renews its lease has a soun
 | --- | --- |
 | More patience, or more renewals | No fix, by the argument above. |
 | Only the coordinators dismiss a standby, when it is overdue | Safe, and the least code. But a cut between just those two nodes would stall mirrored transactions for as long as it lasts, in a cluster of any size. A standby without shards is also overdue only after 1.45 s. |
-| Drop it as before if the shard has no prepared branch | Settlements would still be lost to one node's fault, against rule 26.2, and there would be two rules. |
+| Drop it as before if the shard has no prepared branch | Settlements would still be lost to one node's fault, against rule 26.2. It is done only for a victim: see below. |
 | Keep it until another has caught up, or it is overdue | Chosen. Replacing a standby that has a copy existed already, for drains and rebalancing. It needs one field in the record, and the count of renewals goes. |
 
 ## What it costs
 
 - Mirrored transactions wait for the patience of 0.3 s, and now also for a round of the controller, the copy and one more write.
-- If no third node can take the copy, they wait until the link is back or one of the two nodes stops. A mirrored victim's keys wait too, so its cycle stands. That is just the case of the argument.
+- If no third node can take the copy, they wait until the link is back or one of the two nodes stops. In a shard with prepared locks a mirrored victim's keys wait too, so its cycle stands. That is just the case of the argument.
+- A successor must be as far from the owner as the silent standby, by zone and machine. The same argument holds for a zone's link.
 
 The simulator's oracle follows the new rule. It already stopped a mirrored victim's clock while an owner had lost both its standby and etcd.
-It now also does while a fault keeps the standby silent and there is no third node, or a fault keeps the candidate silent too. The time of an ordinary replacement still counts. Under the old rule, 5 of 1,000 seeds failed.
+In a shard with a prepared branch, it now also does while a fault keeps the standby silent, and faults or full memory keep the copy from every third node. The time of an ordinary replacement still counts. Under the old rule, 5 of 1,000 seeds failed.
 
 Three tests of the owner required that a silent standby is dropped. Their successors in `standby_test.go` require at the same instants that it is marked.
+
+## What a second model's check changed
+
+It read the first version, a24fa64b, and tried it on real processes. Fifty rounds of single faults under load lost nothing, but it found these:
+
+| find | change |
+| --- | --- |
+| The stream still failed at 64 MiB queued, which durable transactions that time out and retry reach in 10 to 27 s. Prepared locks were lost. | The standby's stream is bounded only by lock memory, so calls are refused first. |
+| The argument covers only prepared locks. Elsewhere a cycle stood for 20 s to save mirrored ones, though its 2 s rank higher. | Rule 26.9. By the same argument, the 2 s and rule 26.2 cannot both hold there, so rule 26.2 gives way while a victim waits. Such cycles now end in 0.7 s. |
+| A shard with a queued move got no candidate, so cycles stood for 7 s in a drain. | The candidate goes first. They end in 0.45 s. |
+| Candidates in the zone that could not be reached were tried one after another. | Those far from the silent standby come first. |
+| The oracle stopped its clock for one faulty candidate. No test showed that answers wait until the swap is written. | Both are stricter. |
+
+It also named two options that have not been tried: to void only the copy's unprepared branches through etcd, and to fail over an owner that reaches no candidate.
+Either might [end a cycle beside prepared locks](bugs/a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) too.
 
 ## A wrong guess
 

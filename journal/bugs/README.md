@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
 |  | [A few callers can shut others out](callers-can-shut-others-out.md) |
@@ -94,6 +95,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A long queue cost a shard its silent standby](a-long-queue-cost-a-shard-its-silent-standby.md) |
 |  | [--max-queue evicted waiting calls after a break or a move](max-queue-evicted-waiters-after-a-break.md) |
 |  | [pgfence lost an update through a view of a partitioned table](pgfence-lost-an-update-through-a-view.md) |
 |  | [pgfence wrote a row's id in place of a missing argument](pgfence-wrote-the-id-for-a-missing-argument.md) |

@@ -168,7 +168,7 @@ func (r *run) noteOutage() {
 		if !v.node.Searched(slowestFeed) {
 			o.unsearched |= 1 << shard
 		}
-		if v.node.CannotReplaceStandby(shard) {
+		if v.node.CannotReplaceStandby(shard, slices.ContainsFunc(v.branches, func(b branch) bool { return b.txn.stage != unprepared })) {
 			o.stalled |= 1 << shard
 		}
 	}

@@ -82,12 +82,20 @@ func (s *succession) choose(shard Shard, present Standby) int {
 	if shard.Load >= Busy { // it drives lighter shards' standbys away, and for the sake of counts it would follow them for ever
 		better = byNeed
 	}
-	order := func(a, b int) int {
-		return cmp.Or(byMerit(a, b), s.all[a]-s.all[b], s.machines.at(a)-s.machines.at(b))
-	}
-	barred := []int{owner}
+	barred, byRoute := []int{owner}, func(int, int) int { return 0 }
 	if present.Silent {
-		barred = append(barred, present.Node)
+		from, silent := s.nodes[owner].Place, s.nodes[present.Node].Place
+		for i, n := range s.nodes { // the fault may be that of the owner's whole zone or machine
+			if i == present.Node || from.DistanceTo(n.Place) < from.DistanceTo(silent) {
+				barred = append(barred, i)
+			}
+		}
+		byRoute = func(a, b int) int {
+			return cmp.Compare(silent.DistanceTo(s.nodes[b].Place), silent.DistanceTo(s.nodes[a].Place))
+		}
+	}
+	order := func(a, b int) int {
+		return cmp.Or(byRoute(a, b), byMerit(a, b), s.all[a]-s.all[b], s.machines.at(a)-s.machines.at(b))
 	}
 	best := s.first(order, slices.Concat(present.Tried, barred))
 	stays := present.Node != Nobody && !present.Silent && !s.nodes[present.Node].Leaving

@@ -199,7 +199,7 @@ func (c *controller) model(r round) ([]balance.Node, []balance.Shard) {
 			shards[i] = balance.Shard{Owner: balance.Nobody, Load: c.shards[i].load, Pinned: s.OutOfEpochs(r.floor)}
 			continue
 		}
-		busy := s.Next.ID != "" || s.Candidate.ID != "" && !nodes[owner].Leaving // a move calls the candidate off
+		busy := s.Next.ID != "" || s.Candidate.ID != "" && (s.Silent || !nodes[owner].Leaving) // a move calls the candidate off
 		pinned := !r.fit[owner] || busy || r.now < c.shards[i].failures.pinned || s.OutOfEpochs(r.floor)
 		if next, ok := r.index[s.Next.ID]; ok {
 			owner = next // count a move under way as done

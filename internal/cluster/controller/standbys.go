@@ -41,7 +41,7 @@ func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 			changes[i], busy = placement.Dismiss(i, s, lost), true
 		}
 		standbys[i] = balance.Standby{Node: r.node(s.Candidate, s.Standby), Silent: s.Silent, Tried: r.nodes(failed.receivers),
-			Pinned: busy || !alive || !r.fit[owner] || s.Incoming().ID != "" || r.now < failed.pinned}
+			Pinned: busy || !alive || !r.fit[owner] || s.Candidate.ID != "" || s.Next.ID != "" && !s.Silent || r.now < failed.pinned}
 		calm = calm && s.Next.ID == ""
 	}
 	choose := balance.Standbys
@@ -55,7 +55,7 @@ func (c *controller) placeStandbys(r round, changes map[int]placement.Change) {
 		} else {
 			changes[move.Shard] = placement.Nominate(move.Shard, r.Shards[move.Shard], to)
 		}
-		c.shards[move.Shard].nominee = to.ID
+		c.shards[move.Shard].nominee, c.shards[move.Shard].target = to.ID, "" // a move that this calls off has not failed
 	}
 	for i, s := range r.Shards {
 		if _, changed := changes[i]; !changed && s.Incoming().ID == "" && r.stateOf(s.Standby.ID).draining && !r.isStillNeeded(nodes, i) {

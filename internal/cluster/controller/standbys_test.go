@@ -121,7 +121,7 @@ func TestNoMoveLeavesBothCopiesInOneZone(t *testing.T) {
 func TestASilentStandbyStaysWhileEveryOtherNodeIsTried(t *testing.T) {
 	for nodes, want := range map[int][]string{2: nil, 4: {"n2", "n3"}} {
 		s := newScene(nodes)
-		s.Shards[0].Standby, s.Shards[0].Silent, s.members[1].Zone = record.Owner{ID: "n1"}, true, "other"
+		s.Shards[0].Standby, s.Shards[0].Silent, s.members[0].Zone = record.Owner{ID: "n1"}, true, "other"
 		got := s.nominate(time.Minute)
 		if slices.Sort(got); !slices.Equal(slices.Compact(got), want) {
 			t.Errorf("of %d nodes, the nominees are %q", nodes, got)
@@ -134,5 +134,32 @@ func TestADrainingStandbyStaysThoughItsOwnerTurnsDownEverySuccessor(t *testing.T
 	s.Shards[0].Standby, s.members[1].Draining = record.Owner{ID: "n1"}, true
 	if got := slices.Compact(s.nominate(time.Minute)); !slices.Equal(got, []string{"n2"}) {
 		t.Errorf("the writes nominate %q, so one of them has dismissed the standby", got)
+	}
+}
+
+func TestASilentStandbysSuccessorIsFarFromItAndNoNearerToItsOwner(t *testing.T) {
+	for zones, want := range map[string][]string{"abbc": {"n3"}, "abba": {"n2"}, "abaa": nil} {
+		s := newScene(len(zones))
+		s.Shards[0].Standby, s.Shards[0].Silent = record.Owner{ID: "n1"}, true
+		for i, zone := range zones {
+			s.members[i].Zone = string(zone)
+		}
+		if got := s.nominate(roundEvery); !slices.Equal(got, want) {
+			t.Errorf("with the zones %s, the nominees are %v", zones, got)
+		}
+	}
+}
+
+func TestASilentStandbyIsReplacedBeforeItsShardMoves(t *testing.T) {
+	s := newScene(3)
+	shard := &s.Shards[0]
+	shard.Standby, shard.Silent, shard.Next, s.members[0].Draining = record.Owner{ID: "n1"}, true, record.Owner{ID: "n1"}, true
+	changes := map[int]placement.Change{}
+	s.placeStandbys(s.round, changes)
+	if *shard = changes[0].Shard; shard.Candidate.ID != "n2" {
+		t.Fatalf("it writes %+v", changes)
+	}
+	if moves := s.place(s.round); len(moves) > 0 {
+		t.Errorf("a move calls the candidate off: %+v", moves[0].Shard)
 	}
 }

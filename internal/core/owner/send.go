@@ -42,6 +42,8 @@ const (
 
 	// standbyPatience is how long answers wait for a silent standby before another is asked for. It outlasts one retransmission by TCP.
 	standbyPatience = 3 * wire.LongAfter
+	// victimPatience leaves time to replace such a standby, and else to drop it within a victim's grace.
+	victimPatience = wire.VictimGrace - wire.LongAfter
 	// frozenPatience is a third of a client's lease, and copyPatience is for a stream that holds up nobody.
 	frozenPatience, copyPatience = wire.DefaultLease / 3, 2 * time.Second
 )
@@ -119,7 +121,10 @@ func (s *shard) nextBatch(st *stream) *wire.Changes {
 func (s *shard) probe(st *stream) {
 	wasSilent := s.isSilent(st)
 	st.looks, st.lookAt = st.looks+1, s.now.Add(probeEvery)
-	if !wasSilent && s.isSilent(st) {
+	if s.holdsUpVictim(st) && len(s.names) == 0 { // a cycle's end comes before mirrored locks, and after prepared ones
+		st.heed = dismissed
+		s.stir()
+	} else if !wasSilent && s.isSilent(st) {
 		s.stir()
 	}
 	probe := s.newChanges(st)
@@ -127,8 +132,14 @@ func (s *shard) probe(st *stream) {
 	s.o.config.Send(st.to, probe)
 }
 
+func (w *window) silence() time.Duration { return time.Duration(w.looks-w.owedFrom) * probeEvery }
+
+func (s *shard) holdsUpVictim(st *stream) bool {
+	return st.heed == named && st.acked < st.verdict && st.silence() >= victimPatience
+}
+
 func (s *shard) isSilent(st *stream) bool {
-	silence := time.Duration(st.looks-st.owedFrom) * probeEvery
+	silence := st.silence()
 	switch {
 	case st.heard != nil:
 		return silence >= frozenPatience

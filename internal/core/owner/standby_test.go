@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 func (s *site) wantSilent(want bool) {
@@ -66,6 +68,21 @@ func TestAnswersWaitForASilentStandbyUntilTheRecordLetsItGo(t *testing.T) {
 			s.nodes[s.record.Owner[0]-'A'].wantLost(1, []uint64{1, 2})
 		})
 	}
+}
+
+func TestAnswersWaitForASilentStandbyUntilItsSuccessorIsNamed(t *testing.T) {
+	s, a, b := newPair(t)
+	c, p := s.join(newRig(t, Config{})), a.connect(1)
+	b.deaf = true
+	call := p.waits(durable(lockOf(1, 1, 1)))
+	s.pass(standbyPatience, p)
+	s.noEtcd = true
+	s.propose(c, nil)
+	s.pass(time.Second, p)
+	p.wantGranted(call, false)
+	s.restoreEtcd()
+	s.wantStandby("C")
+	p.wantGranted(call, true)
 }
 
 func TestAnOwnerAsksForAnotherStandbyOnceItsPatienceIsOver(t *testing.T) {
@@ -145,5 +162,55 @@ func TestAStandbyForgetsTheShortWaitsOfAMoveThatIsCalledOff(t *testing.T) {
 	s.pass(probeEvery)
 	if waits := b.shards[0].branches[p.id(2)].carried; len(waits) > 0 {
 		t.Errorf("the copy keeps %v, which a later move would revive", waits)
+	}
+}
+
+func TestASilentStandbyStaysHoweverMuchIsQueuedForIt(t *testing.T) {
+	s := newSite(t, Config{Memory: held.NewMemory(2 * mostQueued)}, Config{})
+	s.name(s.nodes[1])
+	a, b := s.nodes[0], s.nodes[1]
+	p, keys := a.connect(1), span(0, 2000)
+	s.ok(p, durable(lockOf(1, 1, -1)))
+	a.deaf = true
+	for call := uint64(2); call < 3*mostQueued/(8*2000); call++ {
+		p.send(lockOf(1, call, keys...))
+		p.send(&wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: call, LastCall: call})
+	}
+	s.settle()
+	s.wantStandby("B")
+	s.failover()
+	b.wantLost(1, []uint64{1})
+}
+
+// killBehindASilentStandby reports whether a mirrored victim's key is free at the end of its grace.
+func killBehindASilentStandby(t *testing.T, anotherIsPrepared bool) (_ *site, freed bool) {
+	s, a, _ := newPair(t)
+	p, other := a.connect(1), a.connect(2)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	if s.ok(p, durable(lockOf(2, 1, 2))); anotherIsPrepared {
+		s.ok(p, &wire.Request{Op: wire.Op_PREPARE, Txn: 2, Prepared: &wire.Prepared{Step: wire.Prepared_LIST, Name: "a", Txn: p.id(2).Wire()}})
+	}
+	call := other.waits(lockOf(1, 1, 1))
+	a.deaf = true
+	p.Kill(p.id(1), "why", p.now)
+	s.pass(victimPatience-10*ms, p, other)
+	s.wantStandby("B")
+	s.pass(wire.VictimGrace-victimPatience+10*ms, p, other)
+	return s, other.answer(call) != nil
+}
+
+func TestASilentStandbyIsDroppedForAVictimOnlyIfNothingIsPrepared(t *testing.T) {
+	s, freed := killBehindASilentStandby(t, false)
+	if s.wantStandby(""); !freed {
+		t.Error("the victim still has its key")
+	}
+	s, _ = killBehindASilentStandby(t, true)
+	s.wantStandby("B")
+}
+
+func TestAVictimsKeysGoInTimeBesidePreparedLocksAndASilentStandby(t *testing.T) {
+	suite.KnownIssue(t)
+	if _, freed := killBehindASilentStandby(t, true); !freed {
+		t.Error("the victim still has its key")
 	}
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +22,7 @@ const longestMove = time.Minute
 //     One write then gives the next epoch to the receiver, and makes this node its standby. If the receiver fails, it goes to this node.
 //  4. A node serves no epoch whose record names a standby with branches that the node lacks.
 //  5. A silent standby stays named until a candidate has caught up, or the coordinators have ended its incarnation.
-//     The fault may be this node's own, and that copy is then about to be the only one.
+//     The fault may be this node's own, and that copy is then about to be the only one. Only a victim cuts that short (send.go).
 func (o *Owner) Steer(number int, self string, r Record, now clock.Time) (order Order) {
 	s := o.shards[number]
 	s.lock(now)
@@ -110,8 +111,9 @@ func (s *shard) steerOwn() Order {
 		}
 		return why != ""
 	}
-	if st := s.streamTo(w.Standby); st != nil && st.failure != "" {
-		w.Standby, w.Stream, w.Silent, order.Why = "", 0, false, "its standby has failed: "+st.failure
+	if st := s.streamTo(w.Standby); st != nil && (st.failure != "" || st.heed == dismissed) {
+		w.Standby, w.Stream, w.Silent = "", 0, false
+		order.Why = "its standby has failed: " + cmp.Or(st.failure, "it does not answer, and a victim's keys can wait no longer")
 	} else if w.Silent = st != nil && s.isSilent(st); w.Silent && !s.record.Silent {
 		order.Why = "its standby is to be replaced: it does not answer"
 	}
@@ -154,11 +156,11 @@ func (s *shard) steerMove(w *Record) {
 func (s *shard) followRecord() {
 	r := s.record
 	s.endStreams(func(st *stream) bool {
-		return st.number != r.Stream && (st.heed == named || st.to != r.Candidate && st.to != r.Next)
+		return st.number != r.Stream && (st.heed >= named || st.to != r.Candidate && st.to != r.Next)
 	})
 	for _, st := range s.streams {
 		if st.number == r.Stream {
-			st.heed = named
+			st.heed = max(st.heed, named)
 		}
 		switch calledOff := st.whole && st.to != r.Next || st.heard != nil && s.state == serving; {
 		case calledOff && st.heard != nil && st.heed != named:

@@ -19,6 +19,7 @@ import (
 //  5. That pass comes once the shard is frozen. It takes in the remaining branches, and how long each client had been silent.
 //     It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
 //  6. What is queued or unanswered is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
+//     The standby's may fill that memory instead, since it has the only other copy. Calls are then refused.
 type stream struct {
 	to      string
 	number  uint64
@@ -33,6 +34,7 @@ type stream struct {
 	queue   []item
 	queued  uint64 // all items so far
 	goal    uint64 // how many of those it had when it was full
+	verdict uint64 // and with the latest verdict on a mirrored branch
 	charged int64
 
 	left  int                   // the branches that the present pass has yet to visit, from the back of the list
@@ -53,9 +55,10 @@ const (
 type heed uint8
 
 const (
-	ignored heed = iota
-	awaited      // the record may come to name it
-	named        // the record has named it
+	ignored   heed = iota
+	awaited        // the record may come to name it
+	named          // the record has named it
+	dismissed      // the record is about to drop it, so no Prepare may rely on it
 )
 
 // A member is a branch in a stream.
@@ -222,13 +225,15 @@ func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
 	it.of, it.changes = m, m.branch.changes
 	if st.push(it); e.Head.GetMirrored() {
 		s.tellMirrored(st, m.branch)
+	} else if e.Head.GetVerdict() != nil && m.acked < it.changes {
+		st.verdict = st.queued
 	}
 }
 
 // charge fails st if there is no room for e.
 func (s *shard) charge(st *stream, e *wire.Entry) item {
 	bytes := int64(entryBytes + e.SizeVT())
-	if st.failure != "" || st.charged+bytes > mostQueued || !s.o.config.Memory.Reserve(bytes) {
+	if st.failure != "" || st.heed != named && st.charged+bytes > mostQueued || !s.o.config.Memory.Reserve(bytes) {
 		s.fail(st, tooFarBehind)
 	} else {
 		st.charged += bytes
