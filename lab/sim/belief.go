@@ -126,7 +126,7 @@ func (r *run) checkStanding(t *txn) {
 		r.fail(Released, "%s has %v, or waits", t, t.has[:len(r.tables)])
 	}
 	for i := range r.tables {
-		if tb := &r.tables[i]; tb.id.IsSharded() && t.exact[i].len() > tb.limits.ExactLimit {
+		if tb := &r.tables[i]; tb.id.IsSharded() && t.exact[i].len() > tb.highest().ExactLimit {
 			r.fail(Bound, "%s has %v in table %s, under %+v", t, t.exact[i], tb.id, tb.limits)
 		}
 		if t.releasing && (t.stage != prepared || t.cause == nil || errors.Is(t.cause, holder.ErrInvalid)) { // an aborted one frees nothing that is prepared

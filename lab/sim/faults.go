@@ -25,6 +25,7 @@ func (r *run) planFaults() {
 		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
 	}
 	r.planLasting()
+	r.planSettings()
 }
 
 // faultLength favours the lengths around a lease, where the mistakes are.

@@ -64,7 +64,7 @@ func (r *run) judgeGrant(q *request, told *holder.Grant) {
 	}
 	t.believe(grant{claimOf(keys, q.mode), q.table, q.Number(), q.isRange(), r.Now})
 	r.believeRanges(q, told)
-	if told.Entries > tb.limits.ExactLimit+2 {
+	if told.Entries > tb.highest().ExactLimit+2 {
 		r.fail(Bound, "%s is told of %d entries", q.call, told.Entries)
 	}
 	for _, k := range tb.keys {

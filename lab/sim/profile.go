@@ -21,10 +21,11 @@ type profile struct {
 }
 
 type table struct {
-	id     keyspace.Table
-	keys   []keyspace.Key
-	limits held.Limits
-	in     []keySet // by shard: the keys that lie there
+	id                  keyspace.Table
+	keys                []keyspace.Key
+	limits              held.Limits // the lowest that it ever has
+	raise, highestRaise int         // above those: see settings.go
+	in                  []keySet    // by shard: the keys that lie there
 }
 
 type work struct {
@@ -81,7 +82,7 @@ func newProfile(random *rand.Rand) profile {
 	for i := range p.tables {
 		p.tables[i].divide(p.cluster.Shards)
 	}
-	p.cluster.Limits = func(t keyspace.Table) held.Limits { return p.tables[placeOf(t)].limits }
+	p.cluster.Limits = p.presentLimits()
 	return p
 }
 

@@ -364,7 +364,7 @@ func (r *run) checkBound(h *hold) {
 	}
 	tb := &r.tables[h.table]
 	all, written := exact.all.len()+2*ranges, exact.written.len()+2*writingRanges
-	if all > tb.limits.ExactLimit+2 || !tb.id.IsSharded() && written > tb.limits.Budget+2 {
+	if all > tb.highest().ExactLimit+2 || !tb.id.IsSharded() && written > tb.highest().Budget+2 {
 		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", h.txn, all, h.table, written, tb.limits)
 	}
 }

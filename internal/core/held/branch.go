@@ -36,6 +36,7 @@ type Holding struct {
 	log     int                      // one more than its position in Table.logs, or 0
 	tally   tally
 	version uint64 // rises by one with each record that is added, and with each loss but that of the latest records
+	changes uint64 // counts those to its records, and is never reset
 	floor   uint64 // the calls below it have nothing left to absorb
 	imaged  bool   // an Image may be reading its records, so neither they nor it are used again
 }

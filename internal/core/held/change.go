@@ -149,7 +149,9 @@ func (s *Store) make(h *Holding, change Change, now clock.Time) (changed bool) {
 	b, c := h.Branch, &s.change
 	*c = change
 	entries, weight := h.tally.entries(), h.tally.weight()
-	changed = s.apply(h, c, now)
+	if changed = s.apply(h, c, now); changed && c.op != opWeigh {
+		h.changes++
+	}
 	b.entries += h.tally.entries() - entries
 	b.weight += h.tally.weight() - weight
 	if changed && b.Mirrored && s.config.Changed != nil {

@@ -54,6 +54,7 @@ type Plan struct {
 	Pending   []uint64  // with OverLimit: see wire.Reply
 	Entries   int       // after the grant
 	Retained  int       // likewise: see Holding.Retained
+	Basis     Basis     // unless it needs nothing
 
 	adds   []Claim // to be recorded
 	folded []Claim // of the ask, and not absorbed so far
@@ -66,8 +67,28 @@ type Plan struct {
 }
 
 // Plan works out what a would need now. It changes nothing, and uses the space of p again. It checks a.
-func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
-	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained = Fits, 0, false, nil, h.Entries(), h.Retained()
+func (s *Store) Plan(h *Holding, a *Ask, p *Plan) { s.plan(h, a, p, true) }
+
+// PlanExact is Plan, but says OverLimit of what would coarsen. So it is spared working out a replacement, which can take a look at every key of h.
+func (s *Store) PlanExact(h *Holding, a *Ask, p *Plan) { s.plan(h, a, p, false) }
+
+// A Basis stands for what a plan follows from, besides its Ask. While that is the same so is the need,
+// but for a replacement that keeps gaps, which also goes round what others hold.
+type Basis struct {
+	changes       uint64
+	budget, exact int32
+	keepGaps      bool
+}
+
+// Basis returns that of a plan which is made now.
+func (h *Holding) Basis() Basis { return h.basisUnder(h.store.config.Limits(h.Table.ID)) }
+
+func (h *Holding) basisUnder(l Limits) Basis {
+	return Basis{h.changes, int32(min(l.Budget, mostEntries)), int32(l.exact()), l.KeepGaps}
+}
+
+func (s *Store) plan(h *Holding, a *Ask, p *Plan, mayCoarsen bool) {
+	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained, p.Basis = Fits, 0, false, nil, h.Entries(), h.Retained(), Basis{}
 	p.Need, p.keys, p.tally, p.Displaced, p.Pending, p.displacedWeight = emptied(p.Need), emptied(p.keys), h.tally, nil, nil, 0
 	if !a.valid(h.Table.ID) {
 		p.Status = Invalid
@@ -87,7 +108,7 @@ func (s *Store) Plan(h *Holding, a *Ask, p *Plan) {
 	if a.Room != wire.Room_NOT_KEPT && !s.planRoom(h, a, p) || len(p.adds)+len(p.folded) == 0 {
 		return
 	}
-	s.fit(h, a, p, had)
+	s.fit(h, a, p, had, mayCoarsen)
 	if p.Status != Fits {
 		return
 	}
@@ -124,11 +145,16 @@ func (a *Ask) valid(table keyspace.Table) bool {
 }
 
 // fit makes p coarsen if it must, or refuses it.
-func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int) {
+func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int, mayCoarsen bool) {
 	table := h.Table.ID
 	limits := s.config.Limits(table)
+	p.Basis = h.basisUnder(limits)
 	fits := p.fits(table, limits) || s.fitsOnceAbsorbed(h, a, p, limits)
 	if !fits && !table.IsSharded() {
+		if writes := p.tally.entries() > p.tally.sharing(); writes && !mayCoarsen {
+			p.Status, p.Limit = OverLimit, limits.Budget
+			return
+		}
 		s.coarsen(h, a, p, limits)
 		fits = p.fits(table, limits) || s.fitsByDisplacing(h, a, p, limits)
 	}

@@ -70,8 +70,8 @@
 //   - o, a wait, stopped reserving the key, or its reservation stopped binding c. Only reserve and standAside change a
 //     reservation, and both wake the followers.
 //   - The need of c changed, or its transaction came to block o. Either that transaction gained or lost something,
-//     and its waits are reviewed; or the need of o changed, and reserve woke its followers. (A replacement that keeps gaps
-//     depends on others' locks too, so it is looked at every 100 ms. New limits apply from the next look.)
+//     and its waits are reviewed; or the limits changed, and all waits are (limits.go); or the need of o changed, and reserve woke
+//     its followers. (A replacement that keeps gaps depends on others' locks too, so it is looked at by a timer.)
 //   - c was told to pass, became overdue, or its transaction became a holder. Each wakes it.
 //
 // In each case c was in Work's line after the change, so its last look came later, which is a contradiction.

@@ -317,7 +317,7 @@ func (s *Shard) tryToWait(w *Wait, res *Result) {
 	if s.overMaxQueue(w, &o, res) || !s.keep(w, res) {
 		return
 	}
-	if _, room := s.want(w, s.plan.Need); !room {
+	if _, room := s.want(w, &s.plan); !room {
 		res.refuse(held.OverMemory, 0)
 		return
 	}
@@ -357,6 +357,7 @@ func (s *Shard) begin(w *Wait, res *Result) {
 		w.Branch.newcomer = w
 	}
 	if w.hasEdges() {
+		s.underNewLimits.push(&w.byLimits, w)
 		s.config.Observer.WaitBegan(w)
 	}
 	res.Outcome, res.Wait, res.Retreats = Waiting, w, w.retreats

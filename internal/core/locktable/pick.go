@@ -68,8 +68,8 @@ func (s *Shard) pickExact(w *Wait, r *Request, picked []uint32) []uint32 {
 	})
 	fit := sort.Search(len(picked), func(n int) bool {
 		s.picks.all(w, r, picked[:n+1])
-		s.store.Plan(w.Holding, &w.ask, &s.plan)
-		return s.plan.Coarsens || s.plan.Status != held.Fits
+		s.store.PlanExact(w.Holding, &w.ask, &s.plan)
+		return s.plan.Status != held.Fits
 	})
 	rest := slices.DeleteFunc(picked[fit:], func(i uint32) bool { return !s.hasAlready(w, r, int(i)) })
 	return picked[:fit+len(rest)]
@@ -81,7 +81,7 @@ func (s *Shard) hasAlready(w *Wait, r *Request, i int) bool {
 		return false
 	}
 	s.picks.one(w, r, i)
-	s.store.Plan(w.Holding, &w.ask, &s.plan)
+	s.store.PlanExact(w.Holding, &w.ask, &s.plan)
 	return s.plan.Status == held.Fits && len(s.plan.Need) == 0
 }
 

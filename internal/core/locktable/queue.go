@@ -42,7 +42,7 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 		return true
 	}
 	behind, standing := w.behindSerial, w.standing
-	changed, room := s.want(w, s.plan.Need)
+	changed, room := s.want(w, &s.plan)
 	switch {
 	case !room:
 		res.refuse(held.OverMemory, 0)
@@ -190,6 +190,7 @@ func (s *Shard) leave(w *Wait) {
 	s.show(w, running)
 	w.unindex()
 	w.notice.leave()
+	w.byLimits.leave()
 	if was == outside {
 		s.countOutside(w, -1)
 	}

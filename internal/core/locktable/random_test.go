@@ -127,10 +127,7 @@ var modeMixes = func() [][]keyspace.Mode {
 func newWorld(t *rapid.T, s shape, seed uint64) *world {
 	w := &world{T: t, shape: s, dice: seed, tables: []keyspace.Table{7}, now: clock.Time(time.Hour), seen: map[*Wait]*sighting{}}
 	w.keys, w.modes = universe(s.keys, w.oneIn(2) && !s.short), modeMixes[w.number(len(modeMixes))]
-	w.limits = held.Limits{Budget: s.budget - w.number(s.budget/2+2), KeepGaps: w.oneIn(4)}
-	if w.oneIn(3) {
-		w.limits.ExactLimit = w.limits.Budget + w.number(s.budget)
-	}
+	w.drawLimits()
 	switch w.number(10) {
 	case 0:
 		w.tables = []keyspace.Table{keyspace.Sharded(7), keyspace.Sharded(8)}
@@ -149,6 +146,13 @@ func newWorld(t *rapid.T, s shape, seed uint64) *world {
 	w.note("tables %v, %+v, %+v", w.tables, w.limits, c.Bounds)
 	w.txns = make([]*txn, s.txns)
 	return w
+}
+
+func (w *world) drawLimits() {
+	w.limits = held.Limits{Budget: w.budget - w.number(w.budget/2+2), KeepGaps: w.oneIn(4)}
+	if w.oneIn(3) {
+		w.limits.ExactLimit = w.limits.Budget + w.number(w.budget)
+	}
 }
 
 func (w *world) note(format string, args ...any) {
@@ -228,6 +232,10 @@ func (w *world) step(i int, t *txn) {
 	case n < 41 && w.oneIn(3):
 		w.note("%s is doomed", t.Label)
 		w.shard.Doom(t.Branch, w.now)
+	case n < 41 && w.oneIn(2):
+		w.drawLimits()
+		w.note("the limits become %+v", w.limits)
+		w.shard.NoteLimits()
 	case n < 46:
 		p, call := wire.Progress(w.number(7)), uint64(w.number(int(t.calls)+2))
 		w.note("%s is %v in call %d", t.Label, p, call)

@@ -7,10 +7,12 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// want makes need that of w, and takes it out of the index if that is a change. With no room for its entries it changes nothing.
+// want makes the need of p that of w, and takes it out of the index if that is a change. With no room for its entries it changes nothing.
 // Each key pays for an entry, whether it gets one or not. That is more than its grant takes, which therefore is not refused.
-func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
+func (s *Shard) want(w *Wait, p *held.Plan) (changed, room bool) {
+	need := p.Need
 	if len(w.need) > 0 && slices.EqualFunc(w.need, need, sameClaim) {
+		w.basis = p.Basis
 		return false, true
 	}
 	entries, bytes := 0, int64(0)
@@ -35,7 +37,7 @@ func (s *Shard) want(w *Wait, need []held.Claim) (changed, room bool) {
 		return false, false
 	}
 	w.unindex()
-	w.need = sized(w.need, len(need))
+	w.need, w.basis = sized(w.need, len(need)), p.Basis
 	for i, c := range need {
 		if c.Keys = w.asked(&c); c.Keys == nil {
 			c.Keys = slices.Clone(need[i].Keys)

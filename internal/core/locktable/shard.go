@@ -84,6 +84,8 @@ type Shard struct {
 	unlisted      line[Wait]    // see otherkeys.go
 	holderAsked   clock.Time
 
+	underNewLimits, underOldLimits line[Wait] // see limits.go
+
 	active      line[Branch] // holders that gates count, by when that is to be reviewed
 	shardedGate gate
 	closed      line[gate] // those with calls outside
@@ -96,6 +98,7 @@ type Shard struct {
 	inquiry uint64 // counts the searches for obstacles: see isBlockedBy
 	plan    held.Plan
 	need    held.Plan // for Wait.Need
+	needOf  uint64    // the serial of the wait that it was made for
 	probe   probe
 	picks   picks
 }

@@ -61,6 +61,7 @@ type queued struct {
 	moves   uint8  // see freeMoves
 
 	link       link[Wait]
+	byLimits   link[Wait] // see limits.go
 	followers  line[Wait] // the waits that are parked on it
 	companions line[Wait] // see parkOnHolder
 
@@ -72,7 +73,8 @@ type queued struct {
 	// These are as of its last look.
 	looked       uint64 // Shard.upsets then, or 0 since it was woken
 	lookedAt     clock.Time
-	behind       *Wait // the wait that it is parked on
+	basis        held.Basis // of its need
+	behind       *Wait      // the wait that it is parked on
 	behindSerial uint64
 	key          keyspace.Key // where it is stopped
 	cause        cause
@@ -137,20 +139,29 @@ func (w *Wait) Retreats() int { return w.retreats }
 // Need returns what w would need now. It is good until the next step, or the next call of Need.
 func (w *Wait) Need() []held.Claim {
 	s := w.Branch.shard
-	// A replacement that keeps gaps goes round what others hold. Planned afresh, it might go round the very holder that w is parked on.
-	if w.looked != 0 && w.keepsGaps() {
+	if w.Manner == wire.Manner_AWAIT {
+		return w.ask.Claims
+	}
+	// A plan can take a look at every key that w holds, and thousands of cycles can go through w. So one that still stands is used again.
+	// A replacement that keeps gaps stands until w is woken. Planned afresh, it might go round the very holder that w is parked on.
+	basis, p := w.Holding.Basis(), &s.need
+	if basis == w.basis && (w.looked != 0 || !w.keepsGaps()) {
 		return w.need
 	}
-	if w.Manner != wire.Manner_AWAIT {
-		if s.store.Plan(w.Holding, &w.ask, &s.need); s.need.Status == held.Fits || s.need.Status == held.OverMemory {
-			return s.need.Need
-		}
+	if s.needOf != w.serial || basis != p.Basis || w.holding.keepsGaps(p.Need) {
+		s.needOf = w.serial
+		s.store.Plan(w.Holding, &w.ask, p)
 	}
-	return w.ask.Claims
+	if p.Status != held.Fits && p.Status != held.OverMemory {
+		return w.ask.Claims
+	}
+	return p.Need
 }
 
-func (w *Wait) keepsGaps() bool {
-	return hasForm(w.need, held.Coarsened) && w.Branch.shard.config.Held.Limits(w.holding.table.id).KeepGaps
+func (w *Wait) keepsGaps() bool { return w.holding.keepsGaps(w.need) }
+
+func (h *holding) keepsGaps(need []held.Claim) bool {
+	return hasForm(need, held.Coarsened) && h.branch.shard.config.Held.Limits(h.table.id).KeepGaps
 }
 
 // StoppedBy yields the locks of h that are in the way of w, some perhaps twice. Only this may make anyone a victim.

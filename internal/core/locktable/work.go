@@ -37,6 +37,7 @@ func (s *Shard) work(now clock.Time, tidy bool) {
 	} else if h != nil {
 		s.reviewSome(h)
 	}
+	s.applyLimits()
 	// While many calls wait to be granted, tidying up can wait, unless memory is short.
 	if effort := s.lookAtDue(); s.store.Busy() && (tidy && effort > 0 || s.config.Held.Memory.Scarce()) {
 		s.store.Work()
@@ -46,7 +47,7 @@ func (s *Shard) work(now clock.Time, tidy bool) {
 
 // Due returns when Work next has something to do, which may be in the past, or 0 if it has nothing. It is cheap.
 func (s *Shard) Due() (due clock.Time) {
-	if s.nextDue() != nil || s.changed.first() != nil || s.store.Busy() {
+	if s.nextDue() != nil || s.changed.first() != nil || s.underOldLimits.first() != nil || s.store.Busy() {
 		return max(s.now, 1)
 	}
 	if due = s.inflateAt; s.waiting == 0 {
@@ -138,24 +139,33 @@ func (s *Shard) reviewWaits(h *holding, which reviewed) {
 }
 
 func (s *Shard) reviewSome(h *holding) {
-	r, room := &h.review, s.config.Held.Limits(h.table.id).Budget-h.held.Entries()
+	r := &h.review
 	i, _ := h.find(r.next)
 	for n := min(r.left, len(h.waits), sliceSteps); n > 0; n-- {
 		w := h.waits[i%len(h.waits)]
 		i, r.left, r.next = i+1, r.left-1, w.Call+1
-		staysExact := !hasForm(w.need, held.Coarsened) && onlyKeys(w.ask.Claims) && countKeys(w.ask.Claims) <= room
-		restless := !staysExact || w.looked == 0 || w.place == follower || w.place == companion || w.place == inTail || w.place == shadow
-		if !w.hasEdges() || r.which == restlessWaits && !restless {
-			continue
+		restless := !w.staysExact() || w.looked == 0 || w.place == follower || w.place == companion || w.place == inTail
+		if w.hasEdges() && (restless || r.which == allWaits) {
+			s.reconsider(w)
 		}
-		if w.place != shadow {
-			s.wake(w)
-		}
-		s.config.Observer.WaitChanged(w)
 	}
 	if r.link.leave(); r.left > 0 && len(h.waits) > 0 {
 		s.changed.push(&r.link, h)
 	}
+}
+
+// staysExact reports whether w is known to have needed only keys that it names, and to be too far from any limit to need more now.
+func (w *Wait) staysExact() bool {
+	room := w.Branch.shard.config.Held.Limits(w.holding.table.id).Budget - w.Holding.Entries()
+	return w.place != shadow && !hasForm(w.need, held.Coarsened) && onlyKeys(w.ask.Claims) && countKeys(w.ask.Claims) <= room
+}
+
+// reconsider must follow when the need of w may have changed.
+func (s *Shard) reconsider(w *Wait) {
+	if w.place != shadow {
+		s.wake(w)
+	}
+	s.config.Observer.WaitChanged(w)
 }
 
 // notices paces Config.Queuing. The first word about a call is paid for by the call, which flow control has let through.

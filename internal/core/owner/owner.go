@@ -108,6 +108,7 @@ func (o *Owner) SetLimits(limits func(keyspace.Table) held.Limits) {
 	o.limits.Store(&limits)
 	for _, s := range o.shards {
 		if s.lock(0); s.state == serving && s.txns() > 0 {
+			s.locks.NoteLimits()
 			s.watchIdle()
 		}
 		s.unlock()
