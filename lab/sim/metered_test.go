@@ -23,7 +23,7 @@ import (
 func TestNoStepIsAsLargeAsItsInput(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	out, err := runMetered(t, map[string]string{}, "^TestLarge|^TestEveryPromiseHolds$", "./world", ".")
+	out, err := runMetered(t, map[string]string{}, "^TestLarge|^TestEveryPromiseHolds$", "./world", ".", "../../internal/core/held")
 	if err != nil || strings.Contains(out, "SKIP") {
 		t.Fatalf("%v\n%s", err, out)
 	}

@@ -26,19 +26,19 @@ type Holding struct {
 	Branch *Branch
 	Table  *Table
 
-	store   *Store
-	place   int                       // in Table.holdings
-	eras    [keyspace.NumModes]uint64 // it holds only records of these, so one assignment ends all in a mode
-	records []*record                 // by call, without the coarsened ranges
-	coarse  []*record
-	trees   [places]trees
-	dead    [keyspace.NumModes]int32 // the records in trees that it no longer holds
-	log     int                      // one more than its position in Table.logs, or 0
-	tally   tally
-	version uint64 // rises by one with each record that is added, and with each loss but that of the latest records
-	changes uint64 // counts those to its records, and is never reset
-	floor   uint64 // the calls below it have nothing left to absorb
-	imaged  bool   // an Image may be reading its records, so neither they nor it are used again
+	store     *Store
+	place     int                       // in Table.holdings
+	eras      [keyspace.NumModes]uint64 // it holds only records of these, so one assignment ends all in a mode
+	records   []*record                 // by call, without the coarsened ranges
+	coarse    []*record
+	trees     [places]trees
+	dead      [keyspace.NumModes]int32 // the records in trees that it no longer holds
+	log       int                      // one more than its position in Table.logs, or 0
+	tally     tally
+	changes   uint64 // counts those to its records, and is never reset
+	gainsFrom uint64 // a coarsening has spoilt the gains of the records that were added before this
+	floor     uint64 // the calls below it have nothing left to absorb
+	imaged    bool   // an Image may be reading its records, so neither they nor it are used again
 }
 
 // A Table lasts while it has a holding or a thin grant.

@@ -180,7 +180,7 @@ func (s *Store) apply(h *Holding, c *Change, now clock.Time) (changed bool) {
 
 func (s *Store) add(h *Holding, c *Change, now clock.Time) {
 	var has []possession
-	counted := h.tally.keys
+	counted, overtaken := h.tally.keys, false
 	if c.form != Keys {
 		h.tally.addRanges(c.mode, c.form, 1)
 		h.tally.absorbed += c.weight
@@ -190,6 +190,7 @@ func (s *Store) add(h *Holding, c *Change, now clock.Time) {
 				has = s.blankPossessions(len(c.keys))
 			}
 			has[i].exact, o.doubled = stronger(has[i].exact, o.mode), true
+			overtaken = overtaken || o.call > c.first
 			return nextMode
 		})
 		h.tally.addKeys(c.mode, len(c.keys))
@@ -198,8 +199,14 @@ func (s *Store) add(h *Holding, c *Change, now clock.Time) {
 		}
 	}
 	r := s.newRecord(h, c, now)
-	r.doubled, r.version, r.counted = has != nil, h.version, counted
-	h.version++
+	r.doubled, r.added, r.gain = has != nil, h.changes, gain{}
+	if overtaken {
+		r.shareGains(c.keys)
+	} else {
+		for i := range r.gain {
+			r.gain[i] = h.tally.keys[i] - counted[i]
+		}
+	}
 	h.list(r)
 }
 

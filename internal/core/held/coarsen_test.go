@@ -104,3 +104,18 @@ func TestStagedCallReliesOnKeysThatARangeAbsorbsWhileItWaits(t *testing.T) {
 	expect(t, r.finish(h), Fits)
 	must(t, h.Entries() == 3 && h.Holds(key(5)) && h.Holds(key(20)), "it has %+v", h.Summary())
 }
+
+func TestKeepingGapsLeavesTheWidestOpenAmongTextKeysOfSeveralPrefixes(t *testing.T) {
+	const far = 900_000_000_000
+	for _, budget := range []int{keyspace.DefaultBudget, 100_000} {
+		r := newRig(plenty, Limits{Budget: budget, KeepGaps: true})
+		b, keys := r.Begin(), []keyspace.Key{keyspace.Bytes([]byte("fees/1"))}
+		for i := range budget/2 + 1 {
+			keys = append(keys, account(i), account(far+i))
+		}
+		r.lockInCalls(t, b, exclusive, keys)
+		h := b.Holding(testTable)
+		must(t, h.Coarsened() && !h.Holds(account(far/2)), "under a budget of %d the gap is closed, with %d entries", budget, h.Entries())
+		must(t, !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return !h.Holds(k) }), "a key is lost")
+	}
+}

@@ -15,10 +15,14 @@ type cut struct {
 	coarsens    bool    // only then does it take coarsened ranges
 	whole       modeSet // a coarsening takes all in these, which needs no look at each record
 	by          *record // the explicit range that absorbs, which does not take itself
+	final       bool    // it is being carried out, and not just planned
 }
 
 func coarseningCut(h *Holding, c cover) cut {
 	taken := cut{last: math.MaxUint64, cover: c, coarsens: true}
+	for _, r := range c {
+		taken.whole |= setOf(r.mode)
+	}
 	for _, mode := range keyspace.Modes {
 		if bounds, any := h.boundsIn(setOf(mode)); !any || c.absorbs(mode, bounds) {
 			taken.whole |= setOf(mode)
@@ -81,6 +85,17 @@ func split(r *record, goes func(i int, k keyspace.Key) bool) (l loss, any bool) 
 	return l, true
 }
 
+// splitAt is split for the keys in one range, and takes no look at each.
+func splitAt(r *record, span keyspace.Range) (l loss, any bool) {
+	keys := r.keys.appendTo(make([]keyspace.Key, 0, r.keys.len()))
+	from, to := within(keys, span)
+	if l.record = r; from < to && to-from < len(keys) {
+		l.gone = slices.Clone(keys[from:to])
+		l.rest = slices.Delete(keys, from, to)
+	}
+	return l, from < to
+}
+
 // losses lists what c takes from h, but for whole modes.
 func (c *cut) losses(h *Holding) (losses []loss) {
 	if len(c.cover)+len(c.keys) == 0 {
@@ -103,6 +118,9 @@ func (c *cut) losses(h *Holding) (losses []loss) {
 
 // split is for one of the candidates of c.
 func (c *cut) split(r *record) (l loss, any bool) {
+	if len(c.cover) == 1 && len(c.cover[0].ranges) == 1 {
+		return splitAt(r, c.cover[0].ranges[0])
+	}
 	if len(c.keys) == 0 {
 		return split(r, func(_ int, k keyspace.Key) bool { return c.takes(r, only(k)) })
 	}
@@ -149,7 +167,10 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 		return any
 	}
 	losses := c.losses(h)
-	h.tally = s.tallyAfter(h, c, losses)
+	c.final = true
+	if h.tally = s.tallyAfter(h, c, losses); c.coarsens {
+		h.gainsFrom = h.changes
+	}
 	s.remove(h, losses)
 	if c.whole != 0 {
 		s.Refund(s.dropModes(h, c.whole))
@@ -159,11 +180,6 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 
 // remove carries out losses that have been counted.
 func (s *Store) remove(h *Holding, losses []loss) {
-	if first := h.latest(losses); first != nil {
-		h.version = first.version
-	} else if len(losses) > 0 {
-		h.version++
-	}
 	dead := make([]*record, 0, len(losses))
 	first, last := uint64(math.MaxUint64), uint64(0)
 	for _, l := range losses {

@@ -51,11 +51,25 @@ func checkHolding(t failer, h *Holding) {
 		return true
 	})
 	must(t, recorded == sum(&h.tally.recorded), "%d keys are recorded, and %d counted", recorded, h.tally.recorded)
+	checkGains(t, h)
 	n := describe(h)
 	for _, mode := range keyspace.Modes {
 		must(t, h.tally.entriesIn(mode) == n.entriesIn()[mode], "the tally %+v is not that of %v", h.tally, n.items)
 	}
 	must(t, h.tally.weight() == n.weight(), "the weight is %d, and counted as %d", n.weight(), h.tally.weight())
+}
+
+func checkGains(t failer, h *Holding) {
+	var all gain
+	for _, r := range h.records {
+		if r.added < h.gainsFrom {
+			return
+		}
+		for i, n := range r.gain {
+			all[i] += n
+		}
+	}
+	must(t, all == h.tally.keys, "the gains add up to %v, and the count is %v", all, h.tally.keys)
 }
 
 // checkStore checks all that must hold between steps. charged is what its user has been charged for.

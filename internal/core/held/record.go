@@ -30,9 +30,8 @@ type record struct {
 	keys      keyList
 	absorbed  int64 // the weight that an explicit range stands for
 
-	// Its holding's version and count of keys before it came. They spare a rollback from looking up each key that it has upgraded.
-	version uint64
-	counted [keyspace.NumModes]int32
+	gain  gain   // see recount.go
+	added uint64 // Holding.changes before it came
 
 	serial uint64 // unique and random, so it also balances the trees
 	own    node   // in its holding's tree
@@ -162,7 +161,6 @@ func (s *Store) endEras(h *Holding, modes modeSet) {
 // dropModes takes from h all its records in some modes, which have been counted. It returns the bytes that it has freed so far.
 func (s *Store) dropModes(h *Holding, modes modeSet) (bytes int64) {
 	s.endEras(h, modes)
-	h.version++
 	for _, list := range [...]*[]*record{&h.records, &h.coarse} {
 		all := *list
 		dead := all[:0]
@@ -220,13 +218,22 @@ func (h *Holding) position(r *record) int {
 
 // replace puts a record with other keys, or another weight, in the place of r.
 func (s *Store) replace(r *record, keys []keyspace.Key, absorbed int64) {
-	h, at, doubled, since := r.holding, r.holding.position(r), r.doubled, r.since
+	h, at, old := r.holding, r.holding.position(r), *r
 	c := Change{form: r.form, mode: r.mode, first: r.call, savepoint: r.savepoint, weight: absorbed, keys: keys}
 	h.kill(r)
-	s.Refund(s.free(r))
-	r = s.newRecord(h, &c, since)
-	h.records[at], r.doubled, r.version = r, doubled, h.version
-	h.version += 2 // its count is lost, so it is not among the latest
+	// Once the slice is spent the new record is a run, and Work both unhashes the old one and hashes the new.
+	later := s.allowance <= 0 && r.place == hashed && len(keys) >= s.sizes.run
+	if !later {
+		s.Refund(s.free(r))
+	}
+	fresh := s.newRecord(h, &c, old.since)
+	h.records[at], fresh.doubled, fresh.gain, fresh.added = fresh, old.doubled, old.gain, old.added
+	if later {
+		twice := min(r.bytes, fresh.bytes) // the two share their keys' tails, and only one at a time is hashed
+		r.bytes -= twice
+		s.Refund(int64(twice))
+		s.dead = append(s.dead, []*record{r})
+	}
 }
 
 func (h *Holding) kill(r *record) {

@@ -6,37 +6,109 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
+// A key counts once, in its strongest mode. So a key with several records must be looked up when it loses one, which is too slow for
+// a rollback of millions. Each record therefore knows its gain: what it adds to the count of keys, given all records of earlier calls.
+// The gains of a holding add up to its count, and the last calls take theirs with them.
+type gain [keyspace.NumModes]int32
+
+// firsts has the earliest record of one key in each mode, or nil. No other record gains anything by that key.
+type firsts [keyspace.NumModes]*record
+
+// precedes orders the records of one holding.
+func (r *record) precedes(o *record) bool {
+	return r.call < o.call || r.call == o.call && r.added < o.added
+}
+
+// strongest returns the mode in which the key counts by the records that precede end, or with nil by all.
+func (f *firsts) strongest(end *record) (mode keyspace.Mode) {
+	for _, r := range f {
+		if r != nil && (end == nil || r.precedes(end)) {
+			mode = stronger(mode, r.mode)
+		}
+	}
+	return mode
+}
+
+// credit adds the key to the gains of its records n times.
+func (f *firsts) credit(n int32) {
+	for _, r := range f {
+		if r == nil {
+			continue
+		}
+		had := f.strongest(r)
+		if r.gain[stronger(had, r.mode).Index()] += n; had != 0 {
+			r.gain[had.Index()] -= n
+		}
+	}
+}
+
+// findFirsts returns those of each key among the records that count, in the space of buf.
+func (h *Holding) findFirsts(buf []firsts, keys []keyspace.Key, counts func(r *record, at int) bool) []firsts {
+	buf = append(buf[:0], make([]firsts, len(keys))...)
+	h.meetKeys(keys, allModes, func(r *record, at int) step {
+		if !counts(r, at) {
+			return next
+		}
+		switch first := &buf[at][r.mode.Index()]; {
+		case *first == nil || r.precedes(*first):
+			*first = r
+		case r.call > (*first).call:
+			return nextMode
+		}
+		return next
+	})
+	return buf
+}
+
+func everyRecord(*record, int) bool { return true }
+
+// shareGains is for a new record, some of whose keys a later call has been granted already.
+func (r *record) shareGains(keys []keyspace.Key) {
+	for _, f := range r.holding.findFirsts(nil, keys, func(o *record, _ int) bool { return o != r }) {
+		if first := &f[r.mode.Index()]; *first == nil || r.precedes(*first) {
+			f.credit(-1)
+			*first = r
+			f.credit(1)
+		}
+	}
+}
+
 // tallyAfter returns the tally of h without what c takes. The weight that coarsened ranges stand for stays.
-//
-// A key that has several records must be looked up, to see in which mode it counts from now on. That is too slow for millions,
-// so a rollback goes back to an earlier count, and a coarsening counts what it leaves if that is less.
+// If c is final and no coarsening, it also brings the gains up to date. A coarsening counts what it leaves if that is less.
 func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 	t := h.tally
+	_, end := h.calls(c.first, c.last)
+	takesLastCalls := len(c.cover)+len(c.keys) == 0 && end == len(h.records)
+	byGains := takesLastCalls && !slices.ContainsFunc(losses, func(l loss) bool { return l.record.added < h.gainsFrom })
 	var doubles [keyspace.NumModes]int // the keys in losses that may have other records
 	for _, l := range losses {
 		r, n := l.record, l.record.keys.len()-len(l.rest)
 		switch {
 		case r.form != Keys:
 			t.dropRange(r)
+		case byGains:
+			t.recorded[r.mode.Index()] -= int32(n)
+			for i, mode := range keyspace.Modes {
+				t.count(mode, -int(r.gain[i]))
+			}
 		case r.doubled:
 			t.recorded[r.mode.Index()] -= int32(n)
 			doubles[r.mode.Index()] += n
 		default:
-			t.addKeys(r.mode, -n)
+			if t.addKeys(r.mode, -n); c.final {
+				r.gain[r.mode.Index()] -= int32(n)
+			}
 		}
 	}
 	h.trees[ranged].meet(&Claim{Form: Explicit, Range: keyspace.AllKeys}, c.whole, nil, func(r *record) bool {
 		t.dropRange(r)
 		return true
 	})
-	first := h.latest(losses)
 	for i, mode := range keyspace.Modes {
 		switch {
 		case c.whole.has(i):
 			t.count(mode, -int(t.keys[i]))
 			t.recorded[i] = 0
-		case first != nil && c.whole == 0:
-			t.count(mode, int(first.counted[i]-t.keys[i]))
 		case doubles[i] == 0:
 		case c.coarsens && int(h.tally.recorded[i]) < 2*doubles[i]:
 			t.count(mode, s.countLeft(h, c, mode)-int(t.keys[i]))
@@ -47,28 +119,22 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 	return t
 }
 
-// latest returns the first of the records in losses, if they go whole and are all that has happened to h since it came.
-func (h *Holding) latest(losses []loss) (first *record) {
-	for _, l := range losses {
-		if len(l.rest) > 0 {
-			return nil
-		}
-		if first == nil || l.record.version < first.version {
-			first = l.record
-		}
-	}
-	if first == nil || h.version-first.version != uint64(len(losses)) {
-		return nil
-	}
-	return first
-}
-
 // countLeft returns how many keys count in mode after a coarsening. That takes a key's weaker records with its stronger, so none changes mode.
 func (s *Store) countLeft(h *Holding, c *cut, mode keyspace.Mode) (n int) {
+	var all []firsts
 	h.each(setOf(mode), func(r *record) bool {
-		if !c.takes(r, r.span) {
-			s.keys = slices.DeleteFunc(r.keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return c.takes(r, only(k)) })
-			n += len(s.keepLed(r, s.keys))
+		if c.takes(r, r.span) {
+			return true
+		}
+		s.keys = slices.DeleteFunc(r.keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return c.takes(r, only(k)) })
+		if n += len(s.keys); !r.doubled {
+			return true
+		}
+		all = h.findFirsts(all, s.keys, everyRecord)
+		for i := range all {
+			if all[i][mode.Index()] != r || all[i].strongest(nil) != mode {
+				n--
+			}
 		}
 		return true
 	})
@@ -77,6 +143,7 @@ func (s *Store) countLeft(h *Holding, c *cut, mode keyspace.Mode) (n int) {
 
 // uncountDoubles counts each key that is lost in mode in the strongest mode that c leaves of it.
 func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []loss) {
+	var before, after []firsts
 	for _, l := range losses {
 		r := l.record
 		if r.mode != mode || !r.doubled {
@@ -85,46 +152,33 @@ func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []lo
 		if s.keys = append(s.keys[:0], l.gone...); len(l.gone) == 0 {
 			s.keys = r.keys.appendTo(s.keys)
 		}
-		led := s.keepLed(r, s.keys)
-		left := s.blankPossessions(len(led))
-		r.holding.meetKeys(led, allModes, func(o *record, i int) step {
-			if c.takes(o, only(led[i])) {
-				return next
+		before = r.holding.findFirsts(before, s.keys, everyRecord)
+		keys := s.keys[:0]
+		for i, k := range s.keys {
+			if c.strongestTaken(&before[i], k) == r { // so each key is dealt with once
+				before[len(keys)] = before[i]
+				keys = append(keys, k)
 			}
-			left[i].exact = stronger(left[i].exact, o.mode)
-			return nextMode
-		})
-		for _, key := range left {
-			t.move(mode, key.exact)
+		}
+		after = r.holding.findFirsts(after, keys, func(o *record, at int) bool { return !c.takes(o, only(keys[at])) })
+		for i := range keys {
+			if before[i].strongest(nil) == mode {
+				t.move(mode, after[i].strongest(nil))
+			}
+			if c.final {
+				before[i].credit(-1)
+				after[i].credit(1)
+			}
 		}
 	}
 }
 
-// keepLed deletes those of keys for which r is not the leading record, so that each key is counted by just one.
-func (s *Store) keepLed(r *record, keys []keyspace.Key) []keyspace.Key {
-	if !r.doubled {
-		return keys
-	}
-	has := s.blankPossessions(len(keys))
-	r.holding.meetKeys(keys, allModes, func(o *record, i int) step {
-		if o.leads(r) {
-			has[i].hold = firmly
-		}
-		return nextMode
-	})
-	led := keys[:0]
-	for i, k := range keys {
-		if has[i].hold == loosely {
-			led = append(led, k)
+// strongestTaken returns the strongest of the first records of k from which c takes it, or nil.
+func (c *cut) strongestTaken(f *firsts, k keyspace.Key) *record {
+	for _, mode := range strongestFirst {
+		if r := f[mode.Index()]; r != nil && c.takes(r, only(k)) {
+			return r
 		}
 	}
-	return led
-}
-
-// leads orders the records of one key: the strongest first, and then as in a crowd.
-func (r *record) leads(o *record) bool {
-	if r.mode != o.mode {
-		return stronger(r.mode, o.mode) == r.mode
-	}
-	return r.call < o.call || r.call == o.call && r.id < o.id
+	return nil
 }

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"container/heap"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/fifo"
@@ -137,9 +138,11 @@ func (t *timers) Pop() any {
 
 // nextLook returns when w, which has just been parked on o, is to be looked at though nothing has woken it, or 0.
 // A replacement that keeps gaps leaves open those that others hold, so any release in the table can change it.
+// One of millions of keys is planned less often, or the shard would do little else.
 func (s *Shard) nextLook(w *Wait, o *obstacle) clock.Time {
 	if o.turning == 0 && w.keepsGaps() {
-		return s.now.Add(wire.LongAfter)
+		const keysPerPause = 1 << 19
+		return s.now.Add(wire.LongAfter * time.Duration(1+w.Holding.Entries()/keysPerPause))
 	}
 	return o.turning
 }

@@ -60,6 +60,16 @@ func Exempt(work func()) {
 	work()
 }
 
+// Count returns how much work something does. It is no part of a step.
+func Count(work func()) (n int) {
+	Exempt(func() {
+		before := step.Work
+		work()
+		n = step.Work - before
+	})
+	return n
+}
+
 // Begin starts a step. What has been counted since the last was no part of one.
 func Begin() {
 	if On {

@@ -1,0 +1,78 @@
+package held
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/lab/sim/meter"
+)
+
+func account(n int) keyspace.Key { return keyspace.Bytes(fmt.Appendf(nil, "accounts/%012d", n)) }
+
+// scatteredAccounts returns every fourth account below 4n, in no order.
+func scatteredAccounts(n int) (keys []keyspace.Key) {
+	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(n) {
+		keys = append(keys, account(4*i))
+	}
+	return keys
+}
+
+func (r *rig) lockInCalls(t *testing.T, b *Branch, mode keyspace.Mode, keys []keyspace.Key) {
+	for call := range slices.Chunk(keys, 1000) {
+		keyspace.Sort(call)
+		expect(t, r.lock(b, mode, call...), Fits)
+	}
+}
+
+// metered runs a test that counts work. TestNoStepIsAsLargeAsItsInput, in package sim, makes the build that it needs.
+func metered(t *testing.T, test func()) {
+	if !meter.On {
+		t.Skip("it needs a metered build")
+	}
+	meter.Exempt(test)
+}
+
+func TestLargeRollbackOfUpgradesLooksAtNoKey(t *testing.T) {
+	const n = 100_000
+	metered(t, func() {
+		keys := scatteredAccounts(n)
+		for name, meanwhile := range map[string]func(r *rig, h *Holding, savepoint uint64){
+			"an unlock":     func(r *rig, h *Holding, savepoint uint64) { r.Undo(h, savepoint, r.calls, keys[:1]) },
+			"a failed call": func(r *rig, h *Holding, savepoint uint64) { r.Undo(h, savepoint+1, savepoint+1, nil) },
+			"a range that absorbs": func(r *rig, h *Holding, _ uint64) {
+				r.claim(h.Branch, testTable, Claim{Form: Explicit, Mode: exclusive, Range: keyspace.Range{Lo: account(0), Hi: account(40)}})
+				r.lock(h.Branch, exclusive, account(1))
+			},
+		} {
+			r := newRig(plenty, Limits{Budget: mostEntries})
+			b := r.Begin()
+			r.lockInCalls(t, b, shared, keys)
+			h, savepoint := b.Holding(testTable), r.calls+1
+			r.lockInCalls(t, b, exclusive, keys)
+			meanwhile(r, h, savepoint)
+			if work := meter.Count(func() { r.Undo(h, savepoint, r.calls, nil) }); work > meter.Bound {
+				t.Errorf("after %s it does %d units of work", name, work)
+			}
+		}
+	})
+}
+
+func TestLargeReplacementThatKeepsGapsDoesNotGrowWithTheBudget(t *testing.T) {
+	metered(t, func() {
+		work := func(budget int) int {
+			r, keys := newRig(plenty, Limits{Budget: budget, KeepGaps: true}), scatteredAccounts(budget)
+			b := r.Begin()
+			r.lockInCalls(t, b, exclusive, keys)
+			n := meter.Count(func() { expect(t, r.lock(b, exclusive, account(1<<39)), Fits) })
+			h := b.Holding(testTable)
+			must(t, !h.Holds(account(1<<38)), "the widest gap is closed")
+			must(t, !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return !h.Holds(k) }), "a key is lost")
+			return n
+		}
+		small, large := work(300_000), work(1_500_000)
+		must(t, large < 2*small, "five times the keys take %d units of work, against %d", large, small)
+	})
+}
