@@ -33,12 +33,12 @@ type Holding struct {
 	coarse    []*record
 	trees     [places]trees
 	dead      [keyspace.NumModes]int32 // the records in trees that it no longer holds
+	imaged    bool                     // an Image may be reading its records, so neither they nor it are used again
 	log       int                      // one more than its position in Table.logs, or 0
 	tally     tally
 	changes   uint64 // counts those to its records, and is never reset
 	gainsFrom uint64 // a coarsening has spoilt the gains of the records that were added before this
 	floor     uint64 // the calls below it have nothing left to absorb
-	imaged    bool   // an Image may be reading its records, so neither they nor it are used again
 }
 
 // A Table lasts while it has a holding or a thin grant.

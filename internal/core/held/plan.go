@@ -54,7 +54,7 @@ type Plan struct {
 	Pending   []uint64  // with OverLimit: see wire.Reply
 	Entries   int       // after the grant
 	Retained  int       // likewise: see Holding.Retained
-	Basis     Basis     // unless it needs nothing
+	Basis     Basis
 
 	adds   []Claim // to be recorded
 	folded []Claim // of the ask, and not absorbed so far
@@ -74,21 +74,16 @@ func (s *Store) PlanExact(h *Holding, a *Ask, p *Plan) { s.plan(h, a, p, false) 
 
 // A Basis stands for what a plan follows from, besides its Ask. While that is the same so is the need,
 // but for a replacement that keeps gaps, which also goes round what others hold.
-type Basis struct {
-	changes       uint64
-	budget, exact int32
-	keepGaps      bool
-}
+type Basis uint64
 
-// Basis returns that of a plan which is made now.
-func (h *Holding) Basis() Basis { return h.basisUnder(h.store.config.Limits(h.Table.ID)) }
+// Basis returns that of a plan which is made now. It only rises, and is never 0.
+func (h *Holding) Basis() Basis { return Basis(1 + h.changes + h.store.limitChanges) }
 
-func (h *Holding) basisUnder(l Limits) Basis {
-	return Basis{h.changes, int32(min(l.Budget, mostEntries)), int32(l.exact()), l.KeepGaps}
-}
+// NoteLimits must follow when Config.Limits may have changed for any table.
+func (s *Store) NoteLimits() { s.limitChanges++ }
 
 func (s *Store) plan(h *Holding, a *Ask, p *Plan, mayCoarsen bool) {
-	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained, p.Basis = Fits, 0, false, nil, h.Entries(), h.Retained(), Basis{}
+	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained, p.Basis = Fits, 0, false, nil, h.Entries(), h.Retained(), h.Basis()
 	p.Need, p.keys, p.tally, p.Displaced, p.Pending, p.displacedWeight = emptied(p.Need), emptied(p.keys), h.tally, nil, nil, 0
 	if !a.valid(h.Table.ID) {
 		p.Status = Invalid
@@ -148,7 +143,6 @@ func (a *Ask) valid(table keyspace.Table) bool {
 func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int, mayCoarsen bool) {
 	table := h.Table.ID
 	limits := s.config.Limits(table)
-	p.Basis = h.basisUnder(limits)
 	fits := p.fits(table, limits) || s.fitsOnceAbsorbed(h, a, p, limits)
 	if !fits && !table.IsSharded() {
 		if writes := p.tally.entries() > p.tally.sharing(); writes && !mayCoarsen {

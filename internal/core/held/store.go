@@ -61,6 +61,8 @@ type Store struct {
 	rationed bool
 	sizes    sizes
 
+	limitChanges uint64 // see Basis
+
 	allowance int         // what is left of this step's slice
 	looks     int         // at records and keys, in order to absorb
 	dead      [][]*record // no longer held, and still indexed

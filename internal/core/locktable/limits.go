@@ -1,20 +1,29 @@
 package locktable
 
 // What a call needs follows from its table's budget, exact limit and policy. A wait that was left parked under the old ones
-// would wait for a holder to which it has no edge, and so hide a cycle. Each wait that has edges is therefore in one of two lines.
+// would wait for a holder to which it has no edge, and so hide a cycle. So a holding that has waits, unless they are under review,
+// is in one of two lines, by whether the limits have changed since.
 
 // NoteLimits must follow when held.Config.Limits may have changed for any table.
-func (s *Shard) NoteLimits() { s.underOldLimits.take(&s.underNewLimits) }
+func (s *Shard) NoteLimits() {
+	s.store.NoteLimits()
+	s.limitChanges++
+	s.underOldLimits.take(&s.underNewLimits)
+}
 
-// applyLimits does one slice of that.
+// watchLimits must follow when h has begun a wait.
+func (s *Shard) watchLimits(h *holding) {
+	if !h.review.link.inLine() {
+		s.underNewLimits.push(&h.review.link, h)
+	}
+}
+
+// applyLimits reviews one slice of the waits that began under other limits.
 func (s *Shard) applyLimits() {
-	for range sliceSteps {
-		w := s.underOldLimits.first()
-		if w == nil {
-			return
-		}
-		if s.underNewLimits.push(&w.byLimits, w); !w.staysExact() {
-			s.reconsider(w)
-		}
+	for left := sliceSteps; left > 0 && s.underOldLimits.first() != nil; {
+		h := s.underOldLimits.first()
+		h.review.link.leave()
+		s.reviewWaits(h, restlessWaits)
+		left -= 1 + len(h.waits)
 	}
 }

@@ -357,7 +357,7 @@ func (s *Shard) begin(w *Wait, res *Result) {
 		w.Branch.newcomer = w
 	}
 	if w.hasEdges() {
-		s.underNewLimits.push(&w.byLimits, w)
+		s.watchLimits(w.holding)
 		s.config.Observer.WaitBegan(w)
 	}
 	res.Outcome, res.Wait, res.Retreats = Waiting, w, w.retreats

@@ -190,7 +190,6 @@ func (s *Shard) leave(w *Wait) {
 	s.show(w, running)
 	w.unindex()
 	w.notice.leave()
-	w.byLimits.leave()
 	if was == outside {
 		s.countOutside(w, -1)
 	}

@@ -84,7 +84,8 @@ type Shard struct {
 	unlisted      line[Wait]    // see otherkeys.go
 	holderAsked   clock.Time
 
-	underNewLimits, underOldLimits line[Wait] // see limits.go
+	underNewLimits, underOldLimits line[holding] // see limits.go
+	limitChanges                   uint32
 
 	active      line[Branch] // holders that gates count, by when that is to be reviewed
 	shardedGate gate
@@ -219,6 +220,7 @@ func (b *Branch) attach(opened *held.Holding, at seat) *holding {
 func (s *Shard) close(h *holding) {
 	h.eachLine(s.wakeAll)
 	h.review.link.leave()
+	h.review.left = 0
 	h.table.holdings--
 	s.uncount(&h.seat)
 	s.leaveGate(h)

@@ -61,7 +61,6 @@ type queued struct {
 	moves   uint8  // see freeMoves
 
 	link       link[Wait]
-	byLimits   link[Wait] // see limits.go
 	followers  line[Wait] // the waits that are parked on it
 	companions line[Wait] // see parkOnHolder
 

@@ -110,10 +110,11 @@ func (s *Shard) wakeAll(q *line[Wait]) {
 
 // A review goes round the waits of a holding that has changed, since their needs may have too. There can be thousands.
 type review struct {
-	link  link[holding]
-	left  int
-	next  uint64 // a call
-	which reviewed
+	link   link[holding]
+	left   int
+	next   uint64 // a call
+	which  reviewed
+	limits uint32 // Shard.limitChanges when it began
 }
 
 type reviewed uint8
@@ -130,11 +131,12 @@ func (s *Shard) reviewWaits(h *holding, which reviewed) {
 		return
 	}
 	r := &h.review
-	if r.link.inLine() {
-		r.left, r.which = len(h.waits), max(r.which, which)
+	underWay := r.left > 0 || h.branch.doomed
+	if r.left, r.limits = len(h.waits), s.limitChanges; underWay {
+		r.which = max(r.which, which)
 		return
 	}
-	r.left, r.which = len(h.waits), which
+	r.which = which
 	s.reviewSome(h)
 }
 
@@ -149,8 +151,16 @@ func (s *Shard) reviewSome(h *holding) {
 			s.reconsider(w)
 		}
 	}
-	if r.link.leave(); r.left > 0 && len(h.waits) > 0 {
+	switch {
+	case len(h.waits) == 0:
+		r.left = 0
+		r.link.leave()
+	case r.left > 0:
 		s.changed.push(&r.link, h)
+	case r.limits != s.limitChanges:
+		s.underOldLimits.push(&r.link, h)
+	default:
+		s.underNewLimits.push(&r.link, h)
 	}
 }
 
