@@ -77,7 +77,10 @@ func eachHeldGap(h *Holding, mode keyspace.Mode, spans []keyspace.Range, yield f
 }
 
 // A ruler measures between two keys. It is the room for their bytes.
-type ruler struct{ lo, hi []byte }
+type ruler struct {
+	lo, hi     []byte
+	sum, other big.Int
+}
 
 // lay pads the shorter key with zeros.
 func (r *ruler) lay(lo, hi keyspace.Key) {
@@ -119,8 +122,8 @@ func (r *ruler) widest(spans []keyspace.Range, n int) (gaps []gap) {
 }
 
 func (r *ruler) middle(lo, hi keyspace.Key) keyspace.Key {
-	var sum, other big.Int
+	sum, other := &r.sum, &r.other
 	r.lay(lo, hi)
 	sum.Add(sum.SetBytes(r.lo), other.SetBytes(r.hi))
-	return keyspace.Bytes(sum.Lsh(&sum, 7).FillBytes(append(r.lo, 0))) // half, with one more byte
+	return keyspace.Bytes(sum.Lsh(sum, 7).FillBytes(append(r.lo, 0))) // half, with one more byte
 }
