@@ -135,6 +135,10 @@ These are fixed.
 |  | [A node that had missed a forced recovery refused the new id](a-node-that-missed-a-forced-recovery-refused-the-new-id.md) |
 |  | [Plans were half saved beside an empty folder and an unwritable one](a-plan-was-half-saved-beside-an-empty-folder.md) |
 |  | [A setting took effect twice, and undid a later one](a-setting-took-effect-twice.md) |
+|  | [A node of the first release joined through an external etcd, and granted held keys](a-node-of-the-first-release-granted-held-keys.md) |
+|  | [One upgraded node ended a cluster of the first release](one-upgraded-node-ended-a-serving-cluster.md) |
+|  | [An owner that an upgrade had overlooked kept new nodes out](an-overlooked-old-owner-kept-nodes-out.md) |
+|  | [Padded numbers were read as octal, and other settings were misread](numbers-and-settings-were-misread.md) |
 |  | [A space after a comma hid an address](a-space-after-a-comma-hid-an-address.md) |
 |  | [Old folders started the cluster without the keeper that had a good one](old-folders-outvoted-a-good-one.md) |
 |  | [`recover` ignored a negative fence](recover-ignored-a-negative-fence.md) |
