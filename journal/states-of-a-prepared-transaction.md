@@ -3,7 +3,7 @@
 - **Problem.** Model-run checks found over a dozen bugs where `Prepare`, `Attach`, `Release`, a kill, a lost client and a promotion met. Two freed locks that a client relied on.
 - **Options.** Have owners remember what they have refused and whom they have overtaken, or order each race at the name's home and have requests say which transaction they mean.
 - **Choice.** The second. [The architecture](../docs/architecture.md#prepared-transactions) has the states, and what each event does in them.
-- **Deciding number.** None was timed. It costs one more round trip in `Prepare`, and keeps nothing at an owner for a branch that is gone.
+- **Deciding number.** None was timed. It costs one more round trip in `Prepare`, or two if it has no locks in its home, and keeps nothing at an owner for a branch that is gone.
 - **Status.** It stands. It reverses two choices of [the first design](prepared-transactions.md): that only the client waits out the earlier trust, and that remains are killed by their id.
 
 *The code of what lost.* The other options were only reasoned about.
@@ -13,6 +13,7 @@
 | question | chosen | turned down, and why |
 | --- | --- | --- |
 | `Attach` during `Prepare` | `Prepare` asks the home last too. | An `Attach` bars the branch that it finds unprepared. Then anyone who knows an id can keep it from preparing. |
+| A repeat of the request for the name | An earlier request makes the home's branch, and this one needs it. | Abort whenever a repeat finds no branch. Then a request that is merely lost, in a break or a move, aborts its transaction. Or the owner and its standby remember ended homes, which has no bound. |
 | The earlier client's trust | The owner refuses to free anything until it has ended. The later client asks again until the owner says so. | The owner queues what comes too early, which needs a bound and a timer. Or the client goes by its own clock, but after a move the new owner's time ends later, and it would refuse an honest client. |
 | A missed `TAKEN` | `RELEASE` names the id and generation. | The owner keeps all former handles, which has no bound. |
 | `Release` against `Attach` | Both go to all shards side by side. If they cross, both fail and everything is freed. | `Release` goes to the home first. That costs every release a round trip, and an absent home would keep all other keys locked. |
@@ -31,5 +32,6 @@ A new field that names the attempt would tell the two apart at one node, for cal
 ## Wrong guesses
 
 - Asking the home last seemed enough. The search for remains took all branches at once, and had the same race.
+- It also took for granted that the home which is asked last is the one that was asked first. [A repeat could make another](bugs/a-repeated-prepare-made-a-second-home.md).
 - The first test of races slowed routes at random, and found the `Release` that answered wrongly on 28 of 300 seeds, but the lost locks on none. It now holds connections up, and attaches, at the moment when the home has answered.
 - The simulator's workload attached only after `Prepare` had returned, or its client had gone. It now attaches during it too.

@@ -29,5 +29,8 @@ func TestPreparedTransactionsOutliveTheShellAndAreListedAndKilledByName(t *testi
 	run("", "killed xid-1", "kill", "xid-1")
 	run("attach xid-1\ntry 7 1\ntry 7 3\n", "(?s)no such prepared transaction.*granted.*not available", "shell")
 	run("attach xid\x1b[2J\nrelease\ntry 7 3\n", "(?s)attached.*released.*granted", "shell")
+	run("lock 7 4\nprepare 0123456789abcdef-1\n", "prepared", "shell")
+	run("", "no node knows", "kill", "0123456789abcdef-2")
+	run("", "killed 0123456789abcdef-1", "kill", "0123456789abcdef-1")
 	run("", "no prepared transactions", "prepared")
 }

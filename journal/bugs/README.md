@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
@@ -95,6 +96,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A repeated `Prepare` made a second home, and confirmed locks were freed](a-repeated-prepare-made-a-second-home.md) |
+|  | [A transaction that `Attach` had not found came back](a-transaction-that-attach-had-not-found-came-back.md) |
+|  | [A `Release` that was sent under trust left prepared locks if it came after the caller's lease](a-late-release-under-trust-left-prepared-locks.md) |
+|  | [`rowlock kill` missed a name that looks like an id](kill-missed-a-name-that-looks-like-an-id.md) |
 |  | [A long queue cost a shard its silent standby](a-long-queue-cost-a-shard-its-silent-standby.md) |
 |  | [--max-queue evicted waiting calls after a break or a move](max-queue-evicted-waiters-after-a-break.md) |
 |  | [pgfence lost an update through a view of a partitioned table](pgfence-lost-an-update-through-a-view.md) |

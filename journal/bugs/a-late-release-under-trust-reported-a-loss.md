@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Every loss notes that time. A release that was called before it waits for every owner after all, and for a prepared transaction goes again to every listed shard.
 
-**Cost.** Such a release waits for an owner that is away, as it would have if it had come in time. A prepared transaction whose caller's lease has ended still gets `ABORTED`, and keeps its locks: by then another client may have attached and finished it.
+**Cost.** Such a release waits for an owner that is away, as it would have if it had come in time. A prepared transaction whose caller's lease has ended needed [another fix](a-late-release-under-trust-left-prepared-locks.md).
 
 **Test.** `TestAReleaseThatWasCalledUnderTrustSucceedsHoweverLateItStarts` in `lab/sim/world`, and `TestAReleaseThatWasSentUnderTrustSucceedsThoughItArrivesAfterTheLease` in `internal/node/gateway`.

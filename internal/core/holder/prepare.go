@@ -22,6 +22,7 @@ import (
 //  2. A branch exists, and is at its standby, before any other lists it. All list it before it is asked for a lock. So Attach finds every lock.
 //  3. It always has a branch in its name's home shard, which decides every race. It is asked first, so it refuses a name that is in use,
 //     and gives each client that attaches a higher generation. Prepare asks it last too, and so fails if an Attach has come between.
+//     The request for the name never makes that branch. So its repeat cannot replace a home that an Attach has ended.
 //  4. Attach takes every listed branch, until the lists stop growing. It waits out the earlier client's trust, and has the owners
 //     confirm that. Its calls are numbered above all earlier ones.
 //  5. Its locks are freed only by a Release that was called while they lasted, or by an Attach that finds some of them lost.
@@ -42,7 +43,7 @@ type preparation struct {
 
 // Two values of branch.listed are no editions.
 const (
-	bare = -1          // its owner has made it, but has no standby for it yet, or no room for its list
+	bare = -1          // its owner has made it, but has no standby for it yet, or no room for its list; in an Attach, its loss is not yet final
 	gone = math.MaxInt // its owner does not have it, and is not asked again
 )
 
@@ -51,12 +52,13 @@ func (br *branch) isEnlisted() bool { return br.state == holding || br.listed ==
 
 // The stages of a preparation. A call that is given up leaves it where it is.
 //
-//	Prepare: naming ──► listing ───────────────────────────► prepared
+//	Prepare: (beginning ──►) naming ──► listing ───────────► prepared
 //	Attach:  attaching ──► (finding ──► claiming) ──► taking ──┘
 type stage uint8
 
 const (
 	prepared  stage = iota
+	beginning       // it has no locks in the home, which is asked for a plain branch
 	naming          // the home is asked for the name
 	listing         // all branches are told
 	attaching       // the home is asked for the transaction
@@ -91,10 +93,10 @@ func (t *Txn) PreparedID() deadlock.TxnID { return t.prepared.id }
 // MayBeAttached reports whether another client may get t, or have got it. That can be so after a Prepare that has failed.
 func (t *Txn) MayBeAttached() bool { return t.prepared != nil && !t.prepared.frees }
 
-// Leave aborts t if it is prepared, so that a release leaves its locks for another client.
+// Leave aborts t if it is prepared, so that a release leaves its locks for another client, unless it was called earlier.
 func (h *Holder) Leave(t *Txn, cause error, now clock.Time) {
 	if h.now = now; t.prepared != nil {
-		h.abort(t, cause)
+		h.abortFromNow(t, cause)
 	}
 }
 
@@ -113,6 +115,9 @@ func (h *Holder) startPrepare(c *Call) {
 				shards = append(shards, int(br.route.shard))
 			}
 		}
+		if !slices.Contains(shards, wire.Home(c.name, len(h.routes))) {
+			p.stage = beginning
+		}
 		slices.Sort(shards)
 		p.learn(wire.TicketsOf(0, shards...))
 		t.prepared, t.awaits = p, nil
@@ -128,7 +133,8 @@ func (h *Holder) stepPrepare(c *Call) {
 	case h.now.Sub(c.since) > wire.LongestDoubt:
 		h.fail(c, errNoStandby)
 	case p.out > 0 || slices.ContainsFunc(t.branches, func(br *branch) bool { return br.state >= releasing }):
-	case p.stage == naming || p.stage == attaching:
+	case p.stage >= attaching && h.askAgain(t):
+	case p.isUnnamed() || p.stage == attaching:
 		h.branch(t, h.home(t))
 	case p.stage == finding && p.tickets == nil:
 		h.fail(c, p.notFound())
@@ -147,6 +153,19 @@ func (h *Holder) stepPrepare(c *Call) {
 		h.finish(c, nil)
 	}
 }
+
+// askAgain is for the branches whose loss was not yet final, and reports whether there are any.
+func (h *Holder) askAgain(t *Txn) bool {
+	for _, br := range t.branches {
+		if br.listed == bare {
+			br.listed = 0
+			h.sendPrepare(br)
+		}
+	}
+	return t.prepared.out > 0
+}
+
+func (p *preparation) isUnnamed() bool { return p.stage == beginning || p.stage == naming }
 
 func (p *preparation) notFound() error { return fmt.Errorf("%w: %q", ErrNotFound, p.name) }
 
@@ -233,11 +252,11 @@ func (h *Holder) takeListed(t *Txn) {
 
 func describePrepare(m *wire.Request, br *branch) {
 	t, p := br.txn, br.txn.prepared
-	steps := [...]wire.Prepared_Step{attaching: wire.Prepared_ATTACH, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
+	steps := [...]wire.Prepared_Step{beginning: wire.Prepared_BEGIN, attaching: wire.Prepared_ATTACH, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
 	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
 	m.Prepared = &wire.Prepared{
 		Step: steps[p.stage], Name: p.name, Txn: p.id.Wire(), Generation: p.generation, Tickets: p.tickets,
-		Creates: br.state < holding && p.stage <= naming, Preparer: t.Preparer, IdProof: p.idProof,
+		Creates: br.state < holding && p.stage <= beginning, Preparer: t.Preparer, IdProof: p.idProof,
 	}
 }
 
@@ -252,9 +271,11 @@ func (h *Holder) prepareAnswered(br *branch, reply *wire.Reply) {
 	switch {
 	case t.state != active:
 	case p.stage == listing && reply.Status == wire.Status_OVER_MEMORY,
-		reply.Prepared.GetBare() && (p.stage == listing || p.stage == prepared && br.state < holding):
+		reply.Prepared.GetBare() && (reply.Status == wire.Status_LOST && p.stage >= attaching || p.stage == listing || p.stage == prepared && br.state < holding):
 		br.listed = bare
 		return // it is asked again at the next tick
+	case reply.Status == wire.Status_OK && p.stage == beginning:
+		p.stage = naming
 	case reply.Status != wire.Status_OK || !reply.Prepared.Valid(len(h.routes)):
 		h.prepareRefused(br, reply.Status)
 	case p.stage != finding:
@@ -356,7 +377,7 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 
 // refuseCalls fails them all. If it is the home that has refused, nothing has changed.
 func (h *Holder) refuseCalls(t *Txn, err error) {
-	if t.prepared.stage == naming {
+	if t.prepared.isUnnamed() {
 		t.prepared = nil
 	}
 	for _, c := range t.calls() {

@@ -193,13 +193,26 @@ func (h *Holder) abort(t *Txn, cause error) {
 	}
 }
 
+// abortFromNow is abort, except that a release which was called while the locks were trusted still succeeds.
+func (h *Holder) abortFromNow(t *Txn, cause error) {
+	lasted := h.now
+	if t.holds > 0 {
+		lasted = min(lasted, t.leastTrusted().route.trustedUntil())
+	}
+	if t.state != active {
+		lasted = min(lasted, t.lastedUntil)
+	}
+	h.abort(t, cause)
+	t.lastedUntil = lasted
+}
+
 // condemned handles VICTIM.
 func (h *Holder) condemned(reply *wire.Reply) {
 	t, deadline := h.txns.get(reply.Txn), clock.Time(reply.Deadline)
 	if t == nil {
 		return
 	}
-	if p := t.prepared; p != nil && t.state == active && (p.stage == naming || p.stage == listing) {
+	if p := t.prepared; p != nil && t.state == active && (p.isUnnamed() || p.stage == listing) {
 		p.frees = true // it can never be whole, so there is nothing to leave for another client
 	}
 	var cause error = deadlock.ErrorOf(reply.Cycle)
@@ -238,12 +251,7 @@ func (h *Holder) endGrace(t *Txn) {
 // lose aborts a transaction that can no longer rely on a branch that was holding. The owner may have the locks yet, so they are released.
 func (h *Holder) lose(br *branch, cause error) {
 	t := br.txn
-	lasted := min(h.now, t.leastTrusted().route.trustedUntil())
-	if t.state != active {
-		lasted = min(lasted, t.lastedUntil)
-	}
-	h.abort(t, cause)
-	t.lastedUntil = lasted
+	h.abortFromNow(t, cause)
 	for t.locking.len > 0 { // their parts lead to br
 		h.failSome(h.endings[slices.IndexFunc(h.endings, func(e ending) bool { return e.txn == t })])
 	}

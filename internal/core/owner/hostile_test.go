@@ -104,7 +104,7 @@ func (t *tape) mirroredRequest(among []*peer) *wire.Request {
 	case 2, 3:
 		r.Op, r.Prepared = wire.Op_PREPARE, &wire.Prepared{
 			Name: "ab"[:1+t.next(2)], Txn: among[t.next(len(among))].id(uint64(t.next(4))).Wire(), Generation: uint64(t.next(4)),
-			Tickets: wire.TicketsOf(uint64(t.next(2)), []int{0}[:t.next(2)]...), Step: wire.Prepared_Step(t.next(5)), Creates: t.next(2) == 1,
+			Tickets: wire.TicketsOf(uint64(t.next(2)), []int{0}[:t.next(2)]...), Step: wire.Prepared_Step(t.next(5) % len(wire.Prepared_Step_name)), Creates: t.next(2) == 1,
 		}
 		for _, p := range among {
 			if p.id(0).Client == r.Prepared.Txn.Client {

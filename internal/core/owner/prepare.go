@@ -23,6 +23,7 @@ import (
 //
 //	 1. It is mirrored, and stops being prepared as it stops being that: at a RELEASE that is meant to free it, or when it is killed.
 //	    Each PREPARE is answered once the standby has it, so a promotion or a move takes back no answer.
+//	    While a standby may still have a branch that is ending, its LOST is marked as not final.
 //	 2. When its session ends it loses only its waits. A deadlock fails only its calls.
 //	 3. It keeps its id. Its handle, by which requests find it, is that of the client with the highest generation.
 //	 4. TAKEN comes before any later renewal of the earlier client. Until that one's trust has run out, no request changes the locks.
@@ -145,7 +146,13 @@ func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 	b, status := s.toPrepare(own, asked, ss.actsFor(asked))
 	switch {
 	case status != wire.Status_OK:
-		s.o.send(ss, s.newAnswer(r.Id, status))
+		reply := s.newAnswer(r.Id, status)
+		if status == wire.Status_LOST && slices.ContainsFunc(s.names[asked.Name], s.mayComeBack) {
+			reply.Prepared = &wire.Prepared{Bare: true}
+		}
+		s.o.send(ss, reply)
+	case asked.Step == wire.Prepared_BEGIN:
+		s.beginHome(ss, own, r)
 	case asked.Step == wire.Prepared_FIND:
 		reply := s.newAnswer(r.Id, status)
 		reply.Prepared = s.describePrepared(b)
@@ -159,9 +166,26 @@ func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 	}
 }
 
+// mayComeBack reports whether b has stopped being prepared, but a promotion could undo that.
+func (s *shard) mayComeBack(b *branch) bool { return !b.isPrepared() && !s.isCopied(b, b.changes) }
+
+// beginHome answers BEGIN. b is what its handle leads to.
+func (s *shard) beginHome(ss *Session, b *branch, r *wire.Request) {
+	if b == nil {
+		if b = s.beginFor(ss, deadlock.TxnID{Client: ss.client.id, Seq: r.Txn}, r); b == nil {
+			return
+		}
+	}
+	if s.mirror(b); s.owesNothing(b) {
+		s.o.send(ss, s.newAnswer(r.Id, wire.Status_OK))
+	} else {
+		s.oweReply(b, s.newAnswer(r.Id, wire.Status_OK))
+	}
+}
+
 // toPrepare returns the branch that a PREPARE is about, which with OK is nil if it is to be created. own is what its handle leads to.
 func (s *shard) toPrepare(own *branch, asked *wire.Prepared, caller string) (*branch, wire.Status) {
-	id, byName := deadlock.IDOf(asked.Txn), asked.Step != wire.Prepared_LIST
+	id, byName := deadlock.IDOf(asked.Txn), asked.Step == wire.Prepared_ATTACH || asked.Step == wire.Prepared_FIND
 	b, named := s.branch(id), s.named(asked.Name, "")
 	if byName {
 		b = cmp.Or(s.named(asked.Name, caller), named)

@@ -529,6 +529,8 @@ const (
 	Prepared_ATTACH Prepared_Step = 1
 	// Only describe that branch.
 	Prepared_FIND Prepared_Step = 2
+	// Make the client's own branch if it is missing, and mirror it, but do not prepare it. The home answers CONFLICT as for LIST.
+	Prepared_BEGIN Prepared_Step = 3
 )
 
 // Enum value maps for Prepared_Step.
@@ -537,11 +539,13 @@ var (
 		0: "LIST",
 		1: "ATTACH",
 		2: "FIND",
+		3: "BEGIN",
 	}
 	Prepared_Step_value = map[string]int32{
 		"LIST":   0,
 		"ATTACH": 1,
 		"FIND":   2,
+		"BEGIN":  3,
 	}
 )
 
@@ -1608,7 +1612,7 @@ type Prepared struct {
 	// In an answer and in a stream: for how much longer an earlier client may trust the locks; and the generation of its own ticket.
 	TrustedNs int64  `protobuf:"varint,7,opt,name=trusted_ns,json=trustedNs,proto3" json:"trusted_ns,omitempty"`
 	Ticket    uint64 `protobuf:"varint,11,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// In an answer: no standby has the locks, though one should.
+	// In an answer: no standby has the locks, though one should. With LOST: a standby may still have them, so ask again.
 	Bare  bool   `protobuf:"varint,8,opt,name=bare,proto3" json:"bare,omitempty"`
 	Label string `protobuf:"bytes,9,opt,name=label,proto3" json:"label,omitempty"`
 	// In a stream: its present client and that one's sequence number; and how long ago it was prepared.
@@ -2069,7 +2073,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\bdeadline\x18  \x01(\x10R\bdeadline\x12)\n" +
 	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x122\n" +
 	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\x12\x16\n" +
-	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xce\x03\n" +
+	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xd9\x03\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x03txn\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x03txn\x12\x1e\n" +
@@ -2088,12 +2092,13 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05label\x18\t \x01(\tR\x05label\x12+\n" +
 	"\x06handle\x18\n" +
 	" \x01(\v2\x13.rowlock.wire.TxnIDR\x06handle\x12\x15\n" +
-	"\x06age_ns\x18\f \x01(\x03R\x05ageNs\"&\n" +
+	"\x06age_ns\x18\f \x01(\x03R\x05ageNs\"1\n" +
 	"\x04Step\x12\b\n" +
 	"\x04LIST\x10\x00\x12\n" +
 	"\n" +
 	"\x06ATTACH\x10\x01\x12\b\n" +
-	"\x04FIND\x10\x02\":\n" +
+	"\x04FIND\x10\x02\x12\t\n" +
+	"\x05BEGIN\x10\x03\":\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +

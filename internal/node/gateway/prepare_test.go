@@ -16,6 +16,7 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *testing.T) {
@@ -66,6 +67,47 @@ func TestAReleaseThatWasSentUnderTrustSucceedsThoughItArrivesAfterTheLease(t *te
 	rival(t, c.Begin(), table, 1)()
 	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn})), connect.CodeAborted)
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn, Trusted: true}))(t)
+}
+
+func TestAReleaseThatWasSentUnderTrustFreesPreparedLocksAfterTheLeaseUnlessTheyAreAttached(t *testing.T) {
+	t.Parallel()
+	locks, c, table := sharedLocks(t), native(t, shared), newTable()
+	left, taken := begin(t, locks, 3000), begin(t, locks, 3000)
+	must(locks.Lock(soon(t), exclusive(left, table, 1)))(t)
+	must(locks.Lock(soon(t), exclusive(taken, table, 2)))(t)
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: left, Name: fmt.Sprint("left ", table)}))(t)
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: taken, Name: fmt.Sprint("taken ", table)}))(t)
+	localtest.Eventually(t, "the silent caller's handles end", func() bool {
+		time.Sleep(3500 * time.Millisecond)
+		renewals := must(locks.KeepAlive(soon(t), &pb.KeepAliveRequest{Txns: []string{left, taken}}))(t).Renewals
+		return renewals[0].Ended != "" && renewals[1].Ended != ""
+	})
+	attached := must(c.Attach(soon(t), fmt.Sprint("taken ", table)))(t)
+	wantCode(t, second(locks.Release(soon(t), &pb.ReleaseRequest{Txn: taken, Trusted: true})), connect.CodeAborted)
+	if must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: left, Trusted: true}))(t); held(t, c, table, 1) || !held(t, c, table, 2) {
+		t.Error("the released key is held, or the attached one is free")
+	}
+	must(0, attached.Release(soon(t)))(t)
+}
+
+func TestAbandonLeavesPreparedLocks(t *testing.T) {
+	t.Parallel()
+	s, table := openStream(t, sharedLocks(t)), newTable()
+	s.do(lockIn(1, table, 1))
+	s.do(&pb.Command{Txn: 1, Request: &pb.Command_Prepare{Prepare: &pb.PrepareRequest{Name: fmt.Sprint("xid ", table)}}})
+	if s.want(s.send(&pb.Command{Txn: 1, Request: &pb.Command_Abandon{}}), connect.CodeAborted); !held(t, native(t, shared), table, 1) {
+		t.Error("its key is free")
+	}
+}
+
+func TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	locks, request := sharedLocks(t), &pb.AttachRequest{Name: fmt.Sprint("xid ", newTable()), LeaseMs: minute}
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: begin(t, locks, minute), Name: request.Name}))(t)
+	repeat := must(locks.Attach(soon(t), request))(t)
+	_, _ = locks.Attach(soon(t), request) // the copy that was held up, whose answer nobody reads
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: repeat.Txn}))(t)
 }
 
 // Rule 27.6.

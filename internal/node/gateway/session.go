@@ -325,6 +325,9 @@ func (s *session) beginRelease(r *pb.ReleaseRequest, arrived clock.Time) (called
 		s.reaped = false // no lease ends before a promise
 		return min(arrived, s.promised-1), first
 	}
+	if s.reaped {
+		return 0, first // it counts as called after the end, and so frees nothing that is prepared
+	}
 	return arrived, first
 }
 

@@ -19,15 +19,29 @@ import (
 // killTimeout leaves room for a victim's time to undo, and for a failover at the longest lease.
 const killTimeout = 10 * time.Second
 
-// Kill tells every owner to end a transaction, and tells them again until each shard is served by one that has nothing of it.
-// That also follows it to a shard's next owner. A node that does not serve a shard proves nothing about it: the locks may be on
-// their way there, or their owner may have died while the holder still trusts it. No shard is served again before that trust is over.
-func (in *Inspector) Kill(ctx context.Context, k api.Kill) (api.Killed, error) {
-	if _, err := deadlock.ParseTxnID(k.Txn); err != nil && wire.CheckName(k.Txn) == nil {
-		if k.Txn, err = in.idOfName(ctx, k.Txn); err != nil {
-			return api.Killed{}, err
+// Kill ends the transaction that has an id, or if there is none, the one that is prepared under that text as its name.
+func (in *Inspector) Kill(ctx context.Context, k api.Kill) (result api.Killed, err error) {
+	_, notID := deadlock.ParseTxnID(k.Txn)
+	if notID == nil || wire.CheckName(k.Txn) != nil {
+		if result, err = in.killByID(ctx, k); err != nil || len(result.Found)+len(result.Unanswered) > 0 {
+			return result, err
 		}
 	}
+	id, err := in.idOfName(ctx, k.Txn)
+	switch {
+	case id != "":
+		k.Txn = id
+		return in.killByID(ctx, k)
+	case err == nil && notID != nil:
+		err = api.Invalid(fmt.Errorf("%q is not a transaction's id, such as 9f3a07c2e15b4d68-17, nor the name of a prepared one", k.Txn))
+	}
+	return result, err
+}
+
+// killByID tells every owner to end a transaction, and tells them again until each shard is served by one that has nothing of it.
+// That also follows it to a shard's next owner. A node that does not serve a shard proves nothing about it: the locks may be on
+// their way there, or their owner may have died while the holder still trusts it. No shard is served again before that trust is over.
+func (in *Inspector) killByID(ctx context.Context, k api.Kill) (api.Killed, error) {
 	if _, _, err := parseKill(k); err != nil {
 		return api.Killed{}, err
 	}

@@ -86,7 +86,7 @@ func (sums preparedSums) oldest(limit int) api.Prepared {
 // mostOfOneName is far more than the remains that one name can leave before they are cleared.
 const mostOfOneName = 1000
 
-// idOfName returns the id of the transaction that has a name, or else of the oldest remains of one that had it.
+// idOfName returns the id of the transaction that has a name, or else of the oldest remains of one that had it, or else "".
 func (in *Inspector) idOfName(ctx context.Context, name string) (string, error) {
 	found, err := in.Prepared(ctx, api.Query{Name: name, Limit: mostOfOneName})
 	named := slices.IndexFunc(found.Txns, func(t api.PreparedTxn) bool { return t.HasName })
@@ -98,5 +98,5 @@ func (in *Inspector) idOfName(ctx context.Context, name string) (string, error) 
 	case len(silent) > 0:
 		return "", fmt.Errorf("no transaction was found to be prepared as %q, but %s gave no full answer", name, strings.Join(silent, ", "))
 	}
-	return "", api.Invalid(fmt.Errorf("%q is not a transaction's id, such as 9f3a07c2e15b4d68-17, nor the name of a prepared one", name))
+	return "", nil
 }

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 )
 
@@ -225,5 +227,74 @@ func TestAReleaseThatCrossesAKillFreesAnAttachedTransactionsLocks(t *testing.T) 
 	})
 	if d.run(50 * time.Millisecond); *outcome != nil || d.entries(a, 1) > 0 {
 		t.Errorf("Release got %v, and %d locks stay", *outcome, d.entries(a, 1))
+	}
+}
+
+// isNamedAt reports whether a node has a prepared branch.
+func isNamedAt(n *Node) (is bool) {
+	n.Owner.Prepared(n.Clock(), func(owner.Prepared) { is = true })
+	return is
+}
+
+// Rules 27.1 and 27.7. The answer by which the home gives the name is lost in a break, so the request is repeated.
+// If that made a second home, an Attach that had taken the first could still free the locks.
+func TestAPrepareFailsIfAnAttachHasEndedItsHomeDuringABreak(t *testing.T) {
+	t.Parallel()
+	for keys := range 2 {
+		d, home := newBedWithStandbys(), wire.Home("x", 64)
+		a, b, n := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.etcd.shards[home].owner.node
+		if keys > 0 {
+			d.take(a, (home+1)%64, 1)
+		}
+		_, outcome := a.launch(func(c *holder.Call) error { return c.SetPrepare("x") })
+		for !isNamedAt(n) {
+			d.Step()
+		}
+		d.breakLinks(a.client, 1100*time.Millisecond)
+		if d.outcomeOf(b.attach, "x") == nil {
+			b.release()
+		}
+		if d.run(3 * time.Second); !errors.Is(*outcome, holder.ErrAborted) || isNamedAt(n) {
+			t.Errorf("with %d keys Prepare got %v, and the home has the name: %t", keys, *outcome, isNamedAt(n))
+		}
+	}
+}
+
+func TestAPrepareWithNoKeyInItsHomeOutlastsAFaultAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	home := wire.Home("x", 64)
+	for name, fault := range map[string]func(*bed){
+		"a break":    func(d *bed) { d.breakLinks(d.Clients[0], 300*time.Millisecond) },
+		"a failover": func(d *bed) { d.Crash(&d.etcd.shards[home].owner.node.Process, true) },
+		"a move":     func(d *bed) { d.Move(home, d.etcd.shards[(home+1)%64].owner.node, func(_, _ *Node) {}) },
+	} {
+		for after := range 16 {
+			d := newBedWithStandbys()
+			d.After(time.Duration(after)*time.Millisecond, func() { fault(d) })
+			if err := d.outcomeOf(d.begin(d.Clients[0]).prepare, "x"); err != nil {
+				t.Errorf("with %s after %d ms: %v", name, after, err)
+			}
+		}
+	}
+}
+
+// Rule 27.6. The home's standby never hears of the release, and is then promoted.
+func TestATransactionThatAttachHasNotFoundStaysGone(t *testing.T) {
+	t.Parallel()
+	for _, fails := range []bool{true, false} {
+		d, home := newBedWithStandbys(), wire.Home("x", 64)
+		a, shard := d.prepared(d.Clients[0], "x", home), d.etcd.shards[home]
+		n, standby := shard.owner.node, d.etcd.incarnations[shard.Standby].node
+		d.Partition(n.Host, standby.Host, 200*time.Millisecond)
+		a.release()
+		d.run(10 * time.Millisecond)
+		if d.Crash(&a.client.Process, false); fails {
+			d.After(150*time.Millisecond, func() { d.Crash(&n.Process, false) })
+		}
+		first := d.outcomeOf(d.begin(d.Clients[1]).attach, "x")
+		d.run(3 * time.Second)
+		if second := d.outcomeOf(d.begin(d.Clients[2]).attach, "x"); first != nil && (second == nil || !errors.Is(first, holder.ErrNotFound)) {
+			t.Errorf("the owner fails: %t; one Attach got %v, and the next %v", fails, first, second)
+		}
 	}
 }
