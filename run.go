@@ -88,9 +88,9 @@ func (t *Txn) releaseCommitted() error {
 	case nil:
 		return nil
 	case context.DeadlineExceeded:
-		return &ReleaseError{errUnconfirmed}
+		return &ReleaseError{Err: errUnconfirmed, Prepared: t.prepared.Load()}
 	default:
-		return &ReleaseError{err}
+		return &ReleaseError{Err: err, Prepared: t.prepared.Load()}
 	}
 }
 
@@ -101,7 +101,10 @@ var errUnconfirmed = fmt.Errorf("%w: an owner has not confirmed the release with
 //
 // Under errors.Is it is ErrAborted if locks had been lost before the release, and never anything else.
 // So look for it with errors.As before you retry after ErrAborted.
-type ReleaseError struct{ Err error }
+type ReleaseError struct {
+	Err      error
+	Prepared bool // no lease ends the locks, so they may stay until [Client.Attach] and a Release
+}
 
 func (e *ReleaseError) Error() string {
 	return fmt.Sprintf("rowlock: the function has succeeded, so do not repeat it, but its release has failed: %v", e.Err)

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
-	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -134,13 +133,43 @@ func (b bank) pauseAtRandom(ids ...int64) {
 }
 
 func TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow(t *testing.T) {
-	suite.KnownIssue(t)
-	play(t, map[string]func(bank){"in one transaction": func(b bank) {
+	scenes := map[string]func(bank){}
+	for how, remove := range map[string]func(pgfence.Stamp[int64], *pgx.Batch){
+		"deleted":        pgfence.Stamp[int64].Delete,
+		"given new keys": func(s pgfence.Stamp[int64], batch *pgx.Batch) { s.Update(batch, "id = id + 100") },
+	} {
+		for _, ids := range [][]int64{{1}, {1, 2}} {
+			scenes[fmt.Sprint(how, ids)] = func(b bank) {
+				paused, pausedWithAnother, bystander := b.credit(1), b.credit(3, 1), b.credit(3)
+				var batch pgx.Batch
+				remove(b.read(ids...), &batch)
+				batch.Queue("insert into accounts select unnest($1::bigint[]), 0", ids)
+				b.must(b.db.SendBatch(b.Context(), &batch).Close())
+				b.wantStale(paused())
+				b.must(errors.Join(b.credit(1)(), bystander()))
+				b.wantStale(pausedWithAnother())
+				b.wantBalances(1)
+			}
+		}
+	}
+	scenes["by a row that had another key"] = func(b bank) {
 		paused := b.credit(1)
-		var batch pgx.Batch
-		b.read(1).Delete(&batch)
-		batch.Queue("insert into accounts values (1, 0)")
-		b.must(b.db.SendBatch(b.Context(), &batch).Close())
+		b.must(errors.Join(b.delete(b.read(1)), b.update("id = 1", 2)))
 		b.wantStale(paused())
-	}})
+	}
+	scenes["later, and in another partition"] = func(b bank) {
+		b.exec(`drop table accounts; create table accounts (id bigint, balance bigint) partition by range (balance);
+			create table poor partition of accounts for values from (0) to (100); create table rich partition of accounts default;
+			insert into accounts values (1, 10), (2, 20)`)
+		b.must(accounts.Install(b.Context(), b.db))
+		for id, name := range map[int64]string{1: "accounts", 2: "poor"} {
+			paused := b.credit(id)
+			stamp, err := b.readAs(name, id)
+			b.must(err)
+			b.must(b.delete(stamp))
+			b.exec(fmt.Sprintf("insert into accounts values (%d, 500)", id))
+			b.wantStale(paused())
+		}
+	}
+	play(t, scenes)
 }

@@ -537,6 +537,21 @@ var scenes = map[string]func(bank){
 		}))
 		b.wantBalances(2)
 	},
+	"Run reports a failed release of prepared locks, which no lease ends": func(b bank) {
+		client, err := rowlock.Dial(b.Context(), b.seeds)
+		b.must(err)
+		outcome := pgfence.Run(b.Context(), client, func(ctx context.Context, txn *rowlock.Txn) error {
+			defer client.Close()
+			_, err := txn.Lock(ctx, b.table, rowlock.Exclusive, rowlock.Int(1))
+			return errors.Join(err, txn.Prepare(ctx, "night"))
+		})
+		left, err := b.locks.Attach(b.Context(), "night")
+		b.must(err)
+		b.must(left.Release(b.Context()))
+		if _, ok := errors.AsType[*rowlock.ReleaseError](outcome); !ok {
+			b.Errorf("got %v, though the locks had stayed", outcome)
+		}
+	},
 }
 
 func TestFences(t *testing.T) { play(t, scenes) }

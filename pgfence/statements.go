@@ -139,10 +139,12 @@ func (s Stamp[ID]) selectColumns(columns string) string {
 		columns, s.table.Name, s.table.Key, s.keyParam(1), s.join(s.keyParam(1), "null"))
 }
 
-// noteChanges has an UPDATE or a DELETE tell rowlock_close how many rows it has changed, and their new keys.
+// noteChanges has an UPDATE or a DELETE tell rowlock_close how many rows it has changed, and which of their keys.
 func (s Stamp[ID]) noteChanges(sql string) string {
-	return fmt.Sprintf(`with changed as (%s returning rowlock_id, %s as rowlock_key)
+	return fmt.Sprintf(`with changed as (%s returning rowlock_id, rowlock_mine, %s as rowlock_key)
 		select set_config('rowlock.changed', count(*)::text, true),
-			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true)
-		from changed`, sql, s.table.Key)
+			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true),
+			set_config('rowlock.old_keys', %srowlock_texts(array_agg(rowlock_id::%s) filter (where rowlock_key <> rowlock_id))::text, true),
+			set_config('rowlock.old_fences', coalesce(array_agg(rowlock_mine) filter (where rowlock_key <> rowlock_id), '{}')::text, true)
+		from changed`, sql, s.table.Key, s.layout.home, s.table.KeyType)
 }

@@ -98,6 +98,18 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 		b.must(errors.Join(b.write(8, later, moved), credit()))
 		b.wantBalances(8, 22, 8)
 	}
+	scenes["a superuser may upgrade what another role has installed"] = func(b bank) {
+		b.exec("drop schema public cascade; create schema public")
+		owner := b
+		owner.db = b.as("founder", "all on schema public")
+		owner.exec("create table accounts (id bigint primary key, balance bigint not null); insert into accounts values (1, 10)")
+		owner.exec(b.installOf("e3ee674e"))
+		b.must(accounts.Install(b.Context(), b.db))
+		paused := owner.credit(1)
+		b.must(owner.delete(owner.read(1)))
+		owner.exec("insert into accounts values (1, 0)")
+		b.wantStale(paused())
+	}
 	scenes["Install mends what an earlier release has installed after it"] = func(b bank) {
 		b.exec(b.installOf("ae9974d2"))
 		b.must(accounts.Install(b.Context(), b.db))

@@ -1,6 +1,6 @@
-# pgfence accepts a stale increment of a row that was replaced
+# pgfence accepted a stale increment of a row that was replaced
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,11 @@ Ids: none (found later). State: open.
 
 **Cause.** A deletion removes the stamp, the new row has fence 0, and an increment only asks that its fence be no lower.
 
-**Why it is open.** No fix has been built yet. A stamp that outlives the deletion would refuse the credit. It needs a rule for its removal, and must not let the deleter write a row that another has inserted.
+**Fix.** The table `rowlock_removals` keeps, for each key, the fence of the last holder that took its row away, and an increment with a lower fence is refused. A change of key had the same mistake, and is noted there too. [The options](../removed-rows-keep-a-fence.md) are recorded apart.
 
-**Test.** `TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow` in `pgfence/increment_test.go`.
+**Cost.** One row for each key that was ever deleted or changed, until an operator prunes it. An increment makes one more search of an index. A deletion of one row no longer takes the shortcut, and a change of key checks the guard of every partition. None of this was timed.
+Under SERIALIZABLE, transactions that both increment and remove rows may now fail to serialize though they have no row in common.
+
+**Not covered.** Rows that were removed before the upgrade have no entry. Keys are compared as text, so a new row whose key is equal but spelled otherwise, as `citext` allows, is not matched. That is from a reading, and was not run.
+
+**Test.** `TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow` in `pgfence/increment_test.go`, whose six scenes failed before, and the superuser's scene in `pgfence/upgrade_test.go`.

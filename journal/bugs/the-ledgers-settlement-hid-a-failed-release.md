@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** `pgfence.Run` drops the error of a release after a commit, and no lease ends prepared locks.
 
-**Fix.** After its commit, `Settle` attaches and releases whatever is left under its name, and reports a failure of that. `pgfence.Run` is unchanged, so other callers that prepare must do the same.
+**Fix.** After its commit, `Settle` attaches and releases whatever is left under its name, and reports a failure of that. `pgfence.Run` was [mended later](pgfences-run-hid-that-prepared-locks-stayed.md).
 
 **Cost.** One more `Attach` for each settlement.
 

@@ -65,7 +65,7 @@ begin
     end if;
 end $$;
 
--- rowlock_close follows each write. If that has given rows new keys, it runs the statement that takes their stamps away.
+-- rowlock_close follows each write. If that has given rows new keys, it notes the old ones, and runs the statement that takes their stamps away.
 create or replace function rowlock_close(expected bigint, unstamp text, top text, cluster text) returns void language plpgsql as $$
 declare
     changed bigint := current_setting('rowlock.changed');
@@ -80,6 +80,8 @@ begin
     elsif unfenced < 0 then -- its own rows were not counted, and could hide as many others
         raise object_not_in_prerequisite_state using message = 'the table, or one below it, lacks the guard of this release: call Install';
     elsif current_setting('rowlock.new_keys') <> '' then
+        perform @home@.rowlock_stamp(top::regclass, cluster, 'OLD KEY', null,
+            current_setting('rowlock.old_keys')::text[], null, current_setting('rowlock.old_fences')::bigint[]);
         execute unstamp using top, cluster, current_setting('rowlock.new_keys');
     end if;
 end $$;

@@ -4,7 +4,7 @@ create or replace function rowlock_usual(top regclass, relation oid, mine text) 
     where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster from @home@.rowlock_pin)
 $$;
 
--- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before a write.
+-- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before an UPDATE.
 -- Any other case, and every refusal, is left to rowlock_stamp.
 create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint)
     returns text language plpgsql security definer
@@ -14,7 +14,7 @@ begin
         insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
         select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write <= mine
         on conflict do nothing;
-    elsif operation in ('UPDATE', 'DELETE') and current_setting('transaction_isolation') <> 'serializable'
+    elsif operation = 'UPDATE' and current_setting('transaction_isolation') <> 'serializable'
         and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
         delete from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine)
             and exists (select from @home@.rowlock_usual(top, its_table, cluster));
@@ -51,6 +51,7 @@ end $$;
 create or replace function rowlock_close_one(opening text, unstamp text, top text, cluster text, id text, mine bigint) returns void language plpgsql as $$
 begin
     if current_setting('rowlock.new_key', true) <> '' then
+        perform @home@.rowlock_stamp(top::regclass, cluster, 'OLD KEY', null, array[current_setting('rowlock.key')], null, array[mine]);
         execute unstamp using top, cluster, current_setting('rowlock.new_key');
     else
         execute opening using top, cluster, id, mine, 1::bigint;

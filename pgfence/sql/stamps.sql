@@ -64,6 +64,7 @@ end $$;
 
 -- rowlock_stamp takes rows of top that the caller has locked. For a READ it stamps them. Before an UPDATE or a DELETE it checks their
 -- stamps, and uses them up. After a NEW KEY it stamps 0, since the old key's fence may be of another shard, and too high for the new one.
+-- A DELETE, and the OLD KEY of such a row, are noted as removals.sql explains.
 -- A relation is null if the caller cannot see which table the row is in, as in a view.
 --
 -- Only ON CONFLICT can tell that a row has no stamp. A SELECT would miss a new one under REPEATABLE READ,
@@ -101,7 +102,13 @@ begin
         top := tables[1];
     end if;
     perform @home@.rowlock_need_pin(cluster);
-    if operation = 'INCREMENT' then
+    if operation in ('DELETE', 'OLD KEY') then
+        perform @home@.rowlock_note_removals(top, keys, fences);
+    end if;
+    if operation = 'OLD KEY' then
+        return;
+    elsif operation = 'INCREMENT' then
+        perform @home@.rowlock_check_removals(top, keys, fences);
         perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences), set_config('rowlock.checked', top::oid::text, true);
         return;
     end if;
@@ -119,7 +126,3 @@ begin
         perform set_config('rowlock.checked', top::oid::text, true);
     end if;
 end $$;
-
-create or replace function rowlock_forget_dropped_tables() returns void language sql security definer set search_path = pg_catalog, pg_temp as $$
-    delete from @home@.rowlock_stamps where not exists (select from pg_class where oid = relation)
-$$;

@@ -123,7 +123,7 @@ func (b Books) Settle(ctx context.Context, name string, last, interest int64) er
 	for {
 		// Run repeats nothing after Prepare, since another process may have finished it. Here that is safe: a name commits only once.
 		err := b.trySettling(ctx, name, last, interest)
-		if err == nil { // Run reports no failed release, and no lease ends prepared locks
+		if _, unreleased := errors.AsType[*rowlock.ReleaseError](err); err == nil || unreleased { // no lease ends prepared locks
 			return pgfence.Run(ctx, b.Locks, finish)
 		}
 		if !twophase.Transient(err) || ctx.Err() != nil {
