@@ -13,7 +13,7 @@ import (
 // It must commute with other increments, as "balance = balance + $1" does, and leave the key alone. ctx must last until the batch is sent.
 //
 // Increments are accepted in any order. The batch's error is [Stale] if a later holder has read or written one of the rows, and
-// an earlier holder's read or write is Stale afterwards. If a row is missing, the error has the SQLSTATE P0002.
+// an earlier holder's read or write is Stale afterwards. If a row is missing, or an id is named twice, the error has the SQLSTATE P0002.
 //
 // PostgreSQL keeps its own lock on a row from the update until the commit, so queue this last.
 func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowlock.Grant, ids []ID, set string, args ...any) error {
@@ -28,6 +28,9 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 			if i == 0 {
 				err = s.complete(ctx, conn, t.cachedLayout)
 				statements = s.statements(s.openIncrement(), s.update(set, args), args)
+				if s.layout.kind == partitioned || s.layout.kind == view {
+					statements[2] = s.closeAndFollowMoves()
+				}
 			}
 			return statements[i].sql, statements[i].args, err
 		})).Fn = func(results pgx.BatchResults) error {
@@ -43,9 +46,18 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 
 // openIncrement has the parameters of open.
 func (s Stamp[ID]) openIncrement() string {
-	stamp, count, rows := s.stampAll("INCREMENT"), "*", s.lockAll()
+	const repeatedIDs = "(count(distinct rowlock_n) - count(distinct rowlock_key))"
+	stamp, count, rows := s.stampAll("INCREMENT"), "count(*) - "+repeatedIDs, s.lockAll()
 	if s.single() {
-		stamp, count, rows = "null", s.stampOne("INCREMENT"), s.lockOne(s.keyParam(3))
+		stamp, count, rows = "null", "count("+s.stampOne("INCREMENT")+")", s.lockOne(s.keyParam(3))
 	}
-	return fmt.Sprintf("select %s, %srowlock_open_increment(count(%s), $5) from %s", stamp, s.layout.home, count, rows)
+	return fmt.Sprintf("select %s, %srowlock_open_increment(%s, $5) from %s", stamp, s.layout.home, count, rows)
+}
+
+// closeAndFollowMoves ends an increment that may have moved rows to other partitions.
+func (s Stamp[ID]) closeAndFollowMoves() statement {
+	return statement{
+		fmt.Sprintf("select %s, %srowlock_close($5, $6, $1, $2) from %s", s.stampAll("MOVED"), s.layout.home, s.lockAll()),
+		[]any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids), s.layout.unstamp},
+	}
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
+	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -66,6 +68,20 @@ func TestIncrements(t *testing.T) {
 				}
 			}
 			b.wantBalances(10)
+		},
+		"an id that is named twice is counted as one row": func(b bank) {
+			if err := b.credit(1, 1)(); err == nil || !strings.Contains(err.Error(), "2 ids match 1 rows") {
+				b.Errorf("got %v", err)
+			}
+			b.wantBalances(10)
+		},
+		"their stamp follows a row to another partition": func(b bank) {
+			b.exec(`drop table accounts; create table accounts (id bigint, balance bigint) partition by list ((balance % 2));
+				create table even partition of accounts for values in (0); create table odd partition of accounts default;
+				insert into accounts values (1, 10), (2, 20), (3, 30)`)
+			b.must(accounts.Install(b.Context(), b.db))
+			b.pauseAtRandom(1)
+			b.pauseAtRandom(2, 3)
 		},
 		"a role needs only its rights to the table": func(b bank) {
 			b.db = b.as("payer", "select, update on accounts")
@@ -172,4 +188,20 @@ func TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow(t *testing.T) {
 		}
 	}
 	play(t, scenes)
+}
+
+func TestAnIncrementIsAcceptedAfterItsOwnTransactionHasReadTheRow(t *testing.T) {
+	suite.KnownIssue(t)
+	play(t, map[string]func(bank){"under a later grant": func(b bank) {
+		ctx, txn, ids := b.Context(), b.locks.Begin(), []int64{1}
+		defer txn.Release(ctx)
+		first, err := txn.Lock(ctx, b.table, rowlock.Increment, rowlock.Int(1))
+		b.must(err)
+		second, err := txn.Lock(ctx, b.table, rowlock.Exclusive, rowlock.Int(1))
+		b.must(err)
+		_, _, err = pgfence.Read(ctx, b.db, accounts, second, ids, "balance", pgx.RowTo[int64])
+		var batch pgx.Batch
+		b.must(errors.Join(err, accounts.Increment(ctx, &batch, first, ids, "balance = balance + 1")))
+		b.must(b.db.SendBatch(ctx, &batch).Close())
+	}})
 }

@@ -127,6 +127,15 @@ func TestANodeUsesItsCallersLoggerAndRegistryAndNoGlobalOnes(t *testing.T) {
 	}
 }
 
+func TestAPedanticRegistryAcceptsANodesMetrics(t *testing.T) {
+	suite.KnownIssue(t)
+	registry, config := prometheus.NewPedanticRegistry(), single(t)
+	config.Registry = registry
+	start(t, config)
+	_, err := registry.Gather()
+	must(t, err)
+}
+
 func TestANodeOutlivesTheContextOfItsStart(t *testing.T) {
 	ctx, cancel := context.WithCancel(soon(t))
 	node, err := server.Start(ctx, single(t))

@@ -271,4 +271,26 @@ func TestASettlementWhoseReleaseFailsIsNotCalledDone(t *testing.T) {
 	}
 	var done bool
 	check(t, s.servers[0].QueryRow(ctx, "select committed from decisions where work = 'night'").Scan(&done))
+
+	l, hangUp, err = s.openLedger(ctx, 0, nil)
+	check(t, err)
+	defer hangUp()
+	successor := l.(books.Books)
+	successor.Recovered = nil
+	check(t, successor.Settle(ctx, "night", sc.Settled, interest))
+}
+
+func TestANegativeAmountCannotOverdrawThePayee(t *testing.T) {
+	t.Parallel()
+	ctx, sc := t.Context(), defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(ctx, sc, t.Output())
+	defer s.close()
+	check(t, err)
+	l, hangUp, err := s.openLedger(ctx, 0, nil)
+	check(t, err)
+	defer hangUp()
+	if l.Transfer(ctx, "rent", 4, 5, -2*opening) == nil || l.Pay(ctx, "fee", 4, 5, -2*opening) == nil {
+		t.Error("it was accepted")
+	}
 }

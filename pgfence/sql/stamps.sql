@@ -53,6 +53,22 @@ create or replace function rowlock_stamp_increments(top oid, relations oid[], ke
     select count(*) from stamped
 $$;
 
+-- rowlock_follow_moves takes the stamp of each row that has just been incremented to the partition where the row now is.
+create or replace function rowlock_follow_moves(top oid, relations oid[], keys text[]) returns void language plpgsql as $$
+declare
+    origins jsonb := current_setting('rowlock.origins');
+    moved record;
+begin
+    for moved in
+        select relation, origin, @home@.rowlock_digest(key) as id from unnest(relations, keys) as asked(relation, key), cast(origins ->> key as oid) as origin
+        where origin <> relation and @home@.rowlock_reaches(top, origin)
+    loop
+        with stamp as (delete from @home@.rowlock_stamps where (relation, id) = (moved.origin::regclass, moved.id) returning *)
+        insert into @home@.rowlock_stamps (relation, id, written, fence, previous) select moved.relation, id, written, fence, previous from stamp
+        on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence, previous = excluded.previous;
+    end loop;
+end $$;
+
 -- rowlock_open_increment is rowlock_open for rows that nobody has read. If one is missing no lock has been lost, and a retry would not help.
 create or replace function rowlock_open_increment(locked bigint, expected bigint) returns void language plpgsql as $$
 begin
@@ -109,7 +125,11 @@ begin
         return;
     elsif operation = 'INCREMENT' then
         perform @home@.rowlock_check_removals(top, keys, fences);
-        perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences), set_config('rowlock.checked', top::oid::text, true);
+        perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences), set_config('rowlock.checked', top::oid::text, true),
+            set_config('rowlock.origins', coalesce(jsonb_object(keys, relations::text[]), '{}')::text, true);
+        return;
+    elsif operation = 'MOVED' then
+        perform @home@.rowlock_follow_moves(top, relations, keys);
         return;
     end if;
     with stamped as (

@@ -37,14 +37,22 @@ const Treasury = 0
 // ErrFunds refuses a transfer that would overdraw an account.
 var ErrFunds = errors.New("insufficient funds")
 
-var errSameAccount = errors.New("an account cannot pay itself")
+func checkPayment(from, to, amount int64) error {
+	if from == to { // it would read one row twice, and its second stamp would refuse its first write
+		return errors.New("an account cannot pay itself")
+	}
+	if amount < 0 { // only the payer's funds are checked
+		return errors.New("an amount cannot be negative")
+	}
+	return nil
+}
 
 // Books are the accounts on all servers. Those of server s are locked in table FirstTable + s.
 type Books struct {
 	Servers    twophase.Servers
 	Locks      *rowlock.Client
 	FirstTable rowlock.Table
-	Recovered  func(committed, rolledBack int) // told of the prepared parts that Settle has finished for an earlier attempt
+	Recovered  func(committed, rolledBack int) // if not nil, told of the prepared parts that Settle has finished for an earlier attempt
 	Options    []rowlock.TxnOption             // for every transaction
 }
 
@@ -55,8 +63,8 @@ func ServerOf(id int64, servers int) int { return int(id % int64(servers)) }
 //
 // It locks each account when it comes to it, as two SQL statements would. So two transfers can deadlock.
 func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64) error {
-	if from == to { // it would read one row twice, and its second stamp would refuse its first write
-		return errSameAccount
+	if err := checkPayment(from, to, amount); err != nil {
+		return err
 	}
 	return b.run(ctx, name, from, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
 		debit, err := b.debit(ctx, txn, from, amount)
@@ -76,8 +84,8 @@ func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64
 
 // Pay is Transfer to a busy account. It credits that without reading it, so payments to one account need not wait for one another in rowlock.
 func (b Books) Pay(ctx context.Context, name string, from, to, amount int64) error {
-	if from == to {
-		return errSameAccount
+	if err := checkPayment(from, to, amount); err != nil {
+		return err
 	}
 	return b.run(ctx, name, from, func(ctx context.Context, txn *rowlock.Txn, tx *twophase.Tx) error {
 		debit, err := b.debit(ctx, txn, from, amount)
@@ -184,7 +192,10 @@ func (b Books) finishEarlier(ctx context.Context, name string) error {
 	}
 	for server := range b.Servers {
 		committed, rolledBack, err := b.Servers.Recover(ctx, server, 0)
-		if b.Recovered(committed, rolledBack); err != nil {
+		if b.Recovered != nil {
+			b.Recovered(committed, rolledBack)
+		}
+		if err != nil {
 			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err) // so Run attaches again
 		}
 	}
