@@ -83,6 +83,18 @@ func TestIncrements(t *testing.T) {
 			b.pauseAtRandom(1)
 			b.pauseAtRandom(2, 3)
 		},
+		"a view can be incremented": func(b bank) {
+			b.exec("create view shown as select * from accounts")
+			defer b.exec("drop view shown")
+			shown := accounts
+			shown.Name = "shown"
+			var batch pgx.Batch
+			for _, ids := range [][]int64{{}, {1}, {1, 2}} {
+				b.must(shown.Increment(b.Context(), &batch, b.grant(1, 2), ids, "balance = balance + 1"))
+			}
+			b.must(b.db.SendBatch(b.Context(), &batch).Close())
+			b.wantBalances(12, 21)
+		},
 		"a role needs only its rights to the table": func(b bank) {
 			b.db = b.as("payer", "select, update on accounts")
 			b.must(b.credit(1)())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"runtime/debug"
 	"slices"
 
@@ -29,6 +30,9 @@ func (n *node) tellListening() {
 func (n *node) serves() error {
 	in := n.incarnation()
 	if in == nil {
+		if why := n.supervisor.Report().Waiting; why != "" {
+			return fmt.Errorf("this node has not joined: %s", why)
+		}
 		return api.ErrNotJoined
 	}
 	unowned := func(s record.Shard) bool {
