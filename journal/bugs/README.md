@@ -27,7 +27,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
 |  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
 |  | [An owner that wakes during its failover prolongs it](an-owner-that-wakes-prolongs-its-failover.md) |
-|  | [pgfence accepts a stale increment of a row that was replaced](pgfence-accepts-a-stale-increment-of-a-replaced-row.md) |
+|  | [A transaction's own read refuses its increment](a-transactions-own-read-refuses-its-increment.md) |
+|  | [A pedantic registry refuses a node's metrics](a-pedantic-registry-refuses-a-nodes-metrics.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
@@ -96,6 +97,12 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence accepted a stale increment of a row that was replaced](pgfence-accepts-a-stale-increment-of-a-replaced-row.md) |
+|  | [pgfence's Run hid that prepared locks had stayed](pgfences-run-hid-that-prepared-locks-stayed.md) |
+|  | [An increment left its stamp in the row's old partition](an-increment-left-its-stamp-in-the-old-partition.md) |
+|  | [An increment blamed a trigger for a repeated id](an-increment-blamed-a-trigger-for-a-repeated-id.md) |
+|  | [The example ledger took negative amounts, and panicked without Recovered](the-ledger-took-negative-amounts-and-needed-recovered.md) |
+|  | [An embedded node blamed a quorum for its full disk](an-embedded-node-blamed-a-quorum-for-its-full-disk.md) |
 |  | [A repeated `Prepare` made a second home, and confirmed locks were freed](a-repeated-prepare-made-a-second-home.md) |
 |  | [A transaction that `Attach` had not found came back](a-transaction-that-attach-had-not-found-came-back.md) |
 |  | [A `Release` that was sent under trust left prepared locks if it came after the caller's lease](a-late-release-under-trust-left-prepared-locks.md) |
