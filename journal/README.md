@@ -70,6 +70,7 @@ These entries were written for the present core.
 | [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |
 | **The lock table** | |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |
+| [steps-under-a-raised-budget](steps-under-a-raised-budget.md) | records keep their gains, and gaps are chosen from a sample |
 | [queues-by-age](queues-by-age.md) | queues go by the age of calls; any lock of 100 ms is long, and gates are told which still move |
 | [long-queues](long-queues.md) | whoever must queue for a hot key for long waits on that key alone, may yield, and keeps its turn |
 | [hot-keys-far-away](hot-keys-far-away.md) | in a crowd a call waits at one key, so that overloaded keys stay busy and cost the others little |

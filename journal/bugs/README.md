@@ -97,6 +97,12 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A change of a table's limits beside a waiting call hid a deadlock](a-change-of-limits-hid-a-deadlock.md) |
+|  | [A LockAvailable at the budget stopped its node](a-pick-at-the-budget-stopped-its-node.md) |
+|  | [Thousands of cycles through a waiting replacement ended late](cycles-through-gaps-were-late.md) |
+|  | [Keep-gaps closed a wide gap among text keys](keep-gaps-closed-a-wide-gap.md) |
+|  | [A rollback of upgrades after an Unlock stopped its shard](a-rollback-after-an-unlock-stopped-its-shard.md) |
+|  | [Under a raised budget, keep-gaps stopped its shard](keep-gaps-stopped-its-shard.md) |
 |  | [pgfence accepted a stale increment of a row that was replaced](pgfence-accepts-a-stale-increment-of-a-replaced-row.md) |
 |  | [pgfence's Run hid that prepared locks had stayed](pgfences-run-hid-that-prepared-locks-stayed.md) |
 |  | [An increment left its stamp in the row's old partition](an-increment-left-its-stamp-in-the-old-partition.md) |
