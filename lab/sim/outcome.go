@@ -27,7 +27,9 @@ func (r *run) judgeSuccess(c *call) {
 	case c.op == rollback || c.op == unlock:
 		r.judgeUndo(c)
 	case c.op == prepare:
-		t.stage = max(t.stage, prepared)
+		if t.stage = max(t.stage, prepared); t.stage == finishing {
+			r.fail(LossTold, "%s succeeds, though another client has attached it", c)
+		}
 		r.checkErr(t, nil)
 	case c.op == validate:
 		r.checkErr(t, nil)

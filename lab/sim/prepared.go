@@ -73,7 +73,7 @@ func (r *run) finish(t *txn, heir *world.Client) {
 		if attach.Err == nil {
 			t.stage = finishing
 			r.counts.Attached++
-			if whole || len(t.granted) > 0 { // otherwise its client has nothing to trust, until its Prepare is answered
+			if whole || len(t.granted) > 0 { // otherwise its client has nothing to trust, and judgeSuccess requires that its Prepare fails
 				r.checkErr(t, holder.ErrAborted)
 			}
 		} else if errors.Is(attach.Err, holder.ErrLimit) && r.Memory < ampleMemory {
