@@ -12,6 +12,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
+|  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
+|  | [An owner whose lock memory is quite full drops its standby](an-owner-with-full-memory-drops-its-standby.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
@@ -113,6 +115,7 @@ These are fixed.
 |  | [A transaction that `Attach` had not found came back](a-transaction-that-attach-had-not-found-came-back.md) |
 |  | [A `Release` that was sent under trust left prepared locks if it came after the caller's lease](a-late-release-under-trust-left-prepared-locks.md) |
 |  | [`rowlock kill` missed a name that looks like an id](kill-missed-a-name-that-looks-like-an-id.md) |
+|  | [A call that barely fitted in lock memory cost its shard the standby](a-call-that-barely-fitted-cost-the-standby.md) |
 |  | [A long queue cost a shard its silent standby](a-long-queue-cost-a-shard-its-silent-standby.md) |
 |  | [--max-queue evicted waiting calls after a break or a move](max-queue-evicted-waiters-after-a-break.md) |
 |  | [pgfence lost an update through a view of a partitioned table](pgfence-lost-an-update-through-a-view.md) |
@@ -437,7 +440,6 @@ These are fixed.
 |  | [Under a raised budget, a scan beside a waiting `LockAll` stalled its owner](a-scan-beside-a-waiting-lockall-stalled-its-owner.md) |
 |  | [A waiting `LockAll` held a part while another call of its transaction scanned that table](a-scan-makes-a-waiting-lockall-hold-a-part.md) |
 |  | [A transaction that kept giving rows back hid the cycle that it was on](a-scan-that-gave-rows-back-hid-a-cycle.md) |
-|  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A transaction was aborted for the loss of a shard in which it held nothing](a-shard-emptied-in-doubt-still-counted-as-held.md) |
 |  | [A shard of 5,000 small transactions was no longer drained](a-shard-of-5000-small-transactions-was-not-drained.md) |
 |  | [A shard that fills its new owner above 95% spends the ration of a whole fleet](a-shard-that-fills-its-new-owner-spends-a-fleets-ration.md) |

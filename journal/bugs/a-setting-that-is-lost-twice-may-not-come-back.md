@@ -1,6 +1,6 @@
 # A setting that old folders had lost twice was not brought back the second time
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run review of the code.
 
@@ -15,3 +15,5 @@ Nothing orders two lost histories, so of those the first to turn up still wins. 
 **Cost.** None.
 
 **Test.** `TestASettingThatIsLostTwiceComesBackTwice` in `internal/cluster/record/history_test.go`.
+
+**Still open.** A late node does not bring settings back if over 20,000 tables were set or cleared, and of two lost histories the first to turn up wins. Since [a start waits for every keeper](../old-folders.md), that takes old folders at all of them.

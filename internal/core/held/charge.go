@@ -73,6 +73,11 @@ func (s *Store) admits(bytes int64, entries int) bool {
 	return s.config.Memory.Used()+bytes <= s.ceiling(entries)
 }
 
+// fitsWithCopy reports whether a grant leaves room to queue it for a standby, which would otherwise have to be dropped.
+func (s *Store) fitsWithCopy(bytes int64) bool {
+	return s.config.Memory.Used()+2*bytes <= s.config.Memory.Limit()
+}
+
 // admit charges bytes if the store admits them.
 func (s *Store) admit(bytes int64, entries int) bool { return s.admitBelow(bytes, s.ceiling(entries)) }
 

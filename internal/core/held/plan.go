@@ -114,7 +114,7 @@ func (s *Store) plan(h *Holding, a *Ask, p *Plan, mayCoarsen bool) {
 		for i := range p.Need {
 			bytes += p.Need[i].cost()
 		}
-		if !s.admits(bytes, h.Branch.entries+p.Entries-had) {
+		if !s.admits(bytes, h.Branch.entries+p.Entries-had) || h.Branch.Mirrored && !s.fitsWithCopy(bytes) {
 			p.Status = OverMemory
 		}
 	}

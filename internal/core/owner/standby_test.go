@@ -1,11 +1,13 @@
 package owner
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
@@ -213,4 +215,32 @@ func TestAVictimsKeysGoInTimeBesidePreparedLocksAndASilentStandby(t *testing.T) 
 	if _, freed := killBehindASilentStandby(t, true); !freed {
 		t.Error("the victim still has its key")
 	}
+}
+
+func TestACallIsRefusedIfItsCopyWouldNotFitInLockMemory(t *testing.T) {
+	memory := held.NewMemory(128 << 10)
+	s := newSite(t, Config{Memory: memory}, Config{})
+	s.name(s.nodes[1])
+	p := s.nodes[0].connect(1)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	var keys []keyspace.Key
+	for i := range byte(15) {
+		keys = append(keys, keyspace.Bytes(bytes.Repeat([]byte{i}, 1000)))
+	}
+	memory.Reserve(memory.Limit() - memory.Used() - 28<<10)
+	call := p.send(with(lockOf(1, 2), func(r *wire.Request) { r.Keys = keyspace.Pack(nil, keys) }))
+	s.settle()
+	if s.wantStandby("B"); p.answer(call).GetStatus() != wire.Status_OVER_MEMORY {
+		t.Errorf("it got %v", p.answer(call))
+	}
+}
+
+func TestAnOwnerWhoseLockMemoryIsFullKeepsItsStandby(t *testing.T) {
+	suite.KnownIssue(t)
+	s, a, _ := newPair(t)
+	p, memory := a.connect(1), a.config.Memory
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	memory.Reserve(memory.Limit() - memory.Used())
+	s.ok(p, releaseOf(1))
+	s.wantStandby("B")
 }
