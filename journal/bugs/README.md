@@ -11,6 +11,10 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
+|  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
+|  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
+|  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [An owner whose lock memory is quite full drops its standby](an-owner-with-full-memory-drops-its-standby.md) |
@@ -99,6 +103,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [TypeScript was refused at an IPv6 address](typescript-was-refused-at-an-ipv6-address.md) |
 |  | [A change of a table's limits beside a waiting call hid a deadlock](a-change-of-limits-hid-a-deadlock.md) |
 |  | [A LockAvailable at the budget stopped its node](a-pick-at-the-budget-stopped-its-node.md) |
 |  | [Thousands of cycles through a waiting replacement ended late](cycles-through-gaps-were-late.md) |

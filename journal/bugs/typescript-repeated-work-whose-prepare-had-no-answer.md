@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** `run` went by whether `prepare` had succeeded.
 
-**Fix.** It goes by whether `prepare` was sent, unless that was refused as `invalid`.
+**Fix.** It goes by whether `prepare` was sent, unless that was refused as `invalid`. The first version had one flag, which an invalid call cleared beside a valid one. It now counts them.
 
 **Cost.** Such work fails, also if the node never got the request.
 

@@ -8,7 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** An address whose latest stream had been away was left out, however long ago that was. So both tries went to the dead node.
 
-**Fix.** Each `begin` tries every address, and those that were in trouble last. Java takes its addresses in turn, and did not have this bug.
+**Fix.** Each `begin` tries every address, and trouble costs an address only its present turn.
+The first version always put such an address last. A second check showed that `attach` then never came back to it (`TestTypeScriptRepeatsAnAttachAtANodeThatWasOnceAway`). Java takes its addresses in turn, and did not have this bug.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Only `begin` moved on from a node that said it was cut off.
 
-**Fix.** Both take the addresses in one order, in which such a node comes last. An `attach` that fails with `unavailable` also moves on.
+**Fix.** Both take the addresses in one order, in which such a node loses its turn. An `attach` that fails with `unavailable` also moves on.
 
 **Cost.** None. The first `attach` at such a node still takes 10 s to fail.
 

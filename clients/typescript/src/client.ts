@@ -76,6 +76,7 @@ export class Client {
   readonly #options: ClientOptions;
   readonly #latest = new Map<string, Stream<Txn>>(); // by address
   #streams: Stream<Txn>[] = []; // with those that have been retired
+  readonly #left = new WeakSet<Stream<Txn>>(); // those whose trouble has cost their address its turn already
   #current = 0;
   #closed = false;
 
@@ -105,7 +106,7 @@ export class Client {
       } catch (thrown) {
         const err = lossBehind(thrown, txn);
         await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
-        if (!(err instanceof RowlockError && err.retryable) || txn?.mayBePrepared) throw err;
+        if (!(err instanceof RowlockError && err.retryable) || txn?.prepares) throw err;
         options.signal?.throwIfAborted(); // its reason may be retryable itself, and then no attempt would wait for anything
         retryOf = txn ?? retryOf;
         if (!(yielded = err.kind === 'yield')) {
@@ -161,15 +162,16 @@ export class Client {
     this.#streams.forEach((stream) => stream.end(new RowlockError('aborted', closed().message)));
   }
 
-  // An address whose node was in trouble comes last, and is not left out, since that may be long ago.
+  // No address is left out, since its trouble may be long ago.
   #order(): number[] {
-    const trouble = this.#addresses.map((address) => this.#latest.get(address)).map((stream) => (stream?.away || stream?.cutOff ? 1 : 0));
-    const order = this.#addresses.map((_, i) => (this.#current + i) % this.#addresses.length).sort((a, b) => trouble[a] - trouble[b]);
-    [this.#current] = order;
-    return order;
+    const stream = this.#latest.get(this.#addresses[this.#current]);
+    if ((stream?.away || stream?.cutOff) && !this.#left.has(stream)) this.#leave(this.#current);
+    return this.#addresses.map((_, i) => (this.#current + i) % this.#addresses.length);
   }
 
   #leave(at: number): void {
+    const stream = this.#latest.get(this.#addresses[at]);
+    if (stream) this.#left.add(stream);
     if (this.#current === at) this.#current = (at + 1) % this.#addresses.length;
   }
 

@@ -94,7 +94,7 @@ export class Link {
     const session = http2.connect(`${secure ? 'https' : 'http'}://${this.#authority}`, { createConnection: () => socket });
     this.#sockets.push(session);
     session.on('error', fail).once('remoteSettings', progress).unref();
-    const headers = { ':method': 'POST', ':path': '/rowlock.v1.Locks/Stream', 'content-type': 'application/grpc', te: 'trailers', 'rowlock-stream': resumes };
+    const headers = { ':method': 'POST', ':authority': this.#authority, ':path': '/rowlock.v1.Locks/Stream', 'content-type': 'application/grpc', te: 'trailers', 'rowlock-stream': resumes };
     this.#rpc = session.request(headers).on('error', fail).on('close', () => this.#fail('the connection broke'))
       .on('response', (head) => this.#check(head)).on('trailers', (tail) => this.#check(tail)).on('data', (bytes: Buffer) => this.#read(bytes));
   }

@@ -43,8 +43,8 @@ const releaseWithinMs = 3000; // longer than a failover
 export class Txn {
   /** @internal How long its granted calls stood in queues. */
   waitedMs = 0;
-  /** @internal It has asked to be prepared, and may be so whatever became of the answer. */
-  mayBePrepared = false;
+  /** @internal How many of its calls of `prepare` may have taken effect, whatever became of their answers. */
+  prepares = 0;
   /** @internal */
   readonly number: number;
 
@@ -145,10 +145,10 @@ export class Txn {
 
   /** Gives it a name. Its locks then outlive this process and any one node, until `release` here or after `Client.attach`. No other call may be out. */
   async prepare(name: string, { signal }: CallOptions = {}): Promise<void> {
-    const answer = this.#call({ prepare: { name } }, signal), { mayBePrepared } = this;
-    this.mayBePrepared = true;
+    const answer = this.#call({ prepare: { name } }, signal);
+    this.prepares++;
     await answer.catch((err: unknown) => {
-      if (err instanceof RowlockError && err.kind === 'invalid') this.mayBePrepared = mayBePrepared;
+      if (err instanceof RowlockError && err.kind === 'invalid') this.prepares--;
       throw err;
     });
     this.#stage = Stage.prepared;

@@ -13,6 +13,8 @@ import (
 type Request struct {
 	// LeavesShadow makes a TRY that is refused a shadow. Its client may fail before it has asked again.
 	LeavesShadow bool
+	// Repeated says that the call may have waited here before, in an earlier session or epoch.
+	Repeated bool
 
 	ID                     uint64
 	Table                  keyspace.Table

@@ -1,11 +1,8 @@
 package locktable
 
-import (
-	"rowlock/internal/clock"
-	"rowlock/internal/core/keyspace"
-)
+import "rowlock/internal/core/keyspace"
 
-// overMaxQueue reports whether an arrival must be refused, because its table has a limit and that many earlier calls wait for the key at
+// overMaxQueue reports whether an arrival must be refused, because its table has a limit and that many calls wait for the key at
 // which o stops it. If o is none it is stopped by its gate, and those outside count. Refused for another key's queue, a call would be
 // a bystander who pays.
 func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) bool {
@@ -16,7 +13,7 @@ func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) bool {
 	}
 	waiting := w.holding.gate.keptOut
 	if o.found() {
-		waiting = s.waitingBefore(w, o.at.Lo, most)
+		waiting = s.waitingFor(w, o.at.Lo, most)
 	}
 	if waiting < most {
 		return false
@@ -25,18 +22,21 @@ func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) bool {
 	return true
 }
 
-// waitingBefore counts the calls that wait for k and are older than w, until it has found so many.
-// Later ones have come first if w is being repeated, and must not cost it its place.
-func (s *Shard) waitingBefore(w *Wait, k keyspace.Key, enough int) (n int) {
-	tb := w.holding.table
+// waitingFor counts the calls that wait for k, until it has found so many.
+// Later ones do not count if w is repeated, for they have only come first because of a fault.
+func (s *Shard) waitingFor(w *Wait, k keyspace.Key, enough int) (n int) {
+	tb, counted := w.holding.table, search{roles: wanted}
+	if w.repeated {
+		counted.before = w
+	}
 	for _, mode := range keyspace.Modes {
 		for standing := range holder + 1 {
 			if q := tb.queues.of[queueID{k, mode, standing}]; q != nil {
-				n += q.tail.countBefore(w, s.now)
+				n += q.tail.countBefore(counted.before)
 			}
 		}
 	}
-	tb.index.meet(&s.probe.key(k, keyspace.Exclusive)[0], &search{roles: wanted, before: w}, func(*entry, keyspace.Range) step {
+	tb.index.meet(&s.probe.key(k, keyspace.Exclusive)[0], &counted, func(*entry, keyspace.Range) step {
 		if n++; n >= enough {
 			return stop
 		}
@@ -45,8 +45,9 @@ func (s *Shard) waitingBefore(w *Wait, k keyspace.Key, enough int) (n int) {
 	return n
 }
 
-func (t turns) countBefore(w *Wait, now clock.Time) (n int) {
-	if w.Began >= now {
+// countBefore counts all if w is nil.
+func (t turns) countBefore(w *Wait) (n int) {
+	if w == nil {
 		return len(t)
 	}
 	for _, v := range t {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 func waitOf(b *Branch) *Wait { return slices.Collect(b.Waits)[0] }
@@ -207,7 +208,7 @@ func TestMaxQueueRefusesOnlyTheCallsForAKeyThatHasSoManyWaiting(t *testing.T) {
 }
 
 // After a break or a move, later calls can arrive before a waiting call is repeated.
-func TestMaxQueueCountsNoCallThatBeganLater(t *testing.T) {
+func TestMaxQueueCountsLaterCallsOnlyAgainstACallThatIsNoRepeat(t *testing.T) {
 	for _, most := range []int{1, 5, 100} {
 		r := newRig(t, 100, 1<<30, withoutGates)
 		r.limits.MaxQueue = most
@@ -216,7 +217,20 @@ func TestMaxQueueCountsNoCallThatBeganLater(t *testing.T) {
 		repeat.Began = r.now
 		r.sleep(time.Millisecond)
 		r.queueUp(most)
+		r.lockAs(QueueFull, repeat)
+		repeat.Repeated = true
 		r.lockAs(Waiting, repeat)
 		r.open(QueueFull, ints(0)...)
+	}
+}
+
+func TestMaxQueueRefusesNoCallOfABurstForFreeKeys(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 100, 1<<30, Bounds{})
+	r.limits.MaxQueue = 100
+	for key := range int64(1000) {
+		if r.lock(r.Begin(), exclusive, ints(key)...).Outcome == QueueFull {
+			t.Fatalf("call %d is refused", key)
+		}
 	}
 }

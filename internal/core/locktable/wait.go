@@ -35,6 +35,7 @@ type Wait struct {
 	standing  standing
 	parts     partsState
 	exactOnly bool
+	repeated  bool // see Request.Repeated
 	onlyHere  bool
 	passes    bool  // it ignores reservations
 	passed    uint8 // see countPasses
@@ -242,7 +243,7 @@ func (s *Shard) arrival(h *holding, r *Request) *Wait {
 		w = new(Wait)
 	}
 	w.Branch, w.Holding, w.ID, w.Call, w.Manner, w.Weight = h.branch, h.held, r.ID, r.Call, r.Manner, r.Weight
-	w.Firm = r.Retreats > wire.RetreatsForRanges
+	w.Firm, w.repeated = r.Retreats > wire.RetreatsForRanges, r.Repeated
 	w.Began, w.Since, w.holding, w.serial = min(r.Began, s.now), s.now, h, s.nextSerial()
 	w.standing, w.exactOnly, w.passes, w.retreats, w.passed = r.standing(), r.ExactOnly, r.Passes, r.Retreats, 0
 	w.deadline, w.queuedBefore, w.forTurn = r.Deadline, r.QueuedBefore, r.AwaitsTurn

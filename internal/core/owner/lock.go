@@ -41,6 +41,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	}
 	b.wanted.ended = max(b.wanted.ended, wire.EndedBelow(r.Floor))
 	b.lastCall, req.LeavesShadow = s.now, ss.lease > wire.DefaultLease
+	req.Repeated = r.AgeNs > 0 && ss.repeatsSince(req.Began)
 	result := s.locks.Lock(b.locks, req, s.now)
 	hasNoRoom := first && result.Outcome == locktable.Refused && result.Why == held.OverMemory
 	if r.Mirror && !hasNoRoom {

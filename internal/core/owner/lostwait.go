@@ -18,6 +18,13 @@ func (ss *Session) expectRepeats(now clock.Time, within time.Duration) {
 	ss.repeating, ss.repeatMs = now, uint16(within.Milliseconds())
 }
 
+// repeatsSince reports whether it has begun that after the given time.
+func (ss *Session) repeatsSince(t clock.Time) bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.repeating > t
+}
+
 // noteEnded tells the copies too, but no answer waits for that. No call has the number 0.
 func (s *shard) noteEnded(b *branch, ended wire.EndedCalls) {
 	if ended == b.wanted.ended || ended <= wire.EndedBelow(1) {

@@ -1,15 +1,20 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
 	"rowlock/internal/node/gateway"
+	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/suite"
 )
 
@@ -113,5 +118,56 @@ func TestTypeScriptDestroysTheTLSSocketOfEachConnectionThatBreaks(t *testing.T) 
 		console.log(secured.filter((socket) => !socket.destroyed).length);`)
 	if got := nextLine(); got != "0" {
 		t.Fatalf("%s sockets are left", got)
+	}
+}
+
+func TestTypeScriptRepeatsAnAttachAtANodeThatWasOnceAway(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	nextLine := script(t, shared.Nodes()[0].HTTP+","+refuseEveryCommand(t), newTable(), `
+		import net from 'node:net';
+		const [good, bad] = address.split(','), [host, port] = good.split(':');
+		let up = false;
+		const door = net.createServer((outer) => (up ? outer.pipe(net.connect({ host, port })).pipe(outer) : outer.destroy())).listen(0, '127.0.0.1');
+		await new Promise((resolve) => door.once('listening', resolve));
+		const client = new Client(['127.0.0.1:' + door.address().port, bad]), attach = () => client.attach('xid ' + table).catch((err) => err.kind);
+		const first = await attach();
+		up = true;
+		console.log(first, await attach(), await attach());`)
+	if got := nextLine(); got != "unavailable unavailable notFound" {
+		t.Fatal(got)
+	}
+}
+
+// refuseEveryCommand returns the address of a node that greets, and answers each command with UNAVAILABLE and the host that it was called by.
+func refuseEveryCommand(t *testing.T) string {
+	node := httptest.NewUnstartedServer(connect.NewBidiStreamHandler(pb.LocksStreamProcedure, func(_ context.Context, rpc *connect.BidiStream[pb.Commands, pb.Answers]) error {
+		for reply := (&pb.Answers{Stream: "s"}); rpc.Send(reply) == nil; {
+			batch, err := rpc.Receive()
+			if err != nil {
+				return err
+			}
+			reply = new(pb.Answers)
+			for _, c := range batch.Commands {
+				failure := &pb.Failure{Code: uint32(connect.CodeUnavailable), Message: rpc.RequestHeader().Get("Host")}
+				reply.Answers = append(reply.Answers, &pb.Answer{Id: c.Id, Failure: failure})
+			}
+		}
+		return nil
+	}))
+	node.Config.Protocols = new(http.Protocols)
+	node.Config.Protocols.SetUnencryptedHTTP2(true)
+	node.Start()
+	t.Cleanup(node.Close)
+	return node.Listener.Addr().String()
+}
+
+// A node refuses a request for a name that it does not go by.
+func TestTypeScriptCallsANodeByItsIPv6AddressInBrackets(t *testing.T) {
+	t.Parallel()
+	addr := strings.Replace(refuseEveryCommand(t), "127.0.0.1", "[::ffff:7f00:1]", 1)
+	nextLine := script(t, addr, 1, `console.log(await new Client([address]).begin().catch((err) => err.message));`)
+	if got := nextLine(); got != addr {
+		t.Fatalf("it calls %s %q", addr, got)
 	}
 }

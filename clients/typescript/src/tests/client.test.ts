@@ -269,7 +269,7 @@ test('work that has prepared is not repeated after another has finished it', asy
   await assert.rejects(client.run(async (txn) => {
     assert.equal(++attempts, 1);
     await txn.lock(table, 'EXCLUSIVE', [1]);
-    await txn.prepare(name);
+    await Promise.all([assert.rejects(txn.prepare(''), { kind: 'invalid' }), txn.prepare(name)]);
     await (await client.attach(name, { leaseMs: 60_000 })).release();
     await txn.validate();
   }, { leaseMs: 60_000 }), { kind: 'aborted' });
