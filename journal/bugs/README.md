@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
 |  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
 |  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
 |  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |

@@ -1,0 +1,31 @@
+# What the fixes since e3ee674e cost
+
+- **Problem.** The fixes copy keys that were packed in place, overwrite recycled buffers, and keep silent standbys. Each may cost speed.
+- **Options.** None: a fix stays whatever it costs.
+- **Choice.** Time e3ee674e and 0aa524dd in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+- **Deciding number.** In the one turn that the host left alone, the night's p99 was the same, and `uniform` was 14% slower. The other turns vary by more than that.
+- **Status.** It stands. The runs are too noisy to replace the figures of [performance.md](../docs/performance.md).
+
+*The code of what lost.* There is none.
+
+    rowlock bench night --no-day --duration 12s
+    rowlock bench rough-night --duration 10s
+    rowlock bench uniform --callers 2048 --duration 4s --warmup 1s
+
+No transaction failed in any run, and no grant conflicted. The host took cores away in some, and the first row says for how long in all.
+
+| | e3ee674e, turns 1, 2 and 3 | 0aa524dd |
+| --- | --- | --- |
+| the virtual cores waited for the host, s | 0.3, 16, 11 | 0.4, 105, 2.3 |
+| `night`: bystanders' p99, ms | 1.01, 1.24, 2.02 | 1.02, 3.52, 1.49 |
+| `night`: the nodes' CPU for a transaction, µs | 87, 88, 88 | 85, 86, 89 |
+| `rough-night`: p99 of all bystanders, ms | 494, 438, 455 | 397, 2,818, 426 |
+| `rough-night`: p99 of those who need no lost shard, ms | 1.5, 2.4, 5.2 | 1.6, 2,294, 3.3 |
+| `uniform`: thousands a second | 561, 414, 416 | 484, 336, 465 |
+| `uniform`: the nodes' CPU for a transaction, µs | 7.0, 8.7, 9.1 | 7.5, 10.3, 8.4 |
+| `uniform`: the generator's, µs | 37, 41, 42 | 39, 46, 43 |
+
+The worst rough night was slow before its fault too, with a p99 of 29 ms. It looks like [a failover on cores that are short](bugs/a-silent-loss-at-full-load-slows-bystanders.md), but e3ee674e met no such turn.
+
+Alone, the holder's benchmark of a short transaction went from 3.7 to 4.8 µs, and from no allocation to two: see [recycled memory](recycled-memory.md).
+The fixes of `Prepare` add one or two round trips to it. Those and the fixes of pgfence have not been timed.
