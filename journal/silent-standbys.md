@@ -43,13 +43,16 @@ It read the first version, a24fa64b, and tried it on real processes. Fifty round
 | find | change |
 | --- | --- |
 | The stream still failed at 64 MiB queued, which durable transactions that time out and retry reach in 10 to 27 s. Prepared locks were lost. | The standby's stream is bounded only by lock memory, so calls are refused first. |
-| The argument covers only prepared locks. Elsewhere a cycle stood for 20 s to save mirrored ones, though its 2 s rank higher. | Rule 26.9. By the same argument, the 2 s and rule 26.2 cannot both hold there, so rule 26.2 gives way while a victim waits. Such cycles now end in 0.7 s. |
+| The argument covers only prepared locks. Elsewhere a cycle stood for 20 s to save mirrored ones, though its 2 s rank higher. | Rule 26.9. Rule 26.2 gives way while a victim waits. Such cycles now end in 0.7 s. |
 | A shard with a queued move got no candidate, so cycles stood for 7 s in a drain. | The candidate goes first. They end in 0.45 s. |
 | Candidates in the zone that could not be reached were tried one after another. | Those far from the silent standby come first. |
 | The oracle stopped its clock for one faulty candidate. No test showed that answers wait until the swap is written. | Both are stricter. |
 
 It also named two options that have not been tried: to void only the copy's unprepared branches through etcd, and to fail over an owner that reaches no candidate.
 Either might [end a cycle beside prepared locks](bugs/a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) too.
+
+A third model then checked that version, 04cc9475. It found that [the longer queue could evict a copy](bugs/a-crowded-standby-discarded-prepared-locks.md), and that a standby which had long been silent was dropped at once at a verdict.
+The 0.7 s now count from the verdict. It also judged that the argument for rule 26.9 is no proof while those two options are untried, so [that loss counts as an open bug](bugs/a-victim-can-cost-mirrored-locks-their-standby.md).
 
 ## A wrong guess
 

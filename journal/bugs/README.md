@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
 |  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
 |  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
@@ -104,6 +105,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A crowded standby discarded its copy of prepared locks](a-crowded-standby-discarded-prepared-locks.md) |
 |  | [TypeScript was refused at an IPv6 address](typescript-was-refused-at-an-ipv6-address.md) |
 |  | [A change of a table's limits beside a waiting call hid a deadlock](a-change-of-limits-hid-a-deadlock.md) |
 |  | [A LockAvailable at the budget stopped its node](a-pick-at-the-budget-stopped-its-node.md) |

@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** a model-run reading of the code, for every place where a copy is dropped.
 
-**How it showed.** In a test, a release at such an owner dropped the standby. Had the owner then failed, its prepared locks would have been lost. One try on real processes did not get there, since calls are refused from 96%.
+**How it showed.** In a test, a release at such an owner dropped the standby. Had the owner then failed, its prepared locks would have been lost. A model-run check then showed that loss on real processes with `--lock-memory 64MiB`. The standby was silent, and transactions that had been admitted before became mirrored.
 
 **Cause.** What is queued for a standby is charged to lock memory, and the stream fails if that has no room.
 

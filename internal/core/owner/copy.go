@@ -123,7 +123,7 @@ func (o *Owner) makeRoom(now clock.Time) {
 // countSpare follows when a copy has changed its size, or has stopped being one.
 func (s *shard) countSpare() {
 	var bytes int64
-	if s.standsBy() {
+	if s.standsBy() && len(s.names) == 0 { // one with prepared locks is not spare, since their owner may be failing
 		bytes = s.locks.Store().Bytes()
 	}
 	s.o.spare.Add(bytes - s.intake.spare)

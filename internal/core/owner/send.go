@@ -17,9 +17,10 @@ type window struct {
 	acked     uint64 // items
 	owesBatch bool   // one is to go even if it is empty, since its answer will show that the copy has caught up
 
-	lookAt   clock.Time // for an answer, or 0
-	looks    int        // so far. They count in place of time, so that the node does not blame its own pause on the copy
-	owedFrom int        // the look at which the copy began to owe the answer that it does
+	lookAt      clock.Time // for an answer, or 0
+	looks       int        // so far. They count in place of time, so that the node does not blame its own pause on the copy
+	owedFrom    int        // the look at which the copy began to owe the answer that it does
+	verdictFrom int        // and to owe one for a verdict
 }
 
 type batch struct {
@@ -132,14 +133,14 @@ func (s *shard) probe(st *stream) {
 	s.o.config.Send(st.to, probe)
 }
 
-func (w *window) silence() time.Duration { return time.Duration(w.looks-w.owedFrom) * probeEvery }
+func (w *window) timeSince(look int) time.Duration { return time.Duration(w.looks-look) * probeEvery }
 
 func (s *shard) holdsUpVictim(st *stream) bool {
-	return st.heed == named && st.acked < st.verdict && st.silence() >= victimPatience
+	return st.heed == named && st.acked < st.verdict && st.timeSince(max(st.owedFrom, st.verdictFrom)) >= victimPatience
 }
 
 func (s *shard) isSilent(st *stream) bool {
-	silence := st.silence()
+	silence := st.timeSince(st.owedFrom)
 	switch {
 	case st.heard != nil:
 		return silence >= frozenPatience

@@ -190,7 +190,7 @@ func killBehindASilentStandby(t *testing.T, anotherIsPrepared bool) (_ *site, fr
 	p, other := a.connect(1), a.connect(2)
 	s.ok(p, durable(lockOf(1, 1, 1)))
 	if s.ok(p, durable(lockOf(2, 1, 2))); anotherIsPrepared {
-		s.ok(p, &wire.Request{Op: wire.Op_PREPARE, Txn: 2, Prepared: &wire.Prepared{Step: wire.Prepared_LIST, Name: "a", Txn: p.id(2).Wire()}})
+		s.ok(p, prepareOf(p, 2))
 	}
 	call := other.waits(lockOf(1, 1, 1))
 	a.deaf = true
@@ -243,4 +243,33 @@ func TestAnOwnerWhoseLockMemoryIsFullKeepsItsStandby(t *testing.T) {
 	memory.Reserve(memory.Limit() - memory.Used())
 	s.ok(p, releaseOf(1))
 	s.wantStandby("B")
+}
+
+func TestAStandbyThatHasLongBeenSilentStaysForMostOfAVictimsGrace(t *testing.T) {
+	s, a, _ := newPair(t)
+	p := a.connect(1)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	a.deaf = true
+	s.pass(probeIdleEvery+victimPatience, p)
+	p.Kill(p.id(1), "why", p.now)
+	s.pass(victimPatience-2*probeEvery, p)
+	s.wantStandby("B")
+	s.pass(2*probeEvery, p)
+	s.wantStandby("")
+}
+
+func TestACrowdedNodeKeepsACopyThatHasPreparedLocks(t *testing.T) {
+	memory := held.NewMemory(4 << 20)
+	s := newSite(t, Config{}, Config{Memory: memory})
+	s.name(s.nodes[1])
+	p := withBudget(s.nodes[0].rig, 1<<20).connect(1)
+	s.lockMany(p, 1, 20)
+	s.ok(p, prepareOf(p, 1))
+	memory.Reserve(memory.Limit() * 4 / 5)
+	s.pass(2*probeIdleEvery, p)
+	s.wantStandby("B")
+}
+
+func prepareOf(p *peer, txn uint64) *wire.Request {
+	return &wire.Request{Op: wire.Op_PREPARE, Txn: txn, Prepared: &wire.Prepared{Step: wire.Prepared_LIST, Name: "a", Txn: p.id(txn).Wire()}}
 }

@@ -226,6 +226,9 @@ func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
 	if st.push(it); e.Head.GetMirrored() {
 		s.tellMirrored(st, m.branch)
 	} else if e.Head.GetVerdict() != nil && m.acked < it.changes {
+		if st.acked >= st.verdict {
+			st.verdictFrom = st.looks
+		}
 		st.verdict = st.queued
 	}
 }
