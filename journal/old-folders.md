@@ -3,8 +3,8 @@
 - **Problem.** Two old folders of three keepers, four of five or nine of fifteen took settings and fences back, or started a second cluster, though another keeper had a good folder.
 - **Options.** Never start without an operator; fix the seats; let any running node vouch; or wait for every keeper unless half of them have run since they caught up.
 - **Choice.** The last. Three keepers no longer start by themselves with an empty folder. For the case that every folder is old, epochs also rise by one an hour.
-- **Deciding number.** Old folders that are harmless among 15 keepers: one before, and 14 now.
-- **Status.** It stands, and amends [keepers](keepers.md). That every keeper's folder is old remains a limit.
+- **Deciding number.** Old folders that are harmless among 15 keepers: one before, and 14 now, if they list the fifteenth and have not given it up.
+- **Status.** It stands, and amends [keepers](keepers.md). That every keeper's folder is old remains a limit, and [a keeper that had left when the copies were made](bugs/copies-do-not-wait-for-a-keeper-that-had-left.md) is not waited for.
 
 *The code of what lost.* The plain quorum is in e3ee674e. "Any running node" is a planted bug of the membership simulator. The rest was not built.
 
@@ -21,7 +21,8 @@ That keeps what [a restart beside a dead minority](a-restart-beside-a-dead-minor
 **Three keepers and an empty folder.** A and B save a setting while C is away. Then A comes back old, and B empty. The three see what they would after a power loss that had cost B its disk.
 So one old folder lost a setting, and the only ways out are to save nothing without all three, or to wait. They wait. `rowlock recover` keeps the cluster's id there, since it risks no more than the start did before.
 
-**A keeper that is told to stop** now leaves the list first. Otherwise a cluster that had just been shrunk waited for its last node after a full stop, which `TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop` showed.
+**Two wrong guesses were built and undone.** Both were to spare an operator. Every keeper that was told to stop left the list, so that a cluster that had just shrunk would not wait for its last node. But [copies from a planned stop then listed only the coordinators](bugs/copies-do-not-wait-for-a-keeper-that-had-left.md).
+And `give-up` took a coordinator, which [copies remembered after its return](bugs/a-coordinator-could-be-given-up.md).
 
 ## When every folder is old
 

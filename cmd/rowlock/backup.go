@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/folder"
 )
 
@@ -22,14 +23,23 @@ func init() {
 		if err != nil {
 			return err
 		} else if len(args) == 0 {
-			return printJSON(cmd, b)
+			return printBackup(cmd, b)
 		}
 		if err := folder.WriteChecked(args[0], b); err != nil {
 			return err
 		} else if t.json {
-			return printJSON(cmd, b)
+			return printBackup(cmd, b)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "saved %d table settings and epoch %d in %s\n", len(b.Tables), b.Epoch, args[0])
 		return err
 	})
+}
+
+// printBackup includes the checksum, since the output may be saved and restored.
+func printBackup(cmd *cobra.Command, b record.Backup) error {
+	data, err := folder.MarshalChecked(b)
+	if err == nil {
+		_, err = cmd.OutOrStdout().Write(data)
+	}
+	return err
 }

@@ -64,6 +64,13 @@ func TestRestoreRefusesWhatIsNoBackupAndLeavesItAlone(t *testing.T) {
 	}
 }
 
+func TestAPrintedBackupIsRestoredOnlyIfItIsUnchanged(t *testing.T) {
+	t.Parallel()
+	text := mustRun(t, "backup", "--addr", localtest.Start(t, local.Config{Shards: 4}).Seeds()[0])
+	wantNoRestore(t, strings.Replace(text, `"shards": 4`, `"shards": 5`, 1), t.TempDir(), "--above-fence 1", "checksum")
+	mustRun(t, "restore", fileWith(t, text), "--above-fence", "1", "--dir", t.TempDir())
+}
+
 func TestRestoreMustBeToldOfTheFencesInStorage(t *testing.T) {
 	t.Parallel()
 	for flags, want := range map[string]string{

@@ -68,12 +68,15 @@ func printCoordinators(out io.Writer, s api.Status) {
 	}
 }
 
-// printAwaitedKeepers names those that have left the cluster, and that only an operator can replace.
+// printAwaitedKeepers names the silent ones that the cluster does not just drop after a while.
 func printAwaitedKeepers(out io.Writer, s api.Status) {
 	for _, k := range s.Keepers.Nodes {
-		listed := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Addr == k.Addr })
-		stays := len(s.Keepers.Nodes) == 3 || s.Coordinators.Has(k.Addr)
-		if s.Quorum && stays && !listed && !slices.Contains(s.Keepers.GivenUp, k.Addr) {
+		answers := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Addr == k.Addr && n.Stats != nil })
+		switch {
+		case !s.Quorum || answers:
+		case s.Coordinators.Has(k.Addr):
+			fmt.Fprintf(out, "a full start would wait for the keeper %s, which is a coordinator: start it, or replace it with \"rowlock move-coordinator\"\n", k.Name)
+		case len(s.Keepers.Nodes) == 3 && !slices.Contains(s.Keepers.GivenUp, k.Addr):
 			fmt.Fprintf(out, "a full start would wait for the keeper %s: start it, or if its folder is gone for good, run \"rowlock give-up %[1]s\"\n", k.Name)
 		}
 	}

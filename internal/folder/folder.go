@@ -45,13 +45,27 @@ func Read(path string, v any) (found bool, err error) {
 
 // Write replaces a file with v. A reader, or a power cut, finds the old file or the new one, whole.
 // It follows a symbolic link, and keeps the old file's permissions.
-func Write(path string, v any) error { return write(path, v, func(data []byte) []byte { return data }) }
+func Write(path string, v any) error { return write(path, v, marshal) }
 
 // WriteChecked is Write with a checksum, which Read verifies. v must be an object with at least one field.
-func WriteChecked(path string, v any) error { return write(path, v, addChecksum) }
+func WriteChecked(path string, v any) error { return write(path, v, MarshalChecked) }
 
-func write(path string, v any, finish func([]byte) []byte) error {
+// MarshalChecked returns what WriteChecked puts in a file.
+func MarshalChecked(v any) ([]byte, error) {
+	data, err := marshal(v)
+	if err != nil {
+		return nil, err
+	}
+	return addChecksum(data), nil
+}
+
+func marshal(v any) ([]byte, error) {
 	data, err := json.MarshalIndent(v, "", "  ")
+	return append(data, '\n'), err
+}
+
+func write(path string, v any, encode func(any) ([]byte, error)) error {
+	data, err := encode(v)
 	if err != nil {
 		return err
 	}
@@ -63,7 +77,7 @@ func write(path string, v any, finish func([]byte) []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(finish(append(data, '\n')))
+	_, err = f.Write(data)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

@@ -50,6 +50,8 @@ func (c cluster) followAdvice(via int, text string, idle ...int) {
 func TestFourOldFoldersWaitForTheKeeperThatHasTheGoodOne(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
+	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
+	localtest.WantMistake(t, "give-up --addr "+c.addr(0)+" n4", "still answers")
 	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2), c.copyDisk(3)}
 	wantKept := c.makeHistory(3)
 	c.eventually("n4 has saved the setting", func() bool {
@@ -113,6 +115,8 @@ func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {
 	for i := 3; i < 7; i++ {
 		c.term(i)
 	}
+	c.awaitKeepers(0, "n0 n1 n2 n6") // the last is expected back for a minute
+	c.command("give-up", "--addr", c.addr(0), "n6")
 	c.kill(0, 1, 2)
 	c.start(0, 1, 2)
 	wantKept()
@@ -125,7 +129,7 @@ func TestOneOfThreeKeepersIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {
 	c.kill(0)
 	p := c.newProcess().run("--cluster", c.ClusterName(), "--name", "n3", "--join", c.addr(1))
 	giveUp := "give-up --addr " + c.addr(1) + " "
-	localtest.WantMistake(t, giveUp+"n2", "still answers")
+	localtest.WantMistake(t, giveUp+"n0", "move-coordinator")
 	c.eventually("n3 has joined", func() bool { return c.admin.Ready(t.Context(), p.addr) == nil })
 	out, err := exec.Command(localtest.Binary(t), "move-coordinator", "--addr", c.addr(1), "n0", p.addr).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), `run "rowlock give-up n0"`) {

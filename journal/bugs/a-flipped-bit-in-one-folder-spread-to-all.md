@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** No file had a checksum.
 
-**Fix.** `node.json`, `restore.json` and a backup file begin with one. A folder that fails it counts as empty, and `--single` and `restore` refuse. A file of an earlier release has none, and is unprotected until it is next written.
+**Fix.** `node.json`, `restore.json` and a backup begin with one. A backup on the standard output was missed at first. A folder that fails it counts as empty, and `--single` and `restore` refuse. A file of an earlier release has none, and is unprotected until it is next written.
 
 **Cost.** Whoever edits a backup must delete its second line.
 
-**Test.** `TestNoFlippedBitChangesWhatACheckedFileSays` in `internal/folder`.
+**Test.** `TestNoFlippedBitChangesWhatACheckedFileSays` in `internal/folder`, and `TestAPrintedBackupIsRestoredOnlyIfItIsUnchanged` in `cmd/rowlock`.

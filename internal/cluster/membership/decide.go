@@ -193,8 +193,8 @@ func awaitSilent(c record.Checkpoint, states []State, busy string) Decision {
 	away, lacksKeepers := silent(list.All(), states), checkKeepers(c, states)
 	switch {
 	case !hasEnded(list, away, states):
-		return because(Wait, "waiting for %s: start the node at each address, or if that cannot be done and they have stopped for good, run %q",
-			describe(record.Union(silent(list.Nodes, states), awaited(c, states))...), recoverCommand(c, states))
+		return because(Wait, "waiting for %s: start the node at each address, or %s",
+			describe(record.Union(silent(list.Nodes, states), awaited(c, states))...), adviseRecovery(c, states))
 	case lacksKeepers != nil && !slices.ContainsFunc(states, State.Serves): // beside one that serves, no keeper was asked
 		return because(Wait, "%v", lacksKeepers)
 	}

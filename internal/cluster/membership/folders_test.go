@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
+	"rowlock/lab/suite"
 )
 
 // TestOneGoodFolderAmongTheKeepersIsEnough lets a cluster go on without some of its nodes, and change its seats and its keepers.
@@ -134,6 +135,28 @@ func TestAWaitSaysWhatToType(t *testing.T) {
 		if d := decide(coordinators(disks), time.Hour); !strings.HasSuffix(d.Why, want) {
 			t.Errorf("%s: got %+v, want %s", disks, d, want)
 		}
+	}
+}
+
+func TestAWaitSaysWhatItsCommandPromises(t *testing.T) {
+	for disks, want := range map[string]struct {
+		silent string
+		forced bool
+	}{"oee --": {"d, e", true}, "ggg g-": {"e", false}, "gg-": {"c", true}, "ggg--": {"d, e", true}, "egg": {"", false}, "eeg": {"", true}} {
+		before, _, _ := strings.Cut(decide(coordinators(disks), time.Hour).Why, `"rowlock recover`)
+		warns := strings.Contains(before, "no answer from "+want.silent) && strings.Contains(before, "stopped for good")
+		if warns != (want.silent != "") || strings.Contains(before, "FORCED") != want.forced || strings.Contains(before, "keeps its id") == want.forced {
+			t.Errorf("%s: it says %q", disks, before)
+		}
+	}
+}
+
+// Copies that are made after the stop would start without those that they do not list, whose folders may be the good ones.
+func TestAPlannedStopOfManyKeepersLeavesThemListed(t *testing.T) {
+	suite.KnownIssue(t)
+	c, members, states := stewardsView("kkkkl--/")
+	if next := new(Steward).Next(c, members, states, 0); len(next.Nodes) != 7 {
+		t.Errorf("the keepers become %v", record.Addrs(next.Nodes))
 	}
 }
 

@@ -66,18 +66,19 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 		})
 		if len(list)-len(lost) < Quorum(len(list)) {
 			return fmt.Errorf("too few keepers have their data folders to be sure of the last epoch, for those of %s are empty: "+
-				"start them with their own folders, or run %q", describe(lost...), recoverCommand(c, states))
+				"start them with their own folders, or %s", describe(lost...), adviseRecovery(c, states))
 		}
 	}
 	if !hasFolders(c, states) || len(awaited(c, states)) > 0 {
-		return fmt.Errorf("waiting for %s: a silent keeper may have a later record than those that answer, so start each, "+
-			"or if they have stopped for good, run %q", describe(silent(c.Keepers.All(), states)...), recoverCommand(c, states))
+		return fmt.Errorf("waiting for %s: a silent keeper may have a later record than those that answer, so start each, or %s",
+			describe(silent(c.Keepers.All(), states)...), adviseRecovery(c, states))
 	}
 	return nil
 }
 
-// recoverCommand is what an operator types to go on without the silent. It has ADDR for a seat that no keeper in reach can take.
-func recoverCommand(c record.Checkpoint, states []State) string {
+// adviseRecovery says what an operator types to go on without the silent, with ADDR for a seat that no keeper in reach can take.
+// It first says all that the command promises, since one that names the silent is not refused with a warning.
+func adviseRecovery(c record.Checkpoint, states []State) string {
 	nodes := record.Union(c.Coordinators.All(), c.Keepers.All())
 	away := silent(nodes, states)
 	addrs, seats := record.Addrs(without(nodes, away)), min(len(c.Coordinators.Nodes), record.FewSeats)
@@ -85,10 +86,18 @@ func recoverCommand(c record.Checkpoint, states []State) string {
 		seats = record.MostSeats
 	}
 	words := append(addrs, slices.Repeat([]string{"ADDR"}, seats)...)[:seats]
+	advice := "recover the cluster, which keeps its id."
+	if !hasFolders(c, states) {
+		advice = "recover the cluster. Unless more keepers answer with their folders, that is FORCED: the cluster gets a new id, and no node that is out of reach, " +
+			"even one that these folders do not know of, may still run or ever start from its folder again."
+	}
+	condition := "To do so"
 	if len(away) > 0 {
+		condition = fmt.Sprintf("There is no answer from %s, where the cluster may still serve, and two clusters would grant the same locks. "+
+			"Only if they have stopped for good", describe(away...))
 		words = append(words, "--stopped", strings.Join(record.Addrs(away), ","))
 	}
-	return "rowlock recover " + strings.Join(words, " ")
+	return fmt.Sprintf("%s %s, run %q", advice, condition, "rowlock recover "+strings.Join(words, " "))
 }
 
 // hasEnded is the coordinators' half of rule 7: too few are left for a quorum, if only these may still have a member.

@@ -113,7 +113,7 @@ func (st *Steward) choose(c record.Checkpoint, members []record.Member, fit []re
 		case !k.Has(n.Addr) || pressed:
 			return !record.Among(fit, n.Addr) || !is(n, mayKeep)
 		}
-		return slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || is(n, func(m record.Member) bool { return !mayKeep(m) })
+		return slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || is(n, func(m record.Member) bool { return m.Scratch })
 	}))
 }
 
@@ -146,13 +146,13 @@ func neverTwo(keepers []record.Node) []record.Node {
 
 func mayKeep(m record.Member) bool { return !m.Scratch && !m.Leaving }
 
-// Needed reports whether the node at addr, if it is to stop, must first be replaced as a coordinator or a keeper,
-// since a full start would wait for it. That is how a cluster shrinks. A node that keeps its seat is expected back.
+// Needed reports whether the node at addr, if it is to stop, must first be replaced as a coordinator or a keeper:
+// the rest are too few for a full start. That is how a cluster shrinks.
 func Needed(c record.Checkpoint, members []record.Member, addr string) bool {
-	return seatsMustChange(c, members, addr) || c.Keepers.Has(addr) && !c.Coordinators.Has(addr)
+	return seatsMustChange(c, members, addr) || folderIsNeeded(c, members, addr)
 }
 
-// folderIsNeeded reports whether so few keepers would run without this one that the silent must go with it.
+// folderIsNeeded expects a node back that keeps its seat.
 func folderIsNeeded(c record.Checkpoint, members []record.Member, addr string) bool {
 	return !c.Coordinators.Has(addr) && slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
 		staying := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool {

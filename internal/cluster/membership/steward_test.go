@@ -42,7 +42,7 @@ func TestWhomAStewardChooses(t *testing.T) {
 		"kkkkx/":              {4, 4},
 		"kk-kk/":              {5, 5}, // a coordinator stays
 		"kk-/n":               {3, 3}, // one of three has not heard
-		"kkkkl/":              {4, 4},
+		"kkkkl/":              {5, 5},
 		"kkk-l/":              {3, 3}, // without it a full start would wait
 	} {
 		var st Steward

@@ -157,6 +157,8 @@ func (c Commands) silentKeepers(ctx context.Context, m *placement.Map, words []s
 			return nil, api.Invalid(err)
 		case i < 0:
 			return nil, api.Invalid(fmt.Errorf(`%s is not a keeper: "rowlock status" lists them`, word))
+		case m.Coordinators.Has(keepers[i].Addr):
+			return nil, api.Invalid(fmt.Errorf(`%s is a coordinator: replace it with "rowlock move-coordinator" first`, word))
 		default:
 			named = append(named, keepers[i])
 		}
