@@ -37,7 +37,7 @@ That includes keepers that were away since the copies were made. No node can tel
 | **Epochs rise by at least one an hour.** | Built. It fits the 20 bits for 119 years, and needs no migration. |
 
 So a start from old copies begins above all earlier epochs if the hours have caught up with them: with the changes of owner since the last full start, and with the 100 that a start skips if it came within four days of the one before.
-For `--single` that has run for a week between restarts, this takes an hour. A copy that is put back within minutes of a restart can still lower fences. Settings go back in any case, unless a node that is no keeper has them.
+For `--single` that has run for a week between restarts, this takes an hour. A copy that is put back within minutes of a restart can still lower fences. So can one from before a recovery, whose 10,000 epochs take 14 months, and one that an earlier release wrote. Settings go back in any case, unless a node that is no keeper has them.
 The code by which such a node brings them back, and by which a second cluster gives way, now serves only this case. It was kept, since the only keeper of two nodes needs it.
 
 ## What it costs

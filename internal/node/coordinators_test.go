@@ -66,10 +66,11 @@ func TestMovingEveryCoordinatorAbortsNobody(t *testing.T) {
 	c.wantCoordinators("n3 n4 n5")
 	check()
 
-	// The new ones start again without those of the old that have left.
+	// The new ones start again without those of the old that have been given up.
 	c.setBudget("7", 70)
 	c.term(0)
 	c.term(1)
+	c.command("give-up", "--addr", c.addr(3), "n0", "n1")
 	c.kill(2, 3, 4, 5)
 	c.start(2, 3, 4, 5)
 	c.status()

@@ -12,6 +12,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
+|  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
 |  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
 |  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
@@ -170,6 +171,8 @@ These are fixed.
 |  | [Padded numbers were read as octal, and other settings were misread](numbers-and-settings-were-misread.md) |
 |  | [A space after a comma hid an address](a-space-after-a-comma-hid-an-address.md) |
 |  | [Old folders started the cluster without the keeper that had a good one](old-folders-outvoted-a-good-one.md) |
+|  | [The status advised a command that started a second cluster](the-status-advised-a-second-cluster.md) |
+|  | [Old folders started without a coordinator that had once been given up](a-coordinator-could-be-given-up.md) |
 |  | [`recover` ignored a negative fence](recover-ignored-a-negative-fence.md) |
 |  | [Java's run slept past its deadline](javas-run-slept-past-its-deadline.md) |
 |  | [Java's run threw RejectedExecutionException at a dead address](javas-run-threw-at-a-dead-address.md) |

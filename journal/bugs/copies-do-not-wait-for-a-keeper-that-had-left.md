@@ -10,7 +10,7 @@ Ids: none (found later). State: open in part.
 
 **What is fixed.** Such a keeper stays listed again, unless too few would run without it. So a cluster that has just shrunk can wait for its last node after a full stop, for a minute or until that is given up.
 
-**Why it is open.** The list still shrinks when too few would run, as from seven to four in that stop, and when a keeper is silent for a minute or is given up. If every keeper that is left then returns on a copy from that time, they start without the rest.
+**Why it is open.** The list still shrinks when too few would run, and when a keeper is silent for a minute or is given up. Four nodes now pass that check, but seven still end with a list of three, and fail it. If every keeper that is left then returns on a copy from that time, they start without the rest.
 No fix has been built. A list that never shrinks by itself would close the first two cases, but a cluster that has lost half of its nodes could then save nothing until an operator acts.
 
 **Test.** `TestWhomAStewardChooses` has what is fixed, and `TestAPlannedStopOfManyKeepersLeavesThemListed` the rest. Both are in `internal/cluster/membership`.
