@@ -294,3 +294,30 @@ func TestANegativeAmountCannotOverdrawThePayee(t *testing.T) {
 		t.Error("it was accepted")
 	}
 }
+
+// failAfterCommit is a tracer that has an error follow each commit, as a cancellation of its backend can.
+type failAfterCommit struct{ beforeCommit }
+
+func (failAfterCommit) TraceBatchStart(ctx context.Context, conn *pgx.Conn, data pgx.TraceBatchStartData) context.Context {
+	return beforeCommit(func() { data.Batch.Queue("select 1 / 0") }).TraceBatchStart(ctx, conn, data)
+}
+
+func TestAnErrorAfterTheHomesCommitRollsBackNoOtherPart(t *testing.T) {
+	t.Parallel()
+	sc := defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(t.Context(), sc, t.Output())
+	defer s.close()
+	check(t, err)
+	l, hangUp, err := s.openLedger(t.Context(), 1, failAfterCommit{})
+	check(t, err)
+	defer hangUp()
+
+	const from, to = 4, 5
+	check(t, l.Transfer(t.Context(), "rent", from, to, 1))
+	var balance int64
+	check(t, s.servers[to%databases].QueryRow(t.Context(), "select balance from accounts where id = $1", to).Scan(&balance))
+	if balance != opening+1 {
+		t.Fatalf("the payee's balance has gone from %d to %d", opening, balance)
+	}
+}

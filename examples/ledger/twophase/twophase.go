@@ -185,10 +185,10 @@ func (tx *Tx) commitHome(ctx context.Context) error {
 	} else if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.ConstraintName == "decisions_pkey" {
 		return errGivenUp
 	}
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.SeverityUnlocalized == "ERROR" {
-		return err // the home has refused it
+	if tx.parts[tx.home].Conn().PgConn().TxStatus() == 'E' {
+		return err // the home's part has failed, and is still open
 	}
-	// If the connection broke, the commit may have happened all the same.
+	// If the connection broke, or the statement was cancelled, the commit may have happened all the same.
 	tx.rollBack(ctx)
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		if committed, unknown := tx.servers.decide(ctx, tx.home, tx.attempt); committed {

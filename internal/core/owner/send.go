@@ -15,6 +15,7 @@ type window struct {
 	batches   []batch
 	bytes     int64
 	acked     uint64 // items
+	fullAt    uint64 // the position of the first batch since the stream was last full
 	owesBatch bool   // one is to go even if it is empty, since its answer will show that the copy has caught up
 
 	lookAt      clock.Time // for an answer, or 0
@@ -201,7 +202,7 @@ func (s *shard) advance(st *stream, position uint64) {
 		st.batches, st.bytes, st.charged, st.acked = fifo.Delete(st.batches, 0), st.bytes-bytes, st.charged-bytes, st.acked+uint64(len(items))
 	}
 	s.expectAnswer(st)
-	if st.phase == full && st.acked >= st.goal && (st.heard == nil || len(st.batches) == 0 && !st.owesBatch) {
+	if st.phase == full && st.acked >= st.goal && st.position > st.fullAt && (st.heard == nil || len(st.batches) == 0 && !st.owesBatch) {
 		st.phase = caughtUp
 		s.stir()
 	} else if s.isOverdue(st) {

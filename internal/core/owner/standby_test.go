@@ -273,3 +273,21 @@ func TestACrowdedNodeKeepsACopyThatHasPreparedLocks(t *testing.T) {
 func prepareOf(p *peer, txn uint64) *wire.Request {
 	return &wire.Request{Op: wire.Op_PREPARE, Txn: txn, Prepared: &wire.Prepared{Step: wire.Prepared_LIST, Name: "a", Txn: p.id(txn).Wire()}}
 }
+
+func TestACandidateThatHasDroppedItsCopyIsNotNamedOnItsEarlierAnswers(t *testing.T) {
+	s := newSite(t, Config{}, Config{})
+	a, b := s.nodes[0], s.nodes[1]
+	s.ok(a.connect(1), durable(lockOf(1, 1, 1)))
+	s.record.Candidate = b.name
+	s.record.Revision++
+	b.stopped = true
+	s.settle()
+	a.stopped, b.stopped = true, false
+	s.settle()
+	s.write(Record{Revision: s.record.Revision, Owner: a.name, Epoch: s.record.Epoch})
+	s.propose(b, nil)
+	a.stopped = false
+	s.steer(a)
+	s.settle()
+	s.wantStandby("")
+}

@@ -152,6 +152,7 @@ func (st *stream) hasToFill() bool { return st.phase == filling || st.left+len(s
 
 // noteFull is where answers begin to wait for a candidate. So by the time that it has caught up, it has every change that was answered.
 func (s *shard) noteFull(st *stream) {
+	st.fullAt = st.position + uint64(len(st.batches))
 	if st.phase, st.goal, st.owesBatch = full, st.queued, true; !st.whole {
 		st.heed = max(st.heed, awaited)
 	}
