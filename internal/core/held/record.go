@@ -221,19 +221,9 @@ func (s *Store) replace(r *record, keys []keyspace.Key, absorbed int64) {
 	h, at, old := r.holding, r.holding.position(r), *r
 	c := Change{form: r.form, mode: r.mode, first: r.call, savepoint: r.savepoint, weight: absorbed, keys: keys}
 	h.kill(r)
-	// Once the slice is spent the new record is a run, and Work both unhashes the old one and hashes the new.
-	later := s.allowance <= 0 && r.place == hashed && len(keys) >= s.sizes.run
-	if !later {
-		s.Refund(s.free(r))
-	}
+	s.Refund(s.free(r))
 	fresh := s.newRecord(h, &c, old.since)
 	h.records[at], fresh.doubled, fresh.gain, fresh.added = fresh, old.doubled, old.gain, old.added
-	if later {
-		twice := min(r.bytes, fresh.bytes) // the two share their keys' tails, and only one at a time is hashed
-		r.bytes -= twice
-		s.Refund(int64(twice))
-		s.dead = append(s.dead, []*record{r})
-	}
 }
 
 func (h *Holding) kill(r *record) {

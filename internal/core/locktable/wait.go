@@ -22,10 +22,12 @@ type Wait struct {
 	Call    uint64
 	Manner  wire.Manner
 	Firm    bool // as its client said with Weight, however often it has retreated since
-	Weight  int64
-	Began   clock.Time // its call
-	Since   clock.Time // this request
-	Early   clock.Time // when it ceased to be a newcomer by asking early, or 0
+
+	repeated bool // see Request.Repeated
+	Weight   int64
+	Began    clock.Time // its call
+	Since    clock.Time // this request
+	Early    clock.Time // when it ceased to be a newcomer by asking early, or 0
 
 	holding   *holding
 	serial    uint64
@@ -35,7 +37,6 @@ type Wait struct {
 	standing  standing
 	parts     partsState
 	exactOnly bool
-	repeated  bool // see Request.Repeated
 	onlyHere  bool
 	passes    bool  // it ignores reservations
 	passed    uint8 // see countPasses
