@@ -11,6 +11,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |
+|  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
+|  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
 |  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
@@ -106,6 +109,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A candidate that had dropped its copy was named as the standby](a-candidate-without-its-copy-was-named.md) |
+|  | [The ledger believed an error that came after its commit](the-ledger-believed-an-error-after-its-commit.md) |
 |  | [A crowded standby discarded its copy of prepared locks](a-crowded-standby-discarded-prepared-locks.md) |
 |  | [TypeScript was refused at an IPv6 address](typescript-was-refused-at-an-ipv6-address.md) |
 |  | [A change of a table's limits beside a waiting call hid a deadlock](a-change-of-limits-hid-a-deadlock.md) |

@@ -8,7 +8,7 @@ Ids: none (found later). State: open.
 A client goes through all its branches in a shard when that goes away, and fails all the calls of a rollback at once.
 
 Under limits of millions, some steps look at every key, and can take long enough to cost bystanders their leases. A model-run check saw a range take 2 to 3 s to absorb a quarter of 4 million keys.
-That step now leaves the unhashing of large records to later slices, but still copies their keys, and took 1.1 s in one run. By a model-run reading, these look up each key too: a range or a replacement that absorbs some of the keys that are held in two modes,
+Leaving the unhashing of large records to later slices made that 1.1 s, and was undone: it piled up runs, so that a second range took 10 s under a budget of 100,000. Without it, two ranges over 100,000 text keys in two modes still cost one bystander of 66 its lease. By a model-run reading, these look up each key too: a range or a replacement that absorbs some of the keys that are held in two modes,
 a rollback to before such a replacement, one call for millions of exact keys, and the count of a `LockAll` near the exact limit. [Two other such steps are now bounded](../steps-under-a-raised-budget.md).
 
 **Cause.** These steps do not go in slices.
