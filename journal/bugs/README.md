@@ -109,6 +109,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [The tests' etcd panicked as it stopped](the-tests-etcd-panicked-as-it-stopped.md) |
 |  | [A candidate that had dropped its copy was named as the standby](a-candidate-without-its-copy-was-named.md) |
 |  | [The ledger believed an error that came after its commit](the-ledger-believed-an-error-after-its-commit.md) |
 |  | [A crowded standby discarded its copy of prepared locks](a-crowded-standby-discarded-prepared-locks.md) |

@@ -4,9 +4,11 @@ package etcdtest
 import (
 	"context"
 	"net/url"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -22,12 +24,22 @@ func Start(t testing.TB) string {
 	cfg.Dir, cfg.ListenClientUrls, cfg.ListenPeerUrls = t.TempDir(), anyPort, anyPort
 	cfg.TickMs, cfg.ElectionMs, cfg.UnsafeNoFsync, cfg.EnableGRPCGateway = 20, 200, true, false
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	var open sync.RWMutex // a read that met the closed database would panic
+	cfg.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(
+		func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if !open.TryRLock() {
+				return nil, rpctypes.ErrGRPCStopped
+			}
+			defer open.RUnlock()
+			return handle(ctx, request)
+		})}
 	e, err := embed.StartEtcd(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
 	<-e.Server.ReadyNotify()
 	t.Cleanup(func() {
+		open.Lock()
 		e.Server.HardStop()
 		go e.Close() // it waits seconds for watches to end
 	})
