@@ -66,6 +66,7 @@ These entries were written for the present core.
 
 | | |
 | --- | --- |
+| [tests-changed-since-e3ee674e](tests-changed-since-e3ee674e.md) | which became looser, and which fixes nobody has checked |
 | [the-cost-of-the-fixes](the-cost-of-the-fixes.md) | three benchmarks against e3ee674e, with the worse runs |
 | [measuring-the-release](measuring-the-release.md) | a suite for each goal, the peers' best settings, and what the rehearsals showed |
 | [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |

@@ -1,0 +1,32 @@
+# The tests that have changed since e3ee674e, reviewed
+
+- **Problem.** A fix that changes a rule changes that rule's tests, and their author is a poor judge of whether they are as strict.
+- **Options.** None.
+- **Choice.** For each group of fixes, a model that had not written it read the changed tests, and tried the fixes on real processes.
+- **Deciding number.** Every one of those seven checks found bugs, and most found some that the fixes had caused.
+- **Status.** It stands. The last section lists what nobody has checked yet.
+
+*The code of what lost.* The earlier tests are in e3ee674e.
+
+## Looser, and mended
+
+- No test showed that answers wait until a standby's replacement is written. One does now.
+- The oracle excused a victim for one faulty candidate. It now needs prepared locks, and no node that could take the copy.
+- The oracle skipped the trust of a transaction without keys during its `Prepare`. It now fails a `Prepare` that succeeds after an `Attach`.
+- The owner's hostile test prepared half as often. Its share is back.
+- The assertion that `give-up` refuses a coordinator had gone, and is back.
+
+## Looser, and still so
+
+| test | what it now allows |
+| --- | --- |
+| a short transaction's allocations in the holder | two, where it allowed none. They are the fix's copies |
+| `TestAMoveFromADeadCoordinatorFinishesAfterAFullStop` | the dead node is started again |
+| two planted bugs of the membership simulator | only tests that spell out the rule catch them |
+| the simulator's bounds, in the one seed of eight that changes limits | the highest limits so far, so an owner that ignored a change would pass |
+
+## Not yet checked by another
+
+- The second fixes of prepared transactions (0aa524dd), of old folders (26c439c0), and of `--max-queue` and TypeScript (b8e01445).
+- The last fixes of standbys and of the ledger's commit, from 3d7a52d1 on.
+- `TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop` and `TestMovingEveryCoordinatorAbortsNobody`, which now run `give-up` first.
