@@ -12,7 +12,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [An only coordinator that returns empty waits, though the other keepers have kept running](an-emptied-coordinator-waits-though-other-keepers-run.md) |
-|  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |
 |  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
 |  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
@@ -43,7 +42,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A transaction's own read refuses its increment](a-transactions-own-read-refuses-its-increment.md) |
 |  | [A pedantic registry refuses a node's metrics](a-pedantic-registry-refuses-a-nodes-metrics.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
-|  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
@@ -110,6 +108,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Two ranges over 100,000 keys stopped their node for seconds](two-ranges-stopped-a-node.md) |
+|  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |
+|  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [The tests' etcd panicked as it stopped](the-tests-etcd-panicked-as-it-stopped.md) |
 |  | [A candidate that had dropped its copy was named as the standby](a-candidate-without-its-copy-was-named.md) |
 |  | [The ledger believed an error that came after its commit](the-ledger-believed-an-error-after-its-commit.md) |

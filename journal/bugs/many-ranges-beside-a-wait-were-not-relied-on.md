@@ -1,6 +1,6 @@
 # Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run review of the code.
 
@@ -16,4 +16,6 @@ The owner looked at only the latest 256 ranges, and always the same ones. Nothin
 
 **Test.** `TestRangesAbsorbKeysBesideAWaitHoweverManyTheyAre` in `lab/sim/world`.
 
-**Still open.** A call whose spans would not fit its requests gets a false `ErrLimit`, as `TestRangesAbsorbKeysThoughAWaitComesBeforeEach` shows. That takes dozens of open calls, each followed by a range that the call needs.
+**A second fix.** A call whose spans would not fit its requests still got a false `ErrLimit`. That took dozens of open calls, each followed by a range that the call needed.
+The cause was that the owner forgot the spans with each request, though a call that has returned stays so. Its records now remember that. A request brings only the spans that the latest refusal asked for, 16 at most, and the client's test of its length has gone.
+Such a call takes a round trip for each 16 waits, once, and again after a move. `TestRangesAbsorbKeysThoughAWaitComesBeforeEach` shows it.

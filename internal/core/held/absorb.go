@@ -1,10 +1,71 @@
 package held
 
-import "rowlock/internal/core/keyspace"
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
 
 // A request leaves the rest of absorbing to later ones after so many looks. That takes thousands of overlapping ranges,
-// or far more keys than the default budget, in calls that return together.
-const absorbedAtOnce, mostLooks = 32, 1 << 18
+// or over three times the keys of the default budget. A look at a record counts as one.
+const absorbedAtOnce, mostLooks, looksPerKey, copiesPerLook = 32, 1 << 18, 8, 4
+
+// OutOfLooks reports whether the latest Prepare may have left something to absorb.
+func (s *Store) OutOfLooks() bool { return s.looks >= s.sizes.looks }
+
+// absorbCalls advances next towards end, for as far as a request's looks go.
+func (s *Store) absorbCalls(h *Holding, form Form, next *uint64, end uint64) (changed bool) {
+	for *next < end && !s.OutOfLooks() {
+		first, last := *next, end-1
+		from, to := h.calls(first, last)
+		var slice []keyspace.Key
+		for i, r := range h.records[from:to] {
+			if r.form == Explicit || i == absorbedAtOnce {
+				last, slice = r.call, s.firstSlice(r)
+				break
+			}
+		}
+		if slice != nil {
+			changed = s.make(h, Change{op: opAbsorb, form: Explicit, first: last, last: last, keys: slice}, 0) || changed
+			s.looks = s.sizes.looks
+			break
+		}
+		changed = s.make(h, Change{op: opAbsorb, form: form, first: first, last: last}, 0) || changed
+		if *next = last + 1; form == Explicit {
+			changed = h.noteReturned(first, last) || changed
+		}
+	}
+	return changed
+}
+
+// firstSlice returns nil unless r is a range that has more to absorb than one request has looks for.
+// It then returns some of the calls that have that, as the keys of an opAbsorb.
+func (s *Store) firstSlice(r *record) (calls []keyspace.Key) {
+	h, looks := r.holding, 0
+	if r.form != Explicit || looksPerKey*sum(&h.tally.recorded) <= s.sizes.looks {
+		return nil
+	}
+	note := func(o *record) bool {
+		if _, found := o.keys.firstIn(r.span); !found || o.call < r.savepoint {
+			return true
+		}
+		if looks >= s.sizes.looks || len(calls) == maxRecordKeys {
+			return false
+		}
+		from := o.keys.seek(0, r.span.Lo)
+		looks += o.looksToLose(o.keys.seek(from+1, r.span.Hi) - from)
+		calls = append(calls, keyspace.Word(o.call))
+		return true
+	}
+	inside := Claim{Form: Explicit, Range: r.span}
+	if h.trees[run].meet(&inside, covered[r.mode], nil, note) && h.trees[hashed].meet(&inside, covered[r.mode], nil, note) {
+		return nil
+	}
+	keyspace.Sort(calls)
+	return slices.Compact(calls)
+}
+
+func (r *record) looksToLose(keys int) int { return looksPerKey*keys + r.keys.len()/copiesPerLook }
 
 // absorb tidies up after the calls of c, which have succeeded. It reports whether h has lost anything.
 func (s *Store) absorb(h *Holding, c *Change) (changed bool) {
@@ -25,7 +86,7 @@ func (s *Store) absorb(h *Holding, c *Change) (changed bool) {
 		}
 		s.remove(h, doubles)
 	}
-	return s.absorbInto(h, ranges) || changed
+	return s.absorbInto(h, ranges, c.keys) || changed
 }
 
 // redundant returns the keys of r that an earlier call holds too. Whatever takes them from that call takes them from r's.
@@ -51,18 +112,18 @@ type listed struct {
 	serial uint64
 }
 
-// absorbInto lets each of the explicit ranges take in what it can, with its weight.
-func (s *Store) absorbInto(h *Holding, ranges []listed) (changed bool) {
+// absorbInto lets each of the explicit ranges take in what it can, with its weight. With calls, it takes only from those.
+func (s *Store) absorbInto(h *Holding, ranges []listed, calls []keyspace.Key) (changed bool) {
 	for _, l := range ranges {
 		r := l.record
 		if !r.held() || r.serial != l.serial {
 			continue
 		}
 		c, before := absorbingCut(r.mode, r.span, r.savepoint), h.tally.weight()
-		if c.by = r; s.cut(h, &c) {
+		if c.by, c.calls = r, calls; s.cut(h, &c) {
 			gain := before - h.tally.weight()
 			h.tally.absorbed += gain
-			s.replace(r, []keyspace.Key{r.span.Lo, r.span.Hi}, r.absorbed+gain)
+			s.replace(loss{record: r}, r.absorbed+gain)
 			changed = true
 		}
 	}

@@ -31,36 +31,23 @@ const (
 	opCoarsen           // ranges in one mode, which absorb what they can
 	opWeigh             // the coarsened ranges stand for weight from now on
 	opUndo              // the records of the calls go, or only keys of them
-	opAbsorb            // the calls have succeeded, and unless the form is Explicit so have all before them
+	opAbsorb            // the calls have succeeded, and unless the form is Explicit so have all before them; keys are cut.calls
 )
 
 // Prepare must come once before an Ask is first planned. It drops what its call has in the table, lets explicit ranges below the floor
-// absorb what they can, and reports whether h has lost a record in either way.
+// absorb what they can, and reports whether h has lost a record in either way, or can now rely on more of them.
 func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 	if len(h.records) == 0 {
-		h.floor = a.floor()
+		h.floor, s.looks = a.floor(), 0
 		return false
 	}
 	s.Restore(h, a.Call, a.retry().Displaced)
 	changed = s.Undo(h, a.Call, a.Call, nil)
-	s.looks = 0
+	s.looks = 0 // or a call that is repeated would never get to absorb
 	changed = s.absorbCalls(h, Keys, &h.floor, a.floor()) || changed
 	for spans := a.retry().Returned; len(spans) >= 2; spans = spans[2:] {
-		first := max(spans[0], a.floor())
+		first := h.firstUnknown(max(spans[0], a.floor()), spans[1])
 		changed = s.absorbCalls(h, Explicit, &first, spans[1]) || changed
-	}
-	return changed
-}
-
-// absorbCalls advances next towards end, for as far as a request's looks go.
-func (s *Store) absorbCalls(h *Holding, form Form, next *uint64, end uint64) (changed bool) {
-	for *next < end && s.looks < mostLooks {
-		first, last := *next, end-1
-		if from, to := h.calls(first, last); to-from > absorbedAtOnce {
-			last = h.records[from+absorbedAtOnce].call
-		}
-		changed = s.make(h, Change{op: opAbsorb, form: form, first: first, last: last}, 0) || changed
-		*next = last + 1
 	}
 	return changed
 }

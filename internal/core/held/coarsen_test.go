@@ -119,3 +119,16 @@ func TestKeepingGapsLeavesTheWidestOpenAmongTextKeysOfSeveralPrefixes(t *testing
 		must(t, !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return !h.Holds(k) }), "a key is lost")
 	}
 }
+
+func TestAReplacementOfVeryManyKeysKeepsTheWideGapsBesideLoneOnes(t *testing.T) {
+	const block, apart = 70_000, 1_000_000_000
+	for _, lone := range []int{2, 3, 10, 400} {
+		r := newRig(plenty, Limits{Budget: block, KeepGaps: true})
+		b := r.Begin()
+		r.lockInCalls(t, b, exclusive, keysFrom(0, block, 2))
+		expect(t, r.lock(b, exclusive, keysFrom(apart, lone, apart)...), Fits)
+		for _, k := range keysFrom(apart/2, lone, apart) {
+			must(t, !b.Holding(testTable).Holds(k), "beside %d lone keys, the gap around %v is closed", lone, k)
+		}
+	}
+}

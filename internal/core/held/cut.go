@@ -12,10 +12,11 @@ type cut struct {
 	first, last uint64
 	keys        []keyspace.Key
 	cover       cover
-	coarsens    bool    // only then does it take coarsened ranges
-	whole       modeSet // a coarsening takes all in these, which needs no look at each record
-	by          *record // the explicit range that absorbs, which does not take itself
-	final       bool    // it is being carried out, and not just planned
+	coarsens    bool           // only then does it take coarsened ranges
+	whole       modeSet        // a coarsening takes all in these, which needs no look at each record
+	by          *record        // the explicit range that absorbs, which does not take itself
+	calls       []keyspace.Key // unless empty, that takes only the keys of these calls, whose numbers they are
+	final       bool           // it is being carried out, and not just planned
 }
 
 func coarseningCut(h *Holding, c cover) cut {
@@ -41,6 +42,8 @@ func (c *cut) takes(r *record, span keyspace.Range) bool {
 	switch {
 	case r.call < c.first || r.call > c.last || r == c.by || r.form == Coarsened && !c.coarsens:
 		return false
+	case len(c.calls) > 0 && !c.names(r.call):
+		return false
 	case len(c.cover) > 0:
 		return c.cover.absorbs(r.mode, span)
 	case len(c.keys) > 0:
@@ -48,6 +51,11 @@ func (c *cut) takes(r *record, span keyspace.Range) bool {
 		return r.form == Keys && span.Lo == span.Hi && from < to
 	}
 	return true
+}
+
+func (c *cut) names(call uint64) bool {
+	_, found := slices.BinarySearchFunc(c.calls, keyspace.Word(call), keyspace.Key.Compare)
+	return found
 }
 
 // takesAll reports whether c is sure to leave nothing of h.
@@ -148,6 +156,17 @@ func (c *cut) candidates(h *Holding, visit func(*record)) {
 		return
 	}
 	all, modes := Claim{Form: Coarsened, Range: c.cover.bounds()}, c.cover.modes()&^c.whole
+	if len(c.calls) > 0 {
+		for _, call := range c.calls {
+			from, to := h.calls(head(call), head(call))
+			for _, r := range h.records[from:to] {
+				if r.form == Keys && r.call >= c.first && modes.has(r.mode.Index()) && r.span.Overlaps(all.Range) {
+					visit(r)
+				}
+			}
+		}
+		return
+	}
 	for place := range h.trees {
 		h.trees[place].meet(&all, modes, nil, func(r *record) bool {
 			h.store.looks++
@@ -167,6 +186,9 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 		return any
 	}
 	losses := c.losses(h)
+	for _, l := range losses {
+		s.looks += l.record.looksToLose(l.record.keys.len() - len(l.rest))
+	}
 	c.final = true
 	if h.tally = s.tallyAfter(h, c, losses); c.coarsens {
 		h.gainsFrom = h.changes
@@ -185,7 +207,7 @@ func (s *Store) remove(h *Holding, losses []loss) {
 	for _, l := range losses {
 		r := l.record
 		if len(l.rest) > 0 {
-			s.replace(r, l.rest, 0)
+			s.replace(l, 0)
 			continue
 		}
 		h.kill(r)

@@ -37,7 +37,7 @@ func (s *Store) fitsByDisplacing(h *Holding, a *Ask, p *Plan, limits Limits) boo
 	}
 	for i := range changes {
 		p.Displaced = append(p.Displaced, changes[i].Append(nil))
-		if !a.hasReturned(changes[i].first) { // its undo would miss them
+		if at, _ := h.calls(changes[i].first, changes[i].first); !h.records[at].hasReturned(a) { // its undo would miss them
 			p.Pending = append(p.Pending, changes[i].first)
 		}
 	}
@@ -141,5 +141,10 @@ func (s *Store) Restore(h *Holding, call uint64, d Displaced) {
 	}
 	for i := 0; entries <= 2 && i < len(changes); i++ {
 		s.make(h, changes[i], r.since)
+		// A range that has returned meanwhile has yet to absorb them.
+		h.trees[ranged].meet(&Claim{Form: Explicit, Range: boundsOf(changes[i].keys)}, covering[changes[i].mode], nil, func(o *record) bool {
+			o.returned = false
+			return true
+		})
 	}
 }

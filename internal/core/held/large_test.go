@@ -76,3 +76,38 @@ func TestLargeReplacementThatKeepsGapsDoesNotGrowWithTheBudget(t *testing.T) {
 		must(t, large < 2*small, "five times the keys take %d units of work, against %d", large, small)
 	})
 }
+
+func TestLargeRangesAbsorbInStepsThatDoNotGrowWithTheKeys(t *testing.T) {
+	metered(t, func() {
+		longestStep := func(n int) (most int) {
+			r, keys := newRig(plenty, Limits{Budget: mostEntries}), scatteredAccounts(n)
+			b := r.Begin()
+			r.lockInCalls(t, b, shared, keys)
+			r.lockInCalls(t, b, exclusive, keys)
+			step := func(call func() Status) { most = max(most, meter.Count(func() { expect(t, call(), Fits) })) }
+			for _, span := range []keyspace.Range{{Lo: account(0), Hi: account(n - 1)}, {Lo: account(2 * n), Hi: account(4 * n)}} {
+				step(func() Status { return r.claim(b, testTable, Claim{Form: Explicit, Mode: exclusive, Range: span}) })
+			}
+			for range 100 {
+				step(func() Status { return r.lock(b, exclusive, account(0)) })
+			}
+			must(t, b.entries == n/4+4 && b.Weight() == int64(n+4), "%d entries are left, and weigh %d", b.entries, b.Weight())
+			return most
+		}
+		small, large := longestStep(40_000), longestStep(160_000)
+		must(t, large < 2*small, "four times the keys take a step of %d units of work, against %d", large, small)
+	})
+}
+
+// TestTheGrantOfAHugeCallIsAShortStep, in package sim, runs this.
+func TestTheLastFrameOfAHugeCallLooksAtFewKeys(t *testing.T) {
+	metered(t, func() {
+		r := newRig(plenty, Limits{Budget: mostEntries})
+		h, _ := r.begin(r.Begin(), testTable)
+		for frame := range slices.Chunk(keysFrom(0, 1_000_000, 1), 2000) {
+			r.Stage(h, &r.ask, exclusive, frame)
+		}
+		work := meter.Count(func() { expect(t, r.finish(h), Fits) })
+		must(t, work <= meter.Bound, "the grant does %d units of work", work)
+	})
+}

@@ -109,6 +109,7 @@ func TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned(t *testing.T) {
 	r.ask.Claims, r.ask.Retry = []Claim{over}, &Retry{Displaced: r.plan.Displaced}
 	expect(t, r.finish(h), OverLimit)
 	r.ask.Claims, r.ask.Retry.Returned = []Claim{over}, []uint64{r.plan.Pending[0], r.plan.Pending[0] + 1}
+	r.Prepare(h, &r.ask)
 	expect(t, r.finish(h), Fits)
 	r.Restore(h, ranging, r.ask.Retry.Displaced)
 	r.Undo(h, ranging, ranging, nil)

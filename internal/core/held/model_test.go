@@ -93,7 +93,7 @@ func (m *model) newStore() *Store {
 		Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return m.limits },
 		Seed: rapid.Uint64().Draw(m.t, "seed"), Slice: pick(m, 1, 20, 0),
 	})
-	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100)}
+	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), looks: pick(m, mostLooks, 1, 40)}
 	return s
 }
 
@@ -172,6 +172,9 @@ func (m *model) lock(*rapid.T) {
 	m.t.Logf("%p %v %+v %v", x, table, c.ask, c.asked)
 	n := x.naive[table].clone()
 	got, want := m.store.Prepare(h, &c.ask), n.prepare(&c.ask)
+	for m.store.OutOfLooks() {
+		got = m.store.Prepare(h, &c.ask) || got
+	}
 	x.naive[table] = n
 	must(m.t, got == want, "Prepare says %v: %v is not %v", got, describe(h), n)
 	if c.staged = claims[0].Form == Keys && pick(m, false, true); !c.staged {

@@ -2,6 +2,7 @@ package held
 
 import (
 	"slices"
+	"sort"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -74,10 +75,12 @@ func (o *outline) close(h *Holding) []keyspace.Range {
 		return o.spans
 	}
 	sample := o.sample()
-	gaps := openGaps(h, o.mode, sample, o.most-1)
 	if max(len(o.spans), o.keys) < mostSorted { // the sample is all
 		o.spans, o.lists = sample, nil
+	} else {
+		sample = o.fillIn(sample)
 	}
+	gaps := openGaps(h, o.mode, sample, o.most-1)
 	for {
 		ranges, reached := o.cutAt(slices.SortedFunc(slices.Values(gaps), keyspace.Key.Compare))
 		if reached == len(o.lists) {
@@ -103,6 +106,50 @@ func (o *outline) sample() []keyspace.Range {
 		at -= keys.len()
 	}
 	return joined(spans)
+}
+
+// fillIn adds to a sample all that it has missed in its widest gaps. A lone key there makes two gaps of one, and both may be wide.
+func (o *outline) fillIn(sample []keyspace.Range) []keyspace.Range {
+	var r ruler
+	for widest := r.widest(sample, o.most-1); len(widest) > 0; widest = widest[:len(widest)/4] {
+		var gaps []keyspace.Range
+		for _, g := range widest {
+			gaps = append(gaps, keyspace.Range{Lo: sample[g.after].Hi, Hi: sample[g.after+1].Lo})
+		}
+		slices.SortFunc(gaps, byLo)
+		if missed, all := o.inside(gaps); all {
+			return joined(append(sample, missed...))
+		}
+	}
+	return sample
+}
+
+// inside returns the keys and ranges of o that begin in some ascending gaps, unless that is too much to find or to sort.
+func (o *outline) inside(gaps []keyspace.Range) (found []keyspace.Range, all bool) {
+	gapFor := func(k keyspace.Key) int {
+		return sort.Search(len(gaps), func(i int) bool { return k.Less(gaps[i].Hi) })
+	}
+	for _, r := range o.spans {
+		if i := gapFor(r.Lo); i < len(gaps) && gaps[i].Lo.Less(r.Lo) {
+			found = append(found, r)
+		}
+	}
+	left := mostCuts + 2*len(o.lists)
+	for _, keys := range o.lists {
+		for at := 0; at < keys.len(); left-- {
+			switch k, i := keys.at(at), gapFor(keys.at(at)); {
+			case left < 0 || len(found) > mostSorted:
+				return nil, false
+			case i == len(gaps):
+				at = keys.len()
+			case gaps[i].Lo.Less(k):
+				found, at = append(found, only(k)), at+1
+			default:
+				at = keys.seek(at+1, gaps[i].Lo)
+			}
+		}
+	}
+	return found, true
 }
 
 // cutAt returns the fewest and smallest ranges that cover o, and leave open the gap around each of the ascending keys that lies in one.

@@ -60,6 +60,8 @@ type page[T any] struct {
 
 func (d *directory[T]) at(id uint32) *T { return d.pages[(id-1)/pageSize].items[(id-1)%pageSize] }
 
+func (d *directory[T]) set(id uint32, v *T) { d.pages[(id-1)/pageSize].items[(id-1)%pageSize] = v }
+
 func (d *directory[T]) add(v *T) (id uint32) {
 	if len(d.open) == 0 {
 		d.open, d.pages = append(d.open, uint32(len(d.pages))), append(d.pages, nil)

@@ -20,6 +20,8 @@ type record struct {
 	place   place
 	piled   bool // it is a run only until Work has hashed it
 
+	returned bool // its call is known to have, though the floor has yet to pass it: see pending.go
+
 	form      Form
 	mode      keyspace.Mode
 	bytes     int32
@@ -101,13 +103,29 @@ func (s *Store) choosePlace(r *record) {
 	}
 }
 
-func (s *Store) index(r *record) {
+func (r *record) enterTrees() {
 	h, t, m := r.holding, r.table, r.mode.Index()
 	h.trees[r.place][m] = h.trees[r.place][m].insert(&r.own, r)
 	if r.place != hashed {
 		t.trees[r.place][m] = t.trees[r.place][m].insert(new(node), r)
+	}
+}
+
+func (r *record) leaveTrees() {
+	h, t, m := r.holding, r.table, r.mode.Index()
+	if r.current() {
+		h.trees[r.place][m] = h.trees[r.place][m].remove(r)
+	}
+	if r.place != hashed {
+		t.trees[r.place][m] = t.trees[r.place][m].remove(r)
+	}
+}
+
+func (s *Store) index(r *record) {
+	if r.enterTrees(); r.place != hashed {
 		return
 	}
+	h, t, m := r.holding, r.table, r.mode.Index()
 	s.points.add(r)
 	t.hashed[m]++
 	if h.log == 0 {
@@ -119,17 +137,13 @@ func (s *Store) index(r *record) {
 }
 
 func (s *Store) unindex(r *record) {
-	h, t, m := r.holding, r.table, r.mode.Index()
-	if r.current() {
-		h.trees[r.place][m] = h.trees[r.place][m].remove(r)
-	}
+	r.leaveTrees()
 	if s.allowance -= recordWork; r.place != hashed {
-		t.trees[r.place][m] = t.trees[r.place][m].remove(r)
 		return
 	}
 	moved := s.points.cells.moved
 	s.points.remove(r)
-	t.hashed[m]--
+	r.table.hashed[r.mode.Index()]--
 	s.allowance -= r.keys.len() + s.points.cells.moved - moved
 }
 
@@ -216,14 +230,27 @@ func (h *Holding) position(r *record) int {
 	return from + slices.Index(h.records[from:to], r)
 }
 
-// replace puts a record with other keys, or another weight, in the place of r.
-func (s *Store) replace(r *record, keys []keyspace.Key, absorbed int64) {
-	h, at, old := r.holding, r.holding.position(r), *r
-	c := Change{form: r.form, mode: r.mode, first: r.call, savepoint: r.savepoint, weight: absorbed, keys: keys}
-	h.kill(r)
-	s.Refund(s.free(r))
-	fresh := s.newRecord(h, &c, old.since)
-	h.records[at], fresh.doubled, fresh.gain, fresh.added = fresh, old.doubled, old.gain, old.added
+// replace puts a record with fewer keys, or a range with another weight, in the place of the one that l is of.
+// That takes over its id and its kind of index. So the keys that stay are not hashed again, and never pile up as runs.
+func (s *Store) replace(l loss, absorbed int64) {
+	r, h := l.record, l.record.holding
+	r.leaveTrees()
+	fresh := new(*r)
+	r.dead, r.own, fresh.absorbed = true, node{}, absorbed
+	if r.form == Keys {
+		fresh.span, fresh.keys = boundsOf(l.rest), keyList{}
+		fresh.keys.set(l.rest)
+	}
+	for i := 0; r.place == hashed && i < len(l.gone); i++ {
+		s.points.removeHash(r, r.table.hash(l.gone[i]))
+	}
+	if r.piled {
+		s.unhashed = append(s.unhashed, fresh)
+	}
+	h.records[h.position(r)], fresh.bytes = fresh, int32(fresh.cost())
+	s.points.records.set(r.id, fresh)
+	fresh.enterTrees()
+	s.Refund(int64(r.bytes - fresh.bytes))
 }
 
 func (h *Holding) kill(r *record) {

@@ -86,6 +86,7 @@ type sizes struct {
 	run    int // the fewest keys that are kept as a run
 	record int // the most keys in a record
 	staged int // the keys in a staged claim after which another begins
+	looks  int // that one request has, in order to absorb
 }
 
 // NewStore returns an empty store.
@@ -95,7 +96,7 @@ func NewStore(config Config) *Store {
 		config: config,
 		tables: map[keyspace.Table]*Table{},
 		points: points{cells: newHashTable()},
-		sizes:  sizes{run: 64, record: maxRecordKeys, staged: 1 << 15},
+		sizes:  sizes{run: 64, record: maxRecordKeys, staged: 1 << 15, looks: mostLooks},
 	}
 }
 

@@ -14,9 +14,6 @@ func (h *Holder) clearWay(c *Call, p *part, reply *wire.Reply) {
 		c.displaced = append(c.displaced, bytes.Clone(b))
 	}
 	var returned []uint64
-	for span := range slices.Chunk(c.returned, 2) {
-		returned = append(returned, span[0])
-	}
 	for _, number := range reply.Pending {
 		switch o := c.txn.openCall(number); {
 		case o == nil:
@@ -25,20 +22,12 @@ func (h *Holder) clearWay(c *Call, p *part, reply *wire.Reply) {
 			h.giveBackIn(o, p.branch)
 		}
 	}
-	if c.returned = c.txn.returnedAround(returned); !c.fitsItsRequests() {
-		h.turnDown(c, refusal(p.ask.table, reply))
-	}
+	spans := c.txn.returnedAround(returned)
+	c.returned = spans[max(len(spans)-2*mostSpans, 0):]
 }
 
-// fitsItsRequests is false if a LOCK of c would be too long. A node closes the connection for that, and it would be repeated on the next.
-func (c *Call) fitsItsRequests() bool {
-	const otherFields = wire.MaxLabel + 384
-	room := wire.MaxRequest - otherFields - (&wire.Request{Displaced: c.displaced, Returned: c.returned}).SizeVT()
-	if c.op == pickOp { // its later rounds are not packed yet
-		return room >= wire.MaxKeyBytes
-	}
-	return !slices.ContainsFunc(c.frames, func(f frame) bool { return len(f.packed) > room })
-}
+// mostSpans fit a request beside a full frame of keys. The owner remembers them, and its next refusal names the rest.
+const mostSpans = 16
 
 // returnedAround widens calls that have returned to the spans between the open ones, in the form of wire.Request.
 func (t *Txn) returnedAround(calls []uint64) (spans []uint64) {

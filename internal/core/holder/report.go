@@ -48,9 +48,12 @@ func describePeek(m *wire.Request, t *Txn, table keyspace.Table, mode keyspace.M
 }
 
 func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) {
-	if c.reports--; reply.Status == wire.Status_OK {
+	switch c.reports--; {
+	case reply.Status == wire.Status_OK:
 		h.takeReport(c, a, br, reply)
-	} else {
+	case len(reply.Pending) > 0:
+		h.askForReport(c, a, br)
+	default:
 		h.fail(c, refusal(a.table, reply))
 	}
 }

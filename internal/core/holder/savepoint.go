@@ -18,7 +18,7 @@ func (h *Holder) startRollback(c *Call) {
 	for _, later := range t.locking.snapshot() {
 		if later.first >= c.savepoint {
 			h.fail(later, errRolledBack)
-		} else if n := len(later.returned); later.displaced != nil && n > 0 && later.returned[n-1] > c.savepoint {
+		} else if later.displaced != nil {
 			h.giveBack(later, &later.parts[0]) // which puts back what it has displaced. It asks again at the answer
 			later.queuing = queuing{}
 		}

@@ -184,11 +184,26 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 	if b.waits > 0 {
 		s.noteArrival(w)
 	}
-	if s.store.Prepare(h.held, &w.ask) {
+	changed := s.store.Prepare(h.held, &w.ask)
+	unfinished := changed && s.store.OutOfLooks()
+	if changed {
 		s.noteAbsorbed(h)
 	}
-	res.Holding, res.Entries = h.held, h.held.Retained()
+	if res.Holding, res.Entries = h.held, h.held.Retained(); unfinished && r.makesGrant() {
+		res.refuse(held.OverLimit, 0)
+		res.Pending = held.StillAbsorbing()
+		s.recycle(w)
+		return nil
+	}
 	return w
+}
+
+// makesGrant reports whether a caller is shown the answer to r, which must therefore follow all that there is to absorb.
+func (r *Request) makesGrant() bool {
+	if r.Manner == wire.Manner_PEEK {
+		return len(r.Keys) == 0 && r.Room != wire.Room_COUNT
+	}
+	return r.Manner != wire.Manner_SHADOW && r.Manner != wire.Manner_AWAIT
 }
 
 // noteAbsorbed must follow when records of h have been replaced.

@@ -565,6 +565,28 @@ func TestRangesAbsorbKeysBesideAWaitHoweverManyTheyAre(t *testing.T) {
 }
 
 func TestRangesAbsorbKeysThoughAWaitComesBeforeEach(t *testing.T) {
-	suite.KnownIssue(t)
+	t.Parallel()
 	lockInsideRanges(t, 256, 256)
+	lockInsideRanges(t, 600, 600)
+}
+
+// Rule 7.5. That takes the owner several steps.
+func TestTheCallAfterARangeReportsAllAbsorbedHoweverManyKeysThatIs(t *testing.T) {
+	t.Parallel()
+	const n = 150_000
+	for keys := range 2 {
+		d := newBed(1, time.Millisecond)
+		d.setLimits(held.Limits{Budget: n})
+		x := d.begin(d.Clients[0])
+		for from := 0; from < n; from += n / 10 {
+			d.do(x, lockAllOf(sharing(from, n/10)))
+		}
+		d.do(x, func(c *holder.Call) error {
+			return c.SetRange(64, 3, keyspace.Shared, keyspace.Int(0), keyspace.Int(n))
+		})
+		call, outcome := x.launch(lockAllOf(sharing(2*n, keys)))
+		if d.run(time.Second); *outcome != nil || call.Grant(0).Entries != 2+keys {
+			t.Errorf("a call for %d keys reports %d entries: %v", keys, call.Grant(0).Entries, *outcome)
+		}
+	}
 }
