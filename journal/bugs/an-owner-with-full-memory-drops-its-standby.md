@@ -1,6 +1,6 @@
 # An owner whose lock memory is quite full drops its standby
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run reading of the code, for every place where a copy is dropped.
 
@@ -8,6 +8,14 @@ Ids: none (found later). State: open.
 
 **Cause.** What is queued for a standby is charged to lock memory, and the stream fails if that has no room.
 
-**Attempts.** Two ways there are closed: [a long queue](a-long-queue-cost-a-shard-its-silent-standby.md), and [a large call](a-call-that-barely-fitted-cost-the-standby.md). To overdraw the memory would break rule 11.1. What is left to try is that a branch pays for its last entries when it is mirrored.
+**Fix.** A stream that answers wait for no longer fails for memory. Once an entry has found no room, heads and images wait until the copy answers, and so do their branches' replies.
+A head is the branch's present state, so putting it off takes no memory. An undo and a branch's end are queued even so, since they have freed what they name, and their replies are bounded. So is a verdict.
+A candidate likewise fills a slice at a time, or the silent standby's queue would keep its own successor out.
 
-**Test.** `TestAnOwnerWhoseLockMemoryIsFullKeepsItsStandby` in `internal/core/owner`.
+Two other ways there were closed before: [a long queue](a-long-queue-cost-a-shard-its-silent-standby.md), and [a large call](a-call-that-barely-fitted-cost-the-standby.md).
+
+**What failed.** Having each branch pay 320 bytes for its last entries left a bystander too little of its ration, in `TestACallerWithManyClientsLeavesMemoryForOthers`. To keep a failed stream's standby named would have stalled a cluster of two nodes for good.
+
+**Cost.** With full memory, a stream can hold one slice of entries that is not charged, or 128 KiB for a candidate.
+
+**Test.** `TestAnOwnerWhoseLockMemoryIsFullKeepsItsStandby`, `TestWhatWaitsForASilentStandbyTakesNoMemoryThatIsNotThere` and `TestAnOwnerWhoseLockMemoryIsFullReplacesASilentStandby` in `internal/core/owner`.

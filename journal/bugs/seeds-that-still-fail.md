@@ -78,7 +78,7 @@ Of 80,000 seeds from 410,000,000, eight failed. The simulator had gained changes
 | 410026183, 410026975, 410047455 | [A `LockAll` is over the limit and keeps its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md). All three change limits during the run. |
 | 410079582 | A late cycle through a wait that no owner has, as above. |
 | 410024823 | A call rightly gets `ErrInvalid` after a withdrawn `Prepare`. An `Attach` had succeeded meanwhile, and the oracle seems to take the transaction for prepared. |
-| 410026204 | With 16 KiB of lock memory and no standby, calls still wait 30 s after the faults. Not traced. |
+| 410026204 | The same cause as 410032786, by its trace: the owner missed the record that dropped its candidate, and named it on an earlier answer. That node then ignored the stream. |
 | 410048661 | An `Attach` overtakes a `Prepare`, and a promotion then loses one shard's PREPARE. Calls wait for that branch for good. It seems that the earlier client's `Release` had ended at TAKEN. Not traced further. |
 
 Seed 3506 failed at ad56b3e1 with [a silent standby beside prepared locks](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md).

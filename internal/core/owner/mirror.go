@@ -16,7 +16,7 @@ import (
 //  2. Replies about it leave in order, once every stream that the record names, or may yet name, has the changes that came before them.
 //     Only VICTIM and MIRRORED leave at once.
 //  3. Before it ends, or as it becomes a victim, it stops being mirrored, which is such a change. Its keys are freed only after that.
-//  4. A branch does not wait for a stream that it has not entered, and enters none that has failed.
+//  4. A branch enters no stream that has failed, and does not wait for one that it will not enter.
 //
 // So a copy that is promoted has every answered change of its branches, and no branch whose keys were freed. It may have a key that
 // was being given back, but that request is unanswered, and comes again. A branch that it lacks is reported lost, and so aborted.
@@ -58,9 +58,11 @@ func (s *shard) markMirrored(b *branch) {
 	b.changes++
 	b.marked = b.changes
 	for _, st := range s.streams {
-		if m := st.members[b]; m != nil {
+		switch m := st.members[b]; {
+		case st.putOff(b):
+		case m != nil:
 			s.enqueue(st, m, s.headOf(b, m))
-		} else if st.failure == "" {
+		case st.failure == "":
 			s.enter(st, b)
 		}
 	}
@@ -94,11 +96,13 @@ func (s *shard) unmirror(b *branch) bool {
 // streamHead is for a branch that is not mirrored. A copy that is still getting its image has never been told otherwise.
 func (s *shard) streamHead(b *branch) {
 	for _, st := range s.streams {
-		if m := st.members[b]; m != nil {
+		if m := st.members[b]; m != nil && !st.putOff(b) {
 			if s.enqueue(st, m, s.headOf(b, m)); m.image != nil && m.acked < b.changes {
 				m.acked = b.changes
 				s.reviewDebts()
 			}
+		} else if len(b.debts) > 0 { // it may have been waiting to enter
+			s.payLater(b)
 		}
 	}
 }
@@ -125,8 +129,7 @@ func (s *shard) streamEnd(b *branch) {
 	for _, st := range s.streams {
 		if m := st.members[b]; m != nil {
 			for _, it := range m.behind {
-				st.charged -= it.bytes
-				s.o.config.Memory.Free(it.bytes)
+				s.refund(st, it.bytes)
 			}
 			e := entryOf(b.id)
 			e.End, m.image, m.behind = true, nil, nil
@@ -139,7 +142,8 @@ func (s *shard) streamEnd(b *branch) {
 // isCopied reports whether every copy that could be promoted with b has so many of its changes.
 func (s *shard) isCopied(b *branch, changes uint64) bool {
 	for _, st := range s.streams {
-		if m := st.members[b]; m != nil && st.heed != ignored && m.acked < changes {
+		m := st.members[b]
+		if isToEnter := m == nil && b.mirrored && st.failure == ""; st.heed != ignored && (isToEnter || m != nil && m.acked < changes) {
 			return false
 		}
 	}

@@ -198,8 +198,8 @@ func (s *shard) advance(st *stream, position uint64) {
 				it.of.acked, members = it.changes, append(members, it.of)
 			}
 		}
-		s.o.config.Memory.Free(bytes)
-		st.batches, st.bytes, st.charged, st.acked = fifo.Delete(st.batches, 0), st.bytes-bytes, st.charged-bytes, st.acked+uint64(len(items))
+		s.refund(st, bytes)
+		st.batches, st.bytes, st.acked = fifo.Delete(st.batches, 0), st.bytes-bytes, st.acked+uint64(len(items))
 	}
 	s.expectAnswer(st)
 	if st.phase == full && st.acked >= st.goal && st.position > st.fullAt && (st.heard == nil || len(st.batches) == 0 && !st.owesBatch) {

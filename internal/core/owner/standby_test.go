@@ -236,13 +236,63 @@ func TestACallIsRefusedIfItsCopyWouldNotFitInLockMemory(t *testing.T) {
 }
 
 func TestAnOwnerWhoseLockMemoryIsFullKeepsItsStandby(t *testing.T) {
-	suite.KnownIssue(t)
 	s, a, _ := newPair(t)
 	p, memory := a.connect(1), a.config.Memory
 	s.ok(p, durable(lockOf(1, 1, 1)))
 	memory.Reserve(memory.Limit() - memory.Used())
 	s.ok(p, releaseOf(1))
 	s.wantStandby("B")
+}
+
+func TestWhatWaitsForASilentStandbyTakesNoMemoryThatIsNotThere(t *testing.T) {
+	const each = 200
+	s, a, b := newPair(t)
+	p, memory := a.connect(1), a.config.Memory
+	var all, ended, calls []uint64
+	for txn := uint64(1); txn <= each; txn++ {
+		s.ok(p, durable(lockOf(txn, 1, int64(txn))))
+		s.ok(p, lockOf(each+txn, 1, int64(each+txn)))
+		s.ok(p, lockOf(2*each+txn, 1, int64(2*each+txn)))
+	}
+	a.deaf = true
+	memory.Reserve(memory.Limit() - memory.Used())
+	for txn := uint64(1); txn <= each; txn++ {
+		calls = append(calls, p.send(releaseOf(txn)))
+		p.send(&wire.Request{Op: wire.Op_MIRROR, Txn: each + txn})
+		p.send(&wire.Request{Op: wire.Op_MIRROR, Txn: 2*each + txn})
+		calls = append(calls, p.send(&wire.Request{Op: wire.Op_UNDO, Txn: each + txn, Call: 2, LastCall: 2}))
+		p.send(&wire.Request{Op: wire.Op_UNDO, Txn: 2*each + txn, Call: 2, LastCall: 2})
+		s.ok(p, releaseOf(2*each+txn)) // the standby has never heard of it
+		all, ended = append(all, txn, each+txn, 2*each+txn), append(ended, txn, 2*each+txn)
+	}
+	if st := a.shards[0].streamTo("B"); st == nil || st.unpaid > 2*entryBytes {
+		t.Fatalf("the stream is %+v", st)
+	}
+	for _, call := range calls {
+		p.wantGranted(call, false)
+	}
+	a.deaf = false
+	s.pass(2*probeEvery, p)
+	for _, call := range calls {
+		p.wantGranted(call, true)
+	}
+	s.wantStandby("B")
+	s.failover()
+	b.wantLost(1, all, ended...)
+}
+
+func TestAnOwnerWhoseLockMemoryIsFullReplacesASilentStandby(t *testing.T) {
+	s := newSite(t, Config{}, Config{}, Config{})
+	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.name(b)
+	p, memory := withBudget(a.rig, 1<<20).connect(1), a.config.Memory
+	s.lockMany(p, 1, 20)
+	s.ok(p, prepareOf(p, 1))
+	b.stopped = true
+	memory.Reserve(memory.Limit() - memory.Used())
+	s.name(c)
+	s.failover()
+	c.wantLost(1, []uint64{1})
 }
 
 func TestAStandbyThatHasLongBeenSilentStaysForMostOfAVictimsGrace(t *testing.T) {

@@ -180,7 +180,7 @@ func (s *shard) endStreams(ends func(*stream) bool) {
 		if !ends(st) {
 			return false
 		}
-		s.o.config.Memory.Free(st.charged)
+		s.refund(st, st.charged)
 		s.reviewDebts()
 		return true
 	})

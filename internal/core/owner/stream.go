@@ -19,7 +19,8 @@ import (
 //  5. That pass comes once the shard is frozen. It takes in the remaining branches, and how long each client had been silent.
 //     It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
 //  6. What is queued or unanswered is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
-//     The standby's may fill that memory instead, since it has the only other copy. Calls are then refused.
+//     One that answers wait for may fill that memory instead, since it may have the only other copy. Calls are then refused,
+//     and heads and images wait for a later pass. What has freed keys is queued even so, in place of what it has freed.
 type stream struct {
 	to      string
 	number  uint64
@@ -36,6 +37,7 @@ type stream struct {
 	goal    uint64 // how many of those it had when it was full
 	verdict uint64 // and with the latest verdict on a mirrored branch
 	charged int64
+	unpaid  int64 // of that, what lock memory had no room for
 
 	left  int                   // the branches that the present pass has yet to visit, from the back of the list
 	heard map[uint64]clock.Time // by client, as far as it has been sent; nil until the last pass
@@ -67,6 +69,7 @@ type member struct {
 	acked  uint64      // the copy has so many of branch.changes
 	image  *held.Image // until it has been read
 	behind []item      // that image
+	stale  bool        // its head has changed, and has yet to be queued
 }
 
 // An item is a queued entry. Once it is acknowledged, the copy has so many changes of a member.
@@ -80,6 +83,8 @@ type item struct {
 const (
 	// mostQueued is a second of the quickest settlement's changes.
 	mostQueued = 64 << 20
+	// mostUnpaid lets a candidate fill, a slice at a time, while a silent standby's queue has all of lock memory.
+	mostUnpaid = 4 * batchBytes
 	// entryBytes is what an entry takes beside its change or its head.
 	entryBytes = 160
 
@@ -113,13 +118,13 @@ func (s *shard) beginPass(st *stream) { st.phase, st.since, st.left = filling, s
 // fail lets go of all that st has queued. Its members stay, since answers may have to wait until the record has dropped it.
 func (s *shard) fail(st *stream, why string) {
 	if st.failure == "" {
-		s.o.config.Memory.Free(st.charged)
+		s.refund(st, st.charged)
 		for _, m := range st.imaging {
 			if m.image != nil { // so the copy will never keep it
 				m.image, m.behind, m.acked = nil, nil, allChanges
 			}
 		}
-		st.failure, st.charged, st.left, st.imaging, st.queue, st.window = why, 0, 0, nil, nil, window{}
+		st.failure, st.left, st.imaging, st.queue, st.window = why, 0, nil, nil, window{}
 		s.stir()
 	}
 }
@@ -148,7 +153,12 @@ func (s *shard) fill(st *stream) {
 	}
 }
 
-func (st *stream) hasToFill() bool { return st.phase == filling || st.left+len(st.imaging) > 0 }
+func (st *stream) hasToFill() bool {
+	return (st.phase == filling || st.left+len(st.imaging) > 0) && !st.isBackedUp()
+}
+
+// isBackedUp reports whether st takes in no more heads or images until its copy has answered.
+func (st *stream) isBackedUp() bool { return st.unpaid > 0 && st.acked < st.queued }
 
 // noteFull is where answers begin to wait for a candidate. So by the time that it has caught up, it has every change that was answered.
 func (s *shard) noteFull(st *stream) {
@@ -160,8 +170,10 @@ func (s *shard) noteFull(st *stream) {
 
 // visit queues what the copy lacks of b, and returns the effort.
 func (s *shard) visit(st *stream, b *branch) (effort int) {
-	if st.members[b] == nil && (st.whole || b.mirrored) {
+	if m := st.members[b]; m == nil && (st.whole || b.mirrored) {
 		effort = s.enter(st, b)
+	} else if m != nil {
+		s.freshen(st, m)
 	}
 	if st.heard == nil {
 		return effort
@@ -216,8 +228,28 @@ func (s *shard) readImage(st *stream, m *member) (effort int) {
 	return effort
 }
 
+// putOff leaves the head of b to a later pass if there is no room for it, and reports whether it has. Answers wait for that pass.
+func (st *stream) putOff(b *branch) bool {
+	if st.heed == ignored || !st.isBackedUp() || b.verdict != nil {
+		return false
+	}
+	if m := st.members[b]; m != nil {
+		m.stale = true
+	}
+	st.left = max(st.left, b.place+1)
+	return true
+}
+
+func (s *shard) freshen(st *stream, m *member) {
+	if m.stale {
+		m.stale = false
+		s.enqueue(st, m, s.headOf(m.branch, m))
+	}
+}
+
 // enqueue is for news of a member.
 func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
+	s.freshen(st, m)
 	it := s.charge(st, e)
 	if m.image != nil {
 		m.behind = append(m.behind, it)
@@ -234,15 +266,21 @@ func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
 	}
 }
 
-// charge fails st if there is no room for e.
+// charge fails st if it is too far behind, and nobody relies on it.
 func (s *shard) charge(st *stream, e *wire.Entry) item {
 	bytes := int64(entryBytes + e.SizeVT())
-	if st.failure != "" || st.heed != named && st.charged+bytes > mostQueued || !s.o.config.Memory.Reserve(bytes) {
+	if st.failure != "" || st.heed == ignored && (st.charged+bytes > mostQueued || st.unpaid > mostUnpaid) {
 		s.fail(st, tooFarBehind)
-	} else {
-		st.charged += bytes
+	} else if st.charged += bytes; !s.o.config.Memory.Reserve(bytes) {
+		st.unpaid += bytes
 	}
 	return item{entry: e, bytes: bytes}
+}
+
+func (s *shard) refund(st *stream, bytes int64) {
+	unpaid := min(st.unpaid, bytes)
+	st.charged, st.unpaid = st.charged-bytes, st.unpaid-unpaid
+	s.o.config.Memory.Free(bytes - unpaid)
 }
 
 func (st *stream) push(items ...item) {
