@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [An only coordinator that returns empty waits, though the other keepers have kept running](an-emptied-coordinator-waits-though-other-keepers-run.md) |
 |  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
 |  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
