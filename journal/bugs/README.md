@@ -21,7 +21,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
 |  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
 |  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
-|  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
@@ -108,6 +107,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
 |  | [An owner whose lock memory is quite full drops its standby](an-owner-with-full-memory-drops-its-standby.md) |
 |  | [Two ranges over 100,000 keys stopped their node for seconds](two-ranges-stopped-a-node.md) |
 |  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |

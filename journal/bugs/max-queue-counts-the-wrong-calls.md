@@ -1,6 +1,6 @@
 # --max-queue counts the wrong calls
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,9 @@ Ids: none (found later). State: open.
 
 **Cause.** Calls outside a gate count as a jam, also if the gate has only run out of permits in a burst. And waits that have yet to be repeated do not count against newcomers.
 
-**Attempts.** The second is the cost of [no longer evicting those waits](max-queue-evicted-waiters-after-a-break.md). None for the first yet.
+**Fix.** Those outside count only while the gate is jammed. A call that is let in is then judged at its key, like an arrival.
+A repeated call takes the place of the last one in a full queue, which fails as it would have without the fault.
 
-**Test.** `TestMaxQueueRefusesNoCallOfABurstForFreeKeys` in `internal/core/locktable`.
+**Cost.** A repeat walks through its queue once, which is no longer than the limit.
+
+**Test.** `TestMaxQueueRefusesNoCallOfABurstForFreeKeys`, `TestMaxQueueHoldsForCallsThatHaveWaitedOutsideInABurst` and `TestMaxQueueCountsLaterCallsOnlyAgainstACallThatIsNoRepeat` in `internal/core/locktable`.

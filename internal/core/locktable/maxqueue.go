@@ -1,59 +1,69 @@
 package locktable
 
-import "rowlock/internal/core/keyspace"
+import (
+	"iter"
 
-// overMaxQueue reports whether an arrival must be refused, because its table has a limit and that many calls wait for the key at
-// which o stops it. If o is none it is stopped by its gate, and those outside count. Refused for another key's queue, a call would be
-// a bystander who pays.
-func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) bool {
-	tb := w.holding.table
+	"rowlock/internal/core/keyspace"
+)
+
+// overMaxQueue reports whether a call that comes to a queue must be refused, because its table has a limit and that many calls wait for
+// the key at which o stops it. If o is none it is stopped by its gate, and in a jam those outside count. Refused for another key's queue,
+// a call would be a bystander who pays.
+func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) (over bool) {
+	tb, g := w.holding.table, w.holding.gate
 	most := s.config.Held.Limits(tb.id).MaxQueue
-	if most == 0 || tb.waiting < most {
-		return false
+	switch {
+	case most == 0 || tb.waiting < most:
+	case o.found():
+		over = !s.findPlace(w, o.at.Lo, most)
+	default:
+		over = g.jammed() && g.keptOut >= most && !w.repeated
 	}
-	waiting := w.holding.gate.keptOut
-	if o.found() {
-		waiting = s.waitingFor(w, o.at.Lo, most)
+	if over {
+		res.Outcome, res.Limit = QueueFull, most
 	}
-	if waiting < most {
-		return false
-	}
-	res.Outcome, res.Limit = QueueFull, most
-	return true
+	return over
 }
 
-// waitingFor counts the calls that wait for k, until it has found so many.
-// Later ones do not count if w is repeated, for they have only come first because of a fault.
-func (s *Shard) waitingFor(w *Wait, k keyspace.Key, enough int) (n int) {
-	tb, counted := w.holding.table, search{roles: wanted}
-	if w.repeated {
-		counted.before = w
+// findPlace reports whether fewer than so many others wait for k.
+// Later calls have come ahead of a repeated one only because of a fault, so it takes the place of the last.
+func (s *Shard) findPlace(w *Wait, k keyspace.Key, most int) bool {
+	last, n := w, 0
+	for v := range s.waitingFor(w.holding.table, k) {
+		if v == w || v.lostPlace {
+			continue
+		}
+		if n++; n >= most && !w.repeated {
+			return false
+		} else if last.olderThan(v) {
+			last = v
+		}
 	}
-	for _, mode := range keyspace.Modes {
-		for standing := range holder + 1 {
-			if q := tb.queues.of[queueID{k, mode, standing}]; q != nil {
-				n += q.tail.countBefore(counted.before)
+	if n >= most && last != w {
+		last.lostPlace = true
+		s.wake(last)
+	}
+	w.lostPlace = false
+	return n < most || last != w
+}
+
+func (s *Shard) waitingFor(tb *table, k keyspace.Key) iter.Seq[*Wait] {
+	return func(yield func(*Wait) bool) {
+		for _, mode := range keyspace.Modes {
+			for standing := range holder + 1 {
+				q := tb.queues.of[queueID{k, mode, standing}]
+				for i := 0; q != nil && i < len(q.tail); i++ {
+					if !yield(q.tail[i]) {
+						return
+					}
+				}
 			}
 		}
+		tb.index.meet(&s.probe.key(k, keyspace.Exclusive)[0], &search{roles: wanted}, func(e *entry, _ keyspace.Range) step {
+			if !yield(e.wait) {
+				return stop
+			}
+			return next
+		})
 	}
-	tb.index.meet(&s.probe.key(k, keyspace.Exclusive)[0], &counted, func(*entry, keyspace.Range) step {
-		if n++; n >= enough {
-			return stop
-		}
-		return next
-	})
-	return n
-}
-
-// countBefore counts all if w is nil.
-func (t turns) countBefore(w *Wait) (n int) {
-	if w == nil {
-		return len(t)
-	}
-	for _, v := range t {
-		if v.olderThan(w) {
-			n++
-		}
-	}
-	return n
 }

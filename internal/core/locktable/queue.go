@@ -41,6 +41,9 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 		}
 		return true
 	}
+	if (w.place == outside || w.lostPlace) && !goesOut && s.overMaxQueue(w, &o, res) {
+		return true
+	}
 	behind, standing := w.behindSerial, w.standing
 	changed, room := s.want(w, &s.plan)
 	switch {

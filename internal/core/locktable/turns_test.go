@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 func waitOf(b *Branch) *Wait { return slices.Collect(b.Waits)[0] }
@@ -220,17 +219,33 @@ func TestMaxQueueCountsLaterCallsOnlyAgainstACallThatIsNoRepeat(t *testing.T) {
 		r.lockAs(QueueFull, repeat)
 		repeat.Repeated = true
 		r.lockAs(Waiting, repeat)
+		if r.sleep(time.Millisecond); r.waiting != most {
+			t.Errorf("%d calls wait under a limit of %d", r.waiting, most)
+		}
 		r.open(QueueFull, ints(0)...)
 	}
 }
 
 func TestMaxQueueRefusesNoCallOfABurstForFreeKeys(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 100, 1<<30, Bounds{})
 	r.limits.MaxQueue = 100
 	for key := range int64(1000) {
 		if r.lock(r.Begin(), exclusive, ints(key)...).Outcome == QueueFull {
 			t.Fatalf("call %d is refused", key)
 		}
+	}
+}
+
+func TestMaxQueueHoldsForCallsThatHaveWaitedOutsideInABurst(t *testing.T) {
+	r := newRig(t, 100, 1<<30, Bounds{})
+	r.limits.MaxQueue = 100
+	for key := range int64(1000) {
+		r.lock(r.Begin(), exclusive, ints(key)...)
+	}
+	for range 1000 {
+		r.lock(r.Begin(), exclusive, ints(0)...)
+	}
+	if r.sleep(5 * time.Second); r.waiting != 100 {
+		t.Errorf("%d calls wait", r.waiting)
 	}
 }

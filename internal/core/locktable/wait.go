@@ -62,6 +62,8 @@ type queued struct {
 	late    bool   // see turns.go
 	moves   uint8  // see freeMoves
 
+	lostPlace bool // see findPlace
+
 	link       link[Wait]
 	followers  line[Wait] // the waits that are parked on it
 	companions line[Wait] // see parkOnHolder
