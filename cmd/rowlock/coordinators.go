@@ -173,7 +173,8 @@ func init() {
 		Short: "Promise that a keeper's data folder is gone for good",
 		Long: `Promise that these keepers, given by name or address, have stopped, and will never start again with their data folders or copies of those.
 A start after a full stop then no longer waits for them, and other nodes take their places. The cluster replaces a silent keeper
-by itself after a minute, unless that is one of only three. "rowlock status" says when this command is needed.
+by itself after a minute, unless that is one of only three, but a full start waits for it until it is back or given up.
+"rowlock status" says when this command is needed.
 A coordinator cannot be given up: replace it with "rowlock move-coordinator" first.`,
 		Args: cobra.MinimumNArgs(1),
 	}

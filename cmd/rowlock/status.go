@@ -68,15 +68,15 @@ func printCoordinators(out io.Writer, s api.Status) {
 	}
 }
 
-// printAwaitedKeepers names the silent ones that the cluster does not just drop after a while.
+// printAwaitedKeepers names the silent ones that have not been given up.
 func printAwaitedKeepers(out io.Writer, s api.Status) {
-	for _, k := range s.Keepers.Nodes {
+	for _, k := range s.Keepers.WithAbsent() {
 		answers := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Addr == k.Addr && n.Stats != nil })
 		switch {
 		case !s.Quorum || answers:
 		case s.Coordinators.Has(k.Addr):
 			fmt.Fprintf(out, "a full start would wait for the keeper %s, which is a coordinator: start it, or replace it with \"rowlock move-coordinator\"\n", k.Name)
-		case len(s.Keepers.Nodes) == 3 && !slices.Contains(s.Keepers.GivenUp, k.Addr):
+		case !slices.Contains(s.Keepers.GivenUp, k.Addr):
 			fmt.Fprintf(out, "a full start would wait for the keeper %s: start it, or if its folder is gone for good, run \"rowlock give-up %[1]s\"\n", k.Name)
 		}
 	}

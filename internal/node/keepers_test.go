@@ -53,6 +53,12 @@ func TestFourOldFoldersWaitForTheKeeperThatHasTheGoodOne(t *testing.T) {
 	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
 	localtest.WantMistake(t, "give-up --addr "+c.addr(0)+" n4", "still answers")
 	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2), c.copyDisk(3)}
+	c.wantCopiesToWait(goBack, "waiting for n4")
+}
+
+// wantCopiesToWait has five nodes save a setting and lose power. The first few return on their copies, before the rest.
+func (c cluster) wantCopiesToWait(goBack []func(), why string) {
+	c.Helper()
 	wantKept := c.makeHistory(3)
 	c.eventually("n4 has saved the setting", func() bool {
 		saved, _ := os.ReadFile(filepath.Join(c.Nodes()[4].Dir, "node.json"))
@@ -62,9 +68,35 @@ func TestFourOldFoldersWaitForTheKeeperThatHasTheGoodOne(t *testing.T) {
 	for _, restore := range goBack {
 		restore()
 	}
-	c.start(0, 1, 2, 3)
-	c.waitsFor(0, "waiting for n4", 0, 1, 2)
-	c.start(4)
+	c.start(everyNode(len(goBack))...)
+	c.waitsFor(0, why, 0, 1, 2)
+	c.start(everyNode(5)[len(goBack):]...)
+	wantKept()
+}
+
+func TestCopiesFromAPlannedStopWaitForTheKeepersThatStoppedFirst(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
+	c.term(4)
+	c.term(3)
+	c.awaitKeepers(0, "n0 n1 n2")
+	if out, _ := exec.Command(localtest.Binary(t), "status", "--addr", c.addr(0)).Output(); !strings.Contains(string(out), `run "rowlock give-up n4"`) {
+		t.Errorf("the status is %s", out)
+	}
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+	c.start(3, 4)
+	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
+	c.wantCopiesToWait(goBack, "waiting for n3")
+}
+
+func TestAnOnlyCoordinatorThatReturnsEmptyStartsBesideKeepersThatHaveKeptRunning(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
+	wantKept := c.makeHistory(3)
+	c.kill(0)
+	c.empty(0)
+	c.start(0)
 	wantKept()
 }
 
@@ -116,7 +148,7 @@ func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {
 		c.term(i)
 	}
 	c.awaitKeepers(0, "n0 n1 n2 n6") // the last is expected back for a minute
-	c.command("give-up", "--addr", c.addr(0), "n6")
+	c.command("give-up", "--addr", c.addr(0), "n3", "n4", "n5", "n6")
 	c.kill(0, 1, 2)
 	c.start(0, 1, 2)
 	wantKept()

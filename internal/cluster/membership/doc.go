@@ -26,6 +26,7 @@
 //     A setting is acknowledged only once it is saved, and an owner opens no epoch more than record.EpochMargin above a saved one.
 //  4. A Steward adds keepers while there is room, and drops one that is stopping, or has been silent for a minute, unless that is a coordinator.
 //     Until a change is saved, the record has both lists. Of a list of three, all must have saved it, or be given up by an operator.
+//     One that is dropped stays in the record as absent, until it is back or has been given up.
 //  5. A cluster's only coordinator is never moved. It may be the only keeper, and no disk of its own could tell it that it had been.
 //  6. A move replaces, adds or removes one seat. No member is added or removed for it, nor is it finished, until it is saved, and a majority
 //     of the old list have it. It is not finished while the old coordinator has a member, or the group has a single voter. If that coordinator
@@ -34,7 +35,8 @@
 //     Its parties are idle: all the coordinators, or four of five, or during a move all but the one that leaves or else is added;
 //     and a Quorum of each list of keepers, with filled folders. Outside a move, any minority may be left out if as many parties are survivors:
 //     processes that have voted, and know that their address still has a voter. Every coordinator has one in the new group, if need be a dead one.
-//     Every keeper that has not been given up is a party, unless half of its list vouch: they are parties, and have caught up in this process.
+//     Every keeper that has not been given up is a party, absent or not, unless half of the list vouch: they are parties, and have caught up
+//     in this process. If a majority vouch, the rest of the Quorum may have empty folders.
 //     A party accepts if its attempt is the same, it has nothing that the plan
 //     lacks, and it has promised less. It then stops granting leases, and saves its promise, as a majority of the keepers must.
 //     No member starts before the group's first record is saved. Its epochs begin at least record.EpochMargin above that record's.
@@ -66,6 +68,7 @@
 // and so the plan has it, or had promised first, and then did not count. A promise is lifted only by a group that served after it was made,
 // and the next section shows that its plan can then never succeed. So a plan has every saved setting, epoch and list, and no earlier
 // generation saves again. A plan by an old list of keepers meets the record that began to change it, and so goes by the new one too.
+// The good folder must be at a node that the old ones name. So they go on naming a keeper that is absent, which may have returned since.
 //
 // A hand-over shares just one node with a majority, but reads no folder that may be old. That node had the saved record from its own process,
 // or from the read that caught it up, and if it is the one that leaves, has given it to the witnesses.

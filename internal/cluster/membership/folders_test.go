@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rowlock/internal/cluster/record"
-	"rowlock/lab/suite"
 )
 
 // TestOneGoodFolderAmongTheKeepersIsEnough lets a cluster go on without some of its nodes, and change its seats and its keepers.
@@ -151,12 +150,77 @@ func TestAWaitSaysWhatItsCommandPromises(t *testing.T) {
 	}
 }
 
-// Copies that are made after the stop would start without those that they do not list, whose folders may be the good ones.
-func TestAPlannedStopOfManyKeepersLeavesThemListed(t *testing.T) {
-	suite.KnownIssue(t)
+// Some nodes stop, and the stewards take them off the list. The folders are copied, the nodes return, and the cluster goes on.
+// Then all the others return on their copies, out of reach of those that had stopped.
+func TestCopiesWaitForKeepersThatWereAwayWhenTheyWereMade(t *testing.T) {
+	search(t, *seeds/10, 0, func(w *world) {
+		if w.anyDisks = false; w.IntN(2) == 0 {
+			w.healItself()
+		}
+		w.startWhole()
+		w.steps(500)
+		away := slices.DeleteFunc(w.goodKeepers(), func(*machine) bool { return w.IntN(3) > 0 })
+		if len(away) == 0 || away[0].Disk.Keepers.Changing() {
+			return
+		}
+		for _, m := range away {
+			w.stop(m)
+			m.up = false
+			w.steps(1000)
+		}
+		for _, m := range w.machines {
+			if m.copies = []Disk{m.Disk}; !m.up {
+				w.boot(m)
+			}
+		}
+		w.steps(1000)
+		good, g := away[0], w.live(away[0])
+		if g == nil {
+			return
+		}
+		w.set(good, good.CatchUp(g.holds, good.Known()))
+		w.seen["returns on copies"]++
+		w.split([]record.Node{good.Node})
+		for _, m := range w.machines {
+			if m != good {
+				m.Disk = m.copies[0]
+			}
+			w.boot(m)
+		}
+		w.steps(1000)
+	})
+}
+
+// Of seven keepers two have stopped, and a third is stopping. The folders that the rest then have may come back as old copies.
+func TestAFullStartWaitsForKeepersThatLeftUntilTheyAreGivenUp(t *testing.T) {
 	c, members, states := stewardsView("kkkkl--/")
-	if next := new(Steward).Next(c, members, states, 0); len(next.Nodes) != 7 {
-		t.Errorf("the keepers become %v", record.Addrs(next.Nodes))
+	k := new(Steward).Next(c, members, states, 0).Finish()
+	for givenUp, want := range map[string]string{"": "waiting for e, f, g:", "e g": "waiting for f:", "e f g": ""} {
+		states := coordinators("ggg g")
+		for i := range states {
+			states[i].Disk.Keepers = k.GiveUp(strings.Fields(givenUp))
+		}
+		if d := decide(states, time.Hour); !strings.HasPrefix(d.Why, want) || (d.Action == Propose) != (want == "") {
+			t.Errorf("with %q given up: got %+v", givenUp, d)
+		}
+		if d := decide(survive(states, 2, 3), time.Hour); d.Action != Propose {
+			t.Errorf("with %q given up, and half still running: got %+v", givenUp, d)
+		}
+	}
+}
+
+func TestAnEmptyFolderHoldsUpNoStartIfAMajorityOfTheKeepersHaveKeptRunning(t *testing.T) {
+	for _, c := range []struct {
+		disks   string
+		running []int
+		want    Action
+	}{
+		{"e gg", []int{1, 2}, Propose}, {"e gg", []int{1}, Wait},
+		{"eeg gg", []int{2, 3, 4}, Propose}, {"eeg gg", []int{3, 4}, Wait}, {"e ggg-", []int{1, 2, 3}, Propose},
+	} {
+		if d := decide(survive(coordinators(c.disks), c.running...), time.Hour); d.Action != c.want {
+			t.Errorf("%+v: got %+v", c, d)
+		}
 	}
 }
 

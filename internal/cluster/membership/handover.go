@@ -19,8 +19,9 @@ func (s State) remembersAll() bool { return s.HasRead && s.Disk.Counts() }
 // PlanHandover is for an idle coordinator that is about to stop. It returns nil if the next start needs no hand-over, or none is possible.
 func PlanHandover(self State, answers []State) *Plan {
 	c := self.Known().Checkpoint
+	listed := record.Union(c.Coordinators.All(), c.Keepers.All())
 	parties := append([]State{self}, only(answers, func(s State) bool {
-		return s.Node.Addr != self.Node.Addr && Concerns(c.Cluster, s) && record.Among(Consulted(c, nil), s.Node.Addr)
+		return s.Node.Addr != self.Node.Addr && Concerns(c.Cluster, s) && record.Among(listed, s.Node.Addr)
 	})...)
 	goesOn := count(c.Coordinators.Nodes, parties, State.Serves) >= c.Coordinators.Majority()
 	if goesOn || !self.remembersAll() || checkKeepers(c, parties) == nil {

@@ -125,7 +125,7 @@ func founders(states []State) (nodes []record.Node) {
 
 // Consulted lists the nodes whose word a plan from c needs, as far as these answers show. A survey asks until there are no more.
 func Consulted(c record.Checkpoint, answers []State) []record.Node {
-	return record.Union(c.Coordinators.All(), c.Keepers.All(), founders(answers))
+	return record.Union(c.Coordinators.All(), c.Keepers.WithAbsent(), founders(answers))
 }
 
 // Rounds returns what the plan's maker does, in order.

@@ -21,7 +21,7 @@ import (
 func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
 	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace",
-		"away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "folders": "OneGoodFolder", "minority": "RestartsBesideASilentMinority"}
+		"away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "folders": "OneGoodFolder", "absent": "CopiesWaitFor", "minority": "RestartsBesideASilentMinority"}
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
 	first := map[string]int{"one of three folders may be empty": 1964, "the only coordinator is moved": 2912, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
@@ -34,8 +34,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a hand-over outlasts another plan", "plan.go", "p.Handover == nil || !p.Handover.isWith(s)", "false", "TestAHandoverEndsOnceAnotherGroupMayStart"},
 		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "fences fall|setting is lost"},
 		{"empty folders count", "disk.go", "return d.Filled && d.Cluster.ID ==", "return d.Cluster.ID ==", "former: two groups"},
-		{"a start waits for no silent keeper", "quorum.go", "2*count(list, states, vouches) < len(list)", "count(list, states, vouches) < 0", "folders: two groups|fences fall|setting is lost"},
-		{"one process vouches for all", "quorum.go", "2*count(list, states, vouches) < len(list)", "count(list, states, vouches) < 1", "folders: two groups|fences fall|setting is lost"},
+		{"a start waits for no silent keeper", "quorum.go", "2*vouchers(c, list, states) < len(list)", "vouchers(c, list, states) < 0", "folders: two groups|fences fall|setting is lost"},
+		{"one process vouches for all", "quorum.go", "2*vouchers(c, list, states) < len(list)", "vouchers(c, list, states) < 1", "folders: two groups|fences fall|setting is lost"},
+		{"a start waits for no absent keeper", "quorum.go", "list, c.Keepers.Absent)", "list)", "absent: two groups|fences fall|setting is lost"},
 		{"one of three folders may be empty", "quorum.go", "min((keepers+1)/2+1, keepers)", "min((keepers+1)/2+1, max(keepers-1, 1))", "fences fall|setting is lost"},
 		{"a minority saves", "quorum.go", "<= len(list)/2", "< len(list)/2", "fences fall|setting is lost"},
 		{"the new keepers alone save a change of keepers", "../record/keepers.go", "{k.Nodes, k.Old}", "{k.Nodes}", "TestAChangeOfKeepersTakesMajoritiesOfBothListsAndAllOfThree"},

@@ -33,28 +33,41 @@ func isKept(c record.Checkpoint, states []State) bool {
 // Quorum is how many filled folders of a list of keepers a plan needs: enough to share two with any majority.
 func Quorum(keepers int) int { return min((keepers+1)/2+1, keepers) }
 
-// hasFolders reports whether a Quorum of each list of keepers have answered with filled folders, which makes up for one that is old.
-// If all of three answer, one may be empty. Only an operator may rely on that, so that the loss of a machine need not cost the cluster its ID.
+// vouchers counts the keepers that answer from processes which have caught up. A process forgets nothing.
+func vouchers(c record.Checkpoint, list []record.Node, states []State) int {
+	return count(list, states, func(s State) bool { return s.HasRead && s.Disk.isFilledFor(c) })
+}
+
+// foldersNeeded is a Quorum, which makes up for a folder that is old. A majority that vouch have no such folder.
+func foldersNeeded(c record.Checkpoint, list []record.Node, states []State) int {
+	if majority := len(list)/2 + 1; vouchers(c, list, states) >= majority {
+		return majority
+	}
+	return Quorum(len(list))
+}
+
+// hasFolders reports whether a Quorum of each list of keepers have answered, enough of them with filled folders.
+// Of three, one may be empty even if none vouches. Only an operator may rely on that, so that the loss of a machine need not cost the cluster its ID.
 func hasFolders(c record.Checkpoint, states []State) bool {
 	return !slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
-		needed := Quorum(len(list))
-		if len(list) == 3 && len(silent(list, states)) == 0 {
+		needed := foldersNeeded(c, list, states)
+		if len(list) == 3 {
 			needed = 2
 		}
-		return count(list, states, func(s State) bool { return s.Disk.isFilledFor(c) }) < needed
+		answers := len(list) - len(silent(list, states))
+		return answers < Quorum(len(list)) || count(list, states, func(s State) bool { return s.Disk.isFilledFor(c) }) < needed
 	})
 }
 
-// awaited returns the silent keepers of which any one may have the only folder that is not old. A list has none if half of it
-// answer from processes that have caught up: one of those is in every majority, and a process forgets nothing.
+// awaited returns the silent keepers, the absent included, of which any one may have the only folder that is not old.
+// A list has none if half of it vouch: one of those is in every majority, and so in any that has changed the list.
 func awaited(c record.Checkpoint, states []State) (nodes []record.Node) {
-	vouches := func(s State) bool { return s.HasRead && s.Disk.isFilledFor(c) }
 	for _, list := range c.Keepers.Lists() {
-		if 2*count(list, states, vouches) < len(list) {
-			nodes = record.Union(nodes, silent(list, states))
+		if 2*vouchers(c, list, states) < len(list) {
+			nodes = record.Union(nodes, list, c.Keepers.Absent)
 		}
 	}
-	return slices.DeleteFunc(nodes, func(n record.Node) bool { return slices.Contains(c.Keepers.GivenUp, n.Addr) })
+	return slices.DeleteFunc(silent(nodes, states), func(n record.Node) bool { return slices.Contains(c.Keepers.GivenUp, n.Addr) })
 }
 
 // checkKeepers is the keepers' half of rule 7.
@@ -64,14 +77,14 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 			s, answers := stateOf(n, states)
 			return s.Disk.isFilledFor(c) || !answers && !slices.Contains(c.Keepers.GivenUp, n.Addr)
 		})
-		if len(list)-len(lost) < Quorum(len(list)) {
+		if len(list)-len(lost) < foldersNeeded(c, list, states) {
 			return fmt.Errorf("too few keepers have their data folders to be sure of the last epoch, for those of %s are empty: "+
 				"start them with their own folders, or %s", describe(lost...), adviseRecovery(c, states))
 		}
 	}
 	if !hasFolders(c, states) || len(awaited(c, states)) > 0 {
 		return fmt.Errorf("waiting for %s: a silent keeper may have a later record than those that answer, so start each, or %s",
-			describe(silent(c.Keepers.All(), states)...), adviseRecovery(c, states))
+			describe(record.Union(silent(c.Keepers.All(), states), awaited(c, states))...), adviseRecovery(c, states))
 	}
 	return nil
 }
@@ -79,7 +92,7 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 // adviseRecovery says what an operator types to go on without the silent, with ADDR for a seat that no keeper in reach can take.
 // It first says all that the command promises, since one that names the silent is not refused with a warning.
 func adviseRecovery(c record.Checkpoint, states []State) string {
-	nodes := record.Union(c.Coordinators.All(), c.Keepers.All())
+	nodes := Consulted(c, nil)
 	away := silent(nodes, states)
 	addrs, seats := record.Addrs(without(nodes, away)), min(len(c.Coordinators.Nodes), record.FewSeats)
 	if min(len(c.Coordinators.Nodes), len(addrs)) >= record.MostSeats {

@@ -173,11 +173,14 @@ func (w *world) run() {
 	}
 }
 
-// heals fails unless the cluster does, or has lost its group while one of three keepers has an empty folder. Then it reports false.
+// heals fails unless the cluster does, or has lost its group while one of three keepers has an empty folder, and another has restarted too. Then it reports false.
 func (w *world) heals(isWhole func() bool) bool {
 	isEmpty := func(n record.Node) bool { return !w.at(n.Addr).Disk.Filled }
 	lacksOneOfThree := func(c record.Checkpoint) bool {
-		return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool { return len(list) == 3 && slices.ContainsFunc(list, isEmpty) })
+		return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
+			restarted := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool { return w.at(n.Addr).HasRead })
+			return len(list) == 3 && slices.ContainsFunc(list, isEmpty) && len(restarted) > 1
+		})
 	}
 	w.runUntil("it has not healed", func() bool {
 		return isWhole() || len(w.able()) == 0 && slices.ContainsFunc(w.latest(), lacksOneOfThree)

@@ -23,21 +23,24 @@ type Steward struct {
 	seats   seatWatch
 }
 
-// Candidates lists the nodes that a steward asks: the coordinators, the keepers, the members that an operator has named,
+// Candidates lists the nodes that a steward asks: the coordinators, the keepers, the absent ones that are back, the members that an operator has named,
 // and enough others to fill the keepers' list, from where there are fewest.
 func Candidates(c record.Checkpoint, members []record.Member) []record.Node {
 	nodes := record.Union(c.Coordinators.Nodes, c.Keepers.All(), c.Coordinators.All())
-	var others, named []record.Node
+	var others, back, named []record.Node
 	for _, m := range members {
 		if mayKeep(m) && !record.Among(nodes, m.Addr) {
 			if others = append(others, m.Node); c.Seating.Names(m.Addr) {
 				named = append(named, m.Node)
 			}
+			if record.Among(c.Keepers.Absent, m.Addr) {
+				back = append(back, m.Node)
+			}
 		}
 	}
 	slices.SortFunc(others, record.CompareKeepers)
 	const spare = 2 // to replace some, or in case some cannot write
-	return record.Union(nodes, byAddr(members).pick(nodes, others, max(record.MaxKeepers-len(c.Keepers.Nodes), 0)+spare), named)
+	return record.Union(nodes, back, byAddr(members).pick(nodes, others, max(record.MaxKeepers-len(c.Keepers.Nodes), 0)+spare), named)
 }
 
 // Next returns the keepers as they should be, with c's version if nothing is to change. The states are the answers of the Candidates.
@@ -57,10 +60,23 @@ func (st *Steward) Next(c record.Checkpoint, members []record.Member, states []S
 	}
 	next := k.Begin(spreadOut(c, byAddr(members), st.choose(c, members, fit, now)))
 	same := len(next.Nodes) == len(k.Nodes) && len(without(next.Nodes, k.Nodes)) == 0
-	if same || len(next.Nodes) < len(c.Coordinators.Nodes) || !mayFinish(next, states, func(s State) bool { return record.Among(fit, s.Node.Addr) }) {
+	if ordinary := replaced(k, members, fit); same && len(ordinary) > 0 {
+		return k.Forget(ordinary)
+	} else if same || len(next.Nodes) < len(c.Coordinators.Nodes) || !mayFinish(next, states, func(s State) bool { return record.Among(fit, s.Node.Addr) }) {
 		return k
 	}
 	return next
+}
+
+// replaced returns the addresses of the absent keepers that are back, and have no place on the list. They are then nodes like any other.
+func replaced(k record.Keepers, members []record.Member, fit []record.Node) (addrs []string) {
+	for _, m := range members {
+		isSpare := len(k.Nodes) == record.MaxKeepers && mayKeep(m) && record.Among(fit, m.Addr)
+		if record.Among(k.Absent, m.Addr) && (isSpare || m.Scratch) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
 }
 
 // mayFinish is the second half of rule 4, if those that satisfy has have saved the change.

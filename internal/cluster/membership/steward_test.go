@@ -54,6 +54,21 @@ func TestWhomAStewardChooses(t *testing.T) {
 	}
 }
 
+func TestAnAbsentKeeperThatIsBackIsListedAgainOrForgotten(t *testing.T) {
+	full := strings.Repeat("k", record.MaxKeepers)
+	for nodes, want := range map[string]struct{ listed, absent bool }{
+		"kkk/n": {true, false}, full[1:] + "/nnnn": {true, false}, "kkk/s": {}, full + "/n": {},
+		"kkk/-": {false, true}, "kkk/f": {false, true}, full + "/l": {false, true}, full + "/f": {false, true},
+	} {
+		c, members, states := stewardsView(nodes)
+		last := string(rune('a' + len(nodes) - 2))
+		c.Keepers.Absent = []record.Node{{Name: last, Addr: last}}
+		if k := new(Steward).Next(c, members, states, 0).Finish(); k.Has(last) != want.listed || record.Among(k.Absent, last) != want.absent {
+			t.Errorf("%s: the keepers become %+v", nodes, k)
+		}
+	}
+}
+
 func TestAClusterOfTwoNodesIsFoundedWithOneKeeper(t *testing.T) {
 	a, b := State{Node: record.Node{Addr: "a"}}, State{Node: record.Node{Addr: "b"}}
 	p, err := PlanInit(record.Backup{Shards: 1}.First("test", []record.Node{b.Node}), []State{a, b})

@@ -17,6 +17,9 @@ type Keepers struct {
 	Old     []Node `json:"old,omitempty"` // the list before, while a change is under way: both count
 	// GivenUp are the addresses of those that, by an operator's word, will never start from their folders again.
 	GivenUp []string `json:"given_up,omitempty"`
+	// Absent are those that were taken off the list, and have not been given up. No save counts them, but a full start waits for them:
+	// this record may be an old copy, and they may have returned since.
+	Absent []Node `json:"absent,omitempty"`
 }
 
 // FirstKeepers returns a list of these nodes, or of as many of the first as a list may have.
@@ -51,24 +54,41 @@ func (k Keepers) All() []Node { return Union(k.Nodes, k.Old) }
 // Has reports whether the node at addr is on either list.
 func (k Keepers) Has(addr string) bool { return Among(k.Nodes, addr) || Among(k.Old, addr) }
 
+// WithAbsent lists all that a full start may wait for.
+func (k Keepers) WithAbsent() []Node { return Union(k.Nodes, k.Old, k.Absent) }
+
 // Begin returns the keepers while these nodes take their place.
 func (k Keepers) Begin(nodes []Node) Keepers {
-	return Keepers{Version: k.Version + 1, Nodes: FirstKeepers(nodes).Nodes, Old: k.Nodes, GivenUp: k.GivenUp}
+	return Keepers{Version: k.Version + 1, Nodes: FirstKeepers(nodes).Nodes, Old: k.Nodes, GivenUp: k.GivenUp, Absent: k.Absent}
 }
 
 // Finish returns the keepers once the change is over.
-func (k Keepers) Finish() Keepers { return k.only(k.Nodes) }
+func (k Keepers) Finish() Keepers { return k.only(k.Nodes, k.WithAbsent()) }
 
 // Revert returns the keepers as they were before the change. That is always safe, since they have counted throughout.
-func (k Keepers) Revert() Keepers { return k.only(k.Old) }
+func (k Keepers) Revert() Keepers { return k.only(k.Old, k.Absent) }
 
-func (k Keepers) only(nodes []Node) Keepers {
-	givenUp := slices.DeleteFunc(slices.Clone(k.GivenUp), func(addr string) bool { return !Among(nodes, addr) })
-	return Keepers{Version: k.Version + 1, Nodes: nodes, GivenUp: givenUp}
+func (k Keepers) only(nodes, awaited []Node) Keepers {
+	return Keepers{Version: k.Version, Nodes: nodes, Absent: notAt(awaited, Addrs(nodes))}.GiveUp(k.GivenUp)
 }
 
-// GiveUp returns the keepers with the nodes at these addresses, and no others, given up.
+// GiveUp returns the keepers with the nodes at these addresses, and no others, given up. One that is absent is simply forgotten.
 func (k Keepers) GiveUp(addrs []string) Keepers {
-	k.Version, k.GivenUp = k.Version+1, slices.Compact(slices.Sorted(slices.Values(addrs)))
+	k.GivenUp = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(addr string) bool { return !k.Has(addr) })
+	return k.Forget(addrs)
+}
+
+// Forget returns the keepers with none absent at these addresses.
+func (k Keepers) Forget(addrs []string) Keepers {
+	k.Version, k.Absent = k.Version+1, notAt(k.Absent, addrs)
 	return k
+}
+
+func notAt(nodes []Node, addrs []string) (rest []Node) {
+	for _, n := range nodes {
+		if !slices.Contains(addrs, n.Addr) {
+			rest = append(rest, n)
+		}
+	}
+	return rest
 }

@@ -37,7 +37,7 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, re
 		}
 		list := present.Coordinators
 		if !list.Moving() && list.Has(to.Addr) && (!list.Has(from.Addr) || membership.SettledSeats(present, members).Has(from.Addr)) {
-			keepers := slices.DeleteFunc(r.Stopped, func(word string) bool { i, _ := record.Named(present.Keepers.All(), word); return i < 0 })
+			keepers := slices.DeleteFunc(r.Stopped, func(word string) bool { i, _ := record.Named(present.Keepers.WithAbsent(), word); return i < 0 })
 			_, err := c.GiveUp(ctx, api.GiveUp{Keepers: keepers}, readMap) // which waits until the move is saved too
 			return list, err
 		}
@@ -136,7 +136,9 @@ func (c Commands) GiveUp(ctx context.Context, r api.GiveUp, readMap MapReader) (
 	}
 	addrs, err := c.silentKeepers(ctx, m, r.Keepers)
 	for err == nil {
-		left := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return !m.Keepers.Has(addr) || slices.Contains(m.Keepers.GivenUp, addr) })
+		left := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+			return !record.Among(m.Keepers.WithAbsent(), addr) || slices.Contains(m.Keepers.GivenUp, addr)
+		})
 		if len(left) == 0 {
 			return m.Keepers, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
 		}
@@ -151,7 +153,7 @@ func (c Commands) GiveUp(ctx context.Context, r api.GiveUp, readMap MapReader) (
 func (c Commands) silentKeepers(ctx context.Context, m *placement.Map, words []string) ([]string, error) {
 	var named []record.Node
 	for _, word := range words {
-		keepers := m.Keepers.All()
+		keepers := m.Keepers.WithAbsent()
 		switch i, err := record.Named(keepers, word); {
 		case err != nil:
 			return nil, api.Invalid(err)
