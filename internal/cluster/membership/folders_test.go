@@ -228,7 +228,7 @@ func TestAnEmptyFolderHoldsUpNoStartIfAMajorityOfTheKeepersHaveKeptRunning(t *te
 func TestEpochsRiseFromAnOldCopyOfEveryFolderOnceTheHoursHaveCaughtUp(t *testing.T) {
 	const founded, week = 500_000, 7 * 24
 	start := func(s State, hour int64) State {
-		s.Hour = hour
+		s.Time = hour * 3600
 		s = s.Learn(decide([]State{s}, 0).Plan.First)
 		s.Disk.Epoch = s.Disk.Cluster.Floor + 3 // a shard has had three owners
 		return s

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rowlock/internal/cluster/record"
 )
@@ -83,13 +84,13 @@ func (p *Plan) startGroup(maker string, parties []State) {
 		c.Cluster.Floor += record.EpochMargin
 		c.Cluster.Expect = 0 // some of the nodes that founded the cluster may be gone by now
 	}
-	var hour int64
+	var now int64
 	for _, s := range parties {
-		hour = max(hour, s.Hour)
+		now = max(now, s.Time)
 	}
-	c.Cluster = c.Cluster.KeepPace(hour)
+	c.Cluster = c.Cluster.KeepPace(now / int64(time.Hour/time.Second))
 	c.Cluster.Ancestors, c.Changes = c.Bequeath()
-	c.Cluster.Group, c.Cluster.Generation, c.Revision = fmt.Sprintf("%s/%s-%d", c.Cluster.ID, maker, p.Generation), p.Generation, 0
+	c.Cluster.Group, c.Cluster.Generation, c.Revision = c.Cluster.NameGroup(maker, p.Generation, now), p.Generation, 0
 	p.First = c
 	for i, n := range c.Coordinators.Nodes {
 		if s, ok := stateOf(n, parties); ok {

@@ -50,8 +50,8 @@ type State struct {
 	Ending  Ending `json:"ending,omitempty"`
 	// Listening means that it is idle, and that a node which knows better may not have had the time to tell it (rule 10).
 	Listening bool `json:"listening,omitempty"`
-	// Hour is the time that its clock shows, for record.Cluster.KeepPace.
-	Hour int64 `json:"hour,omitempty"`
+	// Time is what its clock shows, in seconds since 1970. It matters only once every keeper's folder has been old.
+	Time int64 `json:"time,omitempty"`
 
 	// HasRead means that this process has had all that was saved: by a read through a serving group, or from the plan that began one.
 	HasRead bool `json:"has_read,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -209,11 +210,11 @@ func inherit(c record.Checkpoint, table string) clientv3.Op {
 // It must be called again while it reports that there may be more.
 func (in *Incarnation) BringBack(ctx context.Context, earlier record.Checkpoint) (tables []string, more bool, err error) {
 	m, _ := in.View.Map()
-	tables = earlier.LostBy(m.Checkpoint(in.Cluster()))
-	if len(tables) == 0 {
+	lost := earlier.LostBy(m.Checkpoint(in.Cluster()))
+	if len(lost) == 0 {
 		return nil, false, nil
 	}
-	tables = tables[:min(len(tables), batchSize)]
+	earlier.Changes, tables = lost, slices.Sorted(maps.Keys(lost))[:min(len(lost), batchSize)]
 	var when []clientv3.Cmp
 	writes := []clientv3.Op{clientv3.OpPut(versionKey, "")}
 	for _, table := range tables {

@@ -59,12 +59,8 @@ func (m *Map) missing() string {
 func (m *Map) Checkpoint(c record.Cluster) record.Checkpoint {
 	// The margin counts only once it has been used, or a group that kept failing to start would use up all epochs.
 	before := c.Floor - min(c.Floor, record.EpochMargin)
-	changes := m.Changes
-	if len(changes) > record.MaxChanges {
-		c.Ancestors, changes = nil, nil // both, or a late node would bring back what has been cleared
-	}
 	return record.Checkpoint{Cluster: c, Revision: m.Version, Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Moved: m.Moved,
-		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables, Changes: changes}
+		Epoch: max(m.HighestEpoch(), before), Tables: m.Tables, Changes: m.Changes.Trimmed(m.Tables)}
 }
 
 // Owned lists the shards of the incarnation with the given ID.
@@ -304,6 +300,7 @@ func (v *View) apply(kvs []*mvccpb.KeyValue) (err error) {
 			}
 		}
 		maps.DeleteFunc(m.Tables, func(_ string, s record.Settings) bool { return s == record.Settings{} })
+		m.Changes = m.Changes.Trimmed(m.Tables) // once, and not for every checkpoint
 	}
 	if old.Version > 0 {
 		v.steps.add(old.Version, m.Version, kvs)

@@ -102,7 +102,7 @@ func (ts Tables) Unpacked() (Tables, error) {
 	return all, nil
 }
 
-// Packed returns c with its tables packed. So many have no history, as with more than MaxChanges.
+// Packed returns c with its tables packed. So many have no history.
 func (c Checkpoint) Packed() Checkpoint {
 	if len(c.Tables) > packAbove {
 		c.Tables, c.Changes, c.Cluster.Ancestors = c.Tables.Packed(), nil, nil
