@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -207,5 +208,31 @@ func TestAMemberThatStopsByItselfEndsItsRequestsBeforeItsDatabaseCloses(t *testi
 	case <-m.clientPipes.closed:
 	case <-time.After(20 * time.Second):
 		t.Error("it still serves its clients")
+	}
+}
+
+// A leader asks for the member's version, and that request loses its core just before it reads the database.
+func TestAMemberThatStopsByItselfKeepsItsDatabaseOpenForAnotherMembersRequest(t *testing.T) {
+	t.Parallel()
+	m := voters(t, 1)[0].member.Load()
+	beforeTheRead := (*sync.RWMutex)(reflect.ValueOf(m.Server).Elem().FieldByName("bemu").Addr().UnsafePointer())
+	beforeTheRead.Lock()
+	peer := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return m.peerPipes.dial() }}}
+	go peer.Get("http://member/version")
+	stepUntil(t, "the request has been let in", func() bool {
+		free := m.guard.reading.TryLock()
+		if free {
+			m.guard.reading.Unlock()
+		}
+		return !free
+	})
+	if finishesInTime(t.Context(), m.Server.HardStop) {
+		t.Error("the database has closed under the request")
+	}
+	beforeTheRead.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if !finishes(ctx, m.Server.HardStop) {
+		t.Error("the member never finishes its stop")
 	}
 }

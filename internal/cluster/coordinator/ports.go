@@ -24,11 +24,13 @@ type ports struct {
 	clients                *grpc.Server
 	peers                  *http.Server
 	clientPipes, peerPipes *pipes
+	guard                  *stopGuard
 }
 
 func openPorts(s *etcdserver.EtcdServer) ports {
-	guard := &stopGuard{s}
+	guard := &stopGuard{server: s}
 	p := ports{
+		guard: guard,
 		clients: v3rpc.Server(s, nil, guard.intercept,
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 			grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<20), // or every request costs a ping
@@ -44,6 +46,7 @@ func openPorts(s *etcdserver.EtcdServer) ports {
 	s.GoAttach(func() {
 		<-s.StoppingNotify()
 		p.close()
+		guard.awaitReads()
 	})
 	return p
 }
