@@ -334,3 +334,37 @@ func TestAnOwnerThatIsRefusedEveryLeaseIsReplaced(t *testing.T) {
 		wantServed(c, 1, table)
 	})
 }
+
+func TestANodeThatKeepsStandingStillIsGivenNoShardsUntilThatEnds(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, besideCoordinator(2))
+	table := rowlock.Table(c.awaitEven().Nodes[2].Shards[0])
+	starve := func(times int) uint64 {
+		for range times {
+			c.must(c.Signal(2, syscall.SIGSTOP))
+			time.Sleep(2 * lease.Long)
+			c.must(c.Signal(2, syscall.SIGCONT))
+			time.Sleep(lease.Max)
+		}
+		return c.owner(0, table).Epoch
+	}
+	if known, later := starve(2), starve(2); later != known {
+		t.Errorf("its shard went from epoch %d to %d", known, later)
+	}
+	c.awaitEven()
+}
+
+func TestTheNodesSayWhenAnEarlierListOfGrantorsHasEnded(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	addr := etcdtest.Start(t)
+	c, etcd := start(t, local.Config{Nodes: 4, Shards: 4, Etcd: "http://" + addr}), etcdtest.Store(t, addr)
+	c.eventually("time has ended the first lists", func() bool { return c.awaitThreeChosen(etcd).Alone() })
+	leaver, began := c.awaitThreeChosen(etcd).Nodes[0], time.Now()
+	c.term(index(leaver.Name))
+	c.eventually("the next list is alone", func() bool { list := c.awaitThreeChosen(etcd); return !list.Has(leaver.Addr) && list.Alone() })
+	if time.Since(began) > lease.Mandate {
+		t.Error("only time has ended the list before")
+	}
+}

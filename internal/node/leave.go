@@ -91,8 +91,11 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 		if left := 2*owned + others; fewest < 0 || left < fewest || n.agent.Load().Copying() {
 			fewest, progress = left, time.Now()
 		} else if time.Since(progress) > progressWithin {
-			return fmt.Errorf("%d shards have not moved in %v, and %d have found no other standby; the node keeps trying, and the owners' logs say why",
-				owned, progressWithin, others)
+			if waited := n.outlastKeepers(ctx, in); !waited {
+				return fmt.Errorf("%d shards have not moved in %v, and %d have found no other standby; the node keeps trying, and the owners' logs say why",
+					owned, progressWithin, others)
+			}
+			fewest = -1
 		}
 		if err := clock.Sleep(ctx, drainPollEvery); err != nil {
 			return err
@@ -114,7 +117,7 @@ func duties(m *placement.Map, id string) (owned, others int) {
 
 // backsLeases reports whether other nodes' leases rest on this one, beside an external etcd.
 func (n *node) backsLeases(m *placement.Map) bool {
-	return m.Chosen.Has(n.self.Addr) || m.Chosen.IsWitness(n.self.Addr)
+	return m.Chosen.Has(n.self.Addr) || m.Chosen.Awaits(n.self.Addr)
 }
 
 // outlastStall is awaitOtherNode, but waits for an etcd that is away, or takes no writes, for as long as that can save locks.
@@ -132,6 +135,21 @@ func (n *node) outlastStall(ctx context.Context, in *placement.Incarnation) (sta
 		}
 		stalled = true
 	}
+}
+
+// outlastKeepers has a node that is stopping wait for keepers that save nothing, as it does for etcd. Without them the epochs run out.
+func (n *node) outlastKeepers(ctx context.Context, in *placement.Incarnation) (waited bool) {
+	for ; n.stopping.Load() && n.mayStillSaveLocks(ctx, in); waited = true {
+		m, _ := in.View.Map()
+		asking, cancel := context.WithTimeout(ctx, placement.QuorumLasts)
+		err := n.greeter.AwaitSaved(asking, m.Checkpoint(in.Cluster()))
+		if cancel(); err == nil {
+			return waited
+		} else if !waited {
+			n.log.Warn("waiting for a majority of the keepers before it hands over: start them, or mend their disks")
+		}
+	}
+	return false
 }
 
 // mayStillSaveLocks reports whether locks rest on this node, its lease is good, and another node is staying to take over.

@@ -657,6 +657,34 @@ func TestAStopAfterTheLastDrainThatTheKeepersAllowAbortsNobody(t *testing.T) {
 	wantKept()
 }
 
+func TestAnOwnerThatStopsWithNoEpochLeftWaitsForTheKeepers(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1,
+		Args: func(i int) []string { return append(scratch(1, 2)(i), "--capacity", itoa(min(i, 1))) }})
+	wantKept := c.holdEverywhere(1)
+	obstacle := filepath.Join(c.Nodes()[0].Dir, "node.json.new")
+	c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(obstacle, 0o700) == nil })
+	for c.owner(0, 0).Epoch < record.EpochMargin*3/4 {
+		owner := c.addr(index(c.owner(0, 0).Node))
+		c.must(errors.Join(c.admin.Drain(t.Context(), owner, api.Drain{}), c.admin.Drain(t.Context(), owner, api.Drain{Undo: true})))
+	}
+	for {
+		owner := index(c.owner(0, 0).Node)
+		c.must(c.Signal(owner, syscall.SIGTERM))
+		c.eventually("it stops, or says why not", func() bool { return !c.Running(owner) || c.logged(owner, "waiting for a majority of the keepers") })
+		if wantKept(); c.Running(owner) {
+			c.must(os.Remove(obstacle))
+			c.eventually("it stops", func() bool { return !c.Running(owner) })
+			break
+		}
+		c.start(owner)
+		c.status()
+	}
+	time.Sleep(wire.MaxTrust)
+	wantKept()
+}
+
 func TestAMoveOfACoordinatorAbortsNobodyAtAnOwnerThatCannotReachEtcd(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()

@@ -139,7 +139,7 @@ func (r *run) auditFailovers() {
 		}
 		tolerated := 600 * time.Millisecond
 		if failover.Long {
-			tolerated = 1100 * time.Millisecond
+			tolerated = 850 * time.Millisecond
 		}
 		if apart < tolerated {
 			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)

@@ -16,6 +16,7 @@
 //  7. Beside that, it nominates a standby for each shard that has none, or could have a better one, and dismisses those that have
 //     ended. One that is draining is dismissed if none can follow it, but never while its owner is in doubt (standbys.go).
 //  8. A node that falls far behind the others counts as a smaller one for a while (slow.go).
+//  9. No shard moves for balance to a node that keeps standing still, since it would soon fail over again.
 //
 // For example, a node dies and returns:
 //

@@ -82,6 +82,9 @@ func (c *controller) place(r round) map[int]placement.Change {
 	}
 	// An unfit node's shards will soon be orphans, and those fill the emptiest nodes without any move.
 	if len(moves) == 0 && r.fitNodes == len(nodes) && r.now.Sub(c.membersChanged) > joinWait {
+		for i, b := range r.burdens {
+			nodes[i].Cordoned = nodes[i].Cordoned || b.Unsteady
+		}
 		moves = balance.ByCount(nodes, shards)
 		if len(moves) == 0 && r.now.Sub(c.moved) > loadWait {
 			moves = balance.ByLoad(c.cordonSlow(r, nodes), shards)

@@ -19,7 +19,7 @@ import (
 const (
 	chooseEvery = 250 * time.Millisecond
 	// A grantor that has not reached etcd for this long is replaced. It is longer than a failover takes,
-	// because after a change of the list no shard can begin empty for lease.Mandate and lease.Max.
+	// because its successor can have no part in one for lease.Max.
 	heartbeatLimit = lease.Max
 	// reviewWithin is for four calls in a row. With chooseEvery it stays below the 2 s after which a keep-alive's age is rounded up to the limit.
 	reviewWithin = heartbeatLimit / 2
@@ -30,10 +30,10 @@ const (
 // A chooser keeps the list of grantors in a cluster that has an external etcd, and so no coordinators that an operator has named.
 // It judges them by their keep-alives in etcd. If it went by whom it can reach, a node that is cut off would take the list from the rest.
 type chooser struct {
-	cfg     Config
-	seen    map[string]clock.Time // by address: when each last reached etcd, or was first looked for
-	version int                   // of the list
-	since   clock.Time            // when it first saw that version
+	cfg   Config
+	seen  map[string]clock.Time // by address: when each last reached etcd, or was first looked for
+	list  record.Coordinators
+	since clock.Time // when it first saw that version, settled or not as it is now
 }
 
 // Choose runs on every node of such a cluster, until the incarnation ends. service returns the node's own, or nil.
@@ -63,17 +63,23 @@ func (c *chooser) apply(ctx context.Context, m *placement.Map, next record.Coord
 	_ = c.cfg.In.Apply(ctx, placement.Choose(m, next)) // the next review shows what came of it
 }
 
-// settle says so in etcd if the earlier lists can be vouched for no longer. A witness knows that as soon as its view has
-// a later list, because its Service follows the view before every answer.
+// settle tells etcd what this node knows of the end of the earlier lists. It has itself stopped promising under them as soon as
+// its view has a later one, because its Service follows the view before every answer. The list keeps its version.
 func (c *chooser) settle(ctx context.Context) {
 	m, _ := c.cfg.In.View.Map()
 	list, now := m.Chosen, clock.Now()
-	if list.Version != c.version {
-		c.version, c.since = list.Version, now
+	if list.Version != c.list.Version || list.Unsettled != c.list.Unsettled {
+		c.list, c.since = list, now
 	}
-	if list.Unsettled && (list.IsWitness(c.cfg.Addr) || now.Sub(c.since) > lease.Outage) {
-		c.apply(ctx, m, list.Finish())
+	switch later, wait := list.After(); {
+	case list.Awaits(c.cfg.Addr):
+		list.Succession = list.Stopped(c.cfg.Addr)
+	case !list.Alone() && list.Has(c.cfg.Addr) && now.Sub(c.since) > wait:
+		list.Succession = later
+	default:
+		return
 	}
+	c.apply(ctx, m, list)
 }
 
 // review returns the list as it should be: one node or three, spread over zones, with as many of the present ones as will stay.

@@ -167,7 +167,8 @@ func (s *Service) follow() {
 		return
 	}
 	p := lease.Placement{List: s.cfg.In.List(m), Majority: m.Grantors().Majority(), Unused: m.HighestEpoch() == 0 && s.cfg.In.Cluster().Floor == 0,
-		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr || m.Chosen.Unsettled, Unnamed: m.External()}
+		Joining: m.Coordinators.Move.To.Addr == s.cfg.Addr || m.Chosen.Unsettled, Unnamed: m.External(),
+		Unlisted: !m.Grantors().Has(s.cfg.Addr), Alone: m.Chosen.Alone()}
 	for _, shard := range m.Shards {
 		p.Epochs = append(p.Epochs, shard.Epoch)
 	}

@@ -120,11 +120,12 @@ func (s *Service) answer(m *member, r *wire.LeaseRequest) *wire.LeaseReply {
 	defer s.mu.Unlock()
 	s.follow()
 	now := clock.Now()
-	m.quorum, m.burden, s.heard[m.Addr] = r.Quorum, record.Burden{Loads: r.Loads, Lateness: time.Duration(r.LatenessNs), Stolen: r.Stolen}, now
+	m.quorum, s.heard[m.Addr] = r.Quorum, now
+	m.burden = record.Burden{Loads: r.Loads, Lateness: time.Duration(r.LatenessNs), Stolen: r.Stolen, Unsteady: r.Unsteady}
 	if !s.stranded(m, r) {
-		s.watch.Heard(m.ID, time.Duration(r.LengthNs), now)
+		s.watch.Heard(m.ID, time.Duration(r.PatienceNs), now)
 	}
-	reply := s.grantor.Answer(r, now)
+	reply := s.grantor.Answer(s.watch.Screen(m.ID, r, now), now)
 	reply.News = &wire.MapNews{Version: s.current.Version, Confirmed: r.Sent - int64(now.Sub(s.confirmed))}
 	if list := s.current.Grantors().Nodes; len(list) > 0 && list[0].Addr == s.cfg.Addr && m.Addr != s.cfg.Addr {
 		reply.PhaseNs = int64(clock.Phase(now))

@@ -156,7 +156,7 @@ func (c Coordinators) Change(m Move) (Coordinators, error) {
 	return Coordinators{Version: c.Version + 1, Nodes: nodes, Move: m}, nil
 }
 
-// Finish returns the list as it is once the move is over, or once it is settled.
+// Finish returns the list as it is once the move is over.
 func (c Coordinators) Finish() Coordinators {
 	return Coordinators{Version: c.Version + 1, Nodes: c.Nodes}
 }

@@ -28,8 +28,9 @@
 //     has stopped promising under that list. A newcomer's wait under rule 4 begins then. When a majority becomes smaller, all wait again.
 //  7. With an external etcd the nodes choose the list, and any list may follow any other. A coordinator then promises only for Mandate
 //     after it last knew its list to be in force: from etcd, or, for up to Outage after that, because every member of the list has
-//     granted under it. A new list gives no first lease until Mandate and Max after it is settled. It is settled by a node that was
-//     on every unsettled list before it and has stopped granting under them, or else by Outage passing.
+//     granted under it. A list is settled by a node that was on every unsettled list before it and has stopped granting under them,
+//     or else by Outage passing. It is alone once a majority of each earlier list have said that they have stopped, or Mandate after
+//     it was settled. Those wait for Max who would under rules 4 and 6, and count that from when the list is alone.
 //
 // # No two lock tables of a shard are trusted at once, and none is trusted again after a later one
 //
@@ -46,14 +47,19 @@
 // The move from five to four had ended before there were three, and both of Q waited Max from when they saw the majority fall.
 // None of this depends on who chooses the moves, or on how quickly they follow one another.
 // In a new raft group, and after "rowlock recover", every coordinator is such a newcomer, and epochs begin above all that were used.
-// Under rule 7, all of Q waited Mandate and Max from a time after which neither etcd nor all its members could vouch for P's list.
+// Under rule 7, Q has such a newcomer, or is smaller than P and so has seen the majority fall. Either waited Max from when a later list
+// than P's was alone. By then one of P had stopped, or neither etcd nor all its members had vouched for P's list for Mandate.
 //
 // So an owner whose lease has lapsed may simply ask again. If it gets a lease, no later table has ever had one, and its locks are intact.
 //
 // Which owner is replaced, and when, plays no part in this. The Watch can be wrong and cost transactions, but it cannot cost safety.
 package lease
 
-import "time"
+import (
+	"time"
+
+	"rowlock/internal/net/wire"
+)
 
 const (
 	// Default is the cluster's lease unless an operator sets another, from Min to Max.
@@ -61,9 +67,9 @@ const (
 	Min     = 300 * time.Millisecond // any shorter, and one lost packet would end it
 	// Max is a constant, because a coordinator that starts cannot know what the setting was.
 	Max = 3 * time.Second
-	// Long is the least that a node asks for while a short lease would cost more than a quick failover saves.
-	// It outlasts a pause of a second, and still lets a failover, and the calls that waited for it, end within two.
-	Long = 1200 * time.Millisecond
+	// Long is what an owner asks for while a shorter lease would lapse, or leave its clients too little trust. It is the longest
+	// after which a deadlock still ends in time, with a verdict and then its victim's grace. So no owner takes more by itself.
+	Long = wire.CycleBound - wire.Patience - wire.VictimGrace
 
 	// Mandate is how long a Grantor that no operator has named may go on promising after it last knew its list to be in force.
 	// Such a list must be able to change when a majority of it is dead, and only time can then show that they have stopped.

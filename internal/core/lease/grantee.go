@@ -16,12 +16,15 @@ const (
 	asksPerLease = 5
 	// Slowest is how often a node asks that owns nothing, and only shows that it is alive.
 	Slowest = 300 * time.Millisecond
+	// idleLength is the least that such a node asks for. No shard waits for it to be replaced.
+	idleLength = 4 * Slowest
+	// grace is how long a node may stay silent after the cluster's lease has ended. A lapse aborts nobody, and a failover does.
+	grace = 250 * time.Millisecond
 	// askGap is the least mean time between two owners' requests at a coordinator. Hundreds of owners ask less often than asksPerLease,
 	// and for as much longer. So they ride out the same delays, and a failover takes up to 0.2 s more.
 	askGap = 300 * time.Microsecond
 	// A node that has been held up for as long as lies between two requests is starved, of CPU or of network.
-	// For starvedFor it asks for Long, and if it is held up again meanwhile, for so many times that delay.
-	// One delay alone is as a rule a pause, and a failover after it should not take three seconds.
+	// For starvedFor it asks for Long. If it is held up again meanwhile and owns nothing, it asks for so many times that delay.
 	starvedFactor = 10
 	starvedFor    = 10 * time.Second // several of the longest leases, so that a second delay falls within it
 )
@@ -36,14 +39,17 @@ type Grantee struct {
 	claims     []*claim   // by shard, ascending
 	contact    promises   // of nothing: they show only that a majority answers
 	until      clock.Time // see Until
-	asked      clock.Time // the furthest that any request has reached
+	asked      clock.Time // the furthest that any request has reached, counting no more than an owner may ask for
 	due        clock.Time
 	unanswered []clock.Time // when the first few requests left that no majority has answered
+	heard      clock.Time   // when a majority last answered one of those
 
-	starved      time.Duration // the length that it asks for on that account
-	starvedSince clock.Time    // when the first delay ended
-	starvedUntil clock.Time
+	starved       time.Duration // the length that it asks for on that account, if it owns nothing
+	starvedSince  clock.Time    // when the first delay ended
+	starvedUntil  clock.Time
+	unsteadyUntil clock.Time // a further delay was long enough to cost an owner its shards
 
+	grace   time.Duration // that a Watch gives the latest lease
 	lapsed  bool
 	lapses  []string
 	returns int
@@ -176,28 +182,26 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	if g.due != 0 {
 		g.noteDelay(g.due, now)
 	}
-	// Waiting for the late answer itself would put the longer lease off by a round trip, just when those are long.
-	// But only that answer justifies more than one Long: the node may be deaf, and its successor must wait for what it is promised.
-	awaits := len(g.unanswered) > 0 && now.Sub(g.unanswered[0]) > g.Interval()
+	starved := now < g.starvedUntil
+	length := g.ownersLength(long || starved || len(g.claims) == 0, now)
 	if g.answered() != 0 && len(g.unanswered) < asksPerLease {
 		g.unanswered = append(g.unanswered, now)
 	}
-	length := g.setting
-	if long || len(g.claims) == 0 {
-		length = max(length, Long)
-	} else if awaits {
-		length = max(length, Long+g.Interval()-now.Sub(g.unanswered[0]))
-	}
-	length += g.Interval() - g.intervalAmong(1)
-	if now < g.starvedUntil {
-		length = max(length, g.starved)
-	}
 	// It shortens its lease no faster than time passes, or a new shard would have to wait until it reached as far as the others.
-	left := g.asked.Sub(now)
-	length = min(max(length, left+left/49+time.Microsecond), Max) // that undoes clock.Discount, and each renewal still shows
+	left, longest := g.asked.Sub(now), Max
+	if left <= clock.Discount(Long) {
+		longest = Long
+	}
+	length = min(max(length, min(left+left/49+time.Microsecond, longest)), Max) // that undoes clock.Discount, and each renewal still shows
 	g.asked = max(g.asked, now.Add(clock.Discount(length)))
+	if len(g.claims) == 0 { // this asks only for patience, so a shard that comes next need not reach as far
+		if length = max(length, idleLength+g.sparseness()); starved {
+			length = max(length, g.starved)
+		}
+	}
 
-	r := &wire.LeaseRequest{Group: g.list.Group, Version: int64(g.list.Version), Sent: int64(now), LengthNs: int64(length)}
+	r := &wire.LeaseRequest{Group: g.list.Group, Version: int64(g.list.Version), Sent: int64(now), LengthNs: int64(length),
+		PatienceNs: int64(g.patience(length)), Unsteady: now < g.unsteadyUntil}
 	for _, c := range g.claims {
 		r.Claims = append(r.Claims, &wire.Claim{Shard: uint32(c.shard), Epoch: c.epoch, First: c.first})
 	}
@@ -208,6 +212,36 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	return r
 }
 
+// sparseness is how much longer a lease is because there are many owners.
+func (g *Grantee) sparseness() time.Duration { return g.Interval() - g.intervalAmong(1) }
+
+// ownersLength is what a node that has shards asks for, unless it has asked for more before.
+func (g *Grantee) ownersLength(long bool, now clock.Time) time.Duration {
+	var deafFor time.Duration
+	if len(g.unanswered) > 0 {
+		// Waiting for the late answer itself would put the longer lease off by a round trip, just when those are long.
+		// But the node may be deaf, and its successor must wait for what it is promised. So Long counts from when the answers stopped.
+		long = long || now.Sub(g.unanswered[0]) > g.Interval()
+		deafFor = max(now.Sub(max(g.unanswered[0], g.heard.Add(g.Interval()))), 0)
+	}
+	if !long {
+		return g.setting + g.sparseness()
+	}
+	return max(g.setting+g.sparseness(), Long-deafFor)
+}
+
+// patience is how long the node may be silent after it has asked for length. Only an operator's setting takes a failover past Long.
+func (g *Grantee) patience(length time.Duration) time.Duration {
+	usual := g.setting + g.sparseness()
+	switch {
+	case len(g.claims) == 0:
+		return min(length+grace, Max)
+	case usual > Long:
+		return max(length, min(usual+grace, Max))
+	}
+	return max(length, min(usual+grace, Long))
+}
+
 func (g *Grantee) noteDelay(began, now clock.Time) {
 	switch delay := now.Sub(began); {
 	case delay <= g.Interval():
@@ -215,7 +249,10 @@ func (g *Grantee) noteDelay(began, now clock.Time) {
 	case now >= g.starvedUntil:
 		g.starved, g.starvedSince = Long, now
 	case began >= g.starvedSince:
-		g.starved = max(g.starved, starvedFactor*delay)
+		g.starved = min(max(g.starved, starvedFactor*delay), Max)
+		if delay+Slowest > Long {
+			g.unsteadyUntil = now.Add(starvedFor)
+		}
 	}
 	g.starvedUntil = now.Add(starvedFor)
 }
@@ -235,10 +272,10 @@ func (g *Grantee) Receive(addr string, r *wire.LeaseReply, now clock.Time) {
 	g.coordinators[from].answered = max(g.coordinators[from].answered, sent)
 	for len(g.unanswered) > 0 && g.unanswered[0] <= g.answered() {
 		g.noteDelay(g.unanswered[0], now)
-		g.unanswered = g.unanswered[1:]
+		g.unanswered, g.heard = g.unanswered[1:], now
 	}
 	until := sent.Add(clock.Discount(time.Duration(r.LengthNs)))
-	g.contact.add(from, len(g.coordinators), until)
+	g.contact.add(from, len(g.coordinators), min(until, g.asked))
 	for _, promised := range r.Promised {
 		if i, found := g.find(int(promised.Shard)); found && g.claims[i].epoch == promised.Epoch {
 			g.claims[i].promises.add(from, len(g.coordinators), until)
@@ -247,11 +284,11 @@ func (g *Grantee) Receive(addr string, r *wire.LeaseReply, now clock.Time) {
 	if r.RetryNs > 0 {
 		g.due = min(g.due, now.Add(time.Duration(r.RetryNs)+time.Millisecond))
 	}
-	g.extend(now)
+	g.extend(time.Duration(r.LengthNs), now)
 }
 
 // extend is rule 3.
-func (g *Grantee) extend(now clock.Time) {
+func (g *Grantee) extend(length time.Duration, now clock.Time) {
 	until := g.contact.until
 	for _, c := range g.claims {
 		if c.promises.until > now && c.promises.until >= g.until {
@@ -261,10 +298,12 @@ func (g *Grantee) extend(now clock.Time) {
 			until = min(until, c.promises.until)
 		}
 	}
-	if g.lapsed && now < until && now.Sub(g.until) > grace {
+	if g.lapsed && now < until && now.Sub(g.until) > g.grace {
 		g.returns++
 	}
-	g.until = max(g.until, until)
+	if until > g.until {
+		g.until, g.grace = until, g.patience(length)-length
+	}
 	if now < g.until {
 		g.lapsed = false
 	}

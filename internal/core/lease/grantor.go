@@ -18,6 +18,8 @@ type Placement struct {
 	Joining bool
 	// Unnamed means that the nodes choose the list themselves, as with an external etcd. See Mandate.
 	Unnamed bool
+	// Unlisted means that this coordinator is not on the list, and Alone that no earlier list can grant any more (rule 7).
+	Unlisted, Alone bool
 }
 
 // A Grantor is one coordinator's promises. It promises nothing until it has followed a Placement that was read through a quorum.
@@ -28,6 +30,7 @@ type Grantor struct {
 	firstFrom clock.Time // no first lease before this (rule 4)
 	joining   bool
 	unnamed   bool
+	unlisted  bool
 	mandate   clock.Time // when it ends, if unnamed
 	confirmed clock.Time // when it last read the list from etcd
 	oldest    int        // the lowest version of the list that it may still promise under
@@ -56,16 +59,20 @@ func (g *Grantor) Follow(p Placement, now clock.Time) {
 		g.shards[shard].raise(epoch)
 	}
 	// A coordinator that has missed a version may have been off the list meanwhile.
-	unbroken := p.List == g.list || !p.Unnamed && p.List == List{g.list.Group, g.list.Version + 1}
+	unbroken := p.List == g.list || !g.unlisted && p.List == List{g.list.Group, g.list.Version + 1}
+	waits := g.joining || !unbroken || p.Majority < g.majority
 	switch {
 	case p.Unused:
-	case p.Unnamed && !unbroken:
+	case waits && p.Unnamed:
 		g.firstFrom = now.Add(Mandate + Max)
-	case g.joining || !unbroken || p.Majority < g.majority:
+	case waits:
 		g.firstFrom = now.Add(Max)
 	}
-	g.list, g.joining, g.unnamed = p.List, p.Joining, p.Unnamed
-	g.majority = p.Majority
+	if p.Alone {
+		g.firstFrom = min(g.firstFrom, now.Add(Max))
+	}
+	g.list, g.majority, g.unnamed, g.unlisted = p.List, p.Majority, p.Unnamed, p.Unlisted
+	g.joining = p.Joining && (waits || !p.Unnamed)
 }
 
 // Confirm says that a read through etcd's quorum, begun at sent, found no later list than the one last followed.

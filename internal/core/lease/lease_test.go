@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 )
 
 const ms = time.Millisecond
@@ -67,23 +68,80 @@ func TestEveryLapseHasItsCause(t *testing.T) {
 	}
 }
 
-func TestAStarvedNodeTakesALongerLeaseForAWhile(t *testing.T) {
+func TestAStarvedOwnerTakesALongerLeaseForAWhileButNeverMoreThanLong(t *testing.T) {
 	b := newBench()
-	for i, want := range []time.Duration{Long, 2 * time.Second} {
+	for i := range 3 {
 		b.now = b.Due().Add(200 * ms)
-		if length := b.run(time.Second, "a", "b"); length != want {
+		if length := b.run(time.Second, "a", "b"); length != Long {
 			t.Errorf("after standing still for 200 ms %d times, it asks for %v", i+1, length)
 		}
+	}
+	if b.Ask(true, b.now); time.Duration(b.Ask(true, b.now).PatienceNs) != Long {
+		t.Error("it asks for more patience than that")
 	}
 	if length := b.run(starvedFor+Max, "a", "b"); length != Default {
 		t.Errorf("long after, it asks for %v", length)
 	}
 }
 
+func TestAStarvedNodeAsksForMorePatienceOnlyUntilItIsGivenAShard(t *testing.T) {
+	b := newBench()
+	b.Forget(0)
+	for i, want := range []time.Duration{idleLength, 2 * time.Second} {
+		b.now = b.Due().Add(200 * ms)
+		if length := b.run(time.Second, "a", "b"); length != want {
+			t.Errorf("after standing still for 200 ms %d times, it asks for %v", i+1, length)
+		}
+	}
+	b.Claim(0, 2, true)
+	if length := b.run(ms, "a", "b"); length != Long || !b.Covers(0) {
+		t.Errorf("as an owner it asks for %v, and that covers the shard: %v", length, b.Covers(0))
+	}
+}
+
+// The lease has no grace, so the coordinators may have voted.
+func TestAnyLapseOfALongLeaseCountsAsAReturn(t *testing.T) {
+	b := newBench()
+	b.now = b.Due().Add(200 * ms)
+	b.run(time.Second, "a", "b")
+	b.now = b.Until().Add(grace / 2)
+	if b.run(time.Second, "a", "b"); b.Returns() != 1 {
+		t.Errorf("%d returns", b.Returns())
+	}
+}
+
+func TestHowLongAGrantorWaitsAfterTheNodesHaveChosenAnotherList(t *testing.T) {
+	const changed = clock.Time(time.Hour)
+	for name, c := range map[string]struct {
+		newcomer bool
+		majority int
+		stopped  string
+		want     time.Duration
+	}{
+		"it stays":                             {false, 2, "", 0},
+		"it stays as the only one":             {false, 1, "a b", Max},
+		"it is new":                            {true, 2, "a b", Max},
+		"it is new, and two others are silent": {true, 2, "a", Mandate + Max},
+	} {
+		var g Grantor
+		g.Follow(Placement{List: List{"g", 1}, Majority: 2, Epochs: []uint64{1}, Unnamed: true, Unlisted: c.newcomer, Alone: true}, 0)
+		s := alone.Next([]string{"a", "b", "c"})
+		for _, addr := range strings.Fields("nobody " + c.stopped) {
+			s = s.Stopped(addr)
+			g.Follow(Placement{List: List{"g", 2}, Majority: c.majority, Epochs: []uint64{1}, Unnamed: true, Joining: s.Unsettled, Alone: s.Alone()}, changed)
+		}
+		g.Confirm(changed)
+		reply := g.Answer(&wire.LeaseRequest{Group: "g", Version: 2, Claims: []*wire.Claim{{Epoch: 2, First: true}}}, changed)
+		if reply.Refused || time.Duration(reply.RetryNs) != c.want {
+			t.Errorf("%s: got %v, want a wait of %v", name, reply, c.want)
+		}
+	}
+}
+
 func TestANodeThatHearsNothingAsksForNoMoreThanLong(t *testing.T) {
 	b := newBench()
 	deaf := b.Due()
-	if b.run(Default); b.asked.Sub(deaf) < Long || b.asked.Sub(deaf) > Long+b.Interval() {
+	if b.run(Default); b.asked.Sub(deaf) < clock.Discount(Long) || b.asked.Sub(deaf) > Long {
 		t.Errorf("it asks for a lease until %v after its first unanswered request", b.asked.Sub(deaf))
 	}
 	if length := b.run(2 * time.Second); length > Long {
@@ -113,7 +171,7 @@ func TestACoordinatorDoesNotBlameOthersForItsOwnTrouble(t *testing.T) {
 		return w.Overdue()
 	}
 	w.Expect("n", now)
-	w.Heard("n", Default, now)
+	w.Heard("n", time.Duration(newBench().Ask(false, now.Add(time.Second)).PatienceNs), now)
 	now = now.Add(time.Minute)
 	if run(Default, true) != nil {
 		t.Error("its own pause counts")

@@ -45,7 +45,7 @@ type simMap struct {
 	old     []int // during a move, the list before
 	joining int   // and its newcomer, if any; otherwise -1
 	Succession
-	chosenAt time.Duration
+	chosenAt time.Duration // or when it was settled
 	setting  time.Duration
 	shards   [simShards]simShard
 }
@@ -152,7 +152,8 @@ func (s *schedule) follow(addr int) {
 		return
 	}
 	c.view = len(s.maps) - 1
-	p := Placement{List: m.list, Majority: len(m.members)/2 + 1, Unused: true, Joining: m.joining == addr || m.Unsettled, Unnamed: s.unnamed}
+	p := Placement{List: m.list, Majority: len(m.members)/2 + 1, Unused: true, Joining: m.joining == addr || m.Unsettled, Unnamed: s.unnamed,
+		Unlisted: !slices.Contains(m.members, addr), Alone: m.Alone()}
 	for _, record := range m.shards {
 		p.Epochs, p.Unused = append(p.Epochs, record.epoch), p.Unused && record.epoch == 0
 	}
@@ -280,14 +281,12 @@ func (s *schedule) changeList() {
 	m := s.latest()
 	version := m.list.Version
 	switch {
-	case s.unnamed && m.Unsettled && (s.IntN(4) > 0 || s.now-m.chosenAt > 2*Mandate && s.cutNode != nil):
-		if !s.maySettle(m) {
-			return
-		}
-		m.Succession = Succession{}
+	case s.unnamed && !m.Alone() && (s.IntN(4) > 0 || s.now-m.chosenAt > 2*Mandate && s.cutNode != nil):
+		s.settle(m)
+		return
 	case s.unnamed:
 		m.Succession, m.chosenAt = m.Next(addresses(m.members)), s.now
-		m.members = s.Perm(simAddresses)[:1+2*s.IntN(2)]
+		m.members = s.Perm([]int{4, simAddresses}[s.IntN(2)])[:1+2*min(s.IntN(3), 1)]
 	case m.old == nil:
 		s.beginMove(&m)
 	default:
@@ -319,7 +318,7 @@ func (s *schedule) beginMove(m *simMap) {
 // An owner that has just renewed with some of them hears of none, and loses a shard.
 func (s *schedule) changeListAtOnce() {
 	deaf, owner := s.Uint64()&s.Uint64(), slices.Index(s.nodes[:], s.latest().shards[0].owner)
-	if owner < 0 || s.unnamed {
+	if owner < 0 {
 		return
 	}
 	s.ask(owner, true)
@@ -345,6 +344,30 @@ func (s *schedule) changeListAtOnce() {
 	s.cutNode = nil
 }
 
+// overtake has a node hear of its first lease for a shard only after it has renewed for longer, and after the shard has gone to another.
+func (s *schedule) overtake() {
+	s.assign()
+	s.now += Max
+	i := s.IntN(simNodes)
+	n := s.nodes[i]
+	r := n.Ask(false, n.at(s.now))
+	var replies []func()
+	for _, addr := range s.maps[n.view].members {
+		reply := s.at[addr].Answer(r, s.at[addr].at(s.now))
+		replies = append(replies, func() { s.receive(n, addr, reply) })
+	}
+	s.assign()
+	s.now += Min / 2
+	s.ask(i, true)
+	for _, deliver := range replies {
+		deliver()
+	}
+	s.now += time.Duration(r.LengthNs) - Min/4
+	for other := range s.nodes {
+		s.ask(other, true)
+	}
+}
+
 func addresses(members []int) (addrs []string) {
 	for _, addr := range members {
 		addrs = append(addrs, address(addr))
@@ -352,14 +375,21 @@ func addresses(members []int) (addrs []string) {
 	return addrs
 }
 
-// maySettle is what package granting asks before it settles a list.
-func (s *schedule) maySettle(m simMap) bool {
+// settle does what package granting does on some node.
+func (s *schedule) settle(m simMap) {
+	was := m.Succession
+	if later, wait := m.After(); s.now-m.chosenAt > wait {
+		m.Succession = later
+	}
 	for addr, c := range s.at {
-		if m.IsWitness(address(addr)) && (c.view < 0 || s.maps[c.view].list == m.list) {
-			return true
+		if m.Awaits(address(addr)) && (c.view < 0 || s.maps[c.view].list == m.list) && s.IntN(4) > 0 {
+			m.Succession = m.Stopped(address(addr))
 		}
 	}
-	return s.now-m.chosenAt > Outage
+	if m.Unsettled != was.Unsettled {
+		m.chosenAt = s.now
+	}
+	s.write("the end of earlier lists", m)
 }
 
 // outlast cuts a node and most of its coordinators off from an external etcd, for up to minutes. They keep in touch with each other,
@@ -373,7 +403,7 @@ func (s *schedule) outlast() {
 		s.cut[addr] = s.IntN(4) > 0
 	}
 	for step := range []int{2, 8, 8, int(Outage/(Mandate/2)) + 12}[s.IntN(4)] {
-		if step < 4 || s.latest().Unsettled {
+		if step < 4 || !s.latest().Alone() {
 			[]func(){s.assign, s.changeList}[min(step, 1)]()
 		}
 		s.now += Mandate / 2
@@ -436,6 +466,7 @@ func (s *schedule) actions() []func() {
 		{1, s.changeListAtOnce},
 		{1, s.recover},
 		{1, s.outlast},
+		{1, s.overtake},
 		{2, func() { m := s.latest(); s.restart(m.members[s.IntN(len(m.members))]) }},
 		{1, func() {
 			for _, addr := range s.latest().members {

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
 )
 
 const (
 	// TickEvery is how often Watch.Tick must be called.
 	TickEvery = 20 * time.Millisecond
-	// grace is how long a node may stay silent after its lease has ended. A lapse aborts nobody, and a failover does.
-	grace = 250 * time.Millisecond
+	// verdictWithin is how long a vote takes to reach etcd, and the new epochs to come back. An owner that waits so long,
+	// and then asks again, has not yet sent its clients away.
+	verdictWithin = 150 * time.Millisecond
 )
 
 // A Watch is one coordinator's opinion of which nodes are overdue. A node is replaced only when a majority share it at one time,
@@ -26,6 +28,7 @@ type watched struct {
 	since    clock.Time // from when its silence counts
 	patience time.Duration
 	gone     bool
+	pardoned clock.Time // when it is clear that no verdict has come of its being overdue
 }
 
 // Expect starts to watch an incarnation.
@@ -39,12 +42,27 @@ func (w *Watch) Expect(id string, now clock.Time) {
 // Forget stops that.
 func (w *Watch) Forget(id string) { delete(w.nodes, id) }
 
-// Heard notes a request for a lease of the given length.
-func (w *Watch) Heard(id string, length time.Duration, now clock.Time) {
-	if n := w.nodes[id]; n != nil {
-		*n = watched{heard: now, since: now, patience: min(length+grace, Max)}
+// Heard notes a request, and the patience that it asks for.
+func (w *Watch) Heard(id string, patience time.Duration, now clock.Time) {
+	n := w.nodes[id]
+	if n == nil {
+		return
+	} else if w.isOverdue(n) {
+		n.pardoned = now.Add(verdictWithin)
 	}
+	*n = watched{heard: now, since: now, patience: min(patience, Max), pardoned: n.pardoned}
 }
+
+// Screen returns a request that has been heard as a Grantor is to see it. That is without its claims if the node has just been overdue:
+// it may be too late to stop the verdict, and the next owner would have to wait out any promise.
+func (w *Watch) Screen(id string, r *wire.LeaseRequest, now clock.Time) *wire.LeaseRequest {
+	if n := w.nodes[id]; n == nil || now >= n.pardoned {
+		return r
+	}
+	return &wire.LeaseRequest{Group: r.Group, Version: r.Version, Sent: r.Sent, LengthNs: r.LengthNs}
+}
+
+func (w *Watch) isOverdue(n *watched) bool { return n.gone || w.ticked.Sub(n.since) > n.patience }
 
 // Gone notes better evidence than silence: a connection to the node was refused, or another incarnation answered it.
 func (w *Watch) Gone(id string) {
@@ -72,7 +90,7 @@ func (w *Watch) Tick(inTouch bool, now clock.Time) {
 // Overdue lists the incarnations that should be replaced, as of the last Tick.
 func (w *Watch) Overdue() (ids []string) {
 	for id, n := range w.nodes {
-		if n.gone || w.ticked.Sub(n.since) > n.patience {
+		if w.isOverdue(n) {
 			ids = append(ids, id)
 		}
 	}

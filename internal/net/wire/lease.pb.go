@@ -94,6 +94,8 @@ type LeaseRequest struct {
 	Sent     int64    `protobuf:"fixed64,3,opt,name=sent,proto3" json:"sent,omitempty"`
 	LengthNs int64    `protobuf:"varint,4,opt,name=length_ns,json=lengthNs,proto3" json:"length_ns,omitempty"`
 	Claims   []*Claim `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	// How long the node may now be silent before it is overdue.
+	PatienceNs int64 `protobuf:"varint,18,opt,name=patience_ns,json=patienceNs,proto3" json:"patience_ns,omitempty"`
 	// The rest is for placement. The node has lately heard from a quorum of etcd.
 	Quorum bool `protobuf:"varint,6,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	// Calls a second, by shard.
@@ -102,6 +104,8 @@ type LeaseRequest struct {
 	LatenessNs int64 `protobuf:"varint,15,opt,name=lateness_ns,json=latenessNs,proto3" json:"lateness_ns,omitempty"`
 	// The share of its machine's time that the host has lately given to others.
 	Stolen float64 `protobuf:"fixed64,16,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	// It keeps standing still for longer than an owner may.
+	Unsteady bool `protobuf:"varint,17,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
 	// Unless 0, this is no request for a lease, but for the records of the map that have changed after that version.
 	ChangesAfter  int64 `protobuf:"varint,8,opt,name=changes_after,json=changesAfter,proto3" json:"changes_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -173,6 +177,13 @@ func (x *LeaseRequest) GetClaims() []*Claim {
 	return nil
 }
 
+func (x *LeaseRequest) GetPatienceNs() int64 {
+	if x != nil {
+		return x.PatienceNs
+	}
+	return 0
+}
+
 func (x *LeaseRequest) GetQuorum() bool {
 	if x != nil {
 		return x.Quorum
@@ -199,6 +210,13 @@ func (x *LeaseRequest) GetStolen() float64 {
 		return x.Stolen
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetUnsteady() bool {
+	if x != nil {
+		return x.Unsteady
+	}
+	return false
 }
 
 func (x *LeaseRequest) GetChangesAfter() int64 {
@@ -471,18 +489,21 @@ const file_rowlock_wire_lease_proto_rawDesc = "" +
 	"\x05Claim\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\bR\x05first\"\x89\x03\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xc6\x03\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04sent\x18\x03 \x01(\x10R\x04sent\x12\x1b\n" +
 	"\tlength_ns\x18\x04 \x01(\x03R\blengthNs\x12+\n" +
-	"\x06claims\x18\x05 \x03(\v2\x13.rowlock.wire.ClaimR\x06claims\x12\x16\n" +
+	"\x06claims\x18\x05 \x03(\v2\x13.rowlock.wire.ClaimR\x06claims\x12\x1f\n" +
+	"\vpatience_ns\x18\x12 \x01(\x03R\n" +
+	"patienceNs\x12\x16\n" +
 	"\x06quorum\x18\x06 \x01(\bR\x06quorum\x12;\n" +
 	"\x05loads\x18\a \x03(\v2%.rowlock.wire.LeaseRequest.LoadsEntryR\x05loads\x12\x1f\n" +
 	"\vlateness_ns\x18\x0f \x01(\x03R\n" +
 	"latenessNs\x12\x16\n" +
-	"\x06stolen\x18\x10 \x01(\x01R\x06stolen\x12#\n" +
+	"\x06stolen\x18\x10 \x01(\x01R\x06stolen\x12\x1a\n" +
+	"\bunsteady\x18\x11 \x01(\bR\bunsteady\x12#\n" +
 	"\rchanges_after\x18\b \x01(\x03R\fchangesAfter\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +

@@ -69,11 +69,11 @@ func (c *coordinator) follow(p placement) {
 }
 
 func (c *coordinator) answer(in *incarnation, r *wire.LeaseRequest) *wire.LeaseReply {
-	c.watch.Heard(in.id, time.Duration(r.LengthNs), c.Clock())
+	c.watch.Heard(in.id, time.Duration(r.PatienceNs), c.Clock())
 	if f := in.node.crash; f != nil { // a partition has held the request up, and it puts the failover off
 		f.To = max(f.To, c.world.Now+slowFailover)
 	}
-	reply := c.grantor.Answer(r, c.Clock())
+	reply := c.grantor.Answer(c.watch.Screen(in.id, r, c.Clock()), c.Clock())
 	if f := in.failover; f != nil && len(reply.Promised) > 0 {
 		f.Promised = max(f.Promised, c.world.Now+time.Duration(r.LengthNs))
 	}

@@ -8,9 +8,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // nameStandbys gives every shard one, now and after each loss.
@@ -86,7 +84,7 @@ func failOverUnderAPausedWaiter(t *testing.T, after time.Duration) {
 // The promotion takes 1.3 s, so there is no time left for all of a victim's grace.
 func TestADeadVictimsGraceRunsWhileItsShardIsAway(t *testing.T) {
 	d := newBed(1, time.Millisecond)
-	d.SetLease(lease.Long)
+	d.SetLease(1200 * time.Millisecond)
 	d.nameStandbys()
 	live, dead := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	dead.Durable, live.Durable = true, true
@@ -125,7 +123,6 @@ func (d *bed) wantCycleEnded(t *testing.T, member *txn, table, key int) {
 }
 
 func TestAnOwnerThatWakesDuringItsFailoverDoesNotProlongIt(t *testing.T) {
-	suite.KnownIssue(t)
 	for pause := 650 * time.Millisecond; pause < 900*time.Millisecond; pause += 4 * time.Millisecond {
 		d := newBed(1, 10*time.Millisecond)
 		d.nameStandbys()
