@@ -4,7 +4,7 @@
 - **Options.** For a late verdict: a binding vote, or a write that the node can void. For an external etcd: a longer mandate, or grantors that vouch for each other. For the times: a shorter default, or less lengthening.
 - **Choice.** The node voids the verdict, the grantors vouch unanimously, a long lease is 1.2 s and not 1.5, and only a second delay lengthens it further. The default stays at 0.5 s.
 - **Deciding number.** The slowest transaction after a settlement's owner is killed takes 1.72 s where it took 2.03, and a deaf owner is replaced in 1.84 s where it took 2.6.
-- **Status.** It stands. The slowest transaction and the calls that were passed over are mended in [backlogs-by-age](backlogs-by-age.md).
+- **Status.** It stands. The slowest transaction and the calls that were passed over are mended in [backlogs-by-age](backlogs-by-age.md). An owner now [takes no more than a second](an-owners-longest-lease.md).
 
 *The code of what lost.* The code before all three changes is in 8babbec. The binding vote and the longer mandates were not built, and the orders of the backlog have no commit.
 

@@ -4,7 +4,7 @@
 - **Options.** Never start without an operator; fix the seats; let any running node vouch; or wait for every keeper unless half of them have run since they caught up.
 - **Choice.** The last. Three keepers no longer start by themselves with an empty folder. For the case that every folder is old, epochs also rise by one an hour.
 - **Deciding number.** Old folders that are harmless among 15 keepers: one before, and 14 now, if they list the fifteenth and have not given it up.
-- **Status.** It stands, and amends [keepers](keepers.md). That every keeper's folder is old remains a limit, and [a keeper that had left when the copies were made](bugs/copies-do-not-wait-for-a-keeper-that-had-left.md) is not waited for.
+- **Status.** It stands, and amends [keepers](keepers.md). That every keeper's folder is old remains a limit. [A keeper that had left when the copies were made](bugs/copies-do-not-wait-for-a-keeper-that-had-left.md) is now waited for too.
 
 *The code of what lost.* The plain quorum is in e3ee674e. "Any running node" is a planted bug of the membership simulator. The rest was not built.
 

@@ -110,6 +110,7 @@ func TestFiveSeatsShrinkToThreeAsNodesStopOneByOne(t *testing.T) {
 	for i := 3; i < 7; i++ {
 		c.term(i)
 	}
+	c.command("give-up", "--addr", c.addr(0), "n3", "n4", "n5", "n6") // which refuses a coordinator
 	c.kill(0, 1, 2)
 	c.start(0, 1, 2)
 	wantKept()

@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** `give-up` had begun to take a coordinator. That stays listed, and so stays given up, for as long as it is away.
 
-**Fix.** It refuses a coordinator again. A copy still does not wait for [any other keeper that it has as gone](copies-do-not-wait-for-a-keeper-that-had-left.md).
+**Fix.** It refuses a coordinator again. A copy still does not wait for [any other keeper that it has as given up](copies-do-not-wait-for-a-keeper-that-had-left.md).
 
 **Cost.** A full start waits for a dead coordinator until that has been replaced.
 

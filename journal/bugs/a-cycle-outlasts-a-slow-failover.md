@@ -1,6 +1,6 @@
 # A cycle at a failed owner stands until a long failover has ended
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: open in part.
 
 **Found by** a scene that was written for what [the oracle](../the-oracle-of-the-third-core.md) demands of rule 12.3, and that no seed had drawn.
 
@@ -10,7 +10,11 @@ Ids: none (found later). State: open.
 
 With standbys a settlement no longer lengthens its owner's lease. But a mirrored transaction waits through any failover, so the default lease of clients is no protection for it. And a failover of 1.2 s leaves no room for the 0.8 s of a victim whose client fails just after it has resumed. [Seeds of the simulator](seeds-that-still-fail.md) show both.
 
-**What a fix needs.** Such a call could fail before the 2 s are over, though it may be on no cycle. That would start settlements over, against rule 26.4. Or a standby could take waits and report their edges before it may grant. Neither has been tried. It is no physical limit, since live clients know all that they hold and ask.
+**What is fixed.** An owner [takes no more than a second by itself](../an-owners-longest-lease.md), so the bound holds at the defaults, and under any setting up to that (`TestACycleEndsInTimeThoughAStarvedOwnerFails`).
+
+**Why it is open.** An operator can still set up to 3 s. To refuse that would end the bug, but would override stored settings, and take away the only remedy for machines that all stand still for seconds.
+
+**What a fix needs** under such a setting. Such a call could fail before the 2 s are over, though it may be on no cycle. That would start settlements over, against rule 26.4. Or a standby could take waits and report their edges before it may grant. Neither has been tried. It is no physical limit, since live clients know all that they hold and ask.
 
 **Test.** `TestACycleEndsInTimeThoughItsOwnerPausesUnderTheLongestLease` in `lab/sim/world`.
 

@@ -1,6 +1,6 @@
 # Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: fixed.
 
 **Found by** the first test of a standby beside an external etcd.
 
@@ -13,8 +13,12 @@ Ids: none (found later). State: open in part.
 **Fix.** A promoted standby tells clients that it keeps the locks, [as the owner of a frozen shard does](a-stall-of-etcd-during-a-move-aborts-its-holders.md), and the 10 s count from its last such word.
 A doubt of 15 s would have told every cut-off settlement of its loss later.
 
-**Cost.** That failover still takes up to 13 s. A majority of the old list could say that they have stopped, which would cut it to 3 s, and needs a new step in the proof of package `lease`. That was not tried.
+**The 13 s** also kept cycles standing, and were mended later, in two steps. A grantor that was on the list before knows its own promises, and now waits for nothing, unless the majority has become smaller.
+And each node of an earlier list writes to etcd that it has stopped. Once a majority of each have, a newcomer waits only the 3 s that a new coordinator does. So does a grantor that restarts. Rule 7 of package `lease` has the proof.
 
-**Test.** `TestASettlementOutlivesItsOwnerJustAfterTheGrantorsHaveChanged` in `internal/node/standby_test.go`.
+**Cost.** A change of the list takes up to two more writes. A list that an earlier release wrote has the old wait for its first 10 s.
 
-**Still open.** Such a failover can take 13 s, and nobody ends a cycle in a shard without an owner. No further fix has been tried yet.
+**What is left** takes the loss of most grantors at once, or of the only one. Dead grantors cannot be told from ones that are cut off and still grant, so their 10 s must pass.
+
+**Test.** `TestASettlementOutlivesItsOwnerJustAfterTheGrantorsHaveChanged` and `TestTheNodesSayWhenAnEarlierListOfGrantorsHasEnded` in `internal/node`,
+and `TestHowLongAGrantorWaitsAfterTheNodesHaveChosenAnotherList` in `internal/core/lease`, whose simulator has four new planted bugs for the rule.

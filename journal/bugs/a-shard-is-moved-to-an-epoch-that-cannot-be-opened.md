@@ -17,6 +17,9 @@ Ids: none (found later). State: fixed as far as it can be. What is left is a lim
 **A stop at the limit** still aborted the node's transactions, because drains and moves for balance could use up the margin. Those can wait, so they now leave the last 20 epochs alone.
 Any node can open at least ten of them, for an owner that stops or fails. `TestAStopAfterTheLastDrainThatTheKeepersAllowAbortsNobody` in `internal/node/move_test.go` shows it.
 
-**The limit.** If over ten more of one shard's owners stop or fail while most keepers still cannot write, the shard waits for the disks, and its holders are aborted. Some such number must exist while each owner has an epoch of its own, as the contract says.
+**A stop with no epoch left** gave up after 8 s, and so aborted its holders. The node now goes on serving until the keepers can write, as it does while etcd is away, and logs why.
+So no planned move aborts anyone. The cost is that such a stop lasts until the disks are mended or the node is killed, which is a failover. `TestAnOwnerThatStopsWithNoEpochLeftWaitsForTheKeepers` shows it.
+
+**The limit.** If an owner fails once those epochs are used up, and most keepers still cannot write, the shard waits for the disks, and its holders are aborted. Some such number must exist while each owner has an epoch of its own, as the contract says.
 After a full stop the disks are all that is known, so they determine the first epoch. Fences rise only if no owner has used that one. So only finitely many owners can follow one another between two saves.
 A move that kept its epoch would escape this, though a failover never could. We did not build that, since requests, leases, routes and the oldest live fence all go by the epoch.

@@ -1,6 +1,6 @@
 # An only coordinator that returns empty waits, though the other keepers have kept running
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check of [the rule for old folders](../old-folders.md).
 
@@ -8,6 +8,9 @@ Ids: none (found later). State: open.
 
 **Cause.** Three keepers no longer start beside an empty folder. The argument for that covers only a full stop.
 
-**Attempts.** None yet.
+**Fix.** A start needs more than a majority of filled folders only because one may be old. If a majority have kept running since they caught up, none of theirs is, and the other parties may be empty. That goes for any number of keepers.
+As many as before must still answer, so that the start meets a witness of any hand-over.
 
-**Test.** None yet.
+**Cost.** None.
+
+**Test.** `TestAnOnlyCoordinatorThatReturnsEmptyStartsBesideKeepersThatHaveKeptRunning` in `internal/node`, and `TestAnEmptyFolderHoldsUpNoStartIfAMajorityOfTheKeepersHaveKeptRunning` in `internal/cluster/membership`. That package's simulator no longer excuses the wait.
