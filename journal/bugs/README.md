@@ -12,32 +12,26 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
-|  | [An only coordinator that returns empty waits, though the other keepers have kept running](an-emptied-coordinator-waits-though-other-keepers-run.md) |
 |  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
 |  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
-|  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
 |  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
 |  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
 |  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
-|  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
 |  | [A few callers can shut others out](callers-can-shut-others-out.md) |
-| m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
 |  | [A process with seconds of work in its run queue lost its leases](a-long-run-queue-cost-a-client-its-leases.md) |
 |  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
 |  | [Cycles at owners that are far from every coordinator do not end](cycles-at-far-owners-do-not-end.md) |
-|  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |
 |  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
 |  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
-|  | [An owner that wakes during its failover prolongs it](an-owner-that-wakes-prolongs-its-failover.md) |
 |  | [A transaction's own read refuses its increment](a-transactions-own-read-refuses-its-increment.md) |
 |  | [A pedantic registry refuses a node's metrics](a-pedantic-registry-refuses-a-nodes-metrics.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
@@ -108,6 +102,12 @@ These are fixed.
 | ids | what went wrong |
 | --- | --- |
 |  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
+|  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
+|  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
+|  | [An owner that wakes during its failover prolongs it](an-owner-that-wakes-prolongs-its-failover.md) |
+|  | [An only coordinator that returns empty waits, though the other keepers have kept running](an-emptied-coordinator-waits-though-other-keepers-run.md) |
+|  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
+| m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
 |  | [An owner whose lock memory is quite full drops its standby](an-owner-with-full-memory-drops-its-standby.md) |
 |  | [Two ranges over 100,000 keys stopped their node for seconds](two-ranges-stopped-a-node.md) |
 |  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |
