@@ -30,7 +30,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
 |  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |
 |  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
-|  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
 |  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
 |  | [A transaction's own read refuses its increment](a-transactions-own-read-refuses-its-increment.md) |
 |  | [A pedantic registry refuses a node's metrics](a-pedantic-registry-refuses-a-nodes-metrics.md) |
@@ -101,6 +100,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
 |  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
 |  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |

@@ -117,6 +117,15 @@ func (w *world) binding(o, v *Wait, need []lock) []lock {
 	return nil
 }
 
+// barred returns what o keeps from a later range without reserving it, because short ranges have passed it too often.
+func (w *world) barred(o, v *Wait, need []lock) []lock {
+	isAside := o.scope.extent == inRange && !o.scope.coarse && !o.cause.long()
+	if isAside && o.passedAside >= w.shard.config.Bounds.Passes && o.olderThan(v) && !v.passes && need[0].Form == held.Explicit {
+		return locksIn(o.need)
+	}
+	return nil
+}
+
 // waitsFor reports whether o, or a call that it queues behind, waits for h or is one of its own.
 func waitsFor(o *Wait, h *held.Holding, has []lock) bool {
 	for ; o != nil; o = o.Ahead() {
@@ -368,7 +377,7 @@ func (w *world) checkWait(v *Wait) {
 			w.Fatalf("%s waits for no holder", name(v))
 		}
 		w.checkStuck(v, holders)
-	case o == nil || !clash(need, w.binding(o, v, need)) || clash(locksOf(v.Holding), locksIn(o.need)):
+	case o == nil || !clash(need, slices.Concat(w.binding(o, v, need), w.barred(o, v, need))) || clash(locksOf(v.Holding), locksIn(o.need)):
 		w.Fatalf("%s queues behind nothing that binds it", name(v))
 	case v.cause != o.cause || o.scope.extent == inRange && v.heeds(o.scope.coarse) && v.scope.extent == everywhere:
 		w.Fatalf("%s is not stuck or confined as %s is", name(v), name(o))

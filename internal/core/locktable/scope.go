@@ -1,6 +1,8 @@
 package locktable
 
 import (
+	"slices"
+
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
@@ -70,12 +72,16 @@ func (c *scope) weaken(mode keyspace.Mode) keyspace.Mode {
 // wants returns the roles in which all that w needs is indexed. A hot range, or a settlement that widens, must not visit its whole queue.
 func (w *Wait) wants() class {
 	switch {
-	case w.scope.sealed():
+	case w.scope.sealed() && !(w.standsAsideForShortRange() && w.needsMoreThan(w.scope.span)): // see countPassesByRange
 		return wanted
 	case w.scope.extent == inRange && len(w.entries) == 1:
 		return wanted | sealable
 	}
 	return wanted | sealable | confinable
+}
+
+func (w *Wait) needsMoreThan(r keyspace.Range) bool {
+	return slices.ContainsFunc(w.need, func(c held.Claim) bool { return !r.Covers(c.Range) })
 }
 
 // confine wakes the calls that want something in c, which a range of h has just come to block: with by, only those behind that wait.

@@ -562,7 +562,6 @@ func TestACycleEndsInTimeThoughItsClosingCallHasManyKeys(t *testing.T) {
 
 // Forty writers each hold a range of their own for a moment, again and again. Another wants one over them all.
 func TestAWideRangeIsPassedByAtMost64ShortRangesOfWriters(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	const table = 3
 	d := newBed(1, time.Millisecond)
