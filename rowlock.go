@@ -122,9 +122,11 @@ type Grant struct {
 	// Waited is how long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	Waited time.Duration
 
-	table  Table
-	shards int
-	fences map[int]int64
+	table   Table
+	shards  int
+	fences  map[int]int64
+	txn     *Txn
+	unlocks uint32 // of txn, before the call
 }
 
 // FenceOf returns the fence for k, which must be one of the keys granted.

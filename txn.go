@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/client/driver"
+	"rowlock/internal/client/grants"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
@@ -35,8 +36,10 @@ type Txn struct {
 	observed    atomic.Bool // Done has been called
 	prepared    atomic.Bool // Prepare has succeeded, for Run
 	lockTimeout time.Duration
-	attached    *TxnID       // that of the transaction which it has taken over
-	waited      atomic.Int64 // the sum of its grants' Waited, for Run
+	attached    *TxnID        // that of the transaction which it has taken over
+	waited      atomic.Int64  // the sum of its grants' Waited, for Run
+	unlocks     atomic.Uint32 // rises as each RollbackTo or Unlock begins, and as it ends
+	log         grants.Log
 
 	// Touched only in the driver's steps.
 	done  chan struct{}
@@ -85,12 +88,16 @@ func (t *Txn) Lock(ctx context.Context, table Table, mode Mode, keys ...Key) (Gr
 func (t *Txn) LockAll(ctx context.Context, requests ...Request) ([]Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()
+	for _, r := range requests {
+		t.expectGrant(r.Table, r.Mode)
+	}
+	unlocks := t.unlocks.Load()
 	if err := t.await(ctx, call, call.SetLockAll(t.driver.Shards(), requests)); err != nil {
 		return nil, err
 	}
 	grants := make([]Grant, len(requests))
 	for i, r := range requests {
-		grants[i] = t.grant(r.Table, call.Grant(i))
+		grants[i] = t.takeGrant(r.Table, r.Mode, call.Grant(i), unlocks)
 		// The requests of one table share a wait.
 		if waited := grants[i].Waited; waited > 0 && !slices.ContainsFunc(requests[:i], func(o Request) bool { return o.Table == r.Table }) {
 			t.waited.Add(int64(waited))
@@ -154,10 +161,13 @@ func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit i
 
 // lock is for a call of one request.
 func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid error) (Grant, error) {
+	_, mode := call.Asked()
+	t.expectGrant(table, mode)
+	unlocks := t.unlocks.Load()
 	if err := t.await(ctx, call, invalid); err != nil {
 		return Grant{}, err
 	}
-	grant := t.grant(table, call.Grant(0))
+	grant := t.takeGrant(table, mode, call.Grant(0), unlocks)
 	if grant.Waited > 0 {
 		t.waited.Add(int64(grant.Waited))
 	}
@@ -195,13 +205,6 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 	return call.StoppedBy.Explain(err)
 }
 
-func (t *Txn) grant(table Table, g *holder.Grant) Grant {
-	return Grant{
-		Fence: g.Fence, Cluster: g.Cluster, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
-		table: table, shards: t.driver.Shards(), fences: g.Fences,
-	}
-}
-
 // A Savepoint is a moment in a transaction that it can roll back to, any number of times.
 type Savepoint struct {
 	txn   *Txn
@@ -228,7 +231,7 @@ func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRollback(sp.level)
-	return t.do(ctx, call, 0)
+	return t.free(ctx, call)
 }
 
 // Unlock is RollbackTo for just these keys, as READ COMMITTED needs for rows that turned out not to match. What was held at
@@ -247,6 +250,13 @@ func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...
 	if err := call.SetUnlock(t.driver.Shards(), table, since.level, keys); err != nil {
 		return err
 	}
+	return t.free(ctx, call)
+}
+
+// free makes a call that gives some locks back.
+func (t *Txn) free(ctx context.Context, call *driver.Call) error {
+	t.unlocks.Add(1)
+	defer t.unlocks.Add(1)
 	return t.do(ctx, call, 0)
 }
 

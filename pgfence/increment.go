@@ -3,16 +3,20 @@ package pgfence
 import (
 	"context"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
+	"rowlock/internal/client/grants"
+	"rowlock/internal/clock"
 )
 
 // Increment queues an update of rows that were locked in [rowlock.Increment], and have not been read. set is as for [Stamp.Update].
 // It must commute with other increments, as "balance = balance + $1" does, and leave the key alone. ctx must last until the batch is sent.
 //
-// Increments are accepted in any order. The batch's error is [Stale] if a later holder has read or written one of the rows, and
+// Increments are accepted in any order. The batch's error is [Stale] if a later holder has read, written or removed one of the rows, and
 // an earlier holder's read or write is Stale afterwards. If a row is missing, or an id is named twice, the error has the SQLSTATE P0002.
 //
 // PostgreSQL keeps its own lock on a row from the update until the commit, so queue this last.
@@ -21,16 +25,16 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 	if err != nil {
 		return err
 	}
+	origin, known := grants.OriginOf(grant)
+	if !known && len(ids) > 0 {
+		return fmt.Errorf("%w: the grant is not one that a transaction has returned", rowlock.ErrInvalid)
+	}
 	needArguments(batch, set, args)
 	var statements [3]statement // they need the layout, and so the connection
 	for i := range statements {
 		batch.Queue("", lateQuery(func(conn *pgx.Conn) (_ string, _ []any, err error) {
 			if i == 0 {
-				err = s.complete(ctx, conn, t.cachedLayout)
-				statements = s.statements(s.openIncrement(), s.update(set, args), args)
-				if s.layout.kind == partitioned || s.layout.kind == view {
-					statements[2] = s.closeAndFollowMoves()
-				}
+				statements, err = s.increment(ctx, conn, origin, set, args)
 			}
 			return statements[i].sql, statements[i].args, err
 		})).Fn = func(results pgx.BatchResults) error {
@@ -44,20 +48,60 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 	return nil
 }
 
-// openIncrement has the parameters of open.
+// longTransaction is the age from which an increment spends a round trip on rule 3 of sql/removals.sql. In less time
+// a floor seldom passes a grant, and another attempt is cheap.
+const longTransaction = 250 * time.Millisecond
+
+// increment completes s, and returns the statements to send on conn now.
+func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, origin grants.Origin, set string, args []any) (statements [3]statement, err error) {
+	if err := s.complete(ctx, conn, s.table.cachedLayout); err != nil {
+		return statements, err
+	}
+	s.locks.Own = s.locks.ownFences(origin)
+	if len(s.ids) > 0 && clock.Now().Sub(origin.Began) >= longTransaction {
+		var last int64
+		if err := conn.QueryRow(ctx, "select "+s.layout.home+"rowlock_last_folded()").Scan(&last); err != nil {
+			s.layout.forget()
+			return statements, adviseInstall(err)
+		}
+		if origin.Held() { // which proves something only after the query
+			s.locks.Seen = last
+		}
+	}
+	statements = s.statements(s.openIncrement(), s.noteChanges(s.update(set, args), "", ""), args)
+	opening, update := &statements[0], &statements[1]
+	opening.args = append(opening.args, s.recount(), s.keys)
+	if s.layout.movesRows {
+		update.sql = s.followMoves(s.update(set, args), len(update.args)+1)
+		update.args = append(update.args, s.table.Name, s.cluster)
+	}
+	return statements, nil
+}
+
+// openIncrement has the parameters of open, and then recount and the ids again.
 func (s Stamp[ID]) openIncrement() string {
 	const repeatedIDs = "(count(distinct rowlock_n) - count(distinct rowlock_key))"
 	stamp, count, rows := s.stampAll("INCREMENT"), "count(*) - "+repeatedIDs, s.lockAll()
 	if s.single() {
 		stamp, count, rows = "null", "count("+s.stampOne("INCREMENT")+")", s.lockOne(s.keyParam(3))
 	}
-	return fmt.Sprintf("select %s, %srowlock_open_increment(%s, $5) from %s", stamp, s.layout.home, count, rows)
+	return fmt.Sprintf("select %srowlock_open_increment(%s, $5, $7, $8), %s from %s", s.layout.home, count, stamp, rows)
 }
 
-// closeAndFollowMoves ends an increment that may have moved rows to other partitions.
-func (s Stamp[ID]) closeAndFollowMoves() statement {
-	return statement{
-		fmt.Sprintf("select %s, %srowlock_close($5, $6, $1, $2) from %s", s.stampAll("MOVED"), s.layout.home, s.lockAll()),
-		[]any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids), s.layout.unstamp},
+// recount counts the ids that have a row. It is a pattern for PostgreSQL's format, which is given the ids.
+func (s Stamp[ID]) recount() string {
+	escape := strings.NewReplacer("%", "%%").Replace
+	ids := strings.Replace(escape(s.keyParam(1)), "$1", "%L", 1)
+	if !s.single() {
+		ids = "any(" + ids + ")"
 	}
+	return fmt.Sprintf("select count(distinct %[1]s) from (select %[1]s from %[2]s where %[1]s = %[3]s for no key update) as rowlock_locked",
+		escape(s.table.Key), escape(s.table.Name), ids)
+}
+
+// followMoves is noteChanges for an increment that may move rows to other partitions. Parameter number first and the next are the table's name and the cluster's id.
+func (s Stamp[ID]) followMoves(sql string, first int) string {
+	return s.noteChanges(sql, ", tableoid as rowlock_relation", fmt.Sprintf(
+		", %[1]srowlock_stamp($%[2]d::text::regclass, $%[3]d, 'MOVED', array_agg(rowlock_relation), %[1]srowlock_texts(array_agg(rowlock_key)), null, null)",
+		s.layout.home, first, first+1))
 }

@@ -1,6 +1,7 @@
 package pgfence_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,24 +11,15 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
-	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
 // credit locks the rows in Increment, and loses the locks at once. It returns the function that adds 1 to them.
 func (b bank) credit(ids ...int64) func() error {
-	var keys []rowlock.Key
-	for _, id := range ids {
-		keys = append(keys, rowlock.Int(id))
-	}
 	txn := b.locks.Begin()
-	grant, err := txn.Lock(b.Context(), b.table, rowlock.Increment, keys...)
-	b.must(errors.Join(err, txn.Release(b.Context())))
-	return func() error {
-		var batch pgx.Batch
-		b.must(accounts.Increment(b.Context(), &batch, grant, ids, "balance = balance + $1", 1))
-		return b.db.SendBatch(b.Context(), &batch).Close()
-	}
+	grant := b.hold(txn, rowlock.Increment, ids...)
+	b.must(txn.Release(b.Context()))
+	return func() error { return b.send(b.increments(grant, ids...)) }
 }
 
 func TestIncrements(t *testing.T) {
@@ -76,12 +68,21 @@ func TestIncrements(t *testing.T) {
 			b.wantBalances(10)
 		},
 		"their stamp follows a row to another partition": func(b bank) {
-			b.exec(`drop table accounts; create table accounts (id bigint, balance bigint) partition by list ((balance % 2));
-				create table even partition of accounts for values in (0); create table odd partition of accounts default;
-				insert into accounts values (1, 10), (2, 20), (3, 30)`)
-			b.must(accounts.Install(b.Context(), b.db))
+			b.partitionByParity()
 			b.pauseAtRandom(1)
 			b.pauseAtRandom(2, 3)
+		},
+		"their stamp follows a row that leaves their view": func(b bank) {
+			b.partitionByParity()
+			b.exec("create view low as select *, tableoid from accounts where balance <= 10")
+			defer b.exec("drop view low")
+			low, earlier, txn := accounts, b.credit(1), b.locks.Begin()
+			defer txn.Release(b.Context())
+			low.Name = "low"
+			var batch pgx.Batch
+			b.must(low.Increment(b.Context(), &batch, b.hold(txn, rowlock.Increment, 1), []int64{1}, "balance = balance + 1"))
+			b.must(errors.Join(b.send(&batch), earlier()))
+			b.wantBalances(12)
 		},
 		"a view can be incremented": func(b bank) {
 			b.exec("create view shown as select * from accounts")
@@ -98,7 +99,7 @@ func TestIncrements(t *testing.T) {
 		"a role needs only its rights to the table": func(b bank) {
 			b.db = b.as("payer", "select, update on accounts")
 			b.must(b.credit(1)())
-			if _, err := b.db.Exec(b.Context(), "select rowlock_stamp_increments('accounts'::regclass, '{null}', '{2}', '{0}', '{99}')"); err == nil {
+			if _, err := b.db.Exec(b.Context(), "select rowlock_stamp_increments('accounts'::regclass, '{null}', '{2}', '{0}', '{99}', '{}')"); err == nil {
 				b.Error("it can stamp a row without the checks")
 			}
 		},
@@ -202,18 +203,105 @@ func TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow(t *testing.T) {
 	play(t, scenes)
 }
 
+// hold locks rows in a transaction that goes on.
+func (b bank) hold(txn *rowlock.Txn, mode rowlock.Mode, ids ...int64) rowlock.Grant {
+	var keys []rowlock.Key
+	for _, id := range ids {
+		keys = append(keys, rowlock.Int(id))
+	}
+	grant, err := txn.Lock(b.Context(), b.table, mode, keys...)
+	b.must(err)
+	return grant
+}
+
+// increments returns a batch that adds 1 to the rows.
+func (b bank) increments(grant rowlock.Grant, ids ...int64) *pgx.Batch {
+	var batch pgx.Batch
+	b.must(accounts.Increment(b.Context(), &batch, grant, ids, "balance = balance + $1", 1))
+	return &batch
+}
+
+func (b bank) send(batch *pgx.Batch) error { return b.db.SendBatch(b.Context(), batch).Close() }
+
+func (b bank) sendAt(level pgx.TxIsoLevel, batch *pgx.Batch) error {
+	return pgx.BeginTxFunc(b.Context(), b.db, pgx.TxOptions{IsoLevel: level}, func(tx pgx.Tx) error { return tx.SendBatch(b.Context(), batch).Close() })
+}
+
+// replacing returns a batch that deletes the rows, and inserts them again with nothing in them.
+func replacing(stamp pgfence.Stamp[int64], ids ...int64) *pgx.Batch {
+	var batch pgx.Batch
+	stamp.Delete(&batch)
+	batch.Queue("insert into accounts select unnest($1::bigint[]), 0", ids)
+	return &batch
+}
+
+// partitionByParity makes accounts 1 to 3 anew, so that each increment moves its row.
+func (b bank) partitionByParity() {
+	b.exec(`drop table accounts; create table accounts (id bigint, balance bigint) partition by list ((balance % 2));
+		create table even partition of accounts for values in (0); create table odd partition of accounts default;
+		insert into accounts values (1, 10), (2, 20), (3, 30)`)
+	b.must(accounts.Install(b.Context(), b.db))
+}
+
 func TestAnIncrementIsAcceptedAfterItsOwnTransactionHasReadTheRow(t *testing.T) {
-	suite.KnownIssue(t)
-	play(t, map[string]func(bank){"under a later grant": func(b bank) {
-		ctx, txn, ids := b.Context(), b.locks.Begin(), []int64{1}
-		defer txn.Release(ctx)
-		first, err := txn.Lock(ctx, b.table, rowlock.Increment, rowlock.Int(1))
-		b.must(err)
-		second, err := txn.Lock(ctx, b.table, rowlock.Exclusive, rowlock.Int(1))
-		b.must(err)
-		_, _, err = pgfence.Read(ctx, b.db, accounts, second, ids, "balance", pgx.RowTo[int64])
-		var batch pgx.Batch
-		b.must(errors.Join(err, accounts.Increment(ctx, &batch, first, ids, "balance = balance + 1")))
-		b.must(b.db.SendBatch(ctx, &batch).Close())
-	}})
+	scenes := map[string]func(bank){}
+	for _, table := range []rowlock.Table{1, rowlock.Sharded(1)} {
+		for _, ids := range [][]int64{{1}, {3, 1, 2}} {
+			scenes[fmt.Sprint(table, ids)] = func(b bank) {
+				b.table = table
+				other, txn := b.credit(ids...), b.locks.Begin()
+				defer txn.Release(b.Context())
+				first := b.hold(txn, rowlock.Increment, ids...)
+				read := func() pgfence.Stamp[int64] {
+					_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.hold(txn, rowlock.Exclusive, ids...), ids, "balance", pgx.RowTo[int64])
+					b.must(err)
+					return stamp
+				}
+				wantOnlyItsOwn := func(balance int64) {
+					b.Helper()
+					b.must(b.send(b.increments(first, ids...)))
+					b.wantStale(other())
+					b.wantBalances(balance)
+				}
+				stamp := read()
+				wantOnlyItsOwn(11)
+				b.must(b.write(7, stamp))
+				wantOnlyItsOwn(8)
+				b.must(b.send(replacing(read(), ids...)))
+				wantOnlyItsOwn(1)
+				b.must(txn.Release(b.Context()))
+				b.read(1)
+				b.wantStale(b.send(b.increments(first, ids...)))
+			}
+		}
+	}
+	play(t, scenes)
+}
+
+func TestRunCompletesAnIncrementThatHasWaitedForAnotherTransaction(t *testing.T) {
+	run := func(b bank, ahead *pgx.Batch, level pgx.TxIsoLevel, ids ...int64) {
+		b.must(b.credit(3)()) // or it would be the pin that is waited for
+		b.must(b.behind(ahead, func() error {
+			return pgfence.Run(b.Context(), b.locks, func(_ context.Context, txn *rowlock.Txn) error {
+				return b.sendAt(level, b.increments(b.hold(txn, rowlock.Increment, ids...), ids...))
+			})
+		}))
+	}
+	play(t, map[string]func(bank){
+		"under REPEATABLE READ and SERIALIZABLE": func(b bank) {
+			run(b, b.increments(b.grant(1), 1), pgx.RepeatableRead, 1)
+			run(b, b.increments(b.grant(1), 1), pgx.Serializable, 1)
+			b.wantBalances(14)
+		},
+		"that moves the row to another partition": func(b bank) {
+			b.partitionByParity()
+			run(b, b.increments(b.grant(1), 1), pgx.ReadCommitted, 1)
+			b.wantBalances(12)
+		},
+		"that replaces the row": func(b bank) {
+			run(b, replacing(b.read(1), 1), pgx.ReadCommitted, 1)
+			run(b, replacing(b.read(2), 2), pgx.ReadCommitted, 1, 2)
+			b.wantBalances(2, 1)
+		},
+	})
 }

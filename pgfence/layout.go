@@ -18,6 +18,7 @@ type layout struct {
 	kind               kind
 	keyType, arrayType uint32
 	namesRows          bool         // an update of one row can be as in sql/single.sql
+	movesRows          bool         // an update may take a row to another partition, and RETURNING can show which
 	closing            string       // the statement that follows it
 	opening, unstamp   string       // statements that each write sends along, in case it needs them
 	forgotten          *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
@@ -49,7 +50,7 @@ func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	l := layout{forgotten: new(atomic.Bool)}
 	var lacksColumns bool
-	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType, &l.namesRows, &lacksColumns)
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType, &l.namesRows, &l.movesRows, &lacksColumns)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)

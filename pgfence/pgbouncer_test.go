@@ -52,6 +52,7 @@ func useUUIDs[ID any](b bank, db pgfence.DB, id func(byte) ID) {
 		}
 		return stamp
 	}
+	first := b.grant(1)
 	var paused, later, last pgx.Batch
 	read([]int64{10}, id(1)).Update(&paused, "balance = $1", 7)
 	read([]int64{20, 10}, id(2), id(1)).Update(&later, "balance = balance + $1", 1)
@@ -59,5 +60,14 @@ func useUUIDs[ID any](b bank, db pgfence.DB, id func(byte) ID) {
 	b.wantStale(db.SendBatch(b.Context(), &paused).Close())
 	b.must(db.SendBatch(b.Context(), &later).Close())
 	read([]int64{11, 21, 30}, id(1), id(2), id(4)).Delete(&last)
+	last.Queue("insert into wallets values (lpad('1', 32, '0')::uuid, 0), (lpad('2', 32, '0')::uuid, 0)")
 	b.must(db.SendBatch(b.Context(), &last).Close())
+	credit := func(grant rowlock.Grant, ids ...ID) error {
+		var batch pgx.Batch
+		b.must(wallets.Increment(b.Context(), &batch, grant, ids, "balance = balance + $1", 1))
+		return db.SendBatch(b.Context(), &batch).Close()
+	}
+	b.wantStale(credit(first, id(1)))
+	b.must(errors.Join(credit(b.grant(1), id(1)), credit(b.grant(1), id(1), id(2))))
+	read([]int64{2, 1}, id(1), id(2))
 }

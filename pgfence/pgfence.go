@@ -92,10 +92,12 @@ var (
 	pinSQL string
 	//go:embed sql/single.sql
 	singleSQL string
+	//go:embed sql/owner.sql
+	ownerSQL string
 )
 
 // Install gives the table a column named fence, and triggers that refuse TRUNCATE and every UPDATE or DELETE of a row but this package's,
-// in its partitions and the tables that inherit from it too. It also makes the tables rowlock_stamps, rowlock_removals and rowlock_pin, and some
+// in its partitions and the tables that inherit from it too. It also makes the tables rowlock_stamps, rowlock_recent_removals and rowlock_pin, and some
 // functions, in the current schema. Other roles need only USAGE on that schema, not a place for it in their search_path,
 // and may install tables of their own. A role that may update some columns is granted the use of fence, tableoid and ctid.
 //
@@ -110,7 +112,7 @@ var (
 // The role that made the functions must be the first to do so.
 // To use an updatable view, install the table that it shows. A statement is refused if a rule or a trigger would run instead of it.
 func (t Table[ID]) Install(ctx context.Context, db DB) error {
-	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+guardSQL+catalogSQL+pinSQL+stampsSQL+removalsSQL+singleSQL)
+	fill := strings.NewReplacer("@table@", t.Name, "@definitions@", tableSQL+guardSQL+catalogSQL+pinSQL+stampsSQL+removalsSQL+singleSQL+ownerSQL)
 	_, err := db.Exec(ctx, fill.Replace(installSQL))
 	return err
 }
@@ -128,8 +130,8 @@ func violates(err error, constraint string) bool {
 	return ok && e.ConstraintName == constraint
 }
 
-// Run is [rowlock.Client.Run] for a function whose last act is to commit. It also retries after a [Stale] error, but after no other of PostgreSQL's,
-// such as a deadlock or a failure to serialize beside a former holder that has yet to commit.
+// Run is [rowlock.Client.Run] for a function whose last act is to commit. It also retries after any error with the SQLSTATE 40001: one that is [Stale],
+// or a failure to serialize, as when two increments meet on a row. It does so after no other of PostgreSQL's, such as a deadlock.
 // Once f has returned nil, so does Run: the fences have vouched for the commit, whatever Release says afterwards.
 // But no lease ends prepared locks. So if f has called Prepare and the release fails, Run returns the [rowlock.ReleaseError].
 // The work has committed then: do not repeat it, but Attach and Release until the name is not found.
@@ -138,7 +140,7 @@ func Run(ctx context.Context, client *rowlock.Client, f func(context.Context, *r
 	err := client.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) error {
 		err := f(ctx, txn)
 		committed = err == nil
-		if Stale(err) {
+		if sqlState(err) == serializationFailure {
 			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err)
 		}
 		return err

@@ -64,7 +64,8 @@ func TestADatabaseAcceptsTheGrantsOfOneCluster(t *testing.T) {
 			}
 		}
 		// Such a fence is in a stamp, and then in a row.
-		high := rowlock.Grant{Fence: status.LowestFence, Cluster: b.grant(2).Cluster}
+		high := b.grant(2)
+		high.Fence = status.LowestFence
 		b.exec("delete from rowlock_stamps")
 		_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, high, []int64{2}, "balance", pgx.RowTo[int64])
 		b.must(err)

@@ -113,6 +113,7 @@ func (q lateQuery) RewriteQuery(_ context.Context, conn *pgx.Conn, _ string, _ [
 const (
 	inFailedTransaction   = "25P02"
 	invalidSchemaName     = "3F000"
+	serializationFailure  = "40001"
 	insufficientPrivilege = "42501"
 	undefinedColumn       = "42703"
 	undefinedFunction     = "42883"

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
+	"rowlock/internal/client/grants"
 )
 
 // A Stamp is the right to change the rows that were read, until someone else reads one of them under a later grant.
@@ -16,6 +17,7 @@ type Stamp[ID any] struct {
 	cluster string
 	ids     []ID
 	fences  []int64
+	locks   lockList
 	layout  layout
 	keys    *string // the ids, as a parameter
 }
@@ -28,6 +30,9 @@ func (t Table[ID]) stampFor(grant rowlock.Grant, ids []ID) (Stamp[ID], error) {
 		if s.fences[i] == 0 {
 			return Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
 		}
+	}
+	if origin, known := grants.OriginOf(grant); known || len(ids) == 0 {
+		s.locks = s.listLocks(origin)
 	}
 	return s, nil
 }
@@ -67,7 +72,7 @@ func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
 		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
 	batch.Queue(update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
-	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp)
+	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param())
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -76,7 +81,7 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 }
 
 func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
-	for _, st := range s.statements(s.open(operation), sql, args) {
+	for _, st := range s.statements(s.open(operation), s.noteChanges(sql, "", ""), args) {
 		batch.Queue(st.sql, st.args...)
 	}
 }
@@ -88,9 +93,10 @@ type statement struct {
 
 // statements are those of a write. They have PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) statements(opening, sql string, args []any) [3]statement {
+	locks := s.locks.param()
 	return [3]statement{
-		{opening, []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids)}},
-		{s.noteChanges(sql), append(slices.Clip(args), s.keys, s.fenceArg())},
-		{"select " + s.layout.home + "rowlock_close($1, $2, $3, $4)", []any{len(s.ids), s.layout.unstamp, s.table.Name, s.cluster}},
+		{opening, []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids), locks}},
+		{sql, append(slices.Clip(args), s.keys, s.fenceArg())},
+		{"select " + s.layout.home + "rowlock_close($1, $2, $3, $4, $5)", []any{len(s.ids), s.layout.unstamp, s.table.Name, s.cluster, locks}},
 	}
 }

@@ -68,15 +68,23 @@ func (s Stamp[ID]) lock(more, from string) string {
 }
 
 // stampOne is a call for each row that lock gives, and stampAll is one for them all.
-// Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences.
+// Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences. A write has its locks in 6.
 func (s Stamp[ID]) stampOne(operation string) string {
-	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', rowlock_relation, %s, rowlock_written, $4)", s.layout.home, operation, s.layout.text("rowlock_key"))
+	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', rowlock_relation, %s, rowlock_written, $4%s)",
+		s.layout.home, operation, s.layout.text("rowlock_key"), locksParam(operation))
 }
 
 func (s Stamp[ID]) stampAll(operation string) string {
 	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(rowlock_relation), "+
-		"%[1]srowlock_texts(array_agg(rowlock_key)), array_agg(rowlock_written), array_agg(rowlock_mine))",
-		s.layout.home, operation)
+		"%[1]srowlock_texts(array_agg(rowlock_key)), array_agg(rowlock_written), array_agg(rowlock_mine)%[3]s)",
+		s.layout.home, operation, locksParam(operation))
+}
+
+func locksParam(operation string) string {
+	if operation == "READ" || operation == "NEW KEY" {
+		return ""
+	}
+	return ", $6"
 }
 
 func (s Stamp[ID]) lockOne(id string) string {
@@ -115,11 +123,11 @@ func (s Stamp[ID]) openOne(operation, id string) string {
 	return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockOne(id))
 }
 
-// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp.
+// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp, and 7 is the locks.
 func (s Stamp[ID]) closeOne() string {
 	return fmt.Sprintf(`select case when current_setting('rowlock.new_key', true) <> '' then %[1]srowlock_stamp_one($1::text::regclass, $2, 'UPDATE',
 			split_part(current_setting('rowlock.row'), '(', 1)::oid, current_setting('rowlock.key'), current_setting('rowlock.written')::bigint, $4) end,
-		case when current_setting('rowlock.new_key', true) is distinct from 'same' then %[1]srowlock_close_one($5, $6, $1, $2, $3, $4) end,
+		case when current_setting('rowlock.new_key', true) is distinct from 'same' then %[1]srowlock_close_one($5, $6, $1, $2, $3, $4, $7) end,
 		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true)`, s.layout.home)
 }
 
@@ -140,11 +148,11 @@ func (s Stamp[ID]) selectColumns(columns string) string {
 }
 
 // noteChanges has an UPDATE or a DELETE tell rowlock_close how many rows it has changed, and which of their keys.
-func (s Stamp[ID]) noteChanges(sql string) string {
-	return fmt.Sprintf(`with changed as (%s returning rowlock_id, rowlock_mine, %s as rowlock_key)
+// returning and more continue its RETURNING and its SELECT.
+func (s Stamp[ID]) noteChanges(sql, returning, more string) string {
+	return fmt.Sprintf(`with changed as (%s returning rowlock_id, rowlock_n, %s as rowlock_key%s)
 		select set_config('rowlock.changed', count(*)::text, true),
 			set_config('rowlock.new_keys', coalesce((array_agg(rowlock_key) filter (where rowlock_key <> rowlock_id))::text, ''), true),
-			set_config('rowlock.old_keys', %srowlock_texts(array_agg(rowlock_id::%s) filter (where rowlock_key <> rowlock_id))::text, true),
-			set_config('rowlock.old_fences', coalesce(array_agg(rowlock_mine) filter (where rowlock_key <> rowlock_id), '{}')::text, true)
-		from changed`, sql, s.table.Key, s.layout.home, s.table.KeyType)
+			set_config('rowlock.rekeyed', coalesce(array_agg(rowlock_n) filter (where rowlock_key <> rowlock_id), '{}')::text, true)%s
+		from changed`, sql, s.table.Key, returning, more)
 }

@@ -34,7 +34,9 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			_, _, err = pgfence.Read(b.Context(), b.db, accounts, paused, []int64{1}, "balance", pgx.RowTo[int64])
 			b.wantStale(err)
 			b.must(b.update("balance = balance + 1", 1, 2))
-			b.wantBalances(11, 21)
+			first, second := b.credit(2), b.credit(2)
+			b.must(errors.Join(second(), first()))
+			b.wantBalances(11, 23)
 			b.must(b.delete(b.read(1)))
 			b.wantNoFence("update accounts set balance = 0", "set local rowlock.fenced = on; delete from accounts", "truncate accounts")
 		}
@@ -58,7 +60,7 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			b.must(errors.Join(b.update("balance = balance + 1", 1, 11), b.update("id = 12", 1)))
 			b.wantBalances(111, 11)
 			b.wantNoFence("update high set balance = 0", "truncate lowest")
-			if n := b.number("select count(*) from pg_trigger where tgqual is not null"); n != 4 {
+			if n := b.number("select count(*) from pg_trigger where tgqual is not null and tgname <> 'rowlock_fold'"); n != 4 {
 				b.Errorf("4 tables have %d of this release's guards for each row", n)
 			}
 		}
@@ -82,33 +84,52 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			b.must(read(later))
 		}
 	}
-	scenes["e3ee674e's stamps and pin are kept, and its rows with new keys become usable"] = func(b bank) {
-		b.exec(`drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null);
-			insert into accounts values (1, 10), (2, 20), (3, 30)`)
-		b.exec(b.installOf("e3ee674e"))
-		lower, paused, later, credit := b.grant(4), b.read(1), b.read(1), b.credit(2)
-		b.must(errors.Join(b.credit(2)(), b.update("id = 4", 3)))
+	for _, release := range []string{"e3ee674e", "c4073806"} {
+		scenes[release+"'s stamps and pin are kept, and its rows with new keys become usable"] = func(b bank) {
+			b.exec("drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null)")
+			b.exec("insert into accounts values (1, 10)")
+			b.exec(b.installOf(release))
+			lower, paused, later, early, credit := b.grant(4), b.read(1), b.read(1), b.grant(2), b.credit(2)
+			// Row 2 has been incremented, row 3 has got the key 4, and row 5 has been replaced.
+			stale, last := b.grant(5), b.grant(2, 3, 4, 5)
+			b.exec(fmt.Sprintf("insert into accounts values (2, 21, %[1]d), (4, 30, %[1]d), (5, 0, 0)", last.Fence))
+			b.must(errors.Join(b.stampAsBefore(last, "INCREMENT", 2, 0, last.Fence), b.stampAsBefore(last, "NEW KEY", 4, last.Fence, 0),
+				b.stampAsBefore(last, "READ", 5, 0, last.Fence), b.stampAsBefore(last, "DELETE", 5, 0, last.Fence)))
 
-		b.must(accounts.Install(b.Context(), b.db))
-		_, _, err := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{Cluster: "another", Fence: 1}, []int64{4}, "balance", pgx.RowTo[int64])
-		b.wantWrongCluster(err)
-		b.wantStale(b.write(7, paused))
-		_, moved, err := pgfence.Read(b.Context(), b.db, accounts, lower, []int64{4}, "balance", pgx.RowTo[int64])
-		b.must(err)
-		b.must(errors.Join(b.write(8, later, moved), credit()))
-		b.wantBalances(8, 22, 8)
+			b.must(accounts.Install(b.Context(), b.db))
+			_, _, err := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{Cluster: "another", Fence: 1}, []int64{4}, "balance", pgx.RowTo[int64])
+			b.wantWrongCluster(err)
+			b.wantStale(b.write(7, paused))
+			_, moved, err := pgfence.Read(b.Context(), b.db, accounts, lower, []int64{4}, "balance", pgx.RowTo[int64])
+			b.must(err)
+			if b.stampAsBefore(stale, "INCREMENT", 5, 0, stale.Fence) == nil {
+				b.Error("a program that was paused through the upgrade can increment a replaced row")
+			}
+			b.must(errors.Join(b.write(8, later, moved), credit(), b.credit(5)()))
+			_, _, err = pgfence.Read(b.Context(), b.db, accounts, early, []int64{2}, "balance", pgx.RowTo[int64])
+			b.wantStale(err)
+			b.wantBalances(8, 22, 8, 1)
+			if b.number("select count(to_regclass('rowlock_removals'))") > 0 {
+				b.Error("the entries for all keys that were ever removed are still there")
+			}
+		}
 	}
-	scenes["a superuser may upgrade what another role has installed"] = func(b bank) {
-		b.exec("drop schema public cascade; create schema public")
-		owner := b
-		owner.db = b.as("founder", "all on schema public")
-		owner.exec("create table accounts (id bigint primary key, balance bigint not null); insert into accounts values (1, 10)")
-		owner.exec(b.installOf("e3ee674e"))
-		b.must(accounts.Install(b.Context(), b.db))
-		paused := owner.credit(1)
-		b.must(owner.delete(owner.read(1)))
-		owner.exec("insert into accounts values (1, 0)")
-		b.wantStale(paused())
+	for _, release := range []string{"01b90d7", "ae9974d2", "e3ee674e", "c4073806"} {
+		scenes["a superuser may upgrade what another role has installed with "+release] = func(b bank) {
+			b.exec("drop schema public cascade; create schema public")
+			owner := b
+			owner.db = b.as("founder_"+release, "all on schema public")
+			owner.exec("create table accounts (id bigint primary key, balance bigint not null); insert into accounts values (1, 10)")
+			owner.exec(b.installOf(release))
+			b.must(accounts.Install(b.Context(), b.db))
+			paused := owner.credit(1)
+			b.must(owner.delete(owner.read(1)))
+			owner.exec("insert into accounts values (1, 0)")
+			b.wantStale(paused())
+			owner.exec("begin; select rowlock_move_pin('another', 9e18::bigint); rollback")
+			owner.exec("comment on table rowlock_stamps is null") // so that the functions are replaced, as by the next release
+			b.must(accounts.Install(b.Context(), owner.db))
+		}
 	}
 	scenes["Install mends what an earlier release has installed after it"] = func(b bank) {
 		b.exec(b.installOf("ae9974d2"))
@@ -117,6 +138,13 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 		b.wantNoFence("set local rowlock.fenced = on; truncate accounts")
 	}
 	play(t, scenes)
+}
+
+// stampAsBefore makes the call by which the programs of e3ee674e and c4073806 stamped an account.
+func (b bank) stampAsBefore(grant rowlock.Grant, operation string, id, written, fence int64) error {
+	_, err := b.db.Exec(b.Context(), fmt.Sprintf("select rowlock_stamp('accounts', '%s', '%s', array['accounts'::regclass::oid], '{%d}'::text[], '{%d}', '{%d}')",
+		grant.Cluster, operation, id, written, fence))
+	return err
 }
 
 func (b bank) installOf(release string) string {

@@ -1,6 +1,6 @@
 # A transaction's own read refuses its increment
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,10 @@ Ids: none (found later). State: open.
 
 **Cause.** The read stamps the later fence, and a stamp does not say whose it is.
 
-**Why it is open.** No fix has been built. Grants and stamps would have to name their transaction.
+**Fix.** From its first call for `Increment` in a table, a transaction remembers the fences of its writing grants there. An increment sends the later ones along, and a stamp, a write or a removal with one of those does not refuse it. It is then accepted just where an increment under that later grant would be.
 
-**Test.** `TestAnIncrementIsAcceptedAfterItsOwnTransactionHasReadTheRow` in `pgfence/increment_test.go`.
+Two other ways were rejected by argument. A stamp that names its transaction does not help after a write, which leaves only a fence in the row. The transaction's highest fence in the shard would admit an increment whose key had been given back by `Unlock`.
+
+**Cost.** Such a transaction keeps 8 bytes in its client for each later writing call in that table, and for each shard of that call. A `Grant` points to its transaction.
+
+**Test.** `TestAnIncrementIsAcceptedAfterItsOwnTransactionHasReadTheRow` in `pgfence/increment_test.go`, which failed before. It also checks that others' increments stay refused.

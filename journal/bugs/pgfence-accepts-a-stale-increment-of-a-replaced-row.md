@@ -16,3 +16,5 @@ Under SERIALIZABLE, transactions that both increment and remove rows may now fai
 **Not covered.** Rows that were removed before the upgrade have no entry. Keys are compared as text, so a new row whose key is equal but spelled otherwise, as `citext` allows, is not matched. That is from a reading, and was not run.
 
 **Test.** `TestAnIncrementIsRefusedAfterALaterHolderHasReplacedItsRow` in `pgfence/increment_test.go`, whose six scenes failed before, and the superuser's scene in `pgfence/upgrade_test.go`.
+
+**Now.** Removals go by the lock, and only the latest are kept one by one: see [the design](../removed-rows-keep-a-fence.md).

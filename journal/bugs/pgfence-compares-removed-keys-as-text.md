@@ -1,6 +1,6 @@
 # pgfence compares removed keys as text
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** `rowlock_removals` has a key's text, and for several rows that of the caller's id.
 
-**Attempts.** These are what is left of [an earlier bug](pgfence-accepts-a-stale-increment-of-a-replaced-row.md).
+**Fix.** A removal is noted under its lock's table and key, which is the identity that rowlock itself goes by. Two spellings of one key must have one lock, or their holders would not exclude each other at all. Stamps still go by the stored key's text. That is safe, since a stamp does not outlive its row, and the write that respells a key uses its stamp up.
 
-**Test.** None yet.
+**Cost.** Each write sends the names of its locks, about 60 bytes a row. A `Grant` that was built by hand has no table, so it is refused for an increment, a deletion or a change of key.
+
+**Test.** `TestAReplacedRowRefusesAnEarlierIncrementHoweverItsKeyIsSpelled` in `pgfence/removals_test.go`, which failed before.

@@ -1,6 +1,6 @@
 # pgfence keeps a row for each key that was ever removed
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run review of [the fix that it is the cost of](pgfence-accepts-a-stale-increment-of-a-replaced-row.md).
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** The database cannot tell when no paused holder is left that could still send an increment.
 
-**Attempts.** Removing the row at the commit misses a delete and an insert in two transactions. What is left to try is that an increment names the row that it was meant for, or that old rows are folded into one fence for the table.
+**Fix.** `rowlock_recent_removals` keeps the latest 16,384 to 32,768 removals. Older ones are folded into one fence for each table and shard. `Install` drops the old table. [The design](../removed-rows-keep-a-fence.md) is recorded apart.
 
-**Test.** None yet.
+**Cost.** One commit in 16,384 removals does the folding. An increment can be refused once if a folding passes its grant. One of a transaction that is older than 0.25 s takes a round trip more, so that this does not repeat.
+
+**Tests.** `TestRemovalsTakeBoundedSpaceAndStillRefuseOnlyLostLocks` in `pgfence/removals_test.go` found 70,003 rows before. `TestRemovalsThatAreFoldedAmidOtherWorkAdmitNoStaleIncrement` covers the folding, and `pgfence/upgrade_test.go` the upgrade.

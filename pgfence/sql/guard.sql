@@ -66,7 +66,7 @@ begin
 end $$;
 
 -- rowlock_close follows each write. If that has given rows new keys, it notes the old ones, and runs the statement that takes their stamps away.
-create or replace function rowlock_close(expected bigint, unstamp text, top text, cluster text) returns void language plpgsql as $$
+create or replace function rowlock_close(expected bigint, unstamp text, top text, cluster text, locks text) returns void language plpgsql as $$
 declare
     changed bigint := current_setting('rowlock.changed');
     unfenced bigint := current_setting('rowlock.unfenced');
@@ -80,8 +80,8 @@ begin
     elsif unfenced < 0 then -- its own rows were not counted, and could hide as many others
         raise object_not_in_prerequisite_state using message = 'the table, or one below it, lacks the guard of this release: call Install';
     elsif current_setting('rowlock.new_keys') <> '' then
-        perform @home@.rowlock_stamp(top::regclass, cluster, 'OLD KEY', null,
-            current_setting('rowlock.old_keys')::text[], null, current_setting('rowlock.old_fences')::bigint[]);
+        perform @home@.rowlock_stamp(top::regclass, cluster, 'OLD KEY', null, null, null, null, case when locks is not null then json_build_object('rows', json_agg(held))::text end)
+        from json_array_elements(locks::json -> 'rows') with ordinality as listed(held, n) join unnest(current_setting('rowlock.rekeyed')::bigint[]) as n using (n);
         execute unstamp using top, cluster, current_setting('rowlock.new_keys');
     end if;
 end $$;

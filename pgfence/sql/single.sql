@@ -6,7 +6,7 @@ $$;
 
 -- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before an UPDATE.
 -- Any other case, and every refusal, is left to rowlock_stamp.
-create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint)
+create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint, locks text = null)
     returns text language plpgsql security definer
     set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
 begin
@@ -20,7 +20,7 @@ begin
             and exists (select from @home@.rowlock_usual(top, its_table, cluster));
     end if;
     if not found then
-        return @home@.rowlock_stamp(top, cluster, operation, array[its_table], array[key], array[last_write], array[mine]);
+        return @home@.rowlock_stamp(top, cluster, operation, array[its_table], array[key], array[last_write], array[mine], locks);
     end if;
     return case operation when 'READ' then '' else set_config('rowlock.checked', top::oid::text, true) end;
 end $$;
@@ -48,13 +48,13 @@ end $$;
 
 -- rowlock_close_one follows that UPDATE if it has changed no row, or the row's key. In the first case, the statement that opens
 -- any other write tells whether the lock has been lost.
-create or replace function rowlock_close_one(opening text, unstamp text, top text, cluster text, id text, mine bigint) returns void language plpgsql as $$
+create or replace function rowlock_close_one(opening text, unstamp text, top text, cluster text, id text, mine bigint, locks text) returns void language plpgsql as $$
 begin
     if current_setting('rowlock.new_key', true) <> '' then
-        perform @home@.rowlock_stamp(top::regclass, cluster, 'OLD KEY', null, array[current_setting('rowlock.key')], null, array[mine]);
+        perform @home@.rowlock_stamp(top::regclass, cluster, 'OLD KEY', null, null, null, null, locks);
         execute unstamp using top, cluster, current_setting('rowlock.new_key');
     else
-        execute opening using top, cluster, id, mine, 1::bigint;
-        perform @home@.rowlock_close(1, unstamp, top, cluster);
+        execute opening using top, cluster, id, mine, 1::bigint, locks;
+        perform @home@.rowlock_close(1, unstamp, top, cluster, locks);
     end if;
 end $$;

@@ -37,21 +37,27 @@ create or replace function rowlock_caller() returns name language sql stable as 
 $$;
 
 -- rowlock_stamp_increments leaves a stamp with the highest fence of any increment, which refuses earlier readers and writers as any stamp does.
--- Its previous is then minus one, less the last reader's or writer's fence, which refuses earlier increments. It stays until the next write.
-create or replace function rowlock_stamp_increments(top oid, relations oid[], keys text[], writtens bigint[], fences bigint[]) returns void language sql as $$
+-- Its previous is then minus one, less the last reader's or writer's fence, which refuses the earlier increments of other transactions.
+-- It stays until the next write.
+create or replace function rowlock_stamp_increments(top oid, relations oid[], keys text[], writtens bigint[], fences bigint[], locks jsonb) returns void language plpgsql as $$
+declare
+    ignored bigint;
+begin
     with asked as (
-        select distinct on (1, 2) coalesce(relation, top) as relation, @home@.rowlock_digest(key) as id, written, fence
-        from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
+        select distinct on (1, 2) coalesce(relation, top) as relation, @home@.rowlock_digest(key) as id, written, fence, n
+        from unnest(relations, keys, writtens, fences) with ordinality as asked(relation, key, written, fence, n)
     ), stamped as (
         insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
-        select relation, id, fence, fence, -1 - written from asked
+        select relation, id, fence, greatest(fence, written), -1 - written from asked
         on conflict (relation, id) do update set written = excluded.written,
-            fence = case when stamp.written = -1 - excluded.previous then greatest(stamp.fence, excluded.fence) else excluded.fence end,
+            fence = case when stamp.written = -1 - excluded.previous then greatest(stamp.fence, excluded.written) else excluded.fence end,
             previous = case when stamp.written <> -1 - excluded.previous then excluded.previous when stamp.previous < 0 then stamp.previous else -1 - stamp.fence end
-        returning @home@.rowlock_fence(-1 - previous, written, false)
+        returning relation, id, -1 - previous as last_holder, written as mine
     )
-    select count(*) from stamped
-$$;
+    select count(@home@.rowlock_fence(last_holder, mine, false)) into ignored from stamped
+    where last_holder > mine and not @home@.rowlock_is_own(locks,
+        (select jsonb_object_agg(concat(relation, ' ', id), locks #> array['rows', (n - 1)::text, 'space']) from asked) ->> concat(relation::oid, ' ', id), last_holder);
+end $$;
 
 -- rowlock_follow_moves takes the stamp of each row that has just been incremented to the partition where the row now is.
 create or replace function rowlock_follow_moves(top oid, relations oid[], keys text[]) returns void language plpgsql as $$
@@ -61,7 +67,7 @@ declare
 begin
     for moved in
         select relation, origin, @home@.rowlock_digest(key) as id from unnest(relations, keys) as asked(relation, key), cast(origins ->> key as oid) as origin
-        where origin <> relation and @home@.rowlock_reaches(top, origin)
+        where origin <> relation and top in (select * from @home@.rowlock_above(origin))
     loop
         with stamp as (delete from @home@.rowlock_stamps where (relation, id) = (moved.origin::regclass, moved.id) returning *)
         insert into @home@.rowlock_stamps (relation, id, written, fence, previous) select moved.relation, id, written, fence, previous from stamp
@@ -70,9 +76,17 @@ begin
 end $$;
 
 -- rowlock_open_increment is rowlock_open for rows that nobody has read. If one is missing no lock has been lost, and a retry would not help.
-create or replace function rowlock_open_increment(locked bigint, expected bigint) returns void language plpgsql as $$
+-- But a statement that has waited for a holder who was replacing a row cannot see the new one, so the rows are counted again.
+create or replace function rowlock_open_increment(locked bigint, expected bigint, recount text, ids text) returns void language plpgsql as $$
+declare
+    present bigint;
 begin
-    if locked <> expected then
+    if locked < expected then
+        execute format(recount, ids) into present;
+    end if;
+    if present = expected then
+        raise serialization_failure using message = 'a row was replaced while the increment waited for it: try again';
+    elsif locked <> expected then
         raise no_data_found using message = format('no such row: %s ids match %s rows', expected, locked);
     end if;
     perform @home@.rowlock_open(locked, expected);
@@ -87,7 +101,7 @@ end $$;
 -- and under SERIALIZABLE any search would make transactions fail that have no row in common.
 --
 -- It has its owner's rights, so that a role needs none but those on its own table.
-create or replace function rowlock_stamp(top regclass, cluster text, operation text, relations oid[], keys text[], writtens bigint[], fences bigint[])
+create or replace function rowlock_stamp(top regclass, cluster text, operation text, relations oid[], keys text[], writtens bigint[], fences bigint[], locks text = null)
     returns void language plpgsql security definer
     set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
 declare
@@ -118,14 +132,16 @@ begin
         top := tables[1];
     end if;
     perform @home@.rowlock_need_pin(cluster);
-    if operation in ('DELETE', 'OLD KEY') then
-        perform @home@.rowlock_note_removals(top, keys, fences);
+    if locks is null and operation in ('DELETE', 'OLD KEY', 'INCREMENT') then
+        raise invalid_parameter_value using message = 'the grant is not one that a transaction of this release has returned';
+    elsif operation in ('DELETE', 'OLD KEY') then
+        perform @home@.rowlock_note_removals(top, locks::json);
     end if;
     if operation = 'OLD KEY' then
         return;
     elsif operation = 'INCREMENT' then
-        perform @home@.rowlock_check_removals(top, keys, fences);
-        perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences), set_config('rowlock.checked', top::oid::text, true),
+        perform @home@.rowlock_check_removals(top, locks::jsonb);
+        perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences, locks::jsonb), set_config('rowlock.checked', top::oid::text, true),
             set_config('rowlock.origins', coalesce(jsonb_object(keys, relations::text[]), '{}')::text, true);
         return;
     elsif operation = 'MOVED' then

@@ -1,7 +1,10 @@
 -- These are of earlier releases, whose programs would not see the stamps of this one.
 drop function if exists rowlock_open(regclass, text), rowlock_close(text), rowlock_need_guard, rowlock_changed(bigint[], anyarray, bigint[], text), rowlock_all,
     rowlock_own, rowlock_digests, rowlock_changed(bigint, bigint), rowlock_close(text, text, text),
-    rowlock_stamp(regclass, text, text, oid[], bytea[], bigint[], bigint[]);
+    rowlock_stamp(regclass, text, text, oid[], bytea[], bigint[], bigint[]), rowlock_stamp(regclass, text, text, oid[], text[], bigint[], bigint[]),
+    rowlock_stamp_one(regclass, text, text, oid, text, bigint, bigint), rowlock_close(bigint, text, text, text),
+    rowlock_close_one(text, text, text, text, text, bigint), rowlock_open_increment(bigint, bigint), rowlock_reaches,
+    rowlock_stamp_increments(oid, oid[], text[], bigint[], bigint[]), rowlock_note_removals(oid, text[], bigint[]), rowlock_check_removals(oid, text[], bigint[]);
 
 -- rowlock_grant_columns lets each role that may update some columns of a table also use those that pgfence's statements add.
 create or replace function rowlock_grant_columns(guarded regclass) returns void language plpgsql as $$
@@ -38,7 +41,11 @@ begin
         with recursive tree(id, depth) as (select top::oid, 0 union select inhrelid, depth + 1 from pg_inherits join tree on inhparent = tree.id)
         select id, case relkind when 'p' then '_' || id else '' end from tree join pg_class on pg_class.oid = tree.id order by depth
     loop
-        for trigger_name in select tgname from pg_trigger where tgrelid = guarded and tgname in ('rowlock_guard', 'rowlock_admit') loop
+        for trigger_name in
+            select tgname from pg_trigger where tgrelid = guarded and (tgname in ('rowlock_guard', 'rowlock_admit')
+                -- The first release's example made this one. It would refuse an increment that comes out of order.
+                or tgname = 'fence' and tgparentid = 0 and pg_get_triggerdef(oid) like '% WHEN ((new.fence < old.fence)) EXECUTE FUNCTION %refuse_stale()')
+        loop
             execute format('drop trigger %I on %s', trigger_name, guarded); -- of an earlier release
         end loop;
         if not exists (select from pg_trigger where tgrelid = guarded and tgname = 'rowlock_guard_statements' and tgtype & 2 = 0) then -- not BEFORE, as it used to be
