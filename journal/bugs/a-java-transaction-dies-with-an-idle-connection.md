@@ -1,6 +1,6 @@
 # A Java transaction dies with an idle connection
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** A transaction is bound to its stream at `begin`, but joins it only at its first call. So the stream ends as idle.
 
-**Attempts.** None yet.
+**Fix.** The first call chooses the stream and joins it in one step. So it also passes over a node that has gone away since `begin`. TypeScript does not have the bug, since its `begin` joins at once.
 
-**Test.** None yet.
+**Cost.** A first call takes the client's lock once more.
+
+**Tests.** `aTransactionOutlivesAConnectionThatBreaksBeforeItsFirstCall` of `TestJavaLibrary`, which failed before, and `TestATypeScriptTransactionOutlivesAConnectionThatBreaksBeforeItsFirstCall`.

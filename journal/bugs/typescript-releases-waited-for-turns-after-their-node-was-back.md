@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** A dead node can get 16 repeats at once from each queue. While another machine is down, the first repeat in the background still waits for a round of up to 3 s: before the bound, those keys were free after 2.3 s.
 
 **Tests.** `TestOneAnswerLetsTypeScriptsWaitingReleasesGo` and `TestAnAwaitedTypeScriptReleaseDoesNotQueueBehindThoseInTheBackground` in `internal/node/gateway/typescript_test.go`.
+
+**Now.** There are no rounds or queues. A release goes with the next dial to its own node, which comes every 2 s while that is away, whatever other machines do (`TestATypeScriptReleaseInTheBackgroundGoesWithTheNextDialThoughAnotherNodeIsDown`).

@@ -15,3 +15,5 @@ Ids: none (found later). State: fixed.
 **Left as it is.** Without a lock timeout, a first call at a silent node waits for the whole lease, although the transaction holds nothing and another address works. A long lease is how a caller asks to outlast a silence.
 
 **Test.** `TestTypeScriptsLockTimeoutEndsACallAtASilentNode` in `internal/node/gateway/typescript_test.go`.
+
+**Now.** A transaction without locks leaves a silent node after 4 s, whatever its lease (`TestTypeScriptsFirstCallLeavesASilentNodeWithoutWaitingForItsLease`).

@@ -1,11 +1,14 @@
 import io.grpc.Context;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -95,6 +98,28 @@ record Checks(String address, Client client, long table) {
     }
   }
 
+  void aTransactionOutlivesAConnectionThatBreaksBeforeItsFirstCall() throws Exception {
+    List<Socket> sockets = new CopyOnWriteArrayList<>();
+    try (Client proxied = new Client(List.of(proxy(sockets)))) {
+      proxied.run(PATIENT, txn -> txn.lock(table, Mode.EXCLUSIVE, 1));
+      try (Txn txn = proxied.begin(PATIENT)) {
+        Thread.sleep(300); // for the answer to the last renewal
+        for (Socket socket : sockets) socket.close();
+        Thread.sleep(500);
+        txn.lock(table, Mode.EXCLUSIVE, 1);
+        txn.validate();
+      }
+    }
+  }
+
+  void aTransactionWithoutACallEndsWithItsReleaseOrItsClient() throws Exception {
+    Txn released = client.begin(PATIENT), left = client.begin(PATIENT);
+    released.close();
+    assert !released.trusted() && kindOf(() -> released.lock(table, Mode.SHARED, 1)) == Kind.INVALID;
+    client.close();
+    assert kindOf(() -> left.lock(table, Mode.SHARED, 1)) == Kind.ABORTED;
+  }
+
   void workThatHasReturnedIsNotRepeatedThoughCloseTookItsLocks() throws Exception {
     Client other = new Client(List.of(address));
     Exception thrown = thrownBy(() -> client.run(PATIENT, outer -> other.run(PATIENT, txn -> {
@@ -173,6 +198,27 @@ record Checks(String address, Client client, long table) {
         assert fresh.run(PATIENT, txn -> txn.lock(table, Mode.EXCLUSIVE, 1)).fence() > 0;
       }
     }
+  }
+
+  /** Returns another address of the node, and adds the sockets of its connections to the list. */
+  private String proxy(List<Socket> sockets) throws IOException {
+    var listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+    String[] node = address.split(":");
+    inBackground(() -> {
+      while (true) {
+        Socket outer = listener.accept(), inner = new Socket(node[0], Integer.parseInt(node[1]));
+        sockets.addAll(List.of(outer, inner));
+        inBackground(() -> outer.getInputStream().transferTo(inner.getOutputStream()));
+        inBackground(() -> inner.getInputStream().transferTo(outer.getOutputStream()));
+      }
+    });
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  private static void inBackground(Callable<?> work) {
+    Thread thread = new Thread(new FutureTask<>(work));
+    thread.setDaemon(true);
+    thread.start();
   }
 
   /** The socket is bound and does not listen, so nothing else can take its port. */

@@ -171,3 +171,59 @@ func TestTypeScriptCallsANodeByItsIPv6AddressInBrackets(t *testing.T) {
 		t.Fatalf("it calls %s %q", addr, got)
 	}
 }
+
+func TestATypeScriptTransactionOutlivesAConnectionThatBreaksBeforeItsFirstCall(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const reset = () => (sockets.forEach((socket) => socket.destroy()), sleep(500));
+		await client.run((txn) => lock(txn, 1), { leaseMs });
+		await reset();
+		const txn = await client.begin({ leaseMs });
+		await reset();
+		await lock(txn, 1);
+		await txn.release();
+		console.log('ok');`)
+}
+
+func TestTypeScriptsFirstCallLeavesASilentNodeWithoutWaitingForItsLease(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const first = '127.0.0.1:' + balancer.address().port;
+		let silenced = false;
+		while (!silenced) { // a process that is starting may be too slow for its first dial
+		  await new Client([first, nodes[0]]).run((txn) => {
+		    if (txn.stream.address === first) {
+		      silenced = true;
+		      freeze();
+		      balancer.on('connection', freeze);
+		    }
+		    return lock(txn, 1);
+		  }, { leaseMs: 3_600_000, signal: AbortSignal.timeout(40_000) });
+		}
+		console.log('ok');`)
+}
+
+// Time is counted in ticks, as the library counts it, so a busy machine makes no difference.
+func TestATypeScriptReleaseInTheBackgroundGoesWithTheNextDialThoughAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const stuck = await client.begin({ leaseMs: 3_600_000 });
+		await lock(stuck, 1);
+		stuck.stream.address = '`+machineThatIsDown(t)+`';
+		freeze();
+		await stuck.release().catch(() => {});
+		const txn = await client.begin({ leaseMs: 3_600_000 });
+		await lock(txn, 2);
+		freeze();
+		balancer.on('connection', freeze);
+		await txn.release().catch(() => {});
+		const dial = () => new Promise((resolve) => balancer.once('connection', resolve));
+		await dial(); // the node returns at the worst moment
+		balancer.off('connection', freeze);
+		let ticks = 0;
+		setInterval(() => ticks++, 100);
+		await dial();
+		const waited = ticks;
+		await new Client(nodes).run((rival) => lock(rival, 2), { leaseMs });
+		console.log(waited <= 25 ? 'ok' : 'the next dial came after ' + waited + ' ticks');`)
+}

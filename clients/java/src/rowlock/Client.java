@@ -3,6 +3,7 @@ package rowlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import rowlock.RowlockException.Kind;
 import rowlock.v1.LocksOuterClass.BeginRequest;
@@ -48,7 +49,7 @@ public final class Client implements AutoCloseable {
     Txn earlier = null;
     Kind failure = null;
     for (long pauseMs = 0; ; deadline.sleep(ThreadLocalRandom.current().nextLong(pauseMs + 1))) {
-      Txn txn = new Txn(stream(), request, deadline, earlier);
+      Txn txn = newTxn(request, deadline, earlier);
       try {
         if (failure == Kind.YIELD) txn.lock(0, Mode.EXCLUSIVE); // a call for no keys only waits
         return released(txn, work.in(txn));
@@ -65,7 +66,7 @@ public final class Client implements AutoCloseable {
 
   /** Starts a transaction, without any I/O. It is kept alive until it is released. */
   public Txn begin(Options options) {
-    return new Txn(stream(), options.request, options.deadlineFromNow(), null);
+    return newTxn(options.request, options.deadlineFromNow(), null);
   }
 
   /** Aborts and releases the transactions that are still open, and closes the connections. */
@@ -73,6 +74,19 @@ public final class Client implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     streams.forEach(Stream::close);
+  }
+
+  /** Has a transaction send its first command, on a stream that cannot end as idle between its choice and that. */
+  synchronized Stream.Pending open(Function<Stream, Stream.Pending> first) {
+    if (closed) throw new RowlockException(Kind.ABORTED, "the client has been closed");
+    synchronized (streams.get(streams.size() - 1)) {
+      return first.apply(stream());
+    }
+  }
+
+  private Txn newTxn(BeginRequest request, Deadline deadline, Txn earlier) {
+    stream(); // so that a dial is under way by its first call
+    return new Txn(this, request, deadline, earlier);
   }
 
   private synchronized Stream stream() {

@@ -25,23 +25,27 @@ public final class Txn implements AutoCloseable {
   private static final long RELEASE_AFTER_SUCCESS_MS = 3000; // longer than a failover
   private static final long RELEASE_AFTER_FAILURE_MS = 250; // longer than a busy owner takes
 
-  private final Stream stream; // its monitor guards all that changes here
+  private final Client client;
+  private final Object opening = new Object(); // guards all that changes here until the first command
+  private volatile Stream stream; // null until then, and from then on its monitor does
   private final BeginRequest options;
   private final Deadline deadline;
+  private final Stream retryAt; // that of the attempt before it, or null
   private final long retryOf;
   private final Set<CompletableFuture<Answer>> calls = ConcurrentHashMap.newKeySet();
-  private long number; // 0 until its first command
+  private long number; // in its stream
   private long trustedUntil = Clock.nanos();
   private long waitedMs;
   private boolean granted;
   private RowlockException ended;
   private CompletableFuture<RowlockException> released; // with null for success
 
-  Txn(Stream stream, BeginRequest options, Deadline deadline, Txn earlier) {
-    this.stream = stream;
+  Txn(Client client, BeginRequest options, Deadline deadline, Txn earlier) {
+    this.client = client;
     this.options = options;
     this.deadline = deadline;
-    this.retryOf = earlier != null && earlier.stream == stream ? earlier.number : 0;
+    this.retryAt = earlier == null ? null : earlier.stream;
+    this.retryOf = earlier == null ? 0 : earlier.number;
   }
 
   /** Waits until it can have all the keys. One call takes about 100,000 at most. */
@@ -69,6 +73,7 @@ public final class Txn implements AutoCloseable {
    * If it is false the transaction may only be in doubt: {@link #validate} waits for the answer.
    */
   public boolean trusted() {
+    if (stream == null) return false;
     synchronized (stream) {
       return ended == null && Clock.nanos() - trustedUntil < 0;
     }
@@ -86,6 +91,7 @@ public final class Txn implements AutoCloseable {
 
   /** Whether it is sure to have lost no lock so far. */
   boolean intact() {
+    if (stream == null) return true;
     synchronized (stream) {
       return trusted() || ended == null && !granted;
     }
@@ -107,6 +113,7 @@ public final class Txn implements AutoCloseable {
   }
 
   long waitedMs() {
+    if (stream == null) return 0;
     synchronized (stream) {
       return waitedMs;
     }
@@ -146,14 +153,8 @@ public final class Txn implements AutoCloseable {
 
   private Answer call(Command.Builder command) throws InterruptedException {
     Stream.Pending pending;
-    synchronized (stream) {
-      if (ended != null) throw ended.here();
-      if (deadline.leftNanos() <= 0) throw Deadline.passed();
-      if (number == 0) command.setBegin(options).setRetryOf(retryOf);
-      Stream.checkLength(command);
-      if (number == 0) number = stream.join(this, options.getLeaseMs());
-      pending = stream.send(command.setTxn(number));
-      calls.add(pending.answer());
+    synchronized (opening) {
+      pending = stream == null ? open(command) : send(command);
     }
     try {
       return stream.await(pending, deadline.leftNanos());
@@ -162,10 +163,54 @@ public final class Txn implements AutoCloseable {
     }
   }
 
+  /** Only the first command chooses the stream, since one without transactions ends with its connection. */
+  private Stream.Pending open(Command.Builder command) {
+    check(command.setBegin(options).setRetryOf(retryOf));
+    return client.open(chosen -> {
+      synchronized (chosen) {
+        if (chosen != retryAt) command.clearRetryOf();
+        stream = chosen;
+        number = chosen.join(this, options.getLeaseMs());
+        return post(command);
+      }
+    });
+  }
+
+  private Stream.Pending send(Command.Builder command) {
+    synchronized (stream) {
+      check(command);
+      return post(command);
+    }
+  }
+
+  private void check(Command.Builder command) {
+    if (ended != null) throw ended.here();
+    if (deadline.leftNanos() <= 0) throw Deadline.passed();
+    Stream.checkLength(command);
+  }
+
+  private Stream.Pending post(Command.Builder command) {
+    Stream.Pending pending = stream.send(command.setTxn(number));
+    calls.add(pending.answer());
+    return pending;
+  }
+
+  private static RowlockException afterRelease() {
+    return new RowlockException(Kind.INVALID, "the transaction has been released");
+  }
+
+  private boolean releaseUnopened() {
+    synchronized (opening) {
+      if (stream == null) ended = afterRelease();
+      return stream == null;
+    }
+  }
+
   private CompletableFuture<RowlockException> release(long withinMs) {
+    if (stream == null && releaseUnopened()) return CompletableFuture.completedFuture(null);
     synchronized (stream) {
       boolean trusted = trusted();
-      if (ended == null) end(new RowlockException(Kind.INVALID, "the transaction has been released"));
+      if (ended == null) end(afterRelease());
       if (released == null) released = askToRelease(trusted);
       return released.copy().orTimeout(withinMs, TimeUnit.MILLISECONDS)
           .exceptionally(late -> new RowlockException(Kind.UNAVAILABLE, "the node has not confirmed the release"));
@@ -173,7 +218,6 @@ public final class Txn implements AutoCloseable {
   }
 
   private CompletableFuture<RowlockException> askToRelease(boolean trusted) {
-    if (number == 0) return CompletableFuture.completedFuture(null);
     var pending = stream.send(Command.newBuilder().setTxn(number).setRelease(ReleaseRequest.newBuilder().setTrusted(trusted)));
     return pending.answer().handle((answer, failure) -> (RowlockException) failure);
   }
