@@ -128,7 +128,6 @@ func TestANodeUsesItsCallersLoggerAndRegistryAndNoGlobalOnes(t *testing.T) {
 }
 
 func TestAPedanticRegistryAcceptsANodesMetrics(t *testing.T) {
-	suite.KnownIssue(t)
 	registry, config := prometheus.NewPedanticRegistry(), single(t)
 	config.Registry = registry
 	start(t, config)

@@ -1,6 +1,6 @@
 # A pedantic registry refuses a node's metrics
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** The collector describes one metric, and makes the descriptors of the rest in each scrape.
 
-**Why it is open.** No fix has been built. A collector that describes nothing would pass, but could not be removed when its node closes. Each metric needs a fixed descriptor.
+**Fix.** Each metric has a fixed descriptor, and the collector describes them all. One that describes nothing would pass too, but could not be removed when its node closes.
+
+**Cost.** None. The metrics are the same.
 
 **Test.** `TestAPedanticRegistryAcceptsANodesMetrics` in `server/server_test.go`.

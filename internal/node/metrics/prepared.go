@@ -18,6 +18,6 @@ func (out sink) prepared(srv *server.Server) {
 			}
 		})
 	})
-	out.gauge("prepared_transactions", "Prepared transactions that have a branch at this node.", float64(len(txns)))
-	out.gauge("prepared_blocker_age_seconds", "How long ago the oldest of those that somebody waits for was prepared; 0 if there is none.", oldest.Seconds())
+	out.gauge(preparedTransactions, float64(len(txns)))
+	out.gauge(preparedBlockerAgeSeconds, oldest.Seconds())
 }

@@ -71,17 +71,16 @@ func (out sink) survey(srv *server.Server) {
 	if srv.Survey(ctx, v, func() { t.add(v) }) != nil {
 		return
 	}
-	out.gauge("longest_wait_seconds", "How long the oldest waiting call has waited.", t.longest.Seconds())
-	out.gauge("blocker_age_seconds", "The age of the oldest transaction that others wait for here, and that waits for nobody; 0 if there is none.", t.oldest.Seconds())
-	out.gauge("blocker_idle_seconds", "The longest that any of those has made no call in the shard where they wait.", t.idlest.Seconds())
-	out.gauge("yielded_transactions", "Transactions that have yielded and wait for a holder here to go, as their clients count them.", float64(t.yielded))
+	out.gauge(longestWaitSeconds, t.longest.Seconds())
+	out.gauge(blockerAgeSeconds, t.oldest.Seconds())
+	out.gauge(blockerIdleSeconds, t.idlest.Seconds())
+	out.gauge(yieldedTransactions, float64(t.yielded))
 	roots := slices.SortedFunc(maps.Values(t.roots), func(a, b root) int {
 		return cmp.Or(cmp.Compare(b.blocked, a.blocked), cmp.Compare(b.yielded, a.yielded), a.id.Compare(b.id))
 	})
 	for _, r := range roots[:min(len(roots), namedRoots)] {
-		labels := prometheus.Labels{"txn": r.id.String()}
-		out.add(prometheus.GaugeValue, "root_blocked_calls",
-			"Calls that have waited a second or more for this transaction, which waits for nobody. Only the node's worst three are named.", float64(r.blocked), labels)
-		out.add(prometheus.GaugeValue, "root_yielded_transactions", "Transactions that have yielded to this one, and wait for it to go.", float64(r.yielded), labels)
+		label := r.id.String()
+		out.add(prometheus.GaugeValue, rootBlockedCalls, float64(r.blocked), label)
+		out.add(prometheus.GaugeValue, rootYieldedTransactions, float64(r.yielded), label)
 	}
 }
