@@ -126,7 +126,7 @@ These entries were written for the present core.
 | **Users and operators** | |
 | [a-stuck-holder](a-stuck-holder.md) | idle limits of tables, alerts that timeouts cannot hide, and metrics of the busiest tables |
 | [embedding](embedding.md) | a node inside a program or a test, its start in 55 ms, and the ways to install |
-| [removed-rows-keep-a-fence](removed-rows-keep-a-fence.md) | a key keeps its last fence when its row goes, so that a stale increment cannot reach the next row |
+| [removed-rows-keep-a-fence](removed-rows-keep-a-fence.md) | a removed row leaves its fence, at first by its lock and then in a floor, so that a stale increment cannot reach the next row |
 | [stamps-apart-from-rows](stamps-apart-from-rows.md) | a read must fire no trigger, so its stamp is in a table of its own |
 | [cheap-fences-in-postgresql](cheap-fences-in-postgresql.md) | a fenced read and write of one row cost three plain updates, with any number of partitions |
 | [pinning-the-cluster](pinning-the-cluster.md) | storage accepts the grants of one cluster id, until an operator moves the pin |

@@ -12,12 +12,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
-|  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
-|  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
-|  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
-|  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
 |  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
@@ -31,8 +27,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |
 |  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
-|  | [A transaction's own read refuses its increment](a-transactions-own-read-refuses-its-increment.md) |
-|  | [A pedantic registry refuses a node's metrics](a-pedantic-registry-refuses-a-nodes-metrics.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
 |  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
@@ -100,6 +94,13 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
+|  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
+|  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
+|  | [A Java transaction dies with an idle connection](a-java-transaction-dies-with-an-idle-connection.md) |
+|  | [A transaction's own read refuses its increment](a-transactions-own-read-refuses-its-increment.md) |
+|  | [A pedantic registry refuses a node's metrics](a-pedantic-registry-refuses-a-nodes-metrics.md) |
+|  | [An upgrade by another role took parts of pgfence from its owner](an-upgrade-by-another-role-took-pgfence-from-its-owner.md) |
 |  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
 |  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
 |  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
