@@ -23,7 +23,7 @@ A call that waits, or fails, may be the one whose keys widen a range over the ot
 The simulator passed 34,000 seeds, and then found each of those once.
 
 So the count now takes only what no order can change: the sharing locks outside the coarsened ranges that there are, and a range in each writing mode.
-It can refuse a call that would have fitted, which is [an open bug](bugs/a-lockall-that-passes-a-limit-leaves-a-range.md), since narrowed. To be exact it would have to try every subset of the open calls.
+It refused calls that would have fitted. Those [now wait](undecided-calls.md) until the others are decided.
 
 ## Why not the others
 

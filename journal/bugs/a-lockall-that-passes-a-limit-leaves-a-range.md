@@ -1,6 +1,6 @@
 # A LockAll that passes a limit can leave a range
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: fixed, at a cost to rules 4.5 and 10.1.
 
 **Found by** a model-run check of the running system.
 
@@ -38,5 +38,7 @@ The tests are `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange` and `Te
 **Rule 9.8 has gone,** since it was not among [the approved changes](../the-contract-audited.md). The count now leaves out what lies between writing keys that are there in any order: those of the `LockAll`, of the call that is counted, and of calls below the floor.
 `TestASharedKeyThatFitsIsGrantedBesideALockAllThatCoarsens` passes.
 
-**Still open.** It counts on no other call's writing keys, on only one writing mode's range, and on nothing that a sharing range would absorb. So a call that fits only by those gets a false `ErrLimit`, as `TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted` shows.
-An exact count would try each subset of the calls that have both kinds of key. To have the call wait for the `LockAll` would break rules 4.5 and 10.1, and to admit it would bring back the range that is left.
+**The last false refusals.** The count still relied on no other call's writing keys, on only one writing mode's range, and on nothing that a sharing range would absorb. So a call that fitted only by those got a false `ErrLimit`.
+It now leaves out the sharing keys between each call's own exclusive ones, which `TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted` needs.
+And a count that fails no longer refuses. A call is refused only if the open calls do not fit even when all are granted, and [otherwise waits until they are decided](../undecided-calls.md), as the new rule 9.7 says.
+The tests are `TestACallThatMayFitBesideALockAllIsNotRefused` and `TestConcurrentLockAllsAtTheLimitAllEndAndLeaveNoRangeIfRefused`.

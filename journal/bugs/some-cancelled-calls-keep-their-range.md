@@ -1,6 +1,6 @@
 # Some cancelled calls fail, and keep their coarsened range
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -9,6 +9,10 @@ A `LockAvailable` of 3,000 keys whose deadline passed in its first round also ke
 
 **Cause.** The gateway abandons all of a transaction's cancelled calls before those two commands, without the owner's answer. And a `LockAvailable` that needs more rounds fails, whatever the first has done.
 
-**Attempts.** The plain cases of both are fixed: a cancelled call now waits for the answer that is out. These are what a second check found to be left.
+**Fix.** The stream abandons no call. An `unlock` goes ahead beside a call that is being withdrawn: all of that has been sent, so the owner sees the two in the stream's order. A `prepare` waits for those calls' outcomes.
+A withdrawn `LockAvailable` returns the keys that it has so far if its transaction has a coarsened range in the table, as it did at a limit.
 
-**Test.** None yet.
+**Cost.** A `prepare` can wait up to 0.15 s. Such a `LockAvailable` returns fewer keys than were free.
+A call whose owner does not answer in 0.15 s, or whose single request was cancelled by its caller, can still leave its range, under rule 2.2.
+
+**Tests.** `TestACancelledCommandKeepsItsGrantThoughAnUnlockOrAPrepareFollows` in `internal/node/gateway`, and `TestAWithdrawnLockAvailableReturnsTheRoundsThatItCannotGiveBack` in `lab/sim/world`.

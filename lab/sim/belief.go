@@ -161,7 +161,7 @@ func (r *run) checkBeliefs() {
 
 // checkWeight is for when t begins a call. A range cannot say how many keys it stands for, and a call that is out may have been granted some.
 func (r *run) checkWeight(t *txn) {
-	var keys, ranges, named [maxTables]keySet
+	var keys, ranges [maxTables]keySet
 	for _, g := range t.granted {
 		if !g.isRange {
 			keys[g.table] |= g.all
@@ -169,10 +169,6 @@ func (r *run) checkWeight(t *txn) {
 	}
 	least, most, believed := 0, 0, 0
 	for _, q := range t.made {
-		if t.hadRange { // a key counts once, and a range that has absorbed it does not get that back from a call that is undone
-			ranges[q.table] |= q.keys & named[q.table]
-			named[q.table] |= q.keys
-		}
 		if q.isRange() {
 			ranges[q.table] |= q.keys
 			most += 2 * r.Shards

@@ -233,9 +233,7 @@ func (r *run) mayNeed(q *request) claim {
 func (r *run) mayBeOver(q *request) bool {
 	t, tb := q.txn, &r.tables[q.table]
 	if tb.id.IsSharded() {
-		// What a failed call has asked of a shard that is away may have been granted, and counts apart until that shard answers.
-		unknown := func(o *request) bool { return o.table == q.table && o.call != q.call && o.Err != nil && o.void == "" }
-		return q.shardedEntries() > tb.limits.ExactLimit || !r.calm(t.client, q.began) && slices.ContainsFunc(t.made, unknown)
+		return q.shardedEntries() > tb.limits.ExactLimit
 	}
 	asks := func(mode keyspace.Mode) bool { return t.asked[q.table][mode.Index()] != 0 }
 	if tb.limits.Budget == 1 && asks(keyspace.NoKeyUpdate) && asks(keyspace.Exclusive) {
@@ -245,14 +243,14 @@ func (r *run) mayBeOver(q *request) bool {
 }
 
 // shardedEntries counts a key once, however many calls name it, and not at all those of other calls that were refused.
-// One of several requests does count: its call had room until it was refused for another. Each table lock but the first counts as two
-// until it has returned. LockAvailable takes no more than its limit.
+// One of several requests does count: its call had room until it was refused for another. Each table lock but the first counts as two.
+// LockAvailable takes no more than its limit.
 func (q *request) shardedEntries() int {
 	var named keySet
 	ranges := 0
 	for _, o := range q.txn.made {
 		switch {
-		case o.table != q.table || o.call != q.call && len(o.requests) == 1 && errors.Is(o.Err, holder.ErrLimit) && !(o.isRange() && o.ended >= q.began):
+		case o.table != q.table || o.call != q.call && len(o.requests) == 1 && errors.Is(o.Err, holder.ErrLimit):
 		case o.isRange():
 			ranges++
 		case o == q && q.op == lockAvailable:

@@ -25,6 +25,7 @@ type Flight struct {
 	// These belong to whoever has the turn.
 	timer *time.Timer
 	over  bool
+	ended chan struct{} // nil unless someone waits
 }
 
 // ErrTimeout is rowlock.ErrTimeout.
@@ -39,6 +40,23 @@ func (f *Flight) begin() {
 func (f *Flight) end() {
 	if f.over = true; f.timer != nil {
 		f.timer.Stop()
+	}
+	if f.ended != nil {
+		close(f.ended)
+	}
+}
+
+// Wait returns once the Call has its outcome. It must follow Withdraw, which bounds that time.
+func (f *Flight) Wait() {
+	var ended chan struct{}
+	f.Driver.With(func(*holder.Holder, clock.Time) {
+		if !f.over && f.ended == nil {
+			f.ended = make(chan struct{})
+		}
+		ended = f.ended
+	})
+	if ended != nil {
+		<-ended
 	}
 }
 

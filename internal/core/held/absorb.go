@@ -121,7 +121,7 @@ func (s *Store) absorbInto(h *Holding, ranges []listed, calls []keyspace.Key) (c
 		}
 		c, before := absorbingCut(r.mode, r.span, r.savepoint), h.tally.weight()
 		if c.by, c.calls = r, calls; s.cut(h, &c) {
-			gain := before - h.tally.weight()
+			gain := before - h.tally.weight() + c.outlived
 			h.tally.absorbed += gain
 			s.replace(loss{record: r}, r.absorbed+gain)
 			changed = true

@@ -77,7 +77,7 @@ func (s *Store) Undo(h *Holding, first, last uint64, keys []keyspace.Key) (freed
 func (s *Store) Grant(h *Holding, a *Ask, p *Plan, now clock.Time) {
 	s.allowance = s.config.Slice
 	h.floor = min(h.floor, a.floor())
-	weight := h.tally.weight() + p.weight
+	weight := h.tally.weight() + p.weight + s.absorbedBesideExclusive(h, a, p)
 	for _, r := range p.cover {
 		s.make(h, Change{op: opCoarsen, form: Coarsened, mode: r.mode, keys: endsOf(r.ranges...)}, now)
 	}

@@ -17,6 +17,7 @@ type cut struct {
 	by          *record        // the explicit range that absorbs, which does not take itself
 	calls       []keyspace.Key // unless empty, that takes only the keys of these calls, whose numbers they are
 	final       bool           // it is being carried out, and not just planned
+	outlived    int64          // the keys that it has taken, and that count for now by another record: see weight.go
 }
 
 func coarseningCut(h *Holding, c cover) cut {

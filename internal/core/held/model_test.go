@@ -289,6 +289,14 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 			must(m.t, folded || all[0].ranges[0].Covers(hull(r.ranges[0], r.ranges[len(r.ranges)-1])), "%v is wider than %v", r, all)
 		}
 	}
+	for _, k := range modelKeys { // a range stands for a key that it takes in, even if that stays exclusive
+		isExclusive := func(i item) bool { return i.form == Keys && i.span.Lo == k && i.mode == exclusive }
+		isWeaker := func(i item) bool { return i.form == Keys && i.span.Lo == k && i.mode != exclusive }
+		mayFail := n.has(isExclusive) && !n.has(func(i item) bool { return isExclusive(i) && i.call < c.ask.Floor })
+		if p.cover.absorbs(shared, only(k)) && after.has(isExclusive) && (n.has(isWeaker) || mayFail && slices.ContainsFunc(c.asked, isWeaker)) {
+			weight++
+		}
+	}
 	if after.has(isCoarsened) {
 		after.folded = max(after.folded+weight-after.weight(), 1)
 	}

@@ -105,20 +105,25 @@ func (n *naive) undo(first, last uint64, keys []keyspace.Key) bool {
 // prepare looks at all calls below the floor each time.
 func (n *naive) prepare(a *Ask) bool {
 	changed := n.undo(a.Call, a.Call, nil)
-	before := n.clone()
-	changed = n.delete(func(i item) bool {
-		return i.form == Keys && i.call < a.Floor && before.has(func(o item) bool { return o.form == Keys && o.call < i.call && o.does(i) })
-	}) || changed
 	slices.SortStableFunc(n.items, func(a, b item) int { return cmp.Compare(a.call, b.call) })
 	for _, r := range slices.Clone(n.items) {
 		if r.form != Explicit || r.call >= a.Floor || !slices.Contains(n.items, r) {
 			continue
 		}
-		weight := n.weight()
+		weight, had := n.weight(), n.clone()
 		changed = n.absorb(r) || changed
+		for _, k := range modelKeys {
+			of := func(i item) bool { return i.form == Keys && i.span.Lo == k }
+			if had.has(func(i item) bool { return of(i) && r.does(i) }) && n.has(of) && !n.has(func(i item) bool { return of(i) && i.call < r.call }) {
+				weight++ // all that is left of it may be undone
+			}
+		}
 		n.items[slices.Index(n.items, r)].absorbed += weight - n.weight()
 	}
-	return changed
+	before := n.clone()
+	return n.delete(func(i item) bool {
+		return i.form == Keys && i.call < a.Floor && before.has(func(o item) bool { return o.form == Keys && o.call < i.call && o.does(i) })
+	}) || changed
 }
 
 func (n *naive) absorb(r item) bool {

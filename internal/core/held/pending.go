@@ -13,6 +13,7 @@ import (
 type Retry struct {
 	Displaced Displaced
 	Returned  []uint64
+	KeptLimit int
 }
 
 func (a *Ask) retry() (r Retry) {
@@ -26,7 +27,7 @@ func (r *Retry) clone() (own *Retry, size int64) {
 	if r == nil {
 		return nil, 0
 	}
-	own, size = &Retry{Returned: slices.Clone(r.Returned)}, 2*keyBytes+8*int64(len(r.Returned))
+	own, size = &Retry{Returned: slices.Clone(r.Returned), KeptLimit: r.KeptLimit}, 3*keyBytes+8*int64(len(r.Returned))
 	for _, b := range r.Displaced {
 		own.Displaced, size = append(own.Displaced, slices.Clone(b)), size+keyBytes+int64(len(b))
 	}

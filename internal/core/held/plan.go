@@ -90,7 +90,7 @@ func (s *Store) plan(h *Holding, a *Ask, p *Plan, mayCoarsen bool) {
 		return
 	}
 	if a.Total > 0 && h.Table.ID.IsSharded() { // only its client can add up the shards
-		if limit := s.config.Limits(h.Table.ID).exact(); a.Total > limit {
+		if limit := s.limitsFor(h, a).exact(); a.Total > limit {
 			p.Status, p.Limit = OverLimit, limit
 			return
 		}
@@ -142,14 +142,16 @@ func (a *Ask) valid(table keyspace.Table) bool {
 // fit makes p coarsen if it must, or refuses it.
 func (s *Store) fit(h *Holding, a *Ask, p *Plan, had int, mayCoarsen bool) {
 	table := h.Table.ID
-	limits := s.config.Limits(table)
+	limits := s.limitsFor(h, a)
 	fits := p.fits(table, limits) || s.fitsOnceAbsorbed(h, a, p, limits)
 	if !fits && !table.IsSharded() {
 		if writes := p.tally.entries() > p.tally.sharing(); writes && !mayCoarsen {
 			p.Status, p.Limit = OverLimit, limits.Budget
 			return
 		}
-		s.coarsen(h, a, p, limits)
+		if s.coarsen(h, a, p, limits); a.retry().KeptLimit > 0 {
+			limits.Budget = max(limits.Budget, 2) // it keeps its room for a range in each writing mode too
+		}
 		fits = p.fits(table, limits) || s.fitsByDisplacing(h, a, p, limits)
 	}
 	// Past a limit that has been lowered, what adds no entry is granted. But it must not keep a lent range from absorbing its keys.

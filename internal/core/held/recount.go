@@ -165,6 +165,9 @@ func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []lo
 			if before[i].strongest(nil) == mode {
 				t.move(mode, after[i].strongest(nil))
 			}
+			if c.by != nil && after[i].mayAllGoBefore(c.by) {
+				c.outlived++
+			}
 			if c.final {
 				before[i].credit(-1)
 				after[i].credit(1)

@@ -13,17 +13,32 @@ import (
 
 var sharingModes = allModes &^ setOf(keyspace.NoKeyUpdate) &^ setOf(keyspace.Exclusive)
 
-// Room returns how many more entries h is sure to have room for, if each writing mode counts as one range. It takes no look at the keys.
-func (h *Holding) Room() int {
+// Room is how many more entries are sure to fit a table's exact limit, if each writing mode counts as one range.
+type Room struct{ Left, Limit int }
+
+// Room returns that of h. It takes no look at the keys.
+func (h *Holding) Room() Room {
 	keys := min(sumOf(&h.tally.recorded, sharingModes), sum(&h.tally.keys))
-	return h.store.config.Limits(h.Table.ID).roomBeside(keys + 2*sumOf(&h.tally.ranges, sharingModes))
+	return h.store.roomBeside(h.Table.ID, keys+2*sumOf(&h.tally.ranges, sharingModes))
 }
 
-func (l Limits) roomBeside(sharing int) int {
-	if l.Budget < 2 { // which has none for a second range
-		return 0
+func (s *Store) roomBeside(table keyspace.Table, sharing int) Room {
+	l := s.config.Limits(table)
+	s.highestLimit = max(s.highestLimit, l.exact())
+	if l.Budget < 2 || table.IsSharded() { // the first has none for a second range, and the second's is known only to its client
+		return Room{Limit: l.exact()}
 	}
-	return max(l.exact()-sharing, 0)
+	return Room{max(l.exact()-sharing, 0), l.exact()}
+}
+
+// limitsFor returns those that a is held to. A call that may have coarsened elsewhere keeps the exact limit that it had then.
+// That is only its client's word, so it counts up to the default, or to the highest that this store has given out.
+func (s *Store) limitsFor(h *Holding, a *Ask) Limits {
+	l := s.config.Limits(h.Table.ID)
+	if a.Retry != nil {
+		l.ExactLimit = max(l.ExactLimit, min(a.Retry.KeptLimit, max(s.highestLimit, keyspace.DefaultBudget)))
+	}
+	return l
 }
 
 func sumOf(counts *[keyspace.NumModes]int32, modes modeSet) (n int) {
@@ -37,7 +52,7 @@ func sumOf(counts *[keyspace.NumModes]int32, modes modeSet) (n int) {
 
 // planRoom is for an ask that has been sifted. It reports whether that fits. A count then adds nothing.
 func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
-	limits := s.config.Limits(h.Table.ID)
+	limits := s.limitsFor(h, a)
 	switch {
 	case slices.ContainsFunc(p.folded, func(c Claim) bool { return a.Room != wire.Room_COUNT || !c.Mode.Writes() }):
 	case a.Room == wire.Room_COUNT:

@@ -129,7 +129,7 @@ func (s *Store) addFrame(h *Holding, a *Ask, frame Claim) {
 
 // condense bounds what a keeps in a mode, by folding it or by refusing it.
 func (s *Store) condense(h *Holding, a *Ask, mode keyspace.Mode) (_ Status, limit int) {
-	limits := s.config.Limits(h.Table.ID)
+	limits := s.limitsFor(h, a)
 	switch n := keysIn(a.Claims, mode); {
 	case mode.Writes() && !h.Table.ID.IsSharded():
 		if mustFold(a.Claims, mode, limits) && n > 2 {
@@ -208,7 +208,8 @@ func (s *Store) forget(h *Holding, a *Ask, c *Claim) {
 	a.kept.tails -= tailBytes(c.Keys)
 	a.kept.weight += int64(len(c.Keys))
 	for _, key := range s.possessions(h, c, a, nil, nil) {
-		if key.exact != 0 && key.hold != coarsely {
+		staysExact := key.exact == keyspace.Exclusive && c.Mode != key.exact && key.hold == loosely // see weight.go
+		if key.exact != 0 && key.hold != coarsely && !staysExact {
 			a.kept.weight--
 		}
 	}

@@ -94,7 +94,7 @@ func (t *Thin) IsOnly(table keyspace.Table, call uint64) bool {
 }
 
 // RoomAfter returns what Holding.Room would, if t is the latest grant in its table.
-func (s *Store) RoomAfter(t *Thin) int { return s.config.Limits(t.Table.ID).roomBeside(int(t.sharing)) }
+func (s *Store) RoomAfter(t *Thin) Room { return s.roomBeside(t.Table.ID, int(t.sharing)) }
 
 // ThinBranches returns how many transactions have thin grants, and how many have ever been inflated.
 func (s *Store) ThinBranches() (now int, inflated uint64) { return s.thin.branches, s.thin.inflated }

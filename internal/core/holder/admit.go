@@ -15,6 +15,7 @@ import (
 // There a call is admitted only if it fits together with all the open calls of its transaction that were admitted before it.
 // The latest thus vouches for the others, in whatever order they are granted. A guess decides that nearly always, and costs nothing:
 // it takes each key of each call for a new one. Only if that is too many are they counted (recount.go).
+// A call is never refused for what has yet to be decided. It waits for that (undecided.go).
 
 // A fit is how an ask is known to fit its table.
 type fit struct {
@@ -22,12 +23,16 @@ type fit struct {
 	tally  *tally    // of a sharded table
 	total  int       // what its owners check against the limit; 0 if it adds nothing
 	room   int       // of a whole table: see wire.Reply
+	limit  int       // the highest that its owners have given it
 	within wire.Room // NONE_LEFT if its count has been refused
+	mayFit bool      // though it has
 }
 
 // A basis is what a fit rests on. Each round of LockAvailable begins again.
 //
 //	guessed ──► uncounted ──► ready ◄──► counting ──► counted
+//	   ▲                                    │           │
+//	   └────────── deferred ◄── undecided ◄─┴───────────┘
 type basis uint8
 
 const (
@@ -36,10 +41,12 @@ const (
 	ready           // for its turn
 	counting
 	counted
+	undecided // whether it fits depends on other calls, and its own is giving back its parts
+	deferred  // as are all the asks of its call
 )
 
 func (a *ask) isAdmitted() bool {
-	return a.basis == counted && a.within != wire.Room_NONE_LEFT || a.basis == guessed && (a.tally == nil || a.total <= a.tally.limit)
+	return a.basis == counted && a.within != wire.Room_NONE_LEFT || a.basis == guessed && (a.tally == nil || a.total <= max(a.tally.limit, a.limit))
 }
 
 // A guard keeps room in a whole table for the open calls that span tables and coarsen.
@@ -104,13 +111,20 @@ func (c *Call) mustCount(a *ask) {
 	}
 }
 
-// miscount reports whether a refusal may be only that of a guess, and if so notes it.
+// miscount reports whether a refusal may be only that of a guess, or for room that may not be needed. If so it notes that.
 func (c *Call) miscount(a *ask, reply *wire.Reply) bool {
-	if a.tally == nil || a.basis == counted || reply.Status != wire.Status_OVER_LIMIT || reply.Text != "" {
+	switch {
+	case reply.Status != wire.Status_OVER_LIMIT || reply.Text != "":
 		return false
+	case a.mayFit:
+		a.basis = undecided
+		c.uncounted++
+	case a.tally == nil || a.basis == counted:
+		return false
+	default:
+		a.tally.limit = int(reply.Entries)
+		c.mustCount(a)
 	}
-	a.tally.limit = int(reply.Entries)
-	c.mustCount(a)
 	return true
 }
 
@@ -129,7 +143,7 @@ func (c *Call) keepRoom() {
 			r.guard.most = math.MaxInt64
 		}
 		r.guard = guard{max(r.guard.until, c.number), min(r.guard.most, c.demandBefore.others+int64(a.room))}
-		if a.basis, a.within = guessed, wire.Room_NOT_KEPT; !alone && t.demand > r.guard.most {
+		if a.basis, a.within, a.mayFit = guessed, wire.Room_NOT_KEPT, false; !alone && t.demand > r.guard.most {
 			c.mustCount(a)
 		}
 	}

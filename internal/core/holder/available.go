@@ -129,18 +129,25 @@ func (h *Holder) turnDown(c *Call, err error) {
 
 // stopPicking is for a call that has been withdrawn, once its present round has been granted. It succeeds if it needs no other.
 func (h *Holder) stopPicking(c *Call) {
-	complete := !c.mustStartOver()
-	if complete && len(c.parts) > 0 {
+	if c.mustStartOver() {
+		h.fail(c, ErrWithdrawn)
+		return
+	}
+	complete := true
+	if len(c.parts) > 0 {
 		c.endRound()
 		complete = c.missing() == 0
 		h.endRounds(c)
 	}
-	if complete {
+	if complete || c.keepsRounds() {
 		h.succeed(c)
 	} else {
 		h.fail(c, ErrWithdrawn)
 	}
 }
+
+// keepsRounds reports whether c has picked keys that it may be unable to give back, since they may have been coarsened.
+func (c *Call) keepsRounds() bool { return c.coarsened && len(c.taken) > 0 }
 
 // endRounds leaves c with the keys that it has, and no parts.
 func (h *Holder) endRounds(c *Call) {

@@ -23,6 +23,9 @@ type Call struct {
 	Deadline clock.Time
 	// Called, if it is set after SetRelease, is when its caller asked. A busy client may start it only once the locks are in doubt.
 	Called clock.Time
+	// FollowsWithdrawals, if it is set after SetUnlock, says that its caller has put it after the calls that are being withdrawn.
+	// It does not fail for those. One that still succeeds has been granted first.
+	FollowsWithdrawals bool
 
 	// The outcome, with Grant.
 	Err       error

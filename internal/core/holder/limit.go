@@ -7,8 +7,8 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// clearWay follows a refusal for the limit that need not be the last word, so p is asked for again. See held/displace.go and held/pending.go.
-func (h *Holder) clearWay(c *Call, p *part, reply *wire.Reply) {
+// clearWay follows a refusal for the limit that need not be the last word, so c asks again in br. See held/displace.go and held/pending.go.
+func (h *Holder) clearWay(c *Call, br *branch, reply *wire.Reply) {
 	c.displaced = nil
 	for _, b := range reply.Displaced {
 		c.displaced = append(c.displaced, bytes.Clone(b))
@@ -19,7 +19,7 @@ func (h *Holder) clearWay(c *Call, p *part, reply *wire.Reply) {
 		case o == nil:
 			returned = append(returned, number)
 		case o.asks[0].shape != wire.Shape_RANGE: // it may wait elsewhere for long, while a range has only to be handed back
-			h.giveBackIn(o, p.branch)
+			h.giveBackIn(o, br)
 		}
 	}
 	spans := c.txn.returnedAround(returned)

@@ -13,12 +13,13 @@ type locking struct {
 	first, number uint64 // they differ only in the later rounds of LockAvailable
 	weight        int64  // of its transaction when it began
 	count         [partStates]int32
-	refused       *part // the first in order that the latest try did not get
-	coarsened     bool  // a grant has left a range, which it cannot give back
-	awaited       *part // while it is awaiting
-	reports       int   // how many of its requests are for one
-	uncounted     int   // how many of its asks wait for a count
-	keepsRoom     bool  // see keepRoom
+	refused       *part   // the first in order that the latest try did not get
+	coarsened     bool    // a grant has left a range, which it cannot give back
+	awaited       *part   // while it is awaiting
+	reports       int     // how many of its requests are for one
+	uncounted     int     // how many of its asks wait for a count
+	keepsRoom     bool    // see keepRoom
+	countedAmong  callSet // see undecided.go
 	// Txn.demand when it began, and when the oldest call began that was open then.
 	demandBefore struct{ own, others int64 }
 	displaced    [][]byte // see wire.Reply

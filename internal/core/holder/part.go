@@ -101,8 +101,11 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 	m.OnlyHere = goesFirst && len(t.branches) == 1 && t.locking.len == 1
 	if q.manner != wire.Manner_PEEK && q.manner != wire.Manner_SHADOW {
 		m.Total, m.Room = uint32(p.ask.total), p.ask.within
-	} else if r := q.recount; r != nil && !r.table.IsSharded() {
+	} else if r := q.recount; r != nil && !r.table.IsSharded() && r.question == inAnyOrder {
 		m.Total, m.Room, m.Writing = uint32(r.total), wire.Room_COUNT, r.writing
+	}
+	if c.keepsRoom {
+		m.KeptLimit = uint32(p.ask.limit)
 	}
 	if q.manner == wire.Manner_AWAIT && !c.inQueue {
 		m.Blocker = &wire.Blocker{Wait: &wire.Wait{Holder: c.Blocker.Holder.Wire()}}
@@ -159,7 +162,7 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 		p.ask.Waited += time.Duration(reply.WaitedNs)
 		c.txn.queued += time.Duration(reply.WaitedNs)
 	} else if was == trying {
-		p.ask.room = int(reply.Room)
+		p.ask.room, p.ask.limit = int(reply.Room), max(p.ask.limit, int(reply.ExactLimit))
 	}
 	switch {
 	case reply.Status == wire.Status_OK && was == peeking:
@@ -179,7 +182,7 @@ func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {
 		}
 		h.keepShadow(c, p)
 	case len(reply.Displaced)+len(reply.Pending) > 0:
-		h.clearWay(c, p, reply)
+		h.clearWay(c, p.branch, reply)
 	case was == shadowed || was == peeking || !c.miscount(p.ask, reply): // these make no guess
 		h.turnDown(c, refusal(p.ask.table, reply))
 	}

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -38,13 +39,25 @@ type count struct {
 	total int // of a whole table, only the entries of sharing ranges
 
 	// Of a whole table.
-	writing uint32 // see wire.Request
-	demand  int64  // Txn.demand as it began
+	question question
+	writing  uint32 // see wire.Request
+	demand   int64  // Txn.demand as it began
 
 	// Of a sharded table.
 	entries, beside int // of its tally, as it began
 	added           int // how much of that is not held yet
 }
+
+// A question is what a count of a whole table asks. The second follows if one call is counted, and the first is answered with no.
+type question uint8
+
+const (
+	inAnyOrder question = iota // do the calls fit, whichever of them are granted?
+	together                   // do they if all are?
+)
+
+// errCountAgain is for a refusal that named pending calls.
+var errCountAgain = errors.New("the count must be repeated")
 
 func (t *Txn) recountOf(table keyspace.Table) *recount {
 	if t.recounts == nil {
@@ -75,6 +88,8 @@ func (h *Holder) awaitCount(c *Call) {
 	}
 	switch {
 	case c.busy():
+	case !slices.ContainsFunc(c.asks, func(a ask) bool { return uncounted <= a.basis && a.basis <= counting }):
+		h.awaitDecision(c)
 	case c.op == pickOp && c.seenFree == 0: // only the keys that it can have count
 		h.beginRound(c, true)
 	default:
@@ -109,16 +124,9 @@ func (h *Holder) continueRecount(r *recount) {
 
 func (h *Holder) beginCount(r *recount) {
 	t := r.txn
-	// Keys that are being withdrawn would count twice.
 	y := t.tallies[r.table]
-	tooEarly := y != nil && y.withdrawing > 0 && !slices.ContainsFunc(t.branches, h.withdrawsInVain)
 	for c, a := range r.asks {
-		switch {
-		case a.basis != ready:
-		case tooEarly:
-			a.basis = uncounted
-			h.watch(t)
-		case r.calls < r.mostCalls:
+		if a.basis == ready && r.calls < r.mostCalls {
 			a.basis, r.counter, r.calls = counting, cmp.Or(r.counter, c), r.calls+1
 			r.include(c, a)
 		}
@@ -136,7 +144,7 @@ func (h *Holder) beginCount(r *recount) {
 	if u := &r.union; y == nil {
 		r.includeSureKeys()
 	} else if len(u.unread) == 1 { // they are in order already
-		u.frames, u.unread = u.unread[0], nil
+		u.frames, u.unread = u.unread[0].frames, nil
 	}
 }
 
@@ -159,40 +167,73 @@ func (r *recount) includeSureKeys() {
 
 func (r *recount) includeBounds(c *Call) {
 	p := c.firstIn(func(p *part) bool { return p.ask.table == r.table })
-	for i := 0; p != nil && i < len(p.frames) && p.frames[i].mode.Writes(); i++ {
-		f := p.frames[i]
-		for i+1 < len(p.frames) && p.frames[i+1].mode == f.mode {
-			i++
+	for _, mode := range [...]keyspace.Mode{keyspace.Exclusive, keyspace.NoKeyUpdate} {
+		if b := p.boundsIn(mode); b != nil {
+			f := frame{shard: p.shard, mode: mode, keys: 2, packed: keyspace.Pack(nil, []keyspace.Key{b.Lo, b.Hi})}
+			r.union.unread = append(r.union.unread, &cursor{frames: []frame{f}})
 		}
-		first, _ := keyspace.Unpack(nil, f.packed) // they were packed here
-		last, _ := keyspace.Unpack(nil, p.frames[i].packed)
-		f.keys, f.packed = 2, keyspace.Pack(nil, []keyspace.Key{first[0], last[len(last)-1]})
-		r.union.unread = append(r.union.unread, []frame{f})
 	}
 }
 
-// withdrawsInVain reports whether br is giving back keys of a sharded table to a shard that is away.
-func (h *Holder) withdrawsInVain(br *branch) bool {
-	reserves := func(q *request) bool { return q.undo.reserved > 0 }
-	return br.route.isAway(h.now) && slices.ContainsFunc(append(br.out.snapshot(), br.unsent.snapshot()...), reserves)
+// boundsIn returns those of what p asks for in one mode, or nil. p may be nil too.
+func (p *part) boundsIn(mode keyspace.Mode) *keyspace.Range {
+	var ends []keyspace.Key
+	for i := 0; p != nil && i < len(p.frames); i++ {
+		isInner := 0 < i && i+1 < len(p.frames) && p.frames[i-1].mode == mode && p.frames[i+1].mode == mode
+		if p.frames[i].mode == mode && !isInner {
+			ends, _ = keyspace.Unpack(ends, p.frames[i].packed) // they were packed here
+		}
+	}
+	if len(ends) == 0 {
+		return nil
+	}
+	return &keyspace.Range{Lo: slices.MinFunc(ends, keyspace.Key.Compare), Hi: slices.MaxFunc(ends, keyspace.Key.Compare)}
+}
+
+// askTogether goes on to the second question. Of the writing keys, only the bounds can matter to that.
+func (h *Holder) askTogether(r *recount) {
+	r.count = count{counter: r.counter, calls: 1, question: together}
+	for c, a := range r.asks {
+		if a.isAdmitted() {
+			r.admitted++
+		} else if c != r.counter {
+			continue
+		}
+		r.include(c, a)
+		r.includeBounds(c)
+	}
+	h.recounts.push(&r.inHolder, r)
 }
 
 // include adds what a may yet be granted to the count.
 func (r *recount) include(c *Call, a *ask) {
-	var frames []frame
+	var keys cursor
 	for i := range c.parts {
 		switch p, whole := &c.parts[i], a.tally == nil; {
 		case p.ask != a:
 		case whole && a.shape == wire.Shape_PICK && a.basis != counting: // its owner has picked by the time that it reads the PEEK
-		case whole:
-			frames = r.sharingKeys(p)
+		case whole: // the keys between its own exclusive ones are never held without those, and so need no room
+			if keys.frames = r.sharingKeys(p); len(keys.frames) > 0 {
+				keys.omit = p.boundsIn(keyspace.Exclusive)
+			}
 		case p.keys > 0:
-			frames = append(frames, p.frames...)
+			keys.frames = append(keys.frames, p.frames...)
 		}
 	}
-	if len(frames) > 0 {
-		r.union.unread = append(r.union.unread, frames)
+	if len(keys.frames) > 0 {
+		r.union.unread = append(r.union.unread, &keys)
 	}
+}
+
+// unadmittedLocks is how many entries of a sharded table's tally are for a LockTable that has yet to be counted, and may be refused.
+func (r *recount) unadmittedLocks(y *tally) int {
+	n := 0
+	for _, l := range y.locks {
+		if c := r.txn.openCall(l.call); c != nil && !c.asks[0].isAdmitted() && c.asks[0].basis != counting {
+			n++
+		}
+	}
+	return 2 * min(n, max(len(y.locks)-1, 0))
 }
 
 // sharingKeys returns those frames of a whole table's part, and notes the rest.
@@ -216,7 +257,7 @@ func (h *Holder) peek(r *recount) {
 		all.frames = []frame{{shard: r.table.Shard(len(h.routes)), mode: keyspace.Shared}}
 	}
 	if all.divide(&ask{table: r.table}, 0); y != nil {
-		r.total, r.entries, r.beside = y.entries+y.beside(), y.entries, y.beside()
+		r.total, r.entries, r.beside = y.entries+y.beside()-r.unadmittedLocks(y), y.entries, y.beside()
 	}
 	for i := range r.counter.parts { // a PEEK would end its shadows unseen
 		if p := &r.counter.parts[i]; p.state == shadowed && p.ask.table == r.table { // an UNDO in another could cut short a PEEK there
@@ -239,12 +280,16 @@ func (h *Holder) peek(r *recount) {
 }
 
 func (h *Holder) countAnswered(r *recount, br *branch, reply *wire.Reply) {
-	if y := r.txn.tallies[r.table]; reply.Status != wire.Status_OK {
+	switch y := r.txn.tallies[r.table]; {
+	case len(reply.Pending) > 0:
+		h.clearWay(r.counter, br, reply)
+		r.refusal = errCountAgain
+	case reply.Status != wire.Status_OK && reply.Status != wire.Status_WOULD_COARSEN:
 		r.refusal = refusal(r.table, reply)
-	} else if y != nil {
+	case y != nil:
 		r.total += int(reply.Entries)
 		r.added += int(reply.Entries) - br.shareOf(y).entries
-	} else {
+	case r.question == inAnyOrder:
 		r.guard.most = r.demand + int64(reply.Entries)
 	}
 	if r.peeks--; r.peeks == 0 {
@@ -254,12 +299,18 @@ func (h *Holder) countAnswered(r *recount, br *branch, reply *wire.Reply) {
 
 func (h *Holder) endCount(r *recount) {
 	n, y := r.count, r.txn.tallies[r.table]
+	if y == nil && n.calls == 1 && n.question == inAnyOrder && n.refusal != nil && n.refusal != errCountAgain {
+		h.askTogether(r)
+		return
+	}
 	calls, stillAdmitted := h.endTurn(r)
+	ofOwner := n.refusal
 	if y != nil && (n.calls > 1 && n.total > y.limit || n.totalFor(n.counter.askIn(r.table)) > y.limit) {
 		n.refusal = cmp.Or(n.refusal, overLimit(r.table, y.limit))
 	}
 	switch {
-	case n.refusal == nil:
+	case n.refusal == errCountAgain:
+	case n.refusal == nil && (n.question == inAnyOrder || n.admitted == 0):
 		r.mostCalls = min(2*r.mostCalls, wire.MaxWaiting)
 		for _, c := range calls {
 			a := c.askIn(r.table)
@@ -273,14 +324,31 @@ func (h *Holder) endCount(r *recount) {
 		r.mostCalls = n.calls / 2
 	case stillAdmitted < n.admitted || y != nil && (y.entries < n.entries || y.beside() < n.beside):
 	// It may be the doing of a call that has failed, or of keys that have been freed since. So it is counted again.
-	case y == nil && !n.counter.keepsRoom: // it may only ask again for what is held
-		a := n.counter.askIn(r.table)
-		a.basis, a.within = counted, wire.Room_NONE_LEFT
-		n.counter.uncounted--
+	case y == nil:
+		h.findNoRoom(n.counter, n.counter.askIn(r.table), &n)
 		h.step(n.counter)
 	default:
-		h.turnDown(n.counter, n.refusal)
+		if ofOwner != nil || !h.awaitUndos(r, n.counter, n.total-y.limit) {
+			h.turnDown(n.counter, n.refusal)
+		}
 		h.step(n.counter)
+	}
+}
+
+// findNoRoom follows both questions about an ask in a whole table that is not sure to fit.
+func (h *Holder) findNoRoom(c *Call, a *ask, n *count) {
+	hasSharingRange := n.total > 0 // no count knows what that will absorb
+	a.mayFit, c.countedAmong = n.admitted > 0 && (n.refusal == nil || hasSharingRange), c.txn.callSet()
+	switch {
+	case !c.keepsRoom:
+		if a.basis = counted; n.admitted > 0 {
+			a.within = wire.Room_NONE_LEFT // it may only ask again for what is held
+		}
+		c.uncounted--
+	case a.mayFit:
+		a.basis = undecided
+	default:
+		h.turnDown(c, n.refusal)
 	}
 }
 

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"fmt"
-	"slices"
 
 	"rowlock/internal/core/keyspace"
 )
@@ -41,10 +40,14 @@ func (c *Call) SetUnlock(shards int, table keyspace.Table, since Savepoint, keys
 // startUnlock refuses to go beside a call for locks in its table, which relies on the keys that were held when it came.
 func (h *Holder) startUnlock(c *Call) {
 	t, table := c.txn, c.asks[0].table
-	for o := range t.locking.all {
-		if slices.ContainsFunc(o.asks, func(a ask) bool { return a.table == table }) {
+	for _, o := range t.locking.snapshot() {
+		switch {
+		case o.askIn(table) == nil:
+		case o.state != cancelling || !c.FollowsWithdrawals:
 			h.fail(c, fmt.Errorf("%w: Unlock must wait until the transaction's calls on table %s have returned", ErrInvalid, table))
 			return
+		case o.displaced != nil: // those keys must be back before they can be unlocked
+			h.fail(o, ErrWithdrawn)
 		}
 	}
 	for _, f := range c.frames {

@@ -10,7 +10,7 @@ import (
 
 // A union merges the frames of several calls in one table, so that each key comes once in each mode. They can have millions, so it works in slices.
 type union struct {
-	unread  [][]frame // each of one call: by shard, and then the strongest mode first
+	unread  []*cursor
 	cursors cursors
 	frames  []frame        // the result
 	keys    []keyspace.Key // of its last frame, which has yet to be packed
@@ -19,8 +19,9 @@ type union struct {
 
 // A cursor is what is left of one call's frames.
 type cursor struct {
-	frames []frame
-	keys   []keyspace.Key // of the first
+	frames []frame         // by shard, and then the strongest mode first
+	keys   []keyspace.Key  // of the first
+	omit   *keyspace.Range // unless nil
 }
 
 // keyWork is how many bytes can be copied in the time that it takes to merge one key.
@@ -29,13 +30,15 @@ const keyWork = 64
 // merge does about so much work, counted in bytes, and reports whether u is complete.
 func (u *union) merge(work int) (done bool) {
 	for ; work > 0 && len(u.unread) > 0; u.unread = u.unread[1:] {
-		c := &cursor{frames: u.unread[0]}
+		c := u.unread[0]
 		work -= c.unpack()
 		heap.Push(&u.cursors, c)
 	}
 	for work > 0 && len(u.cursors) > 0 {
 		c := u.cursors[0]
-		u.add(&c.frames[0], c.keys[0])
+		if c.omit == nil || !c.omit.Contains(c.keys[0]) {
+			u.add(&c.frames[0], c.keys[0])
+		}
 		work -= keyWork + c.keys[0].Len()
 		if c.keys = c.keys[1:]; len(c.keys) == 0 {
 			if c.frames = c.frames[1:]; len(c.frames) == 0 {

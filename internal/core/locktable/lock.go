@@ -38,6 +38,7 @@ type Request struct {
 	ExactOnly, Passes      bool
 	Retreats               int
 	Total, Limit           int
+	KeptLimit              int
 	Weight                 int64   // only kept, for the Observer
 	Awaits                 *Branch // with AWAIT: the holder that was yielded to, if it is still there
 	AwaitsTurn             bool    // or instead its turn in the queue for its one key
@@ -178,8 +179,8 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 		b.earlyCall = r.Call
 	}
 	w := s.arrival(h, r)
-	if len(r.Displaced)+len(r.Returned) > 0 {
-		w.ask.Retry = &held.Retry{Displaced: r.Displaced, Returned: r.Returned}
+	if len(r.Displaced)+len(r.Returned) > 0 || r.KeptLimit > 0 {
+		w.ask.Retry = &held.Retry{Displaced: r.Displaced, Returned: r.Returned, KeptLimit: r.KeptLimit}
 	}
 	if b.waits > 0 {
 		s.noteArrival(w)

@@ -58,8 +58,9 @@ func (run *Run) lockThin(r *wire.Request) bool {
 	}
 	answer := run.answer(r)
 	answer.Fence, answer.Entries, answer.Weight = s.nextFence(), uint64(t.Entries()), t.Weight()
-	if r.Manner == wire.Manner_TRY && !t.Table.ID.IsSharded() {
-		answer.Room = uint32(s.locks.Store().RoomAfter(t))
+	if r.Manner == wire.Manner_TRY {
+		room := s.locks.Store().RoomAfter(t)
+		answer.Room, answer.ExactLimit = uint32(room.Left), uint32(room.Limit)
 	}
 	return true
 }

@@ -99,7 +99,8 @@ type Brief struct {
 	Fence   int64
 	Entries uint64
 	Weight  int64
-	Room    uint32
+
+	Room, ExactLimit uint32
 }
 
 // Append encodes the reply.
@@ -120,6 +121,7 @@ func (a *Brief) Append(b []byte, stamp *Reply) []byte {
 		b = appendVarint(b, 42, 1)
 	}
 	b = appendVarint(b, 61, uint64(a.Room))
+	b = appendVarint(b, 64, uint64(a.ExactLimit))
 	return appendVarint(b, 80, uint64(stamp.PaceNs))
 }
 

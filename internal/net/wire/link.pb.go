@@ -633,11 +633,13 @@ type Request struct {
 	EmptyHanded bool `protobuf:"varint,30,opt,name=empty_handed,json=emptyHanded,proto3" json:"empty_handed,omitempty"`
 	// With a range's LOCK, and the UNDO of its call: what its latest refusal gave.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
-	// Spans of returned calls around those that its refusals have named, ascending: the first of each, and the one after its last. They count as below the floor.
+	// Spans of returned calls around some that its latest refusal has named, ascending: the first of each, and the one after its last. From now on they count as below the floor.
 	Returned []uint64 `protobuf:"varint,63,rep,packed,name=returned,proto3" json:"returned,omitempty"`
 	Room     Room     `protobuf:"varint,61,opt,name=room,proto3,enum=rowlock.wire.Room" json:"room,omitempty"`
 	// With COUNT: a bit for the index of each writing mode that open calls name.
 	Writing uint32 `protobuf:"varint,62,opt,name=writing,proto3" json:"writing,omitempty"`
+	// The limit that an answer gave this call, which has since been allowed to coarsen. It is not refused for a lower one.
+	KeptLimit uint32 `protobuf:"varint,64,opt,name=kept_limit,json=keptLimit,proto3" json:"kept_limit,omitempty"`
 	// How long until the caller's deadline, if it has one. A long queue serves last those who would have no time to use their grant.
 	PatienceNs int64 `protobuf:"varint,70,opt,name=patience_ns,json=patienceNs,proto3" json:"patience_ns,omitempty"`
 	// How long the transaction's earlier calls have waited, which counts towards making a queue long.
@@ -947,6 +949,13 @@ func (x *Request) GetWriting() uint32 {
 	return 0
 }
 
+func (x *Request) GetKeptLimit() uint32 {
+	if x != nil {
+		return x.KeptLimit
+	}
+	return 0
+}
+
 func (x *Request) GetPatienceNs() int64 {
 	if x != nil {
 		return x.PatienceNs
@@ -1200,9 +1209,12 @@ type Reply struct {
 	Picked []uint32 `protobuf:"varint,20,rep,packed,name=picked,proto3" json:"picked,omitempty"`
 	// TRY: how far the entries that cannot be coarsened are from the table's limit.
 	Room uint32 `protobuf:"varint,61,opt,name=room,proto3" json:"room,omitempty"`
+	// TRY: that limit.
+	ExactLimit uint32 `protobuf:"varint,64,opt,name=exact_limit,json=exactLimit,proto3" json:"exact_limit,omitempty"`
 	// OVER_LIMIT: the range fits in place of these entries. The client keeps them while its call is open, so that they can be put back.
 	Displaced [][]byte `protobuf:"bytes,60,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	// OVER_LIMIT: it may fit once these calls have returned, or have given their parts back. The client sees to that, and asks again.
+	// Call 0 says that ranges have more to absorb.
 	Pending []uint64 `protobuf:"varint,63,rep,packed,name=pending,proto3" json:"pending,omitempty"`
 	// UNDO: what the transaction retains in each sharded table that this has changed.
 	Retained []*Retained `protobuf:"bytes,21,rep,name=retained,proto3" json:"retained,omitempty"`
@@ -1448,6 +1460,13 @@ func (x *Reply) GetPicked() []uint32 {
 func (x *Reply) GetRoom() uint32 {
 	if x != nil {
 		return x.Room
+	}
+	return 0
+}
+
+func (x *Reply) GetExactLimit() uint32 {
+	if x != nil {
+		return x.ExactLimit
 	}
 	return 0
 }
@@ -1945,7 +1964,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xca\v\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe9\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1984,7 +2003,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x1a\n" +
 	"\breturned\x18? \x03(\x04R\breturned\x12&\n" +
 	"\x04room\x18= \x01(\x0e2\x12.rowlock.wire.RoomR\x04room\x12\x18\n" +
-	"\awriting\x18> \x01(\rR\awriting\x12\x1f\n" +
+	"\awriting\x18> \x01(\rR\awriting\x12\x1d\n" +
+	"\n" +
+	"kept_limit\x18@ \x01(\rR\tkeptLimit\x12\x1f\n" +
 	"\vpatience_ns\x18F \x01(\x03R\n" +
 	"patienceNs\x12\x1b\n" +
 	"\tqueued_ns\x18G \x01(\x03R\bqueuedNs\x12\x1b\n" +
@@ -2018,7 +2039,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"pool_token\x18\n" +
 	" \x01(\fR\tpoolToken\x12\x16\n" +
-	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xb4\n" +
+	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xd5\n" +
 	"\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
@@ -2051,7 +2072,9 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x06routes\x18\x12 \x03(\v2\x13.rowlock.wire.RouteR\x06routes\x12\x1c\n" +
 	"\tcoarsened\x18\x13 \x01(\bR\tcoarsened\x12\x16\n" +
 	"\x06picked\x18\x14 \x03(\rR\x06picked\x12\x12\n" +
-	"\x04room\x18= \x01(\rR\x04room\x12\x1c\n" +
+	"\x04room\x18= \x01(\rR\x04room\x12\x1f\n" +
+	"\vexact_limit\x18@ \x01(\rR\n" +
+	"exactLimit\x12\x1c\n" +
 	"\tdisplaced\x18< \x03(\fR\tdisplaced\x12\x18\n" +
 	"\apending\x18? \x03(\x04R\apending\x122\n" +
 	"\bretained\x18\x15 \x03(\v2\x16.rowlock.wire.RetainedR\bretained\x12\x12\n" +

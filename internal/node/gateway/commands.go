@@ -274,8 +274,13 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 	}
 	switch r := asked.Request.(type) {
 	case *pb.Command_Prepare:
-		st.abandonCancelled(s)
-		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) { return &pb.Answer{}, s.prepare(ctx, r.Prepare.Name) })
+		cancelled, name := st.cancelledCalls(s), r.Prepare.Name
+		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
+			for _, call := range cancelled {
+				call.Wait()
+			}
+			return &pb.Answer{}, s.prepare(ctx, name)
+		})
 	case *pb.Command_Validate:
 		c.mostTrust = s.lease
 		return in.fly(c, cost, setValidate)
@@ -286,8 +291,11 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 		if err != nil {
 			return err
 		}
-		st.abandonCancelled(s)
-		return in.fly(c, cost, func(call *driver.Call) error { return s.setRollback(call, unlock) })
+		return in.fly(c, cost, func(call *driver.Call) error {
+			err := s.setRollback(call, unlock)
+			call.FollowsWithdrawals = true
+			return err
+		})
 	case *pb.Command_Savepoint:
 		return in.savepoint(c, cost)
 	}
@@ -399,9 +407,8 @@ func (in *intake) cancel(id uint64) {
 	}
 }
 
-// abandonCancelled comes before a command that fails beside a call for locks. Its caller need not have waited for those that it has cancelled.
-func (st *stream) abandonCancelled(s *session) {
-	var calls []*command
+// cancelledCalls is for a command that fails beside other calls. Its caller need not have waited for those that it has cancelled.
+func (st *stream) cancelledCalls(s *session) (calls []*command) {
 	st.mu.Lock()
 	for _, c := range st.cancelled {
 		if c.session == s && c.cancel == nil {
@@ -409,7 +416,5 @@ func (st *stream) abandonCancelled(s *session) {
 		}
 	}
 	st.mu.Unlock()
-	for _, c := range calls {
-		c.Abandon(context.Canceled)
-	}
+	return calls
 }

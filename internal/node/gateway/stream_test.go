@@ -135,6 +135,31 @@ func TestACancelledCommandSucceedsIfItsGrantWonTheRace(t *testing.T) {
 	}
 }
 
+func TestACancelledCommandKeepsItsGrantThoughAnUnlockOrAPrepareFollows(t *testing.T) {
+	t.Parallel()
+	s, c := openStream(t, sharedLocks(t)), native(t, shared)
+	for txn := uint64(1); txn <= 21; txn++ {
+		table := newTable()
+		s.do(lockIn(txn, table, 0), &pb.Command{Txn: txn, Request: &pb.Command_Savepoint{}})
+		next := []*pb.Command{
+			{Txn: txn, Request: &pb.Command_Unlock{Unlock: &pb.UnlockRequest{Savepoint: 1, Table: table, Keys: keys(9)}}},
+			{Txn: txn, Request: &pb.Command_Unlock{Unlock: &pb.UnlockRequest{Savepoint: 1, Table: newTable(), Keys: keys(9)}}},
+			{Txn: txn, Request: &pb.Command_Prepare{Prepare: &pb.PrepareRequest{Name: fmt.Sprint(t.Name(), table)}}},
+		}[txn%3]
+		lock, began := lockIn(txn, table, 2, 4, 6), time.Now()
+		s.send(lock, &pb.Command{Request: &pb.Command_Cancel{Cancel: s.lastID + 1}}, next)
+		failed := s.await(lock.Id).Failure != nil
+		ownerWasSlow := time.Since(began) >= wire.LongAfter
+		if gapHeld := held(t, c, table, 1); gapHeld == failed && !ownerWasSlow {
+			t.Errorf("before %v, the call has failed: %v; its range is held: %v", next, failed, gapHeld)
+		}
+		if failure := s.await(next.Id).Failure; failure != nil {
+			t.Errorf("%v: %v", next, failure)
+		}
+		s.do(releaseOf(txn))
+	}
+}
+
 func TestAPrepareNeedNotWaitForTheAnswerToACancelledCommand(t *testing.T) {
 	t.Parallel()
 	s, table := openStream(t, sharedLocks(t)), newTable()

@@ -181,17 +181,18 @@ func TestARangeTakesNoRoomFromALockAllThatHasCoarsened(t *testing.T) {
 	d.take(inGap, 4, 5)
 	reads := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(100, 7)}
 	_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 11)), reads))
-	for i, want := range []error{nil, holder.ErrLimit} {
+	var ofRanges [2]*error
+	for i, want := range []error{nil, errStillOut} { // the second would fit if the LockAll failed
 		d.run(20 * time.Millisecond)
 		ends := consecutive(200+10*i, 2)
-		_, ofRange := a.launch(func(c *holder.Call) error { return c.SetRange(64, 4, keyspace.Shared, ends[0], ends[1]) })
-		if d.run(20 * time.Millisecond); !errors.Is(*ofRange, want) {
-			t.Errorf("range %d: %v", i, *ofRange)
+		_, ofRanges[i] = a.launch(func(c *holder.Call) error { return c.SetRange(64, 4, keyspace.Shared, ends[0], ends[1]) })
+		if d.run(20 * time.Millisecond); !errors.Is(*ofRanges[i], want) {
+			t.Errorf("range %d: %v", i, *ofRanges[i])
 		}
 	}
 	inGap.release()
-	if d.run(time.Second); *ofAll != nil {
-		t.Errorf("the LockAll: %v", *ofAll)
+	if d.run(time.Second); *ofAll != nil || !errors.Is(*ofRanges[1], holder.ErrLimit) {
+		t.Errorf("the LockAll: %v; the second range: %v", *ofAll, *ofRanges[1])
 	}
 }
 

@@ -14,17 +14,6 @@ import (
 
 // These scenes show where a rule of the contract states an exception that is a known issue.
 
-// Rule 9.4. Each call's shared keys lie inside its own range, so the two fit in either order.
-func TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted(t *testing.T) {
-	suite.KnownIssue(t)
-	d := newBed(1, time.Millisecond)
-	_, outcome := d.besideALockAll(20).launch(lockAllOf(exclusively(5, consecutive(0, 1)), exclusively(4, append(consecutive(1000, 11), keyspace.Int(1500))),
-		holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(1200, 20)}))
-	if d.run(time.Second); errors.Is(*outcome, holder.ErrLimit) {
-		t.Error(*outcome)
-	}
-}
-
 // Rule 10.3. The call steps aside just once, for the range over its first key. Others pass it at its second.
 func TestACallThatHasSteppedAsideOnceHoldsUpNoKeyOutsideTheRange(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,55 @@
+package held
+
+import (
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// A range can absorb one record of a key, and leave a stronger one. If that may be undone while the range stays, the range must
+// stand for the key too, or it would drop out of the weight. The key then weighs what it would if the range had come first.
+
+// absorbedBesideExclusive counts the exact exclusive keys that p leaves inside its cover, if that absorbs a weaker lock on them which h has or a wants.
+func (s *Store) absorbedBesideExclusive(h *Holding, a *Ask, p *Plan) (n int64) {
+	const x = keyspace.Exclusive
+	if len(p.cover) == 0 || p.cover[0].mode == x {
+		return 0
+	}
+	var all []firsts
+	count := func(keys *keyList, of *record, mayFail bool) {
+		s.keys = slices.DeleteFunc(keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return !p.cover.absorbs(p.cover[0].mode, only(k)) })
+		all = h.findFirsts(all, s.keys, everyRecord)
+		for i, f := range all {
+			hasWeaker := slices.ContainsFunc(f[:], func(o *record) bool { return o != nil && o.mode != x })
+			if f[x.Index()] == of && (hasWeaker || mayFail && a.namesBelow(x, s.keys[i])) {
+				n++
+			}
+		}
+	}
+	h.each(setOf(x), func(r *record) bool {
+		if mayFail := r.call >= a.floor(); r.doubled || mayFail {
+			count(&r.keys, r, mayFail)
+		}
+		return true
+	})
+	for _, c := range p.adds {
+		if c.Mode == x {
+			count(&keyList{keys: c.Keys}, nil, false)
+		}
+	}
+	return n
+}
+
+// namesBelow reports whether a wants k in a mode that does not do for the given one.
+func (a *Ask) namesBelow(mode keyspace.Mode, k keyspace.Key) bool {
+	return slices.ContainsFunc(a.Claims, func(c Claim) bool {
+		from, to := within(c.Keys, only(k))
+		return from < to && !c.Mode.Covers(mode)
+	})
+}
+
+// mayAllGoBefore reports whether a key has records, and all are of later calls than the explicit range r, and too strong for it to absorb.
+func (f *firsts) mayAllGoBefore(r *record) bool {
+	stays := func(o *record) bool { return o != nil && (o.precedes(r) || r.mode.Covers(o.mode)) }
+	return *f != firsts{} && !slices.ContainsFunc(f[:], stays)
+}
