@@ -88,6 +88,7 @@ These entries were written for the present core.
 | [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
 | [recycled-memory](recycled-memory.md) | packed keys are written once, and all other memory that is used again has one rule |
 | [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
+| [undecided-calls](undecided-calls.md) | a call at the limit waits for what is undecided, and is not refused for it |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |
 | [the-pile-after-a-failover](the-pile-after-a-failover.md) | holders are replayed too, and why less credit did not help |
 | [pacing-a-pile](pacing-a-pile.md) | a replay follows the client's round trips, and standbys go by load |

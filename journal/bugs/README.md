@@ -13,8 +13,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
-|  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
-|  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
@@ -24,7 +22,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
 |  | [Cycles at owners that are far from every coordinator do not end](cycles-at-far-owners-do-not-end.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |
 |  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
@@ -44,7 +41,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
-|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 
@@ -94,6 +90,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
+|  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
+|  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |
+|  | [A LockAll that passes a limit can leave a range](a-lockall-that-passes-a-limit-leaves-a-range.md) |
 |  | [pgfence refuses some valid increments](pgfence-refuses-some-valid-increments.md) |
 |  | [pgfence compares removed keys as text](pgfence-compares-removed-keys-as-text.md) |
 |  | [pgfence keeps a row for each key that was ever removed](pgfence-keeps-a-row-for-each-removed-key.md) |
