@@ -90,6 +90,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A `Release` of prepared locks reported a loss after a long pause](a-release-of-prepared-locks-reported-a-loss-after-a-pause.md) |
 |  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
 |  | [A sharded table counts keys that are about to go against its limit](a-sharded-table-counts-keys-that-are-about-to-go.md) |

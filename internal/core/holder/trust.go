@@ -93,7 +93,7 @@ func (h *Holder) askIfKept(r *route) {
 
 // patience returns how long the locks of br may be in doubt.
 func (h *Holder) patience(br *branch) time.Duration {
-	if br.txn.prepared != nil && br.txn.state == active {
+	if t := br.txn; t.prepared != nil && (t.state == active || t.state == released) {
 		return math.MaxInt64 / 2 // its locks outlast any lease
 	}
 	if br.copied || br.route.left || br.txn.prepared != nil {

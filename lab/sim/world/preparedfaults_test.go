@@ -223,3 +223,23 @@ func TestAVictimKeepsItsLocksNoLongerForAKilledAttachOfItsClient(t *testing.T) {
 		t.Error("its lock has outlasted its grace")
 	}
 }
+
+func TestAReleaseOfPreparedLocksReportsNoLossAfterALongSilence(t *testing.T) {
+	const silence = 2 * wire.LongestDoubt
+	for name, fault := range map[string]func(*bed, *Client){
+		"a pause": func(d *bed, c *Client) { d.Pause(&c.Process, silence) },
+		"a cut":   func(d *bed, c *Client) { d.Partition(c.Host, ^c.Host, silence) },
+	} {
+		d := newBedWithStandbys()
+		tables := d.apart(2)
+		prepared := d.prepared(d.Clients[0], "a", tables...)
+		fault(d, prepared.client)
+		d.run(time.Second)
+		c, outcome := new(holder.Call), errors.New("nothing")
+		c.SetRelease()
+		prepared.start(c, nil, func(err error) { outcome = err })
+		if d.run(silence + 10*time.Second); outcome != nil || d.freeOf(tables) != 2 {
+			t.Errorf("after %s, Release has returned %v", name, outcome)
+		}
+	}
+}
