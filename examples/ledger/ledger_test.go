@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -292,6 +293,28 @@ func TestANegativeAmountCannotOverdrawThePayee(t *testing.T) {
 	defer hangUp()
 	if l.Transfer(ctx, "rent", 4, 5, -2*opening) == nil || l.Pay(ctx, "fee", 4, 5, -2*opening) == nil {
 		t.Error("it was accepted")
+	}
+}
+
+func TestNoAmountWrapsABalanceAndNoAccountIsNegative(t *testing.T) {
+	t.Parallel()
+	ctx, sc := t.Context(), defaults
+	sc.Settled, sc.Busy = 3, 3
+	s, err := openSite(ctx, sc, t.Output())
+	defer s.close()
+	check(t, err)
+	l, hangUp, err := s.openLedger(ctx, 0, nil)
+	check(t, err)
+	defer hangUp()
+	check(t, l.Settle(ctx, "windfall", 1, math.MaxInt64-opening)) // account 1 is now full, and the treasury is overdrawn
+	if err := l.Transfer(ctx, "all", books.Treasury, 4, math.MaxInt64/2); !errors.Is(err, books.ErrFunds) {
+		t.Errorf("a transfer from an overdrawn account got %v", err)
+	}
+	if l.Transfer(ctx, "rent", 4, 1, 1) == nil || l.Settle(ctx, "night", 1, math.MaxInt64) == nil || l.Settle(ctx, "year", 3, math.MaxInt64/2) == nil {
+		t.Error("a balance has wrapped")
+	}
+	if l.Transfer(ctx, "to", 4, -1, 1) == nil || l.Pay(ctx, "from", -1, 4, 1) == nil {
+		t.Error("account -1 was accepted")
 	}
 }
 

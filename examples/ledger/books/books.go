@@ -14,6 +14,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -37,7 +38,12 @@ const Treasury = 0
 // ErrFunds refuses a transfer that would overdraw an account.
 var ErrFunds = errors.New("insufficient funds")
 
+var errOverflow = errors.New("a balance would not fit in 64 bits")
+
 func checkPayment(from, to, amount int64) error {
+	if from < 0 || to < 0 { // no server would have it
+		return errors.New("an account's number cannot be negative")
+	}
 	if from == to { // it would read one row twice, and its second stamp would refuse its first write
 		return errors.New("an account cannot pay itself")
 	}
@@ -75,7 +81,9 @@ func (b Books) Transfer(ctx context.Context, name string, from, to, amount int64
 		if err != nil {
 			return err
 		}
-		credit.balances[0] += amount
+		if err := credit.add(0, amount); err != nil {
+			return err
+		}
 		debit.write(tx.AtCommit(debit.server))
 		credit.write(tx.AtCommit(credit.server))
 		return txn.Validate(ctx)
@@ -111,10 +119,10 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 	if err != nil {
 		return r, err
 	}
-	if r.balances[0] -= amount; r.balances[0] < 0 {
+	if r.balances[0] < amount {
 		return r, ErrFunds
 	}
-	return r, nil
+	return r, r.add(0, -amount)
 }
 
 // Settle pays interest to the accounts from 1 to last, in one transaction on all servers at once. However many
@@ -123,6 +131,9 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 // Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
 // with that name. So no payment into those accounts gets ahead of the recovery. After an error they may stay too, so call it again.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
+	if last < 0 || interest < 0 || interest > math.MaxInt64/max(last, 1) {
+		return errors.New("a settlement's last account and interest cannot be negative, and their product must fit in 64 bits")
+	}
 	finish := func(ctx context.Context, _ *rowlock.Txn) error { return b.finishEarlier(ctx, name) }
 	// Within the work, a failure of this would be dropped if the work has committed, and the earlier locks would stay for good.
 	if err := pgfence.Run(ctx, b.Locks, finish); err != nil {
@@ -160,10 +171,12 @@ func (b Books) trySettling(ctx context.Context, name string, last, interest int6
 						return err
 					}
 					for i, id := range ids {
+						amount := interest
 						if id == Treasury {
-							rows.balances[i] -= last * interest
-						} else {
-							rows.balances[i] += interest
+							amount = -last * interest
+						}
+						if err := rows.add(i, amount); err != nil {
+							return err
 						}
 					}
 					var writes pgx.Batch
@@ -222,6 +235,15 @@ func (b Books) lockAndRead(ctx context.Context, txn *rowlock.Txn, ids ...int64) 
 	// If the last holder died with its part prepared, this waits in PostgreSQL until that has been recovered.
 	r.balances, r.stamp, err = pgfence.Read(ctx, b.Servers[r.server], Accounts, grant, ids, "balance", pgx.RowTo[int64])
 	return r, err
+}
+
+func (r rows) add(i int, amount int64) error {
+	sum := r.balances[i] + amount
+	if (sum < r.balances[i]) != (amount < 0) {
+		return errOverflow
+	}
+	r.balances[i] = sum
+	return nil
 }
 
 func (r rows) write(batch *pgx.Batch) {
