@@ -66,8 +66,14 @@ func (s *shard) countCall(r *wire.Request) {
 	s.busiest.countCall(keyspace.Table(r.Table))
 }
 
+const badLabel = "the label is too long, or is not UTF-8"
+
 // beginFor returns the branch for a transaction's first LOCK here, or refuses that.
 func (s *shard) beginFor(ss *Session, id deadlock.TxnID, r *wire.Request) *branch {
+	if !wire.IsLabel(r.Label) {
+		s.refuseLock(ss, nil, r, wire.Status_INVALID, badLabel)
+		return nil
+	}
 	if len(s.handles) > 0 && s.branches[id] != nil {
 		s.refuseLock(ss, nil, r, wire.Status_INVALID, "another client has attached the transaction")
 		return nil
@@ -112,8 +118,8 @@ func (s *shard) check(r *wire.Request, keys []keyspace.Key) (problem string) {
 		return "no keys"
 	case !mode.Valid() || uint32(mode) != r.Mode:
 		return fmt.Sprintf("mode %d is none of %v", r.Mode, keyspace.Modes)
-	case len(r.Label) > wire.MaxLabel:
-		return "the label is too long"
+	case !wire.IsLabel(r.Label):
+		return badLabel
 	case r.Shape == wire.Shape_RANGE && table.IsSharded():
 		if len(keys) != 2 || (keyspace.Range{Lo: keys[0], Hi: keys[1]}) != keyspace.AllKeys {
 			return "a range on a sharded table must have every key"

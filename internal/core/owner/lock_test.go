@@ -28,6 +28,7 @@ func TestABadLockIsAnsweredAndTakesNothing(t *testing.T) {
 		"no such shape":       func(q *wire.Request) { q.Shape = 9 },
 		"no such manner":      func(q *wire.Request) { q.Manner = 9 },
 		"a long label":        func(q *wire.Request) { q.Label = strings.Repeat("x", wire.MaxLabel+1) },
+		"half a character":    func(q *wire.Request) { q.Label = "caf\xc3" },
 		"another's table":     func(q *wire.Request) { q.Table = 1 },
 		"another's keys":      func(q *wire.Request) { q.Table, q.Keys = uint64(keyspace.Sharded(0)), packed(span(0, 64)...) },
 	} {

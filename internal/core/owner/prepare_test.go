@@ -76,3 +76,14 @@ func TestNoBranchIsMadeUnderAnotherClientsIDWithoutItsProof(t *testing.T) {
 	}
 	honest.ok(lockOf(1, 1, 7))
 }
+
+func TestNoBranchIsPreparedUnderALabelThatIsNotUTF8(t *testing.T) {
+	r := newRig(t, Config{})
+	p := r.connect(1)
+	for _, step := range []wire.Prepared_Step{wire.Prepared_BEGIN, wire.Prepared_LIST} {
+		request := p.prepareOf(1, "x")
+		request.Prepared.Step, request.Label = step, "caf\xc3"
+		p.gets(wire.Status_INVALID, request)
+	}
+	r.wantNothingLeft(p)
+}

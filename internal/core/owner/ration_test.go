@@ -126,7 +126,7 @@ func heapInUse() int64 {
 
 func TestWhatAnOwnerKeepsIsCharged(t *testing.T) {
 	label := func(p *peer) func(*wire.Request) {
-		return func(q *wire.Request) { q.Label = string(append(make([]byte, wire.MaxLabel-1), byte(p.lastID))) }
+		return func(q *wire.Request) { q.Label = string(append(make([]byte, wire.MaxLabel-1), byte(p.lastID%128))) }
 	}
 	for name, keep := range map[string]func(p *peer, n uint64) *peer{
 		"holders": func(p *peer, n uint64) *peer { p.send(with(lockOf(n, 1, int64(n)), label(p))); return p },

@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"unicode/utf8"
 )
 
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
@@ -13,6 +14,9 @@ const (
 	MaxLabel    = 128     // it is sent with every call
 	TokenLen    = 16      // too many to guess
 )
+
+// IsLabel reports whether a transaction may have this label. It is shown to other callers, whose parsers refuse what is not UTF-8.
+func IsLabel(label string) bool { return len(label) <= MaxLabel && utf8.ValidString(label) }
 
 const (
 	// MaxTables is how many tables one transaction may use in one shard. It bounds the time that a release or a rollback takes.
