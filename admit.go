@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rowlock/internal/client/driver"
-	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 )
@@ -33,8 +32,8 @@ func (t *Txn) admit(ctx context.Context, shard int) error {
 		return nil
 	}
 	control := t.client.admission
-	times := func() (clock.Time, time.Duration) { return clock.Now(), t.patience(ctx) }
-	if verdict := control.Admit(shard, times); verdict != admission.Admitted {
+	patience := func() time.Duration { return t.patience(ctx) }
+	if verdict := control.Admit(shard, patience); verdict != admission.Admitted {
 		t.standing.CompareAndSwap(unadmitted, refused)
 		return refusals[verdict]
 	}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
-	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -56,11 +55,11 @@ func openStream(ctx context.Context, locks pb.LocksClient) (_ publicWay, err err
 }
 
 func (c *publicStream) enterWindow(ctx context.Context) error {
-	if c.admission.Admit(0, func() (clock.Time, time.Duration) { return clock.Now(), admission.Forever }) != admission.Admitted {
+	if c.admission.Admit(0, func() time.Duration { return admission.Forever }) != admission.Admitted {
 		return holder.ErrFull
 	}
 	defer c.admission.Leave()
-	ticket := c.admission.Pend(0)
+	ticket := c.admission.Enter(0)
 	defer ticket.Served()
 	select {
 	case c.window <- struct{}{}:

@@ -8,18 +8,16 @@
 //
 //  1. A new transaction is refused if the pending calls fill the room. For this no shard counts more calls than its own shard has,
 //     so one that is slow or away cannot crowd out the others.
-//  2. The room is [BurstRoom]. Once that has overflowed it is [SurgeRoom], and it grows back in the 2 s after the last refusal.
-//  3. A caller with a near deadline has less, as much as it would be sure to be served in.
-//     So has every caller for half a minute after BurstRoom, or the room for absent shards, has overflowed.
-//     That room shrinks towards SurgeRoom while over one in nine is refused, and grows while fewer are.
-//     But a fixed number of callers, who begin again as soon as they are refused, would be refused for ever and take all the CPU.
-//     So once refusals far outnumber admissions, deadlines count for nothing until the pile has gone.
-//  4. It is also SurgeRoom for 2 s after many callers have given up in one pile, or have found no room to wait for an absent shard.
-//     Refusals do not prolong that.
-//  5. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
-//  6. Only about [Window] of the pending calls are inside, being worked on. Further new transactions wait in their shard's lobby,
-//     where they cost nothing and hold nothing. So a pile of any size is served at the peak rate.
-//  7. A lobby lets in the oldest first. But if that one has used nearly all its patience, it lets in the newest.
+//  2. The room is [BurstRoom]. A caller with a near deadline has less, as much as it would be sure to be served in.
+//  3. Each call that is refused, or given up in a pile, cuts the room, and each admission gives an eighth as much back.
+//     So in a surge it shrinks to [SurgeRoom], and little is left to work off when that ends.
+//  4. But a fixed number of callers, who begin again as soon as they are refused, would be refused for ever and take all the CPU.
+//     So once refusals far outnumber admissions, everyone has all of BurstRoom, until that too overflows.
+//  5. Once the client has time to spare, rules 3 and 4 begin afresh. No rule depends on the clock, so no refusal outlasts its cause.
+//  6. A new transaction is also refused if too many are open. Those that wait for absent shards have a bound of their own.
+//  7. Only about [Window] of the pending calls are inside, being worked on. Further new transactions wait in their shard's lobby,
+//     where they cost nothing and hold nothing.
+//  8. A lobby lets in the oldest first. But if that one has used nearly all its patience, it lets in the newest.
 //
 // It is safe for concurrent use. A refusal takes no lock, and must cost next to nothing.
 package admission
@@ -28,8 +26,6 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
-
-	"rowlock/internal/clock"
 )
 
 const (
@@ -44,16 +40,6 @@ const (
 	SurgeRoom = 1500
 	// AbsenceRoom is how many calls may wait for shards that have been away for longer than a failover.
 	AbsenceRoom = 20_000
-
-	spellLasts = 2 * time.Second // long enough to work off a pile
-	// A full pile leaves a GiB of garbage. Its collection stops the process for long enough to begin the next.
-	aftermathLasts = 30 * time.Second
-	// So many callers must give up in one pile before it is no burst. A few may just have short deadlines.
-	mostWasted = 1000
-	// Rule 3 cuts its room in such parts of a call. Each admission gives one back.
-	cutPerCall, cutPerRefusal = 10, 8
-	// Callers are spinning once mostExcess have been refused beyond so many for each that is admitted.
-	refusalsPerAdmission, mostExcess = 32, 2 * BurstRoom
 )
 
 // A Control is shared by all the holders of one client.
@@ -64,16 +50,12 @@ type Control struct {
 	longest atomic.Int32 // the shard whose lobby was, when someone last joined one
 	share   atomic.Int64 // see hasRoom
 
-	flood, surge, spin, aftermath, stall spell // see rule 2, thrice rule 3, and rule 4
-
-	wasted atomic.Int64 // calls that were given up while pending, in the present pile
 	absent atomic.Int64 // those of the pending calls whose shards have been away
 
-	_      [64]byte // every call writes the rest, and only reads the above
-	open   atomic.Int64
-	all    count
-	excess atomic.Int64 // of refusals in a surge: see mostExcess
-	cut    atomic.Int64 // see cutPerCall
+	_    [64]byte // every call writes the rest, and only reads the above
+	open atomic.Int64
+	all  count
+	room room
 }
 
 // New returns a Control for a cluster with so many shards.
@@ -91,23 +73,21 @@ const (
 	TooManyOpen
 )
 
-// Times returns the present, and how long a caller will wait. It is called only beside a pile.
-type Times func() (now clock.Time, patience time.Duration)
+// Patience returns how long a caller will wait. It is called only beside a pile.
+type Patience func() time.Duration
 
 // Forever is the patience of a caller with no deadline.
 const Forever time.Duration = math.MaxInt64
 
 // Admit judges a transaction whose first call is for shard. If it is admitted, Leave must follow its end.
-func (c *Control) Admit(shard int, times Times) Verdict {
-	if c.all.pending() >= SurgeRoom && c.overflows(c.pendingAsSeenFrom(shard), times) {
+func (c *Control) Admit(shard int, patience Patience) Verdict {
+	if c.all.inside() < atEase {
+		c.room.restore()
+	}
+	if c.all.pending() >= SurgeRoom && c.room.refuse(c.pendingAsSeenFrom(shard), patience) {
 		return TooManyPending
 	}
-	if c.excess.Load() > 0 {
-		c.excess.Add(-refusalsPerAdmission)
-	}
-	if c.cut.Load() > 0 {
-		c.cut.Add(-1)
-	}
+	c.room.noteAdmission()
 	for {
 		open := c.open.Load()
 		if open-c.absent.Load() >= c.maxOpen {
@@ -131,70 +111,4 @@ func (c *Control) pendingAsSeenFrom(shard int) (calls int64) {
 		calls += min(c.byShard[i].pending(), own)
 	}
 	return calls
-}
-
-func (c *Control) overflows(calls int64, times Times) bool {
-	if calls < SurgeRoom {
-		return false
-	}
-	now, patience := times()
-	if c.aftermath.lasts(now) {
-		patience = 0
-	}
-	switch {
-	case calls >= c.flood.room(now):
-		c.flood.extend(now)
-		c.aftermath.extend(now.Add(aftermathLasts))
-		return true
-	case c.wasted.Load() >= mostWasted:
-		c.wasted.Store(0)
-		c.stall.extend(now)
-		return true
-	case c.stall.lasts(now):
-		return true
-	case c.spin.lasts(now) || c.excess.Load() >= mostExcess:
-		c.spin.extend(now)
-	case patience < fullPatience && c.overflowsLess(roomFor(patience), calls, now):
-		c.excess.Add(1)
-		return true
-	}
-	return false
-}
-
-// overflowsLess takes less off the room for each refusal than is served meanwhile at a bearable load. So a hiccup does not use it all up.
-func (c *Control) overflowsLess(room, calls int64, now clock.Time) bool {
-	cut := c.cut.Load()
-	if cut > 0 && !c.surge.lasts(now) {
-		c.cut.Store(0)
-		cut = 0
-	}
-	if room -= cut / cutPerCall; calls < room {
-		return false
-	}
-	if c.surge.extend(now); room > SurgeRoom {
-		c.cut.Add(cutPerRefusal)
-	}
-	return true
-}
-
-func roomFor(patience time.Duration) int64 {
-	return max(int64(min(patience, fullPatience)/(fullPatience/BurstRoom)), LeastBurstRoom)
-}
-
-// A spell is a time for which a rule applies.
-type spell struct{ until atomic.Int64 }
-
-func (s *spell) lasts(now clock.Time) bool { return now < clock.Time(s.until.Load()) }
-
-// room grows back during the spell. If it stayed small, each collection would overflow it again.
-func (s *spell) room(now clock.Time) int64 {
-	left := min(max(clock.Time(s.until.Load()).Sub(now), 0), spellLasts)
-	return BurstRoom - (BurstRoom-SurgeRoom)*int64(left)/int64(spellLasts)
-}
-
-func (s *spell) extend(now clock.Time) {
-	// Not at every refusal, or the cores would pass this word around half a million times a second.
-	if !s.lasts(now.Add(spellLasts - time.Millisecond)) {
-		s.until.Store(int64(now.Add(spellLasts)))
-	}
 }

@@ -4,33 +4,32 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/clock"
+	"rowlock/lab/suite"
 )
 
 const shards = 64
 
 type client struct {
 	*Control
-	now      clock.Time
 	patience time.Duration
 }
 
 func newClient(maxOpen int) *client {
-	return &client{New(shards, maxOpen), clock.Time(time.Hour), Forever}
+	return &client{New(shards, maxOpen), Forever}
 }
 
 // begin offers n transactions, to the first few shards in turn, and returns the tickets of those that are admitted.
 func (c *client) begin(n, few int) (tickets []Ticket) {
 	for i := range n {
 		if c.admits(i % few) {
-			tickets = append(tickets, c.Pend(i%few))
+			tickets = append(tickets, c.Enter(i%few))
 		}
 	}
 	return tickets
 }
 
 func (c *client) admits(shard int) bool {
-	return c.Admit(shard, func() (clock.Time, time.Duration) { return c.now, c.patience }) == Admitted
+	return c.Admit(shard, func() time.Duration { return c.patience }) == Admitted
 }
 
 func (c *client) end(tickets []Ticket, how func(*Ticket)) {
@@ -53,25 +52,105 @@ func TestHoldersAndWaitersLeaveRoomForABurst(t *testing.T) {
 	}
 }
 
-func TestTheRoomIsSmallUntilASurgeIsOver(t *testing.T) {
-	c := newClient(DefaultMaxOpen)
-	for _, step := range []struct {
-		pause time.Duration
-		room  int
-	}{{0, BurstRoom}, {0, SurgeRoom}, {spellLasts / 10, SurgeRoom + (BurstRoom-SurgeRoom)/10}, {0, SurgeRoom}, {spellLasts, LeastBurstRoom}, {aftermathLasts, BurstRoom}} {
-		c.now = c.now.Add(step.pause)
-		tickets := c.begin(step.room+1000, 10)
-		if c.end(tickets, (*Ticket).Served); len(tickets) != step.room {
-			t.Errorf("after %v, %d were admitted, want %d", step.pause, len(tickets), step.room)
+// surge offers so many transactions for each that is served, until n have been. It returns those that are still pending.
+func (c *client) surge(pile []Ticket, n, offersEach int) []Ticket {
+	for range n {
+		pile = append(pile, c.begin(offersEach, 1)...)
+		c.end(pile[:1], (*Ticket).Served)
+		pile = pile[1:]
+	}
+	return pile
+}
+
+func TestASurgeThatLastsLeavesASmallPile(t *testing.T) {
+	for _, patience := range []time.Duration{time.Second, Forever} {
+		for _, offersEach := range []int{2, 5} {
+			c := newClient(DefaultMaxOpen)
+			c.patience = patience
+			if pile := c.surge(nil, 3*BurstRoom, offersEach); len(pile) > SurgeRoom || len(pile) < Window {
+				t.Errorf("with a patience of %v, %d times the peak leaves %d calls", patience, offersEach, len(pile))
+			}
 		}
 	}
 }
 
-func TestAPileIsASurgeOnceManyHaveGivenUpInIt(t *testing.T) {
-	for gaveUp, admits := range map[int]bool{mostWasted - 1: true, mostWasted: false} {
+func TestABurstIsServedAsSoonAsAnOverloadIsOver(t *testing.T) {
+	for name, overload := range map[string]func(*client){
+		"a surge":         func(c *client) { c.end(c.begin(3*BurstRoom, 1), (*Ticket).Served) },
+		"callers gave up": func(c *client) { c.end(c.begin(BurstRoom, 1), (*Ticket).Wasted) },
+		"a long absence":  func(c *client) { c.end(c.awaitAbsentShard(BurstRoom), (*Ticket).Served) },
+	} {
 		c := newClient(DefaultMaxOpen)
-		c.end(c.begin(2*mostWasted, 1), (*Ticket).Wasted) // in an earlier pile
-		c.end(c.begin(2*SurgeRoom, 1)[:gaveUp], (*Ticket).Wasted)
+		overload(c)
+		if admitted := len(c.begin(100_000, 10)); admitted != 100_000 {
+			t.Errorf("after %s, %d of 100,000 were admitted", name, admitted)
+		}
+	}
+}
+
+// awaitAbsentShard offers n transactions to a shard that has long been away, and returns the tickets of those that wait.
+func (c *client) awaitAbsentShard(n int) (waiting []Ticket) {
+	for range n {
+		if tickets := c.begin(1, 1); len(tickets) > 0 && tickets[0].AwaitShard(0, true) {
+			waiting = append(waiting, tickets...)
+		} else {
+			c.end(tickets, (*Ticket).Served)
+		}
+	}
+	return waiting
+}
+
+// workOff offers half the peak until a pile has gone.
+func (c *client) workOff(pile []Ticket) (refused int) {
+	for ; len(pile) > 1; pile = pile[2:] {
+		c.end(pile[:2], (*Ticket).Served)
+		newcomer := c.begin(1, 1)
+		pile, refused = append(pile, newcomer...), refused+1-len(newcomer)
+	}
+	return refused
+}
+
+func TestNobodyIsRefusedWhileThePileOfAStallIsWorkedOff(t *testing.T) {
+	c := newClient(DefaultMaxOpen)
+	if refused := c.workOff(c.awaitAbsentShard(BurstRoom)); refused > 0 {
+		t.Errorf("at half the peak, %d were refused", refused)
+	}
+}
+
+// The client's cores are taken from it until the room has overflowed, and it then has them back.
+func TestNobodyIsRefusedWhileThePileOfASurgeIsWorkedOff(t *testing.T) {
+	suite.KnownIssue(t)
+	c := newClient(DefaultMaxOpen)
+	if refused := c.workOff(c.begin(2*BurstRoom, 1)); refused > 0 {
+		t.Errorf("at half the peak, %d were refused", refused)
+	}
+}
+
+func TestALoadOverALongWayIsServedInFullAfterASurge(t *testing.T) {
+	const underWay = 2 * SurgeRoom
+	c := newClient(DefaultMaxOpen)
+	c.patience = time.Second
+	pile := c.begin(3*LeastBurstRoom, 1)
+	for i := range pile {
+		pile[i].StepAside()
+	}
+	c.end(pile[SurgeRoom:], (*Ticket).Served)
+	for n := SurgeRoom; n < underWay; n++ {
+		if !c.admits(0) {
+			t.Fatalf("only %d calls may be under way", n)
+		}
+		c.Pend(0)
+	}
+}
+
+func TestCallersWhoGiveUpInAPileShrinkItsRoom(t *testing.T) {
+	for gaveUp, admits := range map[int]bool{1000: true, 2 * LeastBurstRoom: false} {
+		c := newClient(DefaultMaxOpen)
+		c.patience = time.Second
+		c.begin(2*SurgeRoom, 1)
+		for range gaveUp {
+			c.end(c.begin(1, 1), (*Ticket).Wasted)
+		}
 		if c.admits(0) != admits {
 			t.Errorf("after %d gave up, admitted: %t", gaveUp, !admits)
 		}
@@ -80,9 +159,11 @@ func TestAPileIsASurgeOnceManyHaveGivenUpInIt(t *testing.T) {
 
 func TestAFixedNumberOfCallersIsNotRefusedForEver(t *testing.T) {
 	c := newClient(DefaultMaxOpen)
-	c.end(c.begin(5*SurgeRoom, 1)[:mostWasted], (*Ticket).Wasted)
-	for began := c.now; !c.admits(0); c.now = c.now.Add(time.Millisecond) {
-		if c.now.Sub(began) > spellLasts {
+	for c.begin(5*SurgeRoom, 1); c.admits(0); c.Leave() {
+		c.end(c.begin(1, 1), (*Ticket).Wasted)
+	}
+	for refused := 1; !c.admits(0); refused++ {
+		if refused > mostExcess {
 			t.Fatal("refusals keep the room small")
 		}
 	}
@@ -112,7 +193,7 @@ func TestThoseWhoWaitForAbsentShardsHaveABoundOfTheirOwn(t *testing.T) {
 			tickets := c.begin(1, 1)
 			if len(tickets) == 0 {
 				t.Fatalf("%+v: a shard that is there has no room", tc)
-			} else if tickets[0].AwaitShard(1, tc.outlasted, c.now) {
+			} else if tickets[0].AwaitShard(1, tc.outlasted) {
 				waiting++
 			} else {
 				c.end(tickets, (*Ticket).Wasted)
@@ -128,24 +209,26 @@ func TestTheRoomForABurstFollowsItsCallersPatience(t *testing.T) {
 	for patience, room := range map[time.Duration]int{-time.Second: LeastBurstRoom, time.Second: LeastBurstRoom, 5 * time.Second: BurstRoom / 2, time.Minute: BurstRoom} {
 		c := newClient(DefaultMaxOpen)
 		c.patience = patience
-		for _, want := range []int{room, SurgeRoom} {
-			tickets := c.begin(BurstRoom+LeastBurstRoom, 10)
-			if c.end(tickets, (*Ticket).Served); len(tickets) < want || len(tickets) > min(want+want/8, room) {
-				t.Errorf("with a patience of %v, %d were admitted, want about %d", patience, len(tickets), want)
-			}
+		if admitted := len(c.begin(BurstRoom+LeastBurstRoom, 10)); admitted != room {
+			t.Errorf("with a patience of %v, %d were admitted, want %d", patience, admitted, room)
 		}
 	}
 }
 
+// afterASurge returns a client with near deadlines whose room has shrunk, and which has had no time to spare since.
+func afterASurge() (c *client, pending []Ticket) {
+	c = newClient(DefaultMaxOpen)
+	c.patience = time.Second
+	pile := c.begin(3*LeastBurstRoom, 1)
+	c.end(pile[atEase:], (*Ticket).Served)
+	return c, pile[:atEase]
+}
+
 func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
 	for refusalsEach, want := range map[int]int{10: SurgeRoom, 1000: 2 * LeastBurstRoom} {
-		c := newClient(DefaultMaxOpen)
-		c.patience = time.Second
-		c.end(c.begin(3*LeastBurstRoom, 1), (*Ticket).Served)
-		tickets := c.begin(SurgeRoom, 1)
+		c, tickets := afterASurge()
 		for n := 0; n < 2*mostExcess && len(tickets) < 2*SurgeRoom; n += refusalsEach {
-			c.end(tickets[:1], (*Ticket).Served)
-			tickets = append(tickets[1:], c.begin(1+refusalsEach, 1)...)
+			tickets = c.surge(tickets, 1, 1+refusalsEach)
 		}
 		if tickets = append(tickets, c.begin(2*LeastBurstRoom-len(tickets), 1)...); len(tickets) < want || len(tickets) > want+want/8 {
 			t.Errorf("after %d refusals for each admission, %d wait, want %d", refusalsEach, len(tickets), want)
@@ -155,10 +238,8 @@ func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
 
 func TestHiccupsAtABearableLoadDoNotKeepTheRoomSmall(t *testing.T) {
 	const hiccup, between = 6000, 50_000
-	c := newClient(DefaultMaxOpen)
-	c.patience = time.Second
-	c.end(c.begin(3*LeastBurstRoom, 1), (*Ticket).Served)
-	for _, want := range []int{SurgeRoom, hiccup} {
+	c, pending := afterASurge()
+	for _, want := range []int{SurgeRoom - len(pending), hiccup} {
 		tickets := c.begin(hiccup, 1)
 		if c.end(tickets, (*Ticket).Served); len(tickets) < want || len(tickets) > want+want/8 {
 			t.Errorf("%d were admitted, want about %d", len(tickets), want)

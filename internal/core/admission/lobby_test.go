@@ -67,7 +67,7 @@ func TestWhoIsLetInNext(t *testing.T) {
 	}{
 		"a call is served":       {func(h *hall, _ []*visitor) { h.serve() }, 0},
 		"a call steps aside":     {func(h *hall, _ []*visitor) { h.inside[0].ticket.StepAside() }, 0},
-		"a call's shard is away": {func(h *hall, _ []*visitor) { h.inside[0].ticket.AwaitShard(1, false, 1) }, 0},
+		"a call's shard is away": {func(h *hall, _ []*visitor) { h.inside[0].ticket.AwaitShard(1, false) }, 0},
 		"the oldest is late":     {func(h *hall, w []*visitor) { w[0].late = true; h.serve() }, 2},
 		"the oldest has left":    {func(h *hall, w []*visitor) { w[0].entry.Leave(); h.serve() }, 1},
 		"one is hurried":         {func(_ *hall, w []*visitor) { w[1].entry.Hurry(); w[1].entry.Hurry() }, 1},

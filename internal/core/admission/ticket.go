@@ -1,10 +1,6 @@
 package admission
 
-import (
-	"sync/atomic"
-
-	"rowlock/internal/clock"
-)
+import "sync/atomic"
 
 // A count has the pending calls in its lower half, and those of them that are inside in its upper half. So one write changes both.
 type count struct{ atomic.Int64 }
@@ -36,9 +32,7 @@ func (c *Control) Pend(shard int) Ticket { return c.issue(shard, aside, onePendi
 func (c *Control) Enter(shard int) Ticket { return c.issue(shard, inside, onePending+oneInside) }
 
 func (c *Control) issue(shard int, p place, counts int64) Ticket {
-	if c.add(shard, counts); c.wasted.Load() != 0 && c.all.pending() < SurgeRoom/2 {
-		c.wasted.Store(0)
-	}
+	c.add(shard, counts)
 	return Ticket{c, int32(shard), p}
 }
 
@@ -79,15 +73,15 @@ func (t *Ticket) IsInTheWay() bool { return t.place == inside && t.control.all.i
 
 // Wasted says that the caller has given up.
 func (t *Ticket) Wasted() {
-	if t.control != nil {
-		t.control.wasted.Add(1)
+	if c := t.control; c != nil && t.place != absent && c.Pending() >= SurgeRoom {
+		c.room.shrink(BurstRoom)
 	}
 	t.Served()
 }
 
 // AwaitShard says that the call waits for a shard that is away, and reports whether there is room for that.
 // An absence that has outlasted a failover has less, also for the calls that wait already.
-func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits bool) {
+func (t *Ticket) AwaitShard(shard int, outlasted bool) (fits bool) {
 	c := t.control
 	if c == nil {
 		return true
@@ -99,12 +93,11 @@ func (t *Ticket) AwaitShard(shard int, outlasted bool, now clock.Time) (fits boo
 	if t.shard = int32(shard); t.place != absent {
 		waiting = c.absent.Add(1)
 	}
-	switch {
-	case waiting > c.maxOpen:
-	case waiting > BurstRoom || outlasted && waiting > AbsenceRoom:
-		c.stall.extend(now)
-		c.aftermath.extend(now.Add(aftermathLasts))
-	default:
+	room := int64(BurstRoom)
+	if outlasted {
+		room = AbsenceRoom
+	}
+	if waiting <= min(room, c.maxOpen) {
 		t.place = absent
 		return true
 	}

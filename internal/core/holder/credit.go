@@ -234,7 +234,7 @@ func (q *request) mayBeRefused() bool {
 // crowdedOut fails c if there is no room for it among the calls that wait for absent shards, as q does.
 func (h *Holder) crowdedOut(c *Call, q *request) bool {
 	r := q.branch.route
-	if c.Ticket.AwaitShard(int(r.shard), r.awayTooLong(h.now), h.now) || q.branch.state == holding || !q.mayBeRefused() {
+	if c.Ticket.AwaitShard(int(r.shard), r.awayTooLong(h.now)) || q.branch.state == holding || !q.mayBeRefused() {
 		return false
 	}
 	h.fail(c, errTooManyAbsent)

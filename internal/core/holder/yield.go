@@ -174,7 +174,7 @@ func (h *Holder) await(c *Call) bool {
 
 func (h *Holder) stepAwait(c *Call) {
 	if q := h.absentAt(c); q != nil {
-		c.Ticket.AwaitShard(int(q.branch.route.shard), false, h.now)
+		c.Ticket.AwaitShard(int(q.branch.route.shard), false)
 	}
 	if c.requests.len == 0 && (c.awaited == nil || c.awaited.request == nil) {
 		h.endAwait(c.txn)
