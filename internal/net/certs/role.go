@@ -45,6 +45,9 @@ func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Nam
 // NamesClient reports whether a caller's name is that of a client's Identity. Without TLS it is an address.
 func NamesClient(caller string) bool { return strings.HasPrefix(caller, Client.String()+" ") }
 
+// NamesNode is NamesClient for a node's Identity.
+func NamesNode(caller string) bool { return strings.HasPrefix(caller, Node.String()+" ") }
+
 // IdentityOf reads a certificate, and does not verify it.
 func IdentityOf(c *x509.Certificate) Identity {
 	id := Identity{Name: strings.Join(c.Subject.OrganizationalUnit, "/")}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,7 @@ func (l *link) String() string { return l.conn.Stream().RemoteAddr().String() }
 
 // charge sets the lock memory that l is charged for, and reports whether that fits.
 func (l *link) charge(bytes int64) bool {
-	if bytes != l.charged && !l.server.owner.ChargeUnread(&l.unread, l.caller.Name, bytes-l.charged) {
+	if bytes != l.charged && !l.server.owner.ChargeUnread(&l.unread, l.session.Caller, bytes-l.charged) {
 		return false
 	}
 	l.charged = bytes
@@ -139,14 +140,15 @@ func (l *link) unused() time.Duration { return clock.Now().Sub(clock.Time(l.hear
 func (s *Server) Serve(caller *callers.Link) {
 	l := &link{server: s, conn: caller.Conn, caller: caller}
 	l.session = owner.NewSession(l)
-	l.session.Caller, l.session.Footprint = caller.Name, int64(caller.Footprint)
+	_ = l.request.Decode(caller.Hello) // read refuses what is malformed
+	l.session.Caller, l.session.Footprint = callerBehind(caller.Name, l.request.Hello), int64(caller.Footprint)
 	l.session.Unprivileged = certs.NamesClient(caller.Name)
 	l.heard.Store(int64(clock.Now()))
 	caller.WhenUnused(l.unused)
 	var err error = refusal("the node is stopping")
 	if s.join(l) {
 		defer s.leave(l)
-		if _ = l.request.Decode(caller.Hello); l.request.Hello.GetTicket() != 0 { // read refuses what is malformed
+		if l.request.Hello.GetTicket() != 0 {
 			err = l.relay(l.request.Hello.Ticket)
 		} else {
 			err = l.read()
@@ -160,6 +162,15 @@ func (s *Server) Serve(caller *callers.Link) {
 	l.charge(0)
 	l.Flush()
 	s.unwritten.write()
+}
+
+// callerBehind returns whose rations a link draws on. A node has one client for each caller of its public API,
+// and if those all counted as the node, a few could leave the others nothing.
+func callerBehind(name string, hello *wire.Hello) string {
+	if certs.NamesNode(name) {
+		return fmt.Sprintf("%s for client %x", name, wire.ClientID(hello.GetToken()))
+	}
+	return name
 }
 
 func (s *Server) join(l *link) bool {
