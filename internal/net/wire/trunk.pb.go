@@ -36,8 +36,10 @@ type Relayed struct {
 	Caller string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
 	From   string `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	// With a ping: the owner's clock, and how far apart the relay's batches are to be.
-	Sent          int64 `protobuf:"fixed64,6,opt,name=sent,proto3" json:"sent,omitempty"`
-	BatchNs       int64 `protobuf:"varint,7,opt,name=batch_ns,json=batchNs,proto3" json:"batch_ns,omitempty"`
+	Sent    int64 `protobuf:"fixed64,6,opt,name=sent,proto3" json:"sent,omitempty"`
+	BatchNs int64 `protobuf:"varint,7,opt,name=batch_ns,json=batchNs,proto3" json:"batch_ns,omitempty"`
+	// With link 0, in place of a ping: the owner has handled so many more requests.
+	Handled       uint64 `protobuf:"varint,8,opt,name=handled,proto3" json:"handled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,11 +123,18 @@ func (x *Relayed) GetBatchNs() int64 {
 	return 0
 }
 
+func (x *Relayed) GetHandled() uint64 {
+	if x != nil {
+		return x.Handled
+	}
+	return 0
+}
+
 var File_rowlock_wire_trunk_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_trunk_proto_rawDesc = "" +
 	"\n" +
-	"\x18rowlock/wire/trunk.proto\x12\frowlock.wire\"\xaa\x01\n" +
+	"\x18rowlock/wire/trunk.proto\x12\frowlock.wire\"\xc4\x01\n" +
 	"\aRelayed\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\x04R\x04link\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
@@ -133,7 +142,8 @@ const file_rowlock_wire_trunk_proto_rawDesc = "" +
 	"\x06caller\x18\x04 \x01(\tR\x06caller\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\tR\x04from\x12\x12\n" +
 	"\x04sent\x18\x06 \x01(\x10R\x04sent\x12\x19\n" +
-	"\bbatch_ns\x18\a \x01(\x03R\abatchNsB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\bbatch_ns\x18\a \x01(\x03R\abatchNs\x12\x18\n" +
+	"\ahandled\x18\b \x01(\x04R\ahandledB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_trunk_proto_rawDescOnce sync.Once

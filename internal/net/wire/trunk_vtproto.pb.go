@@ -50,6 +50,11 @@ func (m *Relayed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Handled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Handled))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.BatchNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchNs))
 		i--
@@ -129,6 +134,9 @@ func (m *Relayed) SizeVT() (n int) {
 	}
 	if m.BatchNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchNs))
+	}
+	if m.Handled != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Handled))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -325,6 +333,25 @@ func (m *Relayed) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BatchNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handled", wireType)
+			}
+			m.Handled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Handled |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -547,6 +574,25 @@ func (m *Relayed) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BatchNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handled", wireType)
+			}
+			m.Handled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Handled |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,4 +18,5 @@
 //     and its clients dial the owner itself.
 //  4. A relay takes two trunks for each core, and ends them once it gets another shard or duty, or falls behind with its own clients.
 //  5. An owner gives up its relays once its load over 30 s is a quarter of what they first carried.
+//  6. A trunk carries only so many of one caller's requests at once, and the rest stay in that caller's sockets. So no renewal waits for another's flood.
 package relays

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type relay struct {
 	last    uint64
 	flushed clock.Time
 	every   time.Duration // as its owner has said
+	windows windows
 }
 
 // Relay carries the links whose HELLO has this ticket to the owner at the other end of conn, until that fails. Then it closes them.
@@ -32,7 +34,7 @@ func (s *Server) Relay(conn *transport.Conn, ticket uint64) {
 		return
 	}
 	defer s.leave(own)
-	r := &relay{conn: conn, links: map[uint64]*link{}}
+	r := &relay{conn: conn, links: map[uint64]*link{}, windows: windows{byCaller: map[string]*window{}}}
 	r.timer = time.AfterFunc(0, r.flush)
 	s.relays.Store(ticket, r)
 	for r.passReplies() == nil {
@@ -45,6 +47,7 @@ func (s *Server) Relay(conn *transport.Conn, ticket uint64) {
 		l.conn.Close()
 	}
 	r.links = nil
+	r.windows.noteHandled(math.MaxUint64)
 }
 
 // passReplies queues all that have come together.
@@ -65,6 +68,8 @@ func (r *relay) passReply(m *wire.Relayed) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch l := r.links[m.Link]; {
+	case m.Handled > 0:
+		r.windows.noteHandled(m.Handled)
 	case m.Link == 0:
 		r.every = time.Duration(m.BatchNs)
 		r.conn.Queue(m)
@@ -100,37 +105,50 @@ func (l *link) relay(ticket uint64) error {
 		return errNoTrunk
 	}
 	r := found.(*relay)
-	m := &wire.Relayed{Link: r.add(l), Caller: l.caller.Name, From: l.String()}
+	m := &wire.Relayed{Link: r.add(l), Caller: l.session.Caller, From: l.String()}
 	if m.Link == 0 {
 		return errNoTrunk
 	}
 	defer r.remove(m.Link)
-	pass := func(request []byte) error { return r.passRequests(l, m, request) }
+	var opened <-chan struct{}
+	pass := func(request []byte) (err error) {
+		opened, err = r.passRequests(l, m, request)
+		return err
+	}
 	err := pass(l.caller.Hello)
 	for err == nil || err == errCongested {
-		r.conn.AwaitSent()
+		l.caller.AwaitSent()
+		if r.conn.AwaitSent(); opened != nil {
+			<-opened
+		}
 		err = l.server.poller.Each(l.conn, l.caller.Share(), pass)
 	}
 	return err
 }
 
-// passRequests is one turn of l. A full batch leaves at once, and no link is read while the owner is behind.
-func (r *relay) passRequests(l *link, m *wire.Relayed, request []byte) error {
+// passRequests is one turn of l. A full batch leaves at once. No link is read while the owner is behind with its caller,
+// or its client with its replies.
+func (r *relay) passRequests(l *link, m *wire.Relayed, request []byte) (opened <-chan struct{}, _ error) {
 	l.heard.Store(int64(clock.Now()))
 	for more := true; more; request, more = l.conn.Next() {
 		m.Message = request
 		r.mu.Lock()
+		if r.links == nil {
+			r.mu.Unlock()
+			return nil, errNoTrunk
+		}
 		r.queue(m)
+		opened = r.windows.notePassed(l.session.Caller)
 		r.mu.Unlock()
-		if m.Caller, m.From = "", ""; r.conn.Queued() > congestedBytes {
+		if m.Caller, m.From = "", ""; opened != nil || r.conn.Queued() > congestedBytes {
 			r.flush()
 			break
 		}
 	}
-	if r.conn.Unsent() > congestedBytes {
-		return errCongested
+	if opened != nil || max(r.conn.Unsent(), l.conn.Unsent()) > congestedBytes {
+		return opened, errCongested
 	}
-	return nil
+	return nil, nil
 }
 
 // add returns 0 if the trunk has ended.

@@ -76,7 +76,7 @@ func (t *Trunk) Links() int { return int(t.count.Load()) }
 
 func (t *Trunk) takeTurn(frame []byte) (err error) {
 	defer endOnPanic()
-	s, handled := t.server, 0
+	s, handled, taken := t.server, 0, uint64(0)
 	began := s.beginTurn()
 	t.heard.Store(int64(began))
 	t.inTurn.Store(true)
@@ -88,9 +88,15 @@ func (t *Trunk) takeTurn(frame []byte) (err error) {
 		if t.handle(&m, began) {
 			handled++
 		}
+		if m.Link != 0 && !m.Closed { // one that is dropped has had a place in its caller's window too
+			taken++
+		}
 		if clock.Now().Sub(began) > longestTrunkTurn {
 			break
 		}
+	}
+	if taken > 0 {
+		t.conn.Queue(&wire.Relayed{Handled: taken})
 	}
 	t.inTurn.Store(false)
 	t.count.Store(int64(len(t.links)))
