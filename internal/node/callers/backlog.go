@@ -16,7 +16,7 @@ import (
 //
 //  1. All that was sent has been read when the answer to a later ping has, or when the socket is empty and the reader waits for more.
 //     A dead peer sends nothing, so the second comes. A live one answers, so the first comes, whatever it goes on to send.
-//     The peer has had no cause to hold anything back: see spool.
+//     The peer has had no cause to hold anything back, unless the spool has overflowed. Then the ping waits until the node has caught up.
 //  2. Each request that has been read reaches its handler, and has a Charge.
 //  3. Each of those is heard, or else the node waits for the bodies of all that are left, and step 1 again brings none.
 //
@@ -29,7 +29,11 @@ type backlog struct {
 	starting atomic.Int64  // HTTP/2 requests that have been read, and have no Charge yet
 }
 
-const lookEvery = 2 * time.Millisecond
+const (
+	lookEvery = 2 * time.Millisecond
+	// Others may keep a dead caller's connection full for ever, so the node does not wait longer than this to catch up.
+	longestCatchUp = patience
+)
 
 // Heard notes that the charge's request has renewed the leases that it names. Its answer does that too, and so does its end.
 func (c *Charge) Heard() { c.unheard.Store(false) }
@@ -106,9 +110,10 @@ func (c *webConn) awaitRead() {
 		if !c.lookAgain(began) || drained && c.reads.Load() == read {
 			return
 		}
+		peerHoldsBack := c.spool.overflowed.Load() && clock.Now().Sub(began) < longestCatchUp
 		if !c.isHTTP2() && c.handling.Load() {
 			return // the next request follows the answer to this one
-		} else if c.isHTTP2() && answered == nil {
+		} else if c.isHTTP2() && answered == nil && !peerHoldsBack {
 			answered = c.ping()
 		}
 		select {

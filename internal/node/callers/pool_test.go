@@ -90,6 +90,22 @@ func TestOneCallerMayReserveNearlyAllAndOthersStillFindRoom(t *testing.T) {
 	}
 }
 
+func TestSeveralCallersThatReserveAllTheyMayLeaveANewcomerRoom(t *testing.T) {
+	suite.KnownIssue(t)
+	const size, each = 800_000, 100
+	b := newBench(size, size)
+	for earlier := range 25 {
+		request := b.connect(strings.Repeat("c", earlier+1), "").request(1)
+		_, err := request.Transaction(each)
+		if err != nil {
+			t.Fatalf("after %d callers: %v", earlier, err)
+		}
+		for err == nil {
+			_, err = request.Transaction(each)
+		}
+	}
+}
+
 // A fleet's connections break together, as when a proxy restarts, while another caller wants all the room that it can get.
 func TestTheRoomOfBrokenLinksIsKeptForTheirCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -24,6 +24,7 @@ type spool struct {
 	next    clock.Time   // when the socket is looked at again
 
 	unreadSince atomic.Int64 // the clock.Time since which every read has left more behind, or 0
+	overflowed  atomic.Bool  // it has found no room since then
 }
 
 const (
@@ -44,6 +45,7 @@ func (s *spool) readOr(socket io.Reader, b []byte) (n int, err error) {
 		n = s.read(b)
 	} else if n, err = socket.Read(b); n < len(b) {
 		s.unreadSince.Store(0)
+		s.overflowed.Store(false)
 		return n, err
 	}
 	s.unreadSince.CompareAndSwap(0, int64(clock.Now()))
@@ -73,7 +75,10 @@ func (s *spool) fill(socket transport.Incoming, most int64) {
 	scratch, moved := scratchChunks.Get().(*[chunkBytes]byte), 0
 	defer scratchChunks.Put(scratch)
 	for socket.HasUnread() {
-		if s.bytes.Load() >= most || !s.account.chargeSpool(chunkBytes+chunkCost) {
+		if s.bytes.Load() >= most {
+			break
+		} else if !s.account.chargeSpool(chunkBytes + chunkCost) {
+			s.overflowed.Store(true)
 			break
 		}
 		n, _ := socket.Read(scratch[:]) // the reader will meet an error again, after the bytes that came before it

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/lab/suite"
 )
 
 // beginners come on a connection that is behind, at a node with room for 1,000 of them.
@@ -81,5 +82,17 @@ func TestASurgeOfBeginsIsMostlyRefusedAndLeavesNoPile(t *testing.T) {
 		if b.come(t, 1000, time.Millisecond); b.admitted.Load() != 6000-refused {
 			t.Errorf("after the surge, %d more were not admitted", 6000-refused-b.admitted.Load())
 		}
+	})
+}
+
+func TestASurgeOfBeginsInHTTP1IsHeldBack(t *testing.T) {
+	suite.KnownIssue(t)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBeginners(t)
+		b.conn.account.http2.Store(false)
+		if b.come(t, 5000, time.Millisecond); b.admitted.Load() > 500 {
+			t.Errorf("%d of 5,000 were admitted while the node was behind", b.admitted.Load())
+		}
+		b.catchUp()
 	})
 }

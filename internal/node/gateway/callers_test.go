@@ -127,23 +127,28 @@ func TestAKeepAliveIsWaitedForOnAnyConnectionThatItsTransactionHasUsed(t *testin
 
 // The burst is more than the sockets hold, so the KeepAlives would wait inside net/http, which answers the node's ping before it writes them.
 func TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst(t *testing.T) {
-	keepAliveBehindABurst(t, 1<<30, 3500)
+	keepAliveBehindABurst(t, 1<<30, 3500, time.Second)
 }
 
 // The smallest node has room for 8 of its 140 MB.
 func TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	keepAliveBehindABurst(t, 0, 20_000)
+	suite.Long(t)
+	keepAliveBehindABurst(t, 0, 20_000, time.Second)
 }
 
-func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int) {
+func TestACallerKeepsItsLeaseThoughTheNodeIsSlowToCatchUpWithItsBurst(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	keepAliveBehindABurst(t, 0, 20_000, 12*time.Second)
+}
+
+func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int, stallsPastLease time.Duration) {
 	const lease = 3 * time.Second
 	addr, hog := listenWithHogsAndMemory(t, lockMemory)
 	web := h2c(t)
 	locks := pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
 	txn := begin(t, locks, uint32(lease.Milliseconds()))
 	must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t)
-	hog(lease + time.Second)
+	hog(lease + stallsPastLease)
 	var asking sync.WaitGroup
 	padding := strings.Repeat("~", 7<<10)
 	for range requests {
