@@ -148,7 +148,7 @@ func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int, stallsP
 	locks := pb.NewLocksClient(web, "http://"+addr, connect.WithGRPC())
 	txn := begin(t, locks, uint32(lease.Milliseconds()))
 	must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t)
-	hog(lease + stallsPastLease)
+	stall := hog(lease + stallsPastLease)
 	var asking sync.WaitGroup
 	padding := strings.Repeat("~", 7<<10)
 	for range requests {
@@ -165,6 +165,7 @@ func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int, stallsP
 		asking.Go(func() { _, _ = locks.KeepAlive(t.Context(), &pb.KeepAliveRequest{Txns: []string{txn}}) })
 		time.Sleep(100 * time.Millisecond)
 	}
+	<-stall.Done()
 	must(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn}))(t)
 	asking.Wait()
 }
