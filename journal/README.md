@@ -110,6 +110,7 @@ These entries were written for the present core.
 | [a-nodes-state](a-nodes-state.md) | one owner, with a mutex for each shard and session; credit as a window of bytes |
 | [the-lobby](the-lobby.md) | a client works on about 1,000 calls, and a pile waits outside them |
 | [a-full-process](a-full-process.md) | refused callers let admitted ones pass, and a stall's pile is trimmed |
+| [a-room-without-timers](a-room-without-timers.md) | the bound on pending calls follows two counts, and no clock |
 | [a-flood-with-breaks](a-flood-with-breaks.md) | an overloaded link's window grows slowly, and a lease is stretched where coming back is slow |
 | [the-clients-cpu](the-clients-cpu.md) | callers that were woken together share a write, and a batch prefetches |
 | [admission](admission.md) | a client refuses new transactions when calls pile up that wait for no lock |

@@ -4,7 +4,7 @@
 - **Options.** Cheaper refusals; priority for admitted callers; one room for all deadlines; trimming a pile during the stall; a small room after a full one; forcing a collection.
 - **Choice.** Refused callers read the replies, and wake their callers in one chain. A long absence sheds all but 20,000 calls, and the room stays that small for half a minute.
 - **Deciding number.** At twice the peak, 0.71, 0.60 and 0.62 of it completes, where 0.39, 0.40 and 0.40 did.
-- **Status.** It stands. **From six cores the goal of 0.9 is missed, and [so is a calm p99 within 3 s of a stall](bugs/a-busy-client-stays-slow-after-a-stall.md).**
+- **Status.** It stands, but for the half minute, which [has gone with the other timers](a-room-without-timers.md). **From six cores the goal of 0.9 is missed, and [so is a calm p99 within 3 s of a stall](bugs/a-busy-client-stays-slow-after-a-stall.md).**
 
 *The code of what lost.* [One room for all deadlines](figures/one-room-for-all-deadlines.patch), and [ticks by their lateness](figures/ticks-by-lateness.patch). The other trials changed constants, or added one call.
 

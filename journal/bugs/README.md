@@ -90,6 +90,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A client's refusals outlasted their cause](a-clients-refusals-outlasted-their-cause.md) |
+|  | [A flood through a relay cost other callers their locks](a-flood-through-a-relay-cost-others-their-locks.md) |
 |  | [A `Release` of prepared locks reported a loss after a long pause](a-release-of-prepared-locks-reported-a-loss-after-a-pause.md) |
 |  | [Some cancelled calls fail, and keep their coarsened range](some-cancelled-calls-keep-their-range.md) |
 |  | [A LockAll that has waited can pass a limit and keep its range](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) |
