@@ -3,7 +3,7 @@ import type { ChannelCredentials } from '@grpc/grpc-js';
 import { RowlockError } from './errors.js';
 import { endpointsOf } from './link.js';
 import { Stream } from './stream.js';
-import { Txn } from './txn.js';
+import { Txn, type Prepared } from './txn.js';
 import { int32 } from './values.js';
 
 export interface ClientOptions {
@@ -69,6 +69,7 @@ export class ReleaseError<T = unknown> extends Error {
 
 const defaultLeaseMs = 1500;
 const releasePatienceMs = 250; // a failed attempt waits this long for its release, which then goes on in the background
+const releaseAgainMs = 1000; // a try keeps the process alive, so there is a pause between two
 
 /** A client of one cluster. One is enough for a process. */
 export class Client {
@@ -145,13 +146,12 @@ export class Client {
    * It fails with `notFound` if there is none, and with `aborted` if locks were lost. After `unavailable` it may be repeated.
    */
   async attach(name: string, { signal, ...limits }: Pick<TxnOptions, 'leaseMs' | 'lockTimeoutMs' | 'signal'> = {}): Promise<Txn> {
-    const times = timesOf(limits), [at] = this.#order(), txn = this.#newTxn(at, times, signal);
-    await txn.open({ attach: { name, ...times, cluster: this.#options.cluster } }).catch((thrown: Error) => {
-      const err = thrown === txn.stream.ended && !this.#closed ? new RowlockError('unavailable', thrown.message) : thrown; // the loss of a stream costs it no lock
-      if (err instanceof RowlockError && err.kind === 'unavailable' && err !== signal?.reason) this.#leave(at);
-      throw err;
-    });
-    return txn;
+    const times = timesOf(limits);
+    for (let revision = ''; ; ) { // by naming what it has seen, a try that was given up takes nothing from a later one
+      const found = await this.#attachAt({ name, revision }, times, signal);
+      if (found instanceof Txn) return found;
+      revision = found;
+    }
   }
 
   /** Ends the transactions that are still open, and closes the connections. Their own `release` rejects, and only prepared ones keep their locks. */
@@ -160,6 +160,31 @@ export class Client {
     this.#streams.forEach((stream) => stream.members.forEach((txn) => txn.abandon(closed())));
     while (this.#streams.some((stream) => stream.awaited)) await sleep(5);
     this.#streams.forEach((stream) => stream.end(new RowlockError('aborted', closed().message)));
+  }
+
+  // Returns the transaction, or the other revision that it has.
+  async #attachAt(prepared: Prepared, times: ReturnType<typeof timesOf>, signal?: AbortSignal): Promise<Txn | string> {
+    const [at] = this.#order(), txn = this.#newTxn(at, times, signal);
+    const revision = await txn.open({ attach: { ...prepared, ...times, cluster: this.#options.cluster } }).catch((thrown: Error) => {
+      const err = thrown === txn.stream.ended && !this.#closed ? new RowlockError('unavailable', thrown.message) : thrown; // the loss of a stream costs it no lock
+      if (err instanceof RowlockError && err.kind === 'unavailable' && err !== signal?.reason) this.#leave(at);
+      throw err;
+    });
+    return txn.id ? txn : revision;
+  }
+
+  // Its own node may be gone, or have forgotten it. If another client has attached it since, it is that one's to release.
+  async #keepReleasing(prepared: Prepared, times: ReturnType<typeof timesOf>): Promise<void> {
+    for (;;) {
+      await sleep(releaseAgainMs, undefined, { ref: false });
+      try {
+        const found = await this.#attachAt(prepared, times);
+        if (found instanceof Txn) await found.release().catch(() => {}); // which comes back here by itself
+        return;
+      } catch (err) {
+        if (!(err instanceof RowlockError && (err.kind === 'unavailable' || err.kind === 'limit'))) return;
+      }
+    }
   }
 
   // No address is left out, since its trouble may be long ago.
@@ -185,7 +210,10 @@ export class Client {
       this.#latest.set(address, (stream = new Stream(address, this.#options.credentials)));
       this.#streams = [...this.#streams.filter((other) => !other.ended), stream];
     }
-    return new Txn(stream, { ...times, leaseMs: times.leaseMs || defaultLeaseMs, signal, cluster: this.#options.cluster, hasAlternative: this.#addresses.length > 1 });
+    return new Txn(stream, {
+      ...times, leaseMs: times.leaseMs || defaultLeaseMs, signal, cluster: this.#options.cluster, hasAlternative: this.#addresses.length > 1,
+      keepReleasing: (prepared) => void this.#keepReleasing(prepared, times),
+    });
   }
 }
 

@@ -6,6 +6,7 @@ import { errorFrom, type Message } from './values.js';
 
 /** What a stream needs of a transaction. */
 export interface Member {
+  readonly leaseMs: number;
   trust(until: number): void;
   ended(why: RowlockError): void;
   /** Its node has been silent, or cut off from the cluster, for so long. */
@@ -39,6 +40,7 @@ interface Waiter {
 const tickMs = 100;
 const redialAfterMs = 150; // beyond a round trip
 const redialEveryMs = 2000; // once the node is away. A dial keeps the process alive, so there is a pause between two.
+const lastChanceMs = 1000; // but for so long before a lease ends, it dials at every tick again
 export const giveUpAfterMs = 4000;
 const maxBatchBytes = 2 ** 20;
 const usualBatchBytes = 2 ** 14; // so that the node answers while the rest is on its way
@@ -82,8 +84,8 @@ export class Stream<T extends Member> implements LinkEvents {
   }
 
   /** Returns the number for a new transaction, whose first command must follow at once. */
-  join(member: T, leaseMs: number): number {
-    this.#longestLeaseMs = Math.max(this.#longestLeaseMs, leaseMs);
+  join(member: T): number {
+    this.#longestLeaseMs = Math.max(this.#longestLeaseMs, member.leaseMs);
     this.members.set(++this.#lastTxn, member);
     return this.#lastTxn;
   }
@@ -115,7 +117,7 @@ export class Stream<T extends Member> implements LinkEvents {
     return this.#waiters.size > 0;
   }
 
-  /** Fails all that is left. The node releases it when its leases end. */
+  /** Fails all that is left. The node releases it when its leases end, unless it is prepared. */
   end(why: RowlockError): void {
     this.ended ??= why;
     clearInterval(this.#ticker);
@@ -224,8 +226,13 @@ export class Stream<T extends Member> implements LinkEvents {
     this.#cutOffMs = this.cutOff ? this.#cutOffMs + tickMs : 0;
     this.#silentMs += tickMs;
     this.away ||= silentMs >= patienceMs;
-    if (silentMs < patienceMs ? !this.#link || silentMs >= redialAfterMs : this.#silentMs % redialEveryMs === 0) this.#dial();
+    if (this.#isDialDue(silentMs)) this.#dial();
     this.#giveUp(silentMs);
+  }
+
+  #isDialDue(silentMs: number): boolean {
+    if (silentMs < patienceMs) return !this.#link || silentMs >= redialAfterMs;
+    return this.#silentMs % redialEveryMs === 0 || [...this.members.values()].some(({ leaseMs }) => leaseMs - silentMs <= lastChanceMs);
   }
 
   #giveUp(silentMs: number): void {

@@ -31,6 +31,14 @@ export interface Terms {
   cluster?: string;
   /** Whether another node might serve it, should its own be cut off. */
   hasAlternative: boolean;
+  /** Takes over a release that has failed. No lease would end these locks. */
+  keepReleasing(prepared: Prepared): void;
+}
+
+/** @internal A prepared transaction, for as long as nobody attaches it. */
+export interface Prepared {
+  name: string;
+  revision: string;
 }
 
 // How far a transaction has got. It never goes back.
@@ -53,13 +61,15 @@ export class Txn {
   readonly #ended = new AbortController();
   readonly #abandoned = new AbortController(); // ends its calls, which a node that is silent never would
   #id = '';
+  #prepared?: Prepared; // if it may be
   #stage = Stage.begun;
   #trustedUntil = 0;
   #released?: Promise<void>;
 
   /** @internal `open` must follow at once. */
   constructor(stream: Stream<Txn>, terms: Terms) {
-    [this.#stream, this.#terms, this.number] = [stream, terms, stream.join(this, terms.leaseMs)];
+    [this.#stream, this.#terms] = [stream, terms];
+    this.number = stream.join(this);
   }
 
   /** The name that it goes by in deadlocks and operators' tools. */
@@ -143,15 +153,17 @@ export class Txn {
     await this.#call({ validate: {} }, signal);
   }
 
-  /** Gives it a name. Its locks then outlive this process and any one node, until `release` here or after `Client.attach`. No other call may be out. */
+  /** Gives it a name. Its locks then outlive this process and any one node, until `release` here or after `Client.attach`. Make no other call while it is out. */
   async prepare(name: string, { signal }: CallOptions = {}): Promise<void> {
     const answer = this.#call({ prepare: { name } }, signal);
     this.prepares++;
+    this.#prepared ??= { name, revision: this.#id };
     await answer.catch((err: unknown) => {
       if (err instanceof RowlockError && err.kind === 'invalid') this.prepares--;
+      if (this.prepares === 0 && this.#stage < Stage.prepared) this.#prepared = undefined;
       throw err;
     });
-    this.#stage = Stage.prepared;
+    [this.#stage, this.#prepared] = [Stage.prepared, { name, revision: this.#prepared.revision }];
   }
 
   /**
@@ -160,9 +172,10 @@ export class Txn {
    */
   release(): Promise<void> {
     const { trusted, signal } = this, loss: RowlockError | undefined = signal.reason?.kind === 'aborted' ? signal.reason : undefined;
-    const intact = trusted || (this.#stage < Stage.holding && !signal.aborted);
+    const intact = trusted || (this.#stage < Stage.holding && !signal.aborted), prepared = signal.aborted ? undefined : this.#prepared;
     this.ended(new RowlockError('invalid', 'the transaction has been released'));
     return (this.#released ??= this.#finish({ release: { trusted } }).catch((err: RowlockError) => {
+      if (prepared) this.#terms.keepReleasing(prepared);
       if (intact && err === this.#stream.ended) throw new RowlockError('unavailable', err.message); // its stream was lost only afterwards
       throw loss ?? err;
     }));
@@ -176,16 +189,25 @@ export class Txn {
     this.#released.catch(() => {});
   }
 
-  /** @internal Sends its first command. */
-  async open(first: Message): Promise<void> {
+  /** @internal Sends its first command, and returns the revision that an attach is told. If that has taken nothing, it gets no id. */
+  async open(first: Message): Promise<string> {
+    const notBegun = () => this.ended(new RowlockError('aborted', 'it has not begun'));
     try {
       const signals = [this.#terms.signal, this.#abandoned.signal];
-      this.#id = (await this.#stream.call({ ...first, txn: this.number }, { signals, silenceMs: patienceMs })).txnId;
-      if (first.attach) this.#stage = Stage.prepared;
+      const { txnId, revision } = await this.#stream.call({ ...first, txn: this.number }, { signals, silenceMs: patienceMs });
+      this.#id = txnId;
+      if (first.attach && !txnId) notBegun();
+      else if (first.attach) [this.#stage, this.#prepared] = [Stage.prepared, { name: first.attach.name, revision }];
+      return revision;
     } catch (err) {
-      this.ended(new RowlockError('aborted', 'it has not begun')); // if it does after all, the stream abandons it
+      notBegun(); // if it does after all, the stream abandons it
       throw err;
     }
+  }
+
+  /** @internal */
+  get leaseMs(): number {
+    return this.#terms.leaseMs;
   }
 
   /** @internal */

@@ -21,9 +21,10 @@ import (
 //  1. Each of its branches has a ticket, and a list of them all. So any one of them shows whether another is missing.
 //  2. A branch exists, and is at its standby, before any other lists it. All list it before it is asked for a lock. So Attach finds every lock.
 //  3. It always has a branch in its name's home shard, which decides every race. It is asked first, so it refuses a name that is in use,
-//     and gives each client that attaches a higher generation. Prepare asks it last too, and so fails if an Attach has come between.
+//     and gives each generation to one client. Prepare asks it last too, and so fails if an Attach has come between.
 //     The request for the name never makes that branch. So its repeat cannot replace a home that an Attach has ended.
-//  4. Attach takes every listed branch, until the lists stop growing. It waits out the earlier client's trust, and has the owners
+//  4. Attach reads the id and the generation, and then asks for the next one. So a request that is late takes nothing from a later Attach.
+//     It takes every listed branch, until the lists stop growing. It waits out the earlier client's trust, and has the owners
 //     confirm that. Its calls are numbered above all earlier ones.
 //  5. Its locks are freed only by a Release that was called while they lasted, or by an Attach that finds some of them lost.
 //     Whatever else ends it here leaves them with their owners.
@@ -52,8 +53,10 @@ func (br *branch) isEnlisted() bool { return br.state == holding || br.listed ==
 
 // The stages of a preparation. A call that is given up leaves it where it is.
 //
-//	Prepare: (beginning ──►) naming ──► listing ───────────► prepared
-//	Attach:  attaching ──► (finding ──► claiming) ──► taking ──┘
+//	Prepare: (beginning ──►) naming ──► listing ──────────────────► prepared
+//	Attach:  attaching ──► found or finding ──► claiming ──► taking ──┘
+//	             ▲                                 │
+//	             └──── it has changed meanwhile ───┘
 type stage uint8
 
 const (
@@ -62,8 +65,9 @@ const (
 	naming          // the home is asked for the name
 	listing         // all branches are told
 	attaching       // the home is asked for the transaction
+	found           // it has described it
 	finding         // it has none, so all shards are asked for remains
-	claiming        // some were found, but their Prepare may have begun meanwhile, so the home is asked for them
+	claiming        // the home is asked for the next generation, even of remains, whose Prepare may have begun meanwhile
 	taking          // all listed branches are taken over
 )
 
@@ -89,6 +93,21 @@ func (c *Call) setName(op op, name string) error {
 
 // PreparedID returns the id of the transaction that t has attached.
 func (t *Txn) PreparedID() deadlock.TxnID { return t.prepared.id }
+
+// Revision names a prepared transaction and its generation. Until it is first attached, that is its id.
+func (t *Txn) Revision() string {
+	if p := t.prepared; p.generation > 0 {
+		return fmt.Sprintf("%s+%d", p.id, p.generation)
+	}
+	return t.prepared.id.String()
+}
+
+// A RevisionError says that Attach has taken nothing, because the transaction has this revision and not Txn.IfRevision.
+type RevisionError string
+
+func (e RevisionError) Error() string {
+	return "the prepared transaction has the revision " + string(e)
+}
 
 // MayBeAttached reports whether another client may get t, or have got it. That can be so after a Prepare that has failed.
 func (t *Txn) MayBeAttached() bool { return t.prepared != nil && !t.prepared.frees }
@@ -138,9 +157,8 @@ func (h *Holder) stepPrepare(c *Call) {
 		h.branch(t, h.home(t))
 	case p.stage == finding && p.tickets == nil:
 		h.fail(c, p.notFound())
-	case p.stage == finding:
-		p.stage, p.generation = claiming, p.generation+1
-		h.branch(t, h.home(t))
+	case p.stage == found || p.stage == finding:
+		h.claim(c)
 	case h.now < p.quietAt || !h.enlisted(t):
 	case p.loss != nil && t.weight == 0 && t.branchIn(&h.routes[h.home(t)]).listed == gone: // only empty branches have outlived it
 		p.frees = true
@@ -152,6 +170,16 @@ func (h *Holder) stepPrepare(c *Call) {
 		p.stage = prepared
 		h.finish(c, nil)
 	}
+}
+
+func (h *Holder) claim(c *Call) {
+	t, p := c.txn, c.txn.prepared
+	if t.IfRevision != nil && *t.IfRevision != t.Revision() {
+		h.fail(c, RevisionError(t.Revision()))
+		return
+	}
+	p.stage, p.generation = claiming, p.generation+1
+	h.branch(t, h.home(t))
 }
 
 // askAgain is for the branches whose loss was not yet final, and reports whether there are any.
@@ -252,7 +280,7 @@ func (h *Holder) takeListed(t *Txn) {
 
 func describePrepare(m *wire.Request, br *branch) {
 	t, p := br.txn, br.txn.prepared
-	steps := [...]wire.Prepared_Step{beginning: wire.Prepared_BEGIN, attaching: wire.Prepared_ATTACH, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
+	steps := [...]wire.Prepared_Step{beginning: wire.Prepared_BEGIN, attaching: wire.Prepared_FIND, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
 	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
 	m.Prepared = &wire.Prepared{
 		Step: steps[p.stage], Name: p.name, Txn: p.id.Wire(), Generation: p.generation, Tickets: p.tickets,
@@ -278,6 +306,8 @@ func (h *Holder) prepareAnswered(br *branch, reply *wire.Reply) {
 		p.stage = naming
 	case reply.Status != wire.Status_OK || !reply.Prepared.Valid(len(h.routes)):
 		h.prepareRefused(br, reply.Status)
+	case p.stage == attaching:
+		p.stage, p.id, p.generation = found, deadlock.IDOf(reply.Prepared.Txn), reply.Prepared.Generation
 	case p.stage != finding:
 		h.takePrepared(br, reply)
 	case p.tickets == nil || deadlock.IDOf(reply.Prepared.Txn) == p.id:
@@ -301,8 +331,8 @@ func (h *Holder) takePrepared(br *branch, reply *wire.Reply) {
 	case naming:
 		p.stage = listing
 		h.releaseUnlisted(t)
-	case attaching, claiming:
-		p.stage, p.id, p.generation, isNews = taking, deadlock.IDOf(said.Txn), said.Generation, true
+	case claiming:
+		p.stage, isNews = taking, true
 		p.idProof, t.Preparer = bytes.Clone(said.IdProof), strings.Clone(said.Preparer)
 	}
 	if p.stage == taking {
@@ -351,7 +381,9 @@ func (h *Holder) inherit(br *branch, reply *wire.Reply) {
 
 func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 	t, p := br.txn, br.txn.prepared
-	switch {
+	switch hadHome := p.tickets == nil; {
+	case p.stage == claiming && (status == wire.Status_SUPERSEDED || status == wire.Status_LOST && hadHome):
+		p.stage, p.generation, p.tickets = attaching, 0, nil
 	case status == wire.Status_SUPERSEDED:
 		h.abort(t, errTaken)
 	case status == wire.Status_CONFLICT:

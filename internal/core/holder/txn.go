@@ -28,6 +28,8 @@ type Txn struct {
 	Persistent bool
 	// Preparer is the client's certificate for which a node prepares or attaches the transaction, if it does. Attach sets it to what the owners have.
 	Preparer string
+	// IfRevision, unless it is nil, lets Attach take a transaction only if it has that revision. See RevisionError.
+	IfRevision *string
 	// RelayedAnswer is until when the answer to a call was last kept from the process for which the transaction is held.
 	// That was not idle meanwhile.
 	RelayedAnswer clock.Time

@@ -122,7 +122,7 @@ func (in *intake) takeOne(ctx context.Context, encoded []byte) {
 	var full error
 	if len(encoded) > shortBody {
 		if full = in.pay(c, cost, false); full != nil {
-			lastField = txnField
+			lastField = retryOfField
 		}
 	}
 	asked, err := in.decoder.decode(encoded, lastField)
@@ -134,6 +134,9 @@ func (in *intake) takeOne(ctx context.Context, encoded []byte) {
 	c.id, c.arrived, in.lastID, in.lastTxn = asked.Id, arrivalOf(ctx).at, asked.Id, max(in.lastTxn, asked.Txn)
 	if err = cmp.Or(full, err); err == nil {
 		err = in.start(ctx, c, asked, begins, cost)
+	} else if begins && in.decoder.asksForLocks { // only the call has failed, so its caller goes on with the transaction
+		_, notBegun := in.begin(ctx, asked)
+		err = cmp.Or(notBegun, err)
 	}
 	if err != nil {
 		st.reply(c, &pb.Answer{}, err)
@@ -164,6 +167,8 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 	}
 	if err != nil {
 		return err
+	} else if c.session.wouldPassPrepare(asked) {
+		return errPassesPrepare
 	} else if asked.GetLock() == nil && len(asked.Ints) > 0 {
 		return fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
 	} else if r := lockRequestOf(asked); r != nil {
@@ -183,12 +188,25 @@ func (in *intake) begin(ctx context.Context, asked *pb.Command) (*session, error
 
 func (in *intake) attach(c *command, r *pb.AttachRequest, txn uint64) error {
 	return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
-		s, err := in.stream.gateway.attach(ctx, r, place{in.stream, txn})
-		if err != nil {
-			return &pb.Answer{}, err
-		}
-		return &pb.Answer{TxnId: s.txn.ID().String()}, nil
+		attached, err := in.stream.gateway.answerAttach(ctx, r, place{in.stream, txn})
+		return &pb.Answer{TxnId: attached.GetId(), Revision: attached.GetRevision()}, err
 	})
+}
+
+func (in *intake) prepare(c *command, name string) error {
+	s, cancelled := c.session, in.stream.cancelledCalls(c.session)
+	s.preparing.Add(1)
+	err := in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
+		defer s.preparing.Add(-1)
+		for _, call := range cancelled {
+			call.Wait()
+		}
+		return &pb.Answer{}, s.prepare(ctx, name)
+	})
+	if err != nil {
+		s.preparing.Add(-1)
+	}
+	return err
 }
 
 // lockRequestOf returns nil unless the command is a call for locks.
@@ -274,13 +292,7 @@ func (in *intake) startOther(c *command, asked *pb.Command, cost int64) error {
 	}
 	switch r := asked.Request.(type) {
 	case *pb.Command_Prepare:
-		cancelled, name := st.cancelledCalls(s), r.Prepare.Name
-		return in.inBackground(c, func(ctx context.Context) (*pb.Answer, error) {
-			for _, call := range cancelled {
-				call.Wait()
-			}
-			return &pb.Answer{}, s.prepare(ctx, name)
-		})
+		return in.prepare(c, r.Prepare.Name)
 	case *pb.Command_Validate:
 		c.mostTrust = s.lease
 		return in.fly(c, cost, setValidate)

@@ -19,10 +19,12 @@ type decoder struct {
 	isLock    pb.Command_Lock
 	isRelease pb.Command_Release
 	ints      [32]int64
+
+	asksForLocks bool // the command does, even if that field was left out
 }
 
 // The numbers of some fields of pb.Command.
-const txnField, beginField, lockField, releaseField, intsField = 2, 3, 5, 12, 30
+const beginField, retryOfField, lockField, lockAvailableField, releaseField, intsField = 3, 4, 5, 10, 12, 30
 
 // decode leaves out the fields whose numbers are above last. Its result lasts until reset, which must follow, and has what it could read.
 func (d *decoder) decode(encoded []byte, last protowire.Number) (_ *pb.Command, err error) {
@@ -33,6 +35,7 @@ func (d *decoder) decode(encoded []byte, last protowire.Number) (_ *pb.Command, 
 		} else if number <= last && d.merge(number, kind, encoded[:length]) != nil {
 			err = errMalformed
 		}
+		d.asksForLocks = d.asksForLocks || lockField <= number && number <= lockAvailableField
 		encoded = encoded[length:]
 	}
 	return &d.command, err
@@ -60,4 +63,5 @@ func (d *decoder) merge(number protowire.Number, kind protowire.Type, field []by
 
 func (d *decoder) reset() {
 	d.command, d.begin, d.lock, d.release = pb.Command{}, pb.BeginRequest{}, pb.LockRequest{}, pb.ReleaseRequest{}
+	d.asksForLocks = false
 }

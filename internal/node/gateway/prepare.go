@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"rowlock"
@@ -25,12 +26,45 @@ func (s *session) prepare(ctx context.Context, name string) error {
 	return s.explain(s.txn.Prepare(ctx, name))
 }
 
+var errPassesPrepare = fmt.Errorf("%w: wait for the answer to prepare before the transaction's next command", rowlock.ErrInvalid)
+
+// wouldPassPrepare reports whether a command could reach the client ahead of an earlier prepare, and so make that fail.
+// Once the client has the prepare, it refuses such a command itself.
+func (s *session) wouldPassPrepare(asked *pb.Command) (passes bool) {
+	switch asked.Request.(type) {
+	case nil, *pb.Command_Prepare, *pb.Command_Release, *pb.Command_Abandon:
+		return false
+	}
+	if s.preparing.Load() > 0 {
+		s.with(func(_ *holder.Holder, state *holder.Txn, _ clock.Time) {
+			passes = state.Cause() == nil && !state.MayBeAttached()
+		})
+	}
+	return passes
+}
+
 // preparer names the caller to the owners, who see only this node's certificate. It is empty for one that may attach anything.
 func (s *session) preparer() string {
 	if s.who.Role != certs.Client {
 		return ""
 	}
 	return s.who.String()
+}
+
+// answerAttach succeeds without a transaction if that has another revision than the request.
+func (g *Gateway) answerAttach(ctx context.Context, r *pb.AttachRequest, at place) (*pb.AttachResponse, error) {
+	s, err := g.attach(ctx, r, at)
+	if revision, differs := errors.AsType[holder.RevisionError](err); differs {
+		return &pb.AttachResponse{Revision: string(revision)}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	attached := &pb.AttachResponse{Id: s.txn.ID().String()}
+	if s.stream == nil {
+		attached.Txn = s.handle
+	}
+	s.with(func(_ *holder.Holder, state *holder.Txn, _ clock.Time) { attached.Revision = state.Revision() })
+	return attached, nil
 }
 
 // attach pays for every shard, since it cannot know which the transaction has.
@@ -54,7 +88,7 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 		return s.client.Attach(ctx, r.Name, func(txn *rowlock.Txn) {
 			_, state := driver.Unwrap(txn)
 			defer driver.Rewrap(txn, nil)
-			state.Preparer = s.preparer()
+			state.Preparer, state.IfRevision = s.preparer(), r.Revision
 		})
 	})
 }

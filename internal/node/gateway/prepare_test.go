@@ -16,7 +16,6 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/suite"
 )
 
 func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *testing.T) {
@@ -100,14 +99,34 @@ func TestAbandonLeavesPreparedLocks(t *testing.T) {
 	}
 }
 
+// withRevision returns a request that takes what is prepared under a name now.
+func withRevision(t *testing.T, locks pb.LocksClient, name string) *pb.AttachRequest {
+	look := must(locks.Attach(soon(t), &pb.AttachRequest{Name: name, Revision: new("")}))(t)
+	if look.Txn != "" {
+		t.Fatal("an Attach with an empty revision has taken the transaction")
+	}
+	return &pb.AttachRequest{Name: name, LeaseMs: minute, Revision: &look.Revision}
+}
+
 func TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
-	locks, request := sharedLocks(t), &pb.AttachRequest{Name: fmt.Sprint("xid ", newTable()), LeaseMs: minute}
-	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: begin(t, locks, minute), Name: request.Name}))(t)
+	locks, other, name := sharedLocks(t), locksAt(t, shared.Nodes()[1].HTTP), fmt.Sprint("xid ", newTable())
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: begin(t, locks, minute), Name: name}))(t)
+	request := withRevision(t, locks, name)
+	copiesArrive := func() {
+		for _, node := range []pb.LocksClient{locks, other} {
+			withRevision(t, node, name)
+			must(node.Attach(soon(t), request))(t)
+		}
+	}
 	repeat := must(locks.Attach(soon(t), request))(t)
-	_, _ = locks.Attach(soon(t), request) // the copy that was held up, whose answer nobody reads
+	copiesArrive()
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: repeat.Txn}))(t)
+
+	namesake := begin(t, locks, minute)
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: namesake, Name: name}))(t)
+	copiesArrive()
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: namesake}))(t)
 }
 
 // Rule 27.6.

@@ -39,11 +39,8 @@ func (g service) Begin(ctx context.Context, r *pb.BeginRequest) (*pb.BeginRespon
 }
 
 func (g service) Attach(ctx context.Context, r *pb.AttachRequest) (*pb.AttachResponse, error) {
-	s, err := g.attach(ctx, r, place{})
-	if err != nil {
-		return nil, status(err)
-	}
-	return &pb.AttachResponse{Txn: s.handle, Id: s.txn.ID().String()}, nil
+	attached, err := g.answerAttach(ctx, r, place{})
+	return attached, status(err)
 }
 
 func (g service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.PrepareResponse, error) {

@@ -38,6 +38,8 @@ type session struct {
 	// the lock taken, until the owner's lease had caught up with a promise that no owner had limited.
 	holds atomic.Bool
 
+	preparing atomic.Int32 // its stream's prepare commands that are out
+
 	mu         sync.Mutex
 	expires    clock.Time
 	reaper     *time.Timer // nil until watch

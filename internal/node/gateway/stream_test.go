@@ -171,6 +171,35 @@ func TestAPrepareNeedNotWaitForTheAnswerToACancelledCommand(t *testing.T) {
 	s.do(releaseOf(1), releaseOf(2))
 }
 
+func TestNoLaterCommandMakesAPrepareFail(t *testing.T) {
+	t.Parallel()
+	s, table := openStream(t, sharedLocks(t)), newTable()
+	for txn := uint64(1); txn <= 20; txn++ {
+		s.do(lockIn(txn, table, 1))
+		prepare := &pb.Command{Txn: txn, Request: &pb.Command_Prepare{Prepare: &pb.PrepareRequest{Name: fmt.Sprint("xid ", table, txn)}}}
+		later := s.send(prepare, []*pb.Command{validateOf(txn), lockIn(txn, table, 2)}[txn%2])
+		s.want(prepare.Id, 0)
+		s.await(later)
+		s.do(lockIn(txn, table, 2))
+		s.do(releaseOf(txn))
+	}
+}
+
+func TestATransactionBeginsWithItsOptionsThoughItsFirstCallHasNoRoom(t *testing.T) {
+	t.Parallel()
+	_, locks := serve(t, gateway.Config{})
+	s, table := openStream(t, locks), newTable()
+	large := lockIn(1, table)
+	large.Ints, large.Begin.Label = make([]int64, 130_000), "rent"
+	s.want(s.send(large), connect.CodeResourceExhausted)
+	s.do(lockIn(1, table, 1))
+	try := lockIn(2, table, 1)
+	try.GetLock().NoWait = true
+	if blocked := s.want(s.send(try), connect.CodeFailedPrecondition).Failure.Blocked; blocked.Label != "rent" {
+		t.Errorf("the holder's label is %q", blocked.Label)
+	}
+}
+
 func TestAStreamsCommandsTakeEffectInOrder(t *testing.T) {
 	t.Parallel()
 	s, c, table, other := openStream(t, sharedLocks(t)), native(t, shared), newTable(), newTable()

@@ -298,3 +298,25 @@ func TestATransactionThatAttachHasNotFoundStaysGone(t *testing.T) {
 		}
 	}
 }
+
+// The first client's requests are held up from some moment of its Attach, which it then gives up.
+func TestAnAttachThatWasGivenUpLeavesTheTransactionToItsRepeat(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 6*time.Millisecond; after += time.Millisecond / 2 {
+		d, home := newBedWithStandbys(), wire.Home("x", 64)
+		d.prepared(d.Clients[0], "x", home)
+		first, repeat := d.begin(d.Clients[1]), d.begin(d.Clients[2])
+		d.take(d.begin(first.client), home, 2) // so that it is connected
+		call, _ := first.launch(func(c *holder.Call) error { return c.SetAttach("x") })
+		d.run(after)
+		d.Deafen(first.client.Host, ^first.client.Host, 300*time.Millisecond)
+		d.run(100 * time.Millisecond)
+		first.client.Holder.Withdraw(call, first.client.Clock())
+		first.client.Holder.Leave(&first.Txn, holder.ErrWithdrawn, first.client.Clock())
+		first.release()
+		err := d.outcomeOf(repeat.attach, "x")
+		if d.run(time.Second); err != nil || repeat.Cause() != nil {
+			t.Errorf("held up after %v: the repeat got %v, and has ended with %v", after, err, repeat.Cause())
+		}
+	}
+}

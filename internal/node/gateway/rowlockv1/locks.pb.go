@@ -665,7 +665,9 @@ type Answer struct {
 	Renewed   []uint64 `protobuf:"varint,8,rep,packed,name=renewed,proto3" json:"renewed,omitempty"`
 	RenewedMs []uint32 `protobuf:"varint,9,rep,packed,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
 	// Of a verdict: the transaction that is over, for the reason in failure. It must not commit. Release it.
-	Ended         uint64 `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended uint64 `protobuf:"varint,10,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Of attach: AttachResponse.revision. If txn_id is empty, nothing was taken, and there is nothing to release.
+	Revision      string `protobuf:"bytes,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +770,13 @@ func (x *Answer) GetEnded() uint64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *Answer) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
 }
 
 // A Failure is what a single request's status would be.
@@ -3256,7 +3265,11 @@ type AttachRequest struct {
 	LeaseMs       uint32 `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	LockTimeoutMs uint32 `protobuf:"varint,3,opt,name=lock_timeout_ms,json=lockTimeoutMs,proto3" json:"lock_timeout_ms,omitempty"`
 	// If set, a cluster's name or whole id. A node of any other says INVALID_ARGUMENT, since its NOT_FOUND would mislead a recovery.
-	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// If set, the transaction is taken only if it has this revision. Otherwise the answer has only the revision that it does have.
+	// Send an empty one, and then each that you are told, until you have the transaction. A request that you have given up then
+	// takes nothing from a later one. Without this field, a node cannot tell such a request from a new recovery, which must win.
+	Revision      *string `protobuf:"bytes,5,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3319,11 +3332,21 @@ func (x *AttachRequest) GetCluster() string {
 	return ""
 }
 
+func (x *AttachRequest) GetRevision() string {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return ""
+}
+
 // As in BeginResponse. It brings no trust: KeepAlive or Validate does.
 type AttachResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Txn           string                 `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are empty if the request had another revision.
+	Txn string `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
+	Id  string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The transaction's revision now. Each Attach that takes it changes that. Before the first, it is BeginResponse.id.
+	Revision      string `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3372,6 +3395,13 @@ func (x *AttachResponse) GetId() string {
 	return ""
 }
 
+func (x *AttachResponse) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
 var File_rowlock_v1_locks_proto protoreflect.FileDescriptor
 
 const file_rowlock_v1_locks_proto_rawDesc = "" +
@@ -3416,7 +3446,7 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\aAnswers\x12,\n" +
 	"\aanswers\x18\x01 \x03(\v2\x12.rowlock.v1.AnswerR\aanswers\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x17\n" +
-	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xb6\x02\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xd2\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.rowlock.v1.FailureR\afailure\x12\x19\n" +
@@ -3429,7 +3459,8 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\n" +
 	"renewed_ms\x18\t \x03(\rR\trenewedMs\x12\x14\n" +
 	"\x05ended\x18\n" +
-	" \x01(\x04R\x05ended\"\xc1\x01\n" +
+	" \x01(\x04R\x05ended\x12\x1a\n" +
+	"\brevision\x18\v \x01(\tR\brevision\"\xc1\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
@@ -3597,15 +3628,18 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0ePrepareRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x11\n" +
-	"\x0fPrepareResponse\"\x80\x01\n" +
+	"\x0fPrepareResponse\"\xae\x01\n" +
 	"\rAttachRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12&\n" +
 	"\x0flock_timeout_ms\x18\x03 \x01(\rR\rlockTimeoutMs\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"2\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
+	"\brevision\x18\x05 \x01(\tH\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"N\n" +
 	"\x0eAttachResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id*h\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\tR\brevision*h\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKEY_SHARE\x10\x03\x12\n" +
@@ -3818,6 +3852,7 @@ func file_rowlock_v1_locks_proto_init() {
 	}
 	file_rowlock_v1_locks_proto_msgTypes[7].OneofWrappers = []any{}
 	file_rowlock_v1_locks_proto_msgTypes[20].OneofWrappers = []any{}
+	file_rowlock_v1_locks_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
