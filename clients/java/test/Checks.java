@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -25,6 +26,7 @@ import rowlock.Txn;
 record Checks(String address, Client client, long table) {
   private static final Options PATIENT = Options.DEFAULT.lease(Duration.ofMinutes(1));
   private static final Socket DEAD = new Socket();
+  private static volatile boolean proxyRefuses;
 
   public static void main(String[] args) throws Exception {
     try (Client client = new Client(List.of(args[1]))) {
@@ -109,6 +111,39 @@ record Checks(String address, Client client, long table) {
         txn.lock(table, Mode.EXCLUSIVE, 1);
         txn.validate();
       }
+    }
+  }
+
+  void aTransactionOutlivesAnOutageThatEndsWellWithinItsLease() throws Exception {
+    List<Socket> sockets = new CopyOnWriteArrayList<>();
+    try (Client proxied = new Client(List.of(proxy(sockets))); Txn txn = proxied.begin(Options.DEFAULT.lease(Duration.ofMillis(4500)))) {
+      txn.lock(table, Mode.EXCLUSIVE, 1);
+      proxyRefuses = true;
+      for (Socket socket : sockets) socket.close();
+      Thread.sleep(3400);
+      proxyRefuses = false;
+      Thread.sleep(1500);
+      txn.validate();
+    }
+  }
+
+  void rareTransactionsLeaveANodeThatIsCutOffAndRefusesThemAtOnce() throws Exception {
+    try (Client both = new Client(List.of(System.getenv("CUT_OFF_NODE"), address))) {
+      Txn refused = both.begin(PATIENT);
+      assert kindOf(() -> refused.lock(table, Mode.EXCLUSIVE, 1)) == Kind.UNAVAILABLE;
+      assert kindOf(Executors.callable(refused::close)) == Kind.UNAVAILABLE;
+      Thread.sleep(4000);
+      try (Txn txn = both.begin(PATIENT)) {
+        txn.lock(table, Mode.EXCLUSIVE, 1);
+      }
+    }
+  }
+
+  void aTransactionLivesOnThoughItsNodeHadNoRoomToBeginIt() throws Exception {
+    try (Client crowded = new Client(List.of(System.getenv("CROWDED_NODE"))); Txn left = crowded.begin(PATIENT); Txn txn = crowded.begin(PATIENT)) {
+      assert kindOf(() -> left.lock(table, Mode.EXCLUSIVE, 1)) == Kind.LIMIT;
+      assert kindOf(() -> txn.lock(table, Mode.EXCLUSIVE, 1)) == Kind.LIMIT;
+      txn.lock(table, Mode.EXCLUSIVE, 1);
     }
   }
 
@@ -208,6 +243,7 @@ record Checks(String address, Client client, long table) {
       while (true) {
         Socket outer = listener.accept(), inner = new Socket(node[0], Integer.parseInt(node[1]));
         sockets.addAll(List.of(outer, inner));
+        if (proxyRefuses) outer.close();
         inBackground(() -> outer.getInputStream().transferTo(inner.getOutputStream()));
         inBackground(() -> inner.getInputStream().transferTo(outer.getOutputStream()));
       }

@@ -13,8 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"rowlock/internal/net/certs"
 	"rowlock/internal/net/certs/certstest"
+	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
 )
@@ -58,6 +61,8 @@ func TestJavaLibrary(t *testing.T) {
 				return opened
 			})
 			cmd := command(t, "Checks", string(check[1]), addr, fmt.Sprint(newTable()))
+			cutOff := mockNode(t, true, func(*pb.Command) connect.Code { return connect.CodeUnavailable })
+			cmd.Env = append(os.Environ(), "CUT_OFF_NODE="+cutOff, "CROWDED_NODE="+mockNode(t, false, refuseTwoTransactions))
 			lines := bufio.NewScanner(must(cmd.StdoutPipe())(t))
 			for must(0, cmd.Start())(t); lines.Scan(); {
 				cutAt.Store(new(time.Now().Add(map[string]time.Duration{"cut": 0, "away": time.Hour}[lines.Text()])))
@@ -80,6 +85,16 @@ func TestJavaLibrary(t *testing.T) {
 			awaitLine(t, command(t, "LockOnce", addr, certstest.Issue(t, ours, certs.Client, time.Hour)), why)
 		}
 	})
+}
+
+// refuseTwoTransactions answers as a node does that has had no room for the first two.
+func refuseTwoTransactions(c *pb.Command) connect.Code {
+	if c.Txn != 1 && c.Txn != 2 {
+		return 0
+	} else if c.Begin != nil {
+		return connect.CodeResourceExhausted
+	}
+	return connect.CodeAborted
 }
 
 // awaitLine runs cmd until it prints some text, and returns the rest of that line.

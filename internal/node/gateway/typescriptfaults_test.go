@@ -141,16 +141,24 @@ func TestTypeScriptRepeatsAnAttachAtANodeThatWasOnceAway(t *testing.T) {
 
 // refuseEveryCommand returns the address of a node that greets, and answers each command with UNAVAILABLE and the host that it was called by.
 func refuseEveryCommand(t *testing.T) string {
+	return mockNode(t, false, func(*pb.Command) connect.Code { return connect.CodeUnavailable })
+}
+
+// mockNode is refuseEveryCommand with a code for each command. For 0 it gives a grant.
+func mockNode(t *testing.T, cutOff bool, codeOf func(*pb.Command) connect.Code) string {
 	node := httptest.NewUnstartedServer(connect.NewBidiStreamHandler(pb.LocksStreamProcedure, func(_ context.Context, rpc *connect.BidiStream[pb.Commands, pb.Answers]) error {
 		for reply := (&pb.Answers{Stream: "s"}); rpc.Send(reply) == nil; {
 			batch, err := rpc.Receive()
 			if err != nil {
 				return err
 			}
-			reply = new(pb.Answers)
+			reply = &pb.Answers{CutOff: cutOff}
 			for _, c := range batch.Commands {
-				failure := &pb.Failure{Code: uint32(connect.CodeUnavailable), Message: rpc.RequestHeader().Get("Host")}
-				reply.Answers = append(reply.Answers, &pb.Answer{Id: c.Id, Failure: failure})
+				answer := &pb.Answer{Id: c.Id, Grants: []*pb.Grant{{}}}
+				if code := codeOf(c); code != 0 {
+					answer.Grants, answer.Failure = nil, &pb.Failure{Code: uint32(code), Message: rpc.RequestHeader().Get("Host")}
+				}
+				reply.Answers = append(reply.Answers, answer)
 			}
 		}
 		return nil

@@ -33,6 +33,7 @@ final class Stream {
   private static final long TICK_MS = 100;
   private static final long REDIAL_EVERY_MS = 200;
   private static final long AWAY_AFTER_MS = 1500;
+  private static final long LAST_CHANCE_MS = 1000; // for so long before a lease ends, a node that is away is dialled as often as at first
   private static final long GIVE_UP_AFTER_MS = 4000; // on calls, and on a dial
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int USUAL_BATCH_BYTES = 1 << 14;
@@ -54,7 +55,9 @@ final class Stream {
   private Link link;
   private String name = "";
   private long lastId, lastTxn, received, renewals;
-  private long nowMs, heardAtMs, inTouchAtMs; // the last is when the node was not cut off from its cluster
+  private long nowMs, heardAtMs; // this clock stands still while the stream is idle
+  private boolean cutOff; // the node last said that it is, from its cluster
+  private long cutOffMs;
   private long longestLeaseMs; // since it was last idle
   private boolean retired;
   private RowlockException ended;
@@ -74,8 +77,8 @@ final class Stream {
   }
 
   /** Returns the number for a new transaction, whose first command must follow under the same lock. */
-  synchronized long join(Txn txn, long leaseMs) {
-    longestLeaseMs = Math.max(longestLeaseMs, leaseMs);
+  synchronized long join(Txn txn) {
+    longestLeaseMs = Math.max(longestLeaseMs, txn.leaseMs());
     members.put(++lastTxn, txn);
     return lastTxn;
   }
@@ -134,7 +137,8 @@ final class Stream {
     if (from != link) return;
     closeDials(nowMs);
     heardAtMs = nowMs;
-    if (!answers.getCutOff()) inTouchAtMs = nowMs;
+    cutOff = answers.getCutOff();
+    if (!cutOff) cutOffMs = 0;
     received += answers.getAnswersCount();
     answers.getAnswersList().forEach(this::take);
   }
@@ -204,11 +208,12 @@ final class Stream {
   }
 
   private boolean stranded() {
-    return hasAlternative && heardAtMs - inTouchAtMs >= AWAY_AFTER_MS;
+    return hasAlternative && cutOffMs >= AWAY_AFTER_MS;
   }
 
   private synchronized void tick() {
     if (ended != null) return;
+    if (cutOff) cutOffMs += TICK_MS; // also while idle, since such a node may refuse every call at once
     if (idle()) {
       longestLeaseMs = 0;
       if (retired) end(new RowlockException(Kind.UNAVAILABLE, "node " + address + " was away"));
@@ -219,11 +224,15 @@ final class Stream {
     if (!name.isEmpty()) {
       renew();
       closeDials(nowMs - GIVE_UP_AFTER_MS);
-      long everyMs = silentMs < AWAY_AFTER_MS ? REDIAL_EVERY_MS : AWAY_AFTER_MS;
+      long everyMs = silentMs < AWAY_AFTER_MS || aLeaseEndsBy(silentMs + LAST_CHANCE_MS) ? REDIAL_EVERY_MS : AWAY_AFTER_MS;
       if (silentMs % everyMs == 0 && (silentMs > 0 || link == null)) dial();
       if (silentMs > 0 || stranded()) List.copyOf(members.values()).forEach(txn -> txn.bear(silentMs, stranded()));
     }
     if (silentMs >= GIVE_UP_AFTER_MS) giveUp(silentMs);
+  }
+
+  private boolean aLeaseEndsBy(long silentMs) {
+    return members.values().stream().anyMatch(txn -> txn.leaseMs() <= silentMs);
   }
 
   private void renew() {

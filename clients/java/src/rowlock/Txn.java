@@ -34,6 +34,7 @@ public final class Txn implements AutoCloseable {
   private final long retryOf;
   private final Set<CompletableFuture<Answer>> calls = ConcurrentHashMap.newKeySet();
   private long number; // in its stream
+  private CompletableFuture<Answer> sole; // the answer to its command, while it has sent only one under that number
   private long trustedUntil = Clock.nanos();
   private long waitedMs;
   private boolean granted;
@@ -119,7 +120,11 @@ public final class Txn implements AutoCloseable {
     }
   }
 
-  // The stream calls the next three.
+  // The stream calls the next four.
+
+  long leaseMs() {
+    return options.getLeaseMs();
+  }
 
   void trust(long sent, int ms) {
     long until = sent + TimeUnit.MILLISECONDS.toNanos(ms);
@@ -133,7 +138,7 @@ public final class Txn implements AutoCloseable {
 
   /** Locks are worth waiting a lease for. Without any, it is better to begin again at a node that can serve. */
   void bear(long silentMs, boolean stranded) {
-    if (silentMs >= options.getLeaseMs() || stranded && !granted) abort("its node is silent, or cut off from the cluster");
+    if (silentMs >= leaseMs() || stranded && !granted) abort("its node is silent, or cut off from the cluster");
   }
 
   private static LockRequest.Builder request(long table, Mode mode) {
@@ -170,7 +175,7 @@ public final class Txn implements AutoCloseable {
       synchronized (chosen) {
         if (chosen != retryAt) command.clearRetryOf();
         stream = chosen;
-        number = chosen.join(this, options.getLeaseMs());
+        number = chosen.join(this);
         return post(command);
       }
     });
@@ -178,9 +183,20 @@ public final class Txn implements AutoCloseable {
 
   private Stream.Pending send(Command.Builder command) {
     synchronized (stream) {
-      check(command);
+      boolean beginsAgain = mayNotHaveBegun();
+      check(beginsAgain ? command.setBegin(options) : command);
+      if (beginsAgain) {
+        askToRelease(false);
+        stream.leave(number);
+        number = stream.join(this);
+      }
       return post(command);
     }
+  }
+
+  /** The node may have had no room for the transaction itself. In any case it holds nothing. */
+  private boolean mayNotHaveBegun() {
+    return sole != null && sole.handle((answer, failure) -> failure instanceof RowlockException e && e.kind() == Kind.LIMIT).getNow(false);
   }
 
   private void check(Command.Builder command) {
@@ -192,6 +208,7 @@ public final class Txn implements AutoCloseable {
   private Stream.Pending post(Command.Builder command) {
     Stream.Pending pending = stream.send(command.setTxn(number));
     calls.add(pending.answer());
+    sole = command.hasBegin() ? pending.answer() : null;
     return pending;
   }
 
@@ -219,6 +236,7 @@ public final class Txn implements AutoCloseable {
 
   private CompletableFuture<RowlockException> askToRelease(boolean trusted) {
     var pending = stream.send(Command.newBuilder().setTxn(number).setRelease(ReleaseRequest.newBuilder().setTrusted(trusted)));
+    if (mayNotHaveBegun()) return CompletableFuture.completedFuture(null);
     return pending.answer().handle((answer, failure) -> (RowlockException) failure);
   }
 }
