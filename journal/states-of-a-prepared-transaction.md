@@ -27,7 +27,7 @@
 The request has only a name. So the copy, with its bytes and its certificate, is just what a second recovery of the same application would send, and a node must treat the two alike.
 If it gave both the same handle, two processes would trust one transaction's locks. If it refused the later one while the earlier was renewed, a recovery could not take over from a process that is stuck but alive, which rule 27.7 promises.
 So the later one wins, and "any request may be repeated" does not make a repeated `Attach` harmless. Nothing is lost: the locks stay, and the caller attaches again.
-A new field that names the attempt would tell the two apart at one node, for callers that set it. It was not added. A stream has no late copies.
+That still holds for a request that has only a name. [One that also names a revision](attaching-by-revision.md) is harmless.
 
 ## Wrong guesses
 

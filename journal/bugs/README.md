@@ -13,7 +13,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
-|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
@@ -90,6 +89,14 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
+|  | [A label that was not UTF-8 hung another caller's Java client](a-label-hung-another-callers-java-client.md) |
+|  | [TypeScript dropped the release of a prepared transaction](typescript-dropped-the-release-of-prepared-locks.md) |
+|  | [TypeScript and Java dialled again only once the lease had ended](the-libraries-dialled-again-only-after-the-lease.md) |
+|  | [A later command of the stream made a `prepare` fail](a-later-command-made-a-prepare-fail.md) |
+|  | [A first call that had no room ended its transaction](a-first-call-without-room-ended-its-transaction.md) |
+|  | [Java stayed at a node that was cut off and refused every call](java-stayed-at-a-node-that-was-cut-off.md) |
+|  | [An amount wrapped a balance in the ledger example](an-amount-wrapped-a-balance-in-the-example.md) |
 |  | [A client's refusals outlasted their cause](a-clients-refusals-outlasted-their-cause.md) |
 |  | [A flood through a relay cost other callers their locks](a-flood-through-a-relay-cost-others-their-locks.md) |
 |  | [A `Release` of prepared locks reported a loss after a long pause](a-release-of-prepared-locks-reported-a-loss-after-a-pause.md) |

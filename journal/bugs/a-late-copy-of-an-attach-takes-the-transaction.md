@@ -1,13 +1,16 @@
 # A late copy of an `Attach` takes the transaction from its own repeat
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed, but for requests without `revision`.
 
 **Found by** a model-run check from outside.
 
 **How it showed.** A single `Attach` request stalled for 1.5 s. Its caller gave it up, repeated it, and renewed the handle that it got. Its `Release` then failed with `ABORTED`, and the locks stayed until it attached again.
+A later check showed the same on the stream, for 40 of 40 names. TypeScript gave up an `attach` at a node that was cut off, repeated it at another, and the cut healed. The simulated world showed it between two Go clients.
 
-**Cause.** The request has only a name, so a node cannot tell a copy from a second recovery, which must win by rule 27.7.
+**Cause.** The request had only a name, so the home could not tell a late one from a second recovery, which must win by rule 27.7.
 
-**What was tried.** No fix was built. [Those that need no new field](../states-of-a-prepared-transaction.md#what-cannot-be-fixed) were reasoned about, and each breaks a rule. A field that names the attempt is left to try. It would help callers that set it and repeat at the same node.
+**Fix.** [An `Attach` reads the transaction's revision, and takes only that](../attaching-by-revision.md). The Go client and the TypeScript library do so by themselves. Other callers of the public API must send the new field `revision`. For a request without it [no fix is possible](../states-of-a-prepared-transaction.md#what-cannot-be-fixed).
 
-**Test.** `TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat` in `internal/node/gateway`, which is expected to fail.
+**Cost.** One more round trip to the home. Through the public API it is one more to the node, and two more to the home.
+
+**Test.** `TestAnAttachThatWasGivenUpLeavesTheTransactionToItsRepeat` in `lab/sim/world`, and `TestATypeScriptAttachThatWasGivenUpLeavesTheTransactionToItsRepeat` and `TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat` in `internal/node/gateway`. The last now sends the field.
