@@ -112,11 +112,12 @@ func init() {
 		Short: "Make another node a coordinator in the place of one",
 		Long: `Make the node at the address TO, which must have joined the cluster, a coordinator in the place of FROM, a name or an address.
 FROM may be running or dead, but a quorum must be alive. Nobody is aborted. If FROM runs, it stays an ordinary node.
-From now on the cluster prefers TO to other nodes, and all others to FROM. So FROM stays a coordinator only where there is no other fifth.
+From now on the cluster prefers TO to other nodes, and all others to FROM. So FROM stays a coordinator only while it runs, and there is no other fifth.
+To shrink five nodes to four, stop FROM, and name another coordinator as TO. The cluster then has three.
 
 A cluster's only coordinator cannot be moved. A new machine at a coordinator's old address needs no command.
 
-If FROM is dead and one of only three keepers, a full start still waits for it. Start it, or name it with --stopped, which does what "rowlock give-up" does.`,
+If FROM is dead, a full start still waits for it. Start it, or name it with --stopped, which does what "rowlock give-up" does.`,
 		Args: cobra.ExactArgs(2),
 	}
 	cmd.Flags().StringSliceVar(&stopped, "stopped", nil, "keepers, by name or address, that will never start from their folders again")

@@ -150,16 +150,24 @@ var errStalled = errors.New("a write has stalled, or the node is stopping")
 
 // write gives up on a stalled disk once the node is stopping, and from then on takes it for a full one. All that learns from other nodes
 // waits for a write, and so would the hand-over. One that was given up may still take effect, as after a crash, so none may follow it.
+// It also gives up one that holds up a plan. The disk then counts as full until that has returned.
 func (n *node) write(d savedDisk) error {
-	if n.diskClosed {
+	if n.diskClosed || n.writing.Load() {
 		return errStalled
 	}
 	done := make(chan error, 1)
-	go func() { done <- folder.WriteChecked(filepath.Join(n.cfg.Dir, diskFile), d) }()
+	n.writing.Store(true)
+	go func() {
+		err := folder.WriteChecked(filepath.Join(n.cfg.Dir, diskFile), d)
+		n.writing.Store(false)
+		done <- err
+	}()
 	for !n.diskClosed {
 		select {
 		case err := <-done:
 			return err
+		case <-n.supervisor.PromiseOverdue():
+			return errStalled
 		case <-time.After(stalledAfter):
 			n.diskClosed = n.stopping.Load()
 		}

@@ -100,6 +100,18 @@ func TestAnOnlyCoordinatorThatReturnsEmptyStartsBesideKeepersThatHaveKeptRunning
 	wantKept()
 }
 
+func TestAFullStartGoesOnBesideAKeeperWhoseWritesHang(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
+	wantKept := c.makeHistory(3)
+	c.kill(everyNode(5)...)
+	c.must(os.RemoveAll(filepath.Join(c.Nodes()[4].Dir, "node.json.new")))
+	c.stallDisk(c.Nodes()[4].Dir)
+	c.start(everyNode(5)...)
+	wantKept()
+}
+
 // As on Kubernetes, where the owners come back with empty folders.
 func TestAFullStartDoesNotWaitForScratchNodes(t *testing.T) {
 	t.Parallel()

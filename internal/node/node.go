@@ -63,6 +63,7 @@ type node struct {
 	restart    context.CancelCauseFunc
 	backupUsed bool          // its cluster was founded from the backup in its folder; only save touches this
 	diskClosed bool          // a write has been given up, or the node has ended; likewise
+	writing    atomic.Bool   // a write has yet to return, though it may have been given up
 	promised   notify.Signal // for saveCheckpoints
 
 	savedEarlier []record.Checkpoint // savedDisk.Earlier; only for save, and within Supervisor.WithDisk

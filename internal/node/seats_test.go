@@ -116,6 +116,19 @@ func TestFiveSeatsShrinkToThreeAsNodesStopOneByOne(t *testing.T) {
 	wantKept()
 }
 
+func TestFiveNodesShrinkToFourOnceTheFifthSeatIsMovedAway(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 5, Heal: true, Shards: 3})
+	wantKept := c.makeHistory(3)
+	c.term(4)
+	c.command("move-coordinator", "--addr", c.addr(0), "n4", c.addr(3), "--stopped", "n4")
+	c.status()
+	c.kill(0, 1, 2, 3)
+	c.start(0, 1, 2, 3)
+	wantKept()
+}
+
 func TestSeatsSpreadOutAgainWhenASilentZoneIsBack(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()

@@ -7,11 +7,33 @@ import (
 	"fmt"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/cluster/membership"
 )
 
+// promiseWithin leaves a party the time to answer within the round.
+const promiseWithin = membership.RoundWithin * 9 / 10
+
+// PromiseOverdue yields a value when Config.Save should fail and not go on waiting. A keeper's promise holds without its disk,
+// but if it gives no answer, every plan waits for it.
+func (sv *Supervisor) PromiseOverdue() <-chan struct{} { return sv.overdue }
+
+func (sv *Supervisor) timePromise(ctx context.Context) {
+	if clock.Sleep(ctx, promiseWithin) == nil {
+		select {
+		case sv.overdue <- struct{}{}:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Take is this node's side of one step of a plan. If it has accepted and cannot save that, the report's Waiting says why.
 func (sv *Supervisor) Take(r membership.Request) (membership.Report, error) {
+	if r.Step == membership.Promise {
+		ctx, answered := context.WithCancel(context.Background())
+		defer answered()
+		go sv.timePromise(ctx)
+	}
 	var refusal error
 	take := func(s membership.State) membership.State {
 		s.HasLeader = sv.Report().HasLeader

@@ -26,13 +26,15 @@ var nobody = []record.Node{{}}
 func (ch choice) next() record.Coordinators {
 	seats := len(ch.list.Nodes)
 	usable := seats - len(ch.lost) + len(ch.spare)
+	relieved := slices.DeleteFunc(slices.Clone(ch.list.Nodes), func(n record.Node) bool { return !ch.seating.Relieves(n.Addr) })
 	switch {
 	case !ch.seating.Auto:
-		relieved := slices.DeleteFunc(slices.Clone(ch.list.Nodes), func(n record.Node) bool { return !ch.seating.Relieves(n.Addr) })
 		return ch.best(relieved, slices.DeleteFunc(slices.Clone(ch.spare), func(n record.Node) bool { return !ch.seating.Names(n.Addr) }))
 	case len(ch.lost) > 0 && len(ch.spare) > 0:
 		return ch.best(ch.lost, ch.spare)
 	case len(ch.lost) > 0 && usable == record.FewSeats: // four of five bear a loss as well as three of three
+		return ch.best(ch.lost, nobody)
+	case len(ch.lost) > 0 && usable > record.FewSeats && len(without(ch.lost, relieved)) == 0: // an operator does not expect it back
 		return ch.best(ch.lost, nobody)
 	case len(ch.idle) > 0:
 		return ch.list // any other move would weaken a quorum that is weak already

@@ -22,6 +22,7 @@ type Report struct {
 	Unfinished   bool      `json:"unfinished"`       // the node ran out of time
 	Staged       []int     `json:"staged,omitempty"` // shards that it has left out, since they were still moving in
 	Shown        []int     `json:"shown,omitempty"`  // and those that it has looked into
+	Serves       []int     `json:"serves,omitempty"` // those that it served when it had finished
 	TotalWaiting int       `json:"total_waiting"`
 
 	// These come with Blockers. Outside has the longest of TotalOutside waits.

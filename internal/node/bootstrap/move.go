@@ -85,6 +85,9 @@ func checkMove(c record.Checkpoint, members []record.Member, word string, to rec
 	if i >= 0 {
 		from = known[i]
 	}
+	isMember := func(addr string) bool {
+		return slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == addr })
+	}
 	switch {
 	case err != nil:
 		return from, err
@@ -92,13 +95,13 @@ func checkMove(c record.Checkpoint, members []record.Member, word string, to rec
 		return from, nil // it has been asked for before
 	case !c.Seating.Auto || i < 0 || c.Seating.Relieves(list.Move.From.Addr):
 		_, err = list.Begin(word, to)
+	case list.Has(to.Addr) && len(list.Nodes) > record.FewSeats && !isMember(from.Addr): // its seat may go to nobody
 	case list.Has(to.Addr) && c.Seating.Names(to.Addr):
 		err = fmt.Errorf("%s is a coordinator already", to.Name)
 	case list.Has(from.Addr) && !list.Has(to.Addr):
 		_, err = list.Finish().Begin(from.Addr, to)
 	}
-	hasJoined := slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == to.Addr })
-	if c.Seating = c.Seating.Prefer(from, to); err == nil && hasJoined && !membership.SettledSeats(c, members).Has(to.Addr) {
+	if c.Seating = c.Seating.Prefer(from, to); err == nil && isMember(to.Addr) && !membership.SettledSeats(c, members).Has(to.Addr) {
 		err = fmt.Errorf(`%s would get no seat, as when its zone or machine would then have a majority of them: name another node, `+
 			`or run "rowlock coordinators fixed" first`, to.Name)
 	}

@@ -134,7 +134,9 @@ func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.P
 		for i, r := range reports {
 			isOwn := func(shard int) bool { return matters(shard) && slices.Contains(from[i].Shards, shard) }
 			isAnothers := func(shard int) bool { return matters(shard) && !isOwn(shard) }
-			if slices.ContainsFunc(r.Staged, isOwn) || slices.ContainsFunc(r.Shown, isAnothers) {
+			hasLeft := func(shard int) bool { return matters(shard) && !slices.Contains(r.Serves, shard) }
+			mapIsStale := err != nil && slices.ContainsFunc(from[i].Shards, hasLeft)
+			if mapIsStale || slices.ContainsFunc(r.Staged, isOwn) || slices.ContainsFunc(r.Shown, isAnothers) {
 				coverage.Moved = union(coverage.Moved, []string{from[i].Name})
 			}
 		}

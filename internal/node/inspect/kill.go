@@ -106,9 +106,7 @@ func (in *Inspector) KillHere(_ context.Context, k api.Kill) (here api.KilledHer
 	}
 	srv.Each(func(o *owner.Owner, now clock.Time) {
 		here.Remains = o.Kill(id, reason, now) || here.Remains
-		for _, s := range o.Stats(now).Shards {
-			here.Serves = append(here.Serves, s.Shard)
-		}
+		here.Serves = append(here.Serves, served(o, now)...)
 	})
 	return here, nil
 }

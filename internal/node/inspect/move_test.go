@@ -109,17 +109,14 @@ func TestAListOfLocksIsWholeThoughAShardMovesOrElseSaysSo(t *testing.T) {
 	}
 }
 
-// The node that is asked still takes the old owner for the present one.
-func TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing(t *testing.T) {
+// cutOffFromEtcd returns an Inspector that still takes a node for the only shard's owner, which gives that answer to everything.
+func cutOffFromEtcd(t *testing.T, answer func() any) *Inspector {
 	s, cluster := etcdtest.Store(t, etcdtest.Start(t)), record.Cluster{ID: "c", Group: "g", Shards: 1}
 	if err := placement.Found(t.Context(), s, record.Checkpoint{Cluster: cluster}); err != nil {
 		t.Fatal(err)
 	}
-	var told atomic.Bool
-	srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(api.KilledHere{Remains: !told.Swap(true)})
-	}))
-	defer srv.Close()
+	srv := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(answer()) }))
+	t.Cleanup(srv.Close)
 	self := record.Node{Name: "old", Addr: srv.Listener.Addr().String()}
 	old, err := placement.Join(t.Context(), placement.Config{Store: s, Cluster: cluster, Self: func() record.Member { return record.Member{Node: self} }})
 	if err == nil {
@@ -129,10 +126,24 @@ func TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	old.Store().Distrust(errors.New("it is cut off"))
-	in := New(Config{Self: self, Incarnation: func() *placement.Incarnation { return old }, Log: slog.New(slog.DiscardHandler)})
+	return New(Config{Self: self, Incarnation: func() *placement.Incarnation { return old }, Log: slog.New(slog.DiscardHandler)})
+}
+
+func TestAKillThroughANodeThatIsCutOffFromEtcdClaimsNothing(t *testing.T) {
+	var told atomic.Bool
+	in := cutOffFromEtcd(t, func() any { return api.KilledHere{Remains: !told.Swap(true)} })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if k, err := in.Kill(ctx, api.Kill{Txn: deadlock.TxnID{Client: 1, Seq: 1}.String()}); !errors.Is(err, store.ErrNoQuorum) || !told.Load() {
 		t.Errorf("the kill ended with %+v, %v; the owner that it knew was told: %v", k, err, told.Load())
+	}
+}
+
+func TestANodeThatIsCutOffFromEtcdSaysThatAListLacksAShardWhichHasMoved(t *testing.T) {
+	for _, serves := range [][]int{nil, {0}} {
+		in := cutOffFromEtcd(t, func() any { return api.Report{Serves: serves} })
+		if l, err := in.Locks(t.Context(), api.Query{Table: "7", Limit: 10}); err != nil || (len(l.Moved) > 0) != (serves == nil) {
+			t.Errorf("the owner that it knew serves %v, and the list is %+v, %v", serves, l, err)
+		}
 	}
 }

@@ -50,9 +50,7 @@ func (in *Inspector) PreparedHere(_ context.Context, q api.Query) (api.Prepared,
 	sums := preparedSums{}
 	var serves []int
 	srv.Look(func(o *owner.Owner, now clock.Time) {
-		for _, s := range o.Stats(now).Shards {
-			serves = append(serves, s.Shard)
-		}
+		serves = served(o, now)
 		o.Prepared(now, func(p owner.Prepared) {
 			if (f.Txns == nil || f.Txns[p.ID]) && strings.Contains(p.Label, f.Label) && p.Age >= f.Older && (q.Name == "" || p.Name == q.Name) {
 				sums.add(api.PreparedTxn{

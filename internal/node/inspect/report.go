@@ -50,6 +50,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 		obstacles := obstacleList{}
 		r.TotalWaiting, r.Unfinished = survey(ctx, srv, v, sections, obstacles)
 		r.Obstacles, r.Staged, r.Shown = obstacles.worst(), v.Staged, v.Entered
+		srv.Look(func(o *owner.Owner, now clock.Time) { r.Serves = served(o, now) })
 	}
 	for _, s := range sections {
 		s.write(in, &r)
@@ -63,6 +64,13 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 	times := srv.WaitTimes()
 	r.WaitCounts = times.Counts[:]
 	return r, nil
+}
+
+func served(o *owner.Owner, now clock.Time) (shards []int) {
+	for _, s := range o.Stats(now).Shards {
+		shards = append(shards, s.Shard)
+	}
+	return shards
 }
 
 // survey shows the sections each finding once, and counts the waiting calls.
