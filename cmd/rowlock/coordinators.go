@@ -202,7 +202,9 @@ func reportFounded(ctx context.Context, cmd *cobra.Command, t target, addr strin
 		s, err := t.Quorum(ctx, addr)
 		if err == nil && s.Cluster == f.Cluster && s.Quorum {
 			// The ID does not tell two recoveries apart, and the later can halt the earlier's group before that has served.
-			if f.Coordinators != nil && !slices.Equal(record.Addrs(s.Coordinators.Nodes), record.Addrs(f.Coordinators)) {
+			// The cluster may already have changed its seats by itself, but only a command changes whom it prefers.
+			areOurs := func(nodes []record.Node) bool { return slices.Equal(record.Addrs(nodes), record.Addrs(f.Coordinators)) }
+			if f.Coordinators != nil && !areOurs(s.Coordinators.Nodes) && !areOurs(s.Seating.Named) {
 				return fmt.Errorf("the cluster %s has a quorum, but another command has made its coordinators %s", f.Cluster, names(s.Coordinators.Nodes))
 			}
 			break

@@ -168,12 +168,12 @@ func Needed(c record.Checkpoint, members []record.Member, addr string) bool {
 	return seatsMustChange(c, members, addr) || folderIsNeeded(c, members, addr)
 }
 
-// folderIsNeeded expects a node back that keeps its seat.
+// folderIsNeeded reports whether too few keepers would run without the node, and a shorter list would help. No coordinator leaves the list.
 func folderIsNeeded(c record.Checkpoint, members []record.Member, addr string) bool {
-	return !c.Coordinators.Has(addr) && slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
+	return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
 		staying := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool {
 			return n.Addr == addr || !slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == n.Addr && !m.Leaving })
 		})
-		return record.Among(list, addr) && len(staying) < Quorum(len(list))
+		return record.Among(list, addr) && len(staying) < Quorum(len(list)) && len(without(without(list, staying), c.Coordinators.Nodes)) > 0
 	})
 }

@@ -44,6 +44,7 @@ func TestWhomAStewardChooses(t *testing.T) {
 		"kk-/n":               {3, 3}, // one of three has not heard
 		"kkkkl/":              {5, 5},
 		"kkk-l/":              {3, 3}, // without it a full start would wait
+		"kklk--/":             {4, 4}, // and without this one, the list could never change again
 	} {
 		var st Steward
 		c, members, states := stewardsView(nodes)
