@@ -29,7 +29,7 @@ func (sv *Supervisor) timePromise(ctx context.Context) {
 
 // Take is this node's side of one step of a plan. If it has accepted and cannot save that, the report's Waiting says why.
 func (sv *Supervisor) Take(r membership.Request) (membership.Report, error) {
-	if r.Step == membership.Promise {
+	if r.Step == membership.Promise && r.Plan.Founding == nil { // a new cluster needs every disk
 		ctx, answered := context.WithCancel(context.Background())
 		defer answered()
 		go sv.timePromise(ctx)
