@@ -262,6 +262,19 @@ func TestAMoveFromADeadCoordinatorFinishesAfterAFullStop(t *testing.T) {
 	c.wantMoveToFinish(3)
 }
 
+// A full start waits for every keeper, so it takes an operator's word that n0 has stopped.
+func TestAMoveFromACoordinatorThatStaysDeadFinishesAfterAFullStopAndARecovery(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := moveFromASilentCoordinator(t)
+	c.kill(3, 2, 1, 0)
+	c.start(1, 2, 3)
+	c.waitsFor(1, "n0", 1, 2, 3)
+	c.command("recover", c.addr(1), c.addr(2), c.addr(3), "--stopped", "n0")
+	c.wantMoveToFinish(3)
+	c.hold(c.dialVia(3), 0)
+}
+
 // n0 has been dead for a while. n1 restarts with its own folder, and n2 runs throughout.
 func TestTwoOfThreeCoordinatorsServeAgainAfterOneOfThemRestarts(t *testing.T) {
 	suite.Long(t)

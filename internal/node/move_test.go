@@ -204,6 +204,18 @@ func TestANodeThatWasDrainedFirstStillHandsOverALargeShard(t *testing.T) {
 	c.must(txn.Validate(t.Context()))
 }
 
+// moveOnlyShardTo drains one owner after another, until node i has the shard.
+func (c cluster) moveOnlyShardTo(i int) {
+	var drained []string
+	for at := index(c.owner(i, 0).Node); at != i; at = index(c.owner(i, 0).Node) {
+		c.must(c.admin.Drain(c.Context(), c.addr(at), api.Drain{}))
+		drained = append(drained, c.addr(at))
+	}
+	for _, addr := range drained {
+		c.must(c.admin.Drain(c.Context(), addr, api.Drain{Undo: true}))
+	}
+}
+
 // Four nodes have no room for the shard, and come first in the balancer's order.
 func TestAStoppingNodeFindsTheNodeThatHasRoom(t *testing.T) {
 	suite.Long(t)
@@ -214,9 +226,7 @@ func TestAStoppingNodeFindsTheNodeThatHasRoom(t *testing.T) {
 		}
 		return []string{"--lock-memory", "4MiB"}
 	}})
-	if o := c.owner(0, 0); o.Node != "n0" {
-		t.Skipf("the shard is at %+v", o)
-	}
+	c.moveOnlyShardTo(0)
 	txn := c.holdMany(0, 600_000)
 	c.term(0)
 	c.must(txn.Validate(t.Context()))
@@ -231,9 +241,7 @@ func TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom(t *testing.T) {
 		}
 		return []string{"--lock-memory", "1MiB"}
 	}})
-	if o := c.owner(0, 0); o.Node != "n0" {
-		t.Skipf("the shard is at %+v", o)
-	}
+	c.moveOnlyShardTo(0)
 	txn := c.holdMany(0, 180_000) // too many for the others
 	c.term(0)
 	c.must(txn.Validate(t.Context()))

@@ -230,7 +230,7 @@ func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
 		for n := 0; n < 2*mostExcess && len(tickets) < 2*SurgeRoom; n += refusalsEach {
 			tickets = c.surge(tickets, 1, 1+refusalsEach)
 		}
-		if tickets = append(tickets, c.begin(2*LeastBurstRoom-len(tickets), 1)...); len(tickets) < want || len(tickets) > want+want/8 {
+		if tickets = append(tickets, c.begin(2*LeastBurstRoom-len(tickets), 1)...); len(tickets) != want {
 			t.Errorf("after %d refusals for each admission, %d wait, want %d", refusalsEach, len(tickets), want)
 		}
 	}
@@ -239,10 +239,11 @@ func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
 func TestHiccupsAtABearableLoadDoNotKeepTheRoomSmall(t *testing.T) {
 	const hiccup, between = 6000, 50_000
 	c, pending := afterASurge()
-	for _, want := range []int{SurgeRoom - len(pending), hiccup} {
+	regained := (SurgeRoom-len(pending))/(cutPerCall-1) + 1 // by the admissions of the first hiccup itself
+	for _, want := range []int{SurgeRoom - len(pending) + regained, hiccup} {
 		tickets := c.begin(hiccup, 1)
-		if c.end(tickets, (*Ticket).Served); len(tickets) < want || len(tickets) > want+want/8 {
-			t.Errorf("%d were admitted, want about %d", len(tickets), want)
+		if c.end(tickets, (*Ticket).Served); len(tickets) != want {
+			t.Errorf("%d were admitted, want %d", len(tickets), want)
 		}
 		for range between {
 			c.end(c.begin(1, 1), (*Ticket).Served)

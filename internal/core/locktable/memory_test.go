@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +25,19 @@ func TestWaitersAreChargedForTheirHeap(t *testing.T) {
 		for place, bounds := range map[string]Bounds{"inside": withoutGates, "outside": {Permits: 1}} {
 			r, dice, before := newRig(t, keyspace.DefaultBudget, 1<<30, bounds), newDice(), liveHeap()
 			r.open(Granted, ints(-1)...)
+			var waits []*Wait
 			for r.store.Bytes() < 16<<20 {
-				r.open(Waiting, append(ints(-1), scattered(dice, keys)...)...)
+				waits = slices.AppendSeq(waits, r.open(Waiting, append(ints(-1), scattered(dice, keys)...)...).Waits)
 			}
 			if heap, charged := liveHeap()-before, r.store.Bytes(); charged < heap*85/100 || keys == 0 && charged > 2*heap || keys < fewKeys && charged > 3*heap {
 				t.Errorf("with %s %s, %d bytes are charged for a heap of %d", name, place, charged, heap)
+			}
+			for _, w := range waits {
+				r.setEntries(w, allKeys)
+				w.reindex()
+			}
+			if heap, charged := liveHeap()-before, r.store.Bytes(); charged < heap*85/100 || keys < fewKeys && charged > 2*heap {
+				t.Errorf("with %s %s and all their entries, %d bytes are charged for a heap of %d", name, place, charged, heap)
 			}
 			r.Close()
 			if used := r.memory.Used(); used != 0 {

@@ -76,14 +76,20 @@ type slowCoordinator struct {
 	mu        sync.Mutex
 	calls     int
 	abandoned int
-	elsewhere int // calls to other addresses
+	elsewhere int // calls to other addresses, but for knocks
+	knocks    int
 }
 
 func (c *slowCoordinator) RoundTrip(r *http.Request) (*http.Response, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.URL.Host != "n0:1" {
-		c.elsewhere++
+		var greeting api.Greeting
+		if err := json.NewDecoder(r.Body).Decode(&greeting); err == nil && greeting.Knock {
+			c.knocks++
+		} else {
+			c.elsewhere++
+		}
 		return nil, syscall.ECONNREFUSED
 	}
 	c.calls++
@@ -98,10 +104,10 @@ func (c *slowCoordinator) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
 }
 
-func (c *slowCoordinator) counts() (calls, abandoned, elsewhere int) {
+func (c *slowCoordinator) counts() (calls, abandoned, elsewhere, knocks int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.calls, c.abandoned, c.elsewhere
+	return c.calls, c.abandoned, c.elsewhere, c.knocks
 }
 
 // besideACoordinator returns a node that has seen revision 5 of its group and saved revision 1, and a coordinator that serves revision 5.
@@ -128,9 +134,9 @@ func TestACoordinatorThatIsSlowIsGivenNoMoreWork(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			go g.CallSeeds(t.Context(), noQuorum, func() map[string]uint64 { return nil })
 			time.Sleep(18 * time.Second)
-			if calls, abandoned, elsewhere := c.counts(); calls > 21 || abandoned > 0 || elsewhere > 19 || !g.HearsCoordinator() {
-				t.Errorf("with answers after %v, 20 s saw %d calls, %d given up, and %d to its seed; it is heard: %v",
-					takes, calls, abandoned, elsewhere, g.HearsCoordinator())
+			if calls, abandoned, elsewhere, knocks := c.counts(); calls > 21 || abandoned > 0 || elsewhere > 0 || knocks > 19 || !g.HearsCoordinator() {
+				t.Errorf("with answers after %v, 20 s saw %d calls, %d given up, and %d to its seed beside %d knocks; it is heard: %v",
+					takes, calls, abandoned, elsewhere, knocks, g.HearsCoordinator())
 			}
 		})
 	}

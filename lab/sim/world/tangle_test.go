@@ -182,6 +182,17 @@ func BenchmarkChain(b *testing.B) {
 	b.ReportMetric(float64(d.messages), "msgs-unwinding")
 }
 
+func TestALongChainUnwindsWithNoVictim(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, 200*time.Microsecond)
+	last, left := d.chain(1001)
+	d.run(3 * time.Second)
+	last.release()
+	if d.run(3 * time.Second); *left > 0 {
+		t.Errorf("%d calls still wait", *left)
+	}
+}
+
 func TestAStandingChainIsCheap(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, 200*time.Microsecond)
