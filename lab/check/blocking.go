@@ -160,6 +160,8 @@ func (c *Checker) judgeBlocked(k *call, wait period, promise Promise, how string
 	case c.isBlind(wait):
 		c.report.Unjudged++
 	case !k.toldOfConflict() && !c.onlyWaitsHere(k):
+	case keptOut && first == nil && c.heldUpFromOutside(k, wait):
+		c.violate(promise, "a call was kept outside a jam, though its transaction held up another", k.ask, k.answer)
 	case keptOut && first == nil:
 		c.report.KeptOut++
 	case keptOut:

@@ -18,6 +18,8 @@ type crowd struct {
 	slot    slot
 	roll    *roll
 	present int
+	most    int                          // that were present at once
+	began   clock.Time                   // of the oldest transaction that has been
 	grants  int                          // so far
 	changes int                          // arrivals and departures so far
 	holders [keyspace.NumModes][]*member // those present that were granted, and are not being unlocked
@@ -33,8 +35,9 @@ type roll struct {
 type member struct {
 	claim
 	crowd         *crowd // nil once it has left
-	arrived, left int    // in crowd.changes
-	found, grants int    // the crowd's present and grants as it arrived
+	joinedCrowd   *crowd
+	arrived, left int // in crowd.changes
+	found, grants int // the crowd's present and grants as it arrived
 	asked         clock.Time
 	met           []stretch // has everyone who was present while it may have waited
 }
@@ -50,7 +53,7 @@ func (c *Checker) gather(s *slot) *crowd {
 		return c.keys.crowds.all[s.id]
 	}
 	k, nth := c.keys.calls.all[s.id], int(s.nth)
-	g := &crowd{table: k.table, key: k.ask.Keys[nth], roll: &roll{members: make([]*member, 0, 2)}}
+	g := &crowd{table: k.table, key: k.ask.Keys[nth], began: never, roll: &roll{members: make([]*member, 0, 2)}}
 	s.id, s.nth = c.keys.crowds.add(g), crowded
 	g.slot = *s
 	if m := g.join(k, nth, c.now); m.held() {
@@ -65,7 +68,8 @@ func (g *crowd) join(k *call, nth int, now clock.Time) *member {
 	}
 	g.present++
 	g.changes++
-	m := &member{claim: k.claim(nth), crowd: g, arrived: g.changes, left: math.MaxInt, found: g.present - 1, grants: g.grants, asked: k.asked}
+	g.most, g.began = max(g.most, g.present), min(g.began, k.txn.began)
+	m := &member{claim: k.claim(nth), crowd: g, joinedCrowd: g, arrived: g.changes, left: math.MaxInt, found: g.present - 1, grants: g.grants, asked: k.asked}
 	g.roll.members = append(g.roll.members, m)
 	if k.members == nil {
 		k.members = make([]*member, len(k.ask.Keys))

@@ -243,3 +243,9 @@ func (c *Checker) mayBeKeptOut(k *call) (crowded bool) {
 	})
 	return crowded
 }
+
+// heldUpFromOutside reports whether another had long waited for k's transaction when k's wait ended. No jam may keep such a call out (rule 4.4).
+func (c *Checker) heldUpFromOutside(k *call, wait period) bool {
+	since := wait.to.Add(-yieldLimit - c.config.Stalls)
+	return k.ask.At.Latest <= since && k.waited() >= yieldLimit && !c.faultNear(wait, stallLimit) && c.waiterFor(k.txn, since) != nil
+}

@@ -86,6 +86,7 @@ type call struct {
 	undone      bool   // RollbackTo has been called for it
 	overlapped  bool   // another call of its transaction in its table was open, or had an unknown outcome
 	concurrent  bool   // another call of its transaction was open, in any table, that is not of its LockAll
+	besideStuck bool   // such a call returned before it, and may have been stuck
 	first       bool   // of its transaction
 	opening     bool   // it was asked before its transaction had been granted anything
 	overtaken   bool   // it is a first call that others passed over, with no fault near
@@ -218,7 +219,7 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 		if other.holding == h {
 			k.overlapped, other.overlapped = true, true
 		}
-		if !k.joined() || other.together != k.together {
+		if k.isApartFrom(other) {
 			k.concurrent, other.concurrent = true, true
 		}
 	}
@@ -233,6 +234,9 @@ func (c *Checker) ask(t *txn, e *history.Event) {
 	}
 	c.anticipateCoarsening(k)
 }
+
+// isApartFrom is false for two requests of one LockAll.
+func (k *call) isApartFrom(o *call) bool { return !k.joined() || o.together != k.together }
 
 func (c *Checker) answer(t *txn, e *history.Event) {
 	i := slices.IndexFunc(t.open, func(k *call) bool { return k.ask.Call == e.Call })
@@ -254,6 +258,11 @@ func (c *Checker) answer(t *txn, e *history.Event) {
 			k.untold = k
 		}
 		k.untoldUntil = max(k.untoldUntil, e.At.Latest)
+	}
+	if k.mayBeStuck() {
+		for _, other := range t.open {
+			other.besideStuck = other.besideStuck || k.isApartFrom(other)
+		}
 	}
 	c.noteWithdrawal(k)
 	c.judgeWait(k)

@@ -43,7 +43,7 @@ func (c *Checker) judgeYield(k *call) {
 	if waiter := c.txns[k.answer.Terms.HeldUp]; waiter != nil {
 		k.promptYield = wait.to.Sub(max(k.asked, waiter.began)) < longAfter
 	}
-	yields, keys := t.yields, t.keysHeld(k.asked)
+	yields, keys, beside := t.yields, t.keysHeld(k.asked), slices.Clone(t.open)
 	for b := range k.holders {
 		if c.idleSince(b.txn) < c.now {
 			c.report.Verdicts[TimelyYield].Evidence++
@@ -64,7 +64,7 @@ func (c *Checker) judgeYield(k *call) {
 			why = fmt.Sprintf("%d times", yields)
 		case c.isBlind(wait) || wait.to.Sub(wait.from) > linger/2: // or the others may be forgotten
 			c.report.Unjudged++
-		case !c.heldUp(k, wait):
+		case !c.heldUp(k, wait, c.anotherWasStuck(k, beside, wait)):
 			why = "though it did not hold up the one that it names"
 		case !c.wasStuck(k, wait):
 			why = "though it was not behind anything long that it names"
@@ -75,9 +75,23 @@ func (c *Checker) judgeYield(k *call) {
 	})
 }
 
+// mayBeStuck is false if the answer of k shows that it waited for no transaction.
+func (k *call) mayBeStuck() bool { return k.answer == nil || k.dequeued == never || k.waited() > 0 }
+
+// anotherWasStuck reports whether a call that was out together with k can have yielded. Those beside it were still out when k returned.
+func (c *Checker) anotherWasStuck(k *call, beside []*call, wait period) bool {
+	return k.besideStuck || k.concurrent && c.mayLackShard(k.txn, wait) ||
+		slices.ContainsFunc(beside, func(o *call) bool { return k.isApartFrom(o) && o.mayBeStuck() })
+}
+
+// mayLackShard reports whether a shard can have been away for t. That takes a move, a node's fault, or a fault of its client's own.
+func (c *Checker) mayLackShard(t *txn, wait period) bool {
+	return c.config.Moves || c.faultFeltBy(t, wait, outage)
+}
+
 // heldUp reports whether the one that k yielded for may have waited for a lock of k's transaction. Its owner must not
 // have heard it withdrawn before that transaction's calls began (rule 24.1).
-func (c *Checker) heldUp(k *call, wait period) bool {
+func (c *Checker) heldUp(k *call, wait period, anotherWasStuck bool) bool {
 	waiter := c.txns[k.answer.Terms.HeldUp]
 	for i := len(c.retired) - 1; waiter == nil && i >= 0; i-- {
 		if c.retired[i].id == k.answer.Terms.HeldUp {
@@ -85,7 +99,7 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 		}
 	}
 	// A call never yields for its own parts. But another may, and all that are stuck then fail as one.
-	ownParts := k.overlapped || k.concurrent && (k.joined() || k.table.id.IsSharded())
+	ownParts := k.overlapped || anotherWasStuck && (k.joined() || k.table.id.IsSharded())
 	return waiter != nil && slices.ContainsFunc(waiter.waits, func(w *call) bool {
 		for b := range w.blockers {
 			if b.txn == k.txn && (b.call != k || ownParts || b.kind == reach) {
@@ -98,35 +112,41 @@ func (c *Checker) heldUp(k *call, wait period) bool {
 
 // wasStuck reports whether k may have been behind the one that it names, and that one behind something long or long itself.
 func (c *Checker) wasStuck(k *call, wait period) bool {
-	// A shard can be away for a client only through a move, a node's fault, or a fault of that client's own.
-	away := func(t *txn) bool { return c.config.Moves || c.faultFeltBy(t, wait, outage) }
 	named := k.answer.Terms.Obstacle
 	if named == (history.TxnID{}) {
-		return away(k.txn) || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
+		return c.mayLackShard(k.txn, wait) || wait.length() >= longAfter || c.config.Stalls > 0 // the shard may have been silent before k was asked
 	}
 	if k.answer.Terms.ToQueue {
-		return slices.ContainsFunc(k.requests(), func(o *call) bool { return c.wasInLongQueue(o, named) })
+		return slices.ContainsFunc(k.requests(), func(o *call) bool { return c.wasInLongQueue(o, named, wait.to) })
 	}
 	long := func(t *txn) bool {
-		return away(t) || wait.to.Sub(t.began) >= longAfter ||
+		return c.mayLackShard(t, wait) || wait.to.Sub(t.began) >= longAfter ||
 			slices.ContainsFunc(t.holdings, func(h *holding) bool { return h.entries > h.table.Budget })
 	}
 	obstacle := c.seekBehind(k.requests(), func(t *txn) bool { return t.id == named })
 	return obstacle != nil && (long(obstacle) || c.seekBehind(obstacle.waits, long) != nil)
 }
 
-// wasInLongQueue wants two others in the way of k, and the one that it names among them. Those who have yielded to a queue
+// wasInLongQueue wants two others in the way of k, the one that it names among them, at a key that may take long. Those who have yielded to a queue
 // go on making it long, and their calls do not show where they wait. So one other will do after such a yield in the table, beside a retry.
-func (c *Checker) wasInLongQueue(k *call, named history.TxnID) bool {
+func (c *Checker) wasInLongQueue(k *call, named history.TxnID, end clock.Time) bool {
 	others, isAmong := 0, false
 	for b := range k.blockers {
 		if others, isAmong = others+1, isAmong || b.txn.id == named; isAmong && others > 1 {
-			k.table.hadLongQueue = true
-			return true
+			break
 		}
+	}
+	if isAmong && others > 1 && slices.ContainsFunc(k.members, func(m *member) bool { return m != nil && m.joinedCrowd.mayTakeLong(end) }) {
+		k.table.hadLongQueue = true
+		return true
 	}
 	isRetry := func(t *txn) bool { return t.terms.Yielded && t.gone >= k.asked.Add(-jamMemory) }
 	return isAmong && k.table.hadLongQueue && (slices.ContainsFunc(slices.Collect(maps.Values(c.txns)), isRetry) || slices.ContainsFunc(c.retired, isRetry))
+}
+
+// mayTakeLong is the 100 ms of rule 22.4. No turn at the key has taken longer than its oldest claimant has lived, nor has anyone queued for longer.
+func (g *crowd) mayTakeLong(by clock.Time) bool {
+	return time.Duration(g.most)*by.Sub(g.began) >= longAfter
 }
 
 // seekBehind returns such a transaction among those that some calls may have waited for, directly or not.
