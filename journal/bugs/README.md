@@ -94,6 +94,7 @@ These are fixed.
 |  | [Five nodes could not shrink to four](five-nodes-could-not-shrink-to-four.md) |
 |  | [Stopping coordinators one at a time lost the keepers' majority](stopping-coordinators-in-turn-lost-the-keepers-majority.md) |
 |  | [`rowlock recover` blamed another command for a change of seats](recover-blamed-another-command.md) |
+|  | [A call that had stepped aside 16 times held up keys outside a range](a-call-behind-ranges-held-up-keys-outside-them.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A label that was not UTF-8 hung another caller's Java client](a-label-hung-another-callers-java-client.md) |
 |  | [TypeScript dropped the release of a prepared transaction](typescript-dropped-the-release-of-prepared-locks.md) |

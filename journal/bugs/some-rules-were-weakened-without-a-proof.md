@@ -8,6 +8,6 @@ Ids: none (found later). State: open.
 
 **Cause.** Each was changed to fit the third core, and nothing shows that it had to be.
 
-**Attempts.** None yet.
+**Attempts.** Rule 10.3 is [restored](a-call-behind-ranges-held-up-keys-outside-them.md).
 
 **Test.** None yet.

@@ -24,12 +24,12 @@ func (r *run) auditQueues() {
 		if len(v.waits) == 0 || !v.served() {
 			continue
 		}
-		for _, w := range v.withoutReason(func(w wait) claim { return w.need }) {
+		for _, w := range v.withoutReason(func(ahead, _ wait) claim { return ahead.need }) {
 			if r.lasts(Live, [2]any{w.ask, len(w.txn.waited)}, 2*auditEvery) { // a new edge shows a reason between two audits
 				r.fail(Live, "%s waits in shard %d for nobody", w.call, shard)
 			}
 		}
-		for _, w := range v.withoutReason(func(w wait) claim { return r.mayReserve(v, w) }) {
+		for _, w := range v.withoutReason(func(ahead, behind wait) claim { return r.mayReserve(v, ahead, behind.isRange()) }) {
 			if r.lasts(OtherKeys, w.ask, 4*auditEvery) {
 				r.fail(OtherKeys, "%s waits in shard %d for a call that is stuck at other keys", w.call, shard)
 			}
@@ -37,7 +37,7 @@ func (r *run) auditQueues() {
 	}
 }
 
-func (v *view) withoutReason(reserved func(wait) claim) (rest []wait) {
+func (v *view) withoutReason(reserved func(ahead, behind wait) claim) (rest []wait) {
 	var ahead []wait
 	for _, w := range v.waits {
 		switch {
@@ -49,9 +49,9 @@ func (v *view) withoutReason(reserved func(wait) claim) (rest []wait) {
 		}
 	}
 	for i := 0; i < len(ahead) && len(rest) > 0; i++ {
-		a, keys := ahead[i], reserved(ahead[i])
+		a := ahead[i]
 		rest = slices.DeleteFunc(rest, func(w wait) bool {
-			behind := w.table == a.table && w.txn != a.txn && w.need.conflicts(keys)
+			behind := w.table == a.table && w.txn != a.txn && w.need.conflicts(a.need) && w.need.conflicts(reserved(a, w))
 			if behind {
 				ahead = append(ahead, w)
 			}
@@ -62,7 +62,7 @@ func (v *view) withoutReason(reserved func(wait) claim) (rest []wait) {
 }
 
 // mayReserve returns the most of its need at which w may hold others up (rules 4 and 10).
-func (r *run) mayReserve(v *view, w wait) claim {
+func (r *run) mayReserve(v *view, w wait, againstRanges bool) claim {
 	var ranges, contested keySet
 	long := false
 	for i := range v.records {
@@ -71,7 +71,7 @@ func (r *run) mayReserve(v *view, w wait) claim {
 			continue
 		}
 		contested, long = contested|l.all, long || r.isIdle(l.txn, surelyLong)
-		if l.form == held.Coarsened || l.form == held.Explicit && w.retreats <= wire.RetreatsForRanges {
+		if l.form == held.Coarsened || l.form == held.Explicit && (w.retreats <= wire.RetreatsForRanges || !againstRanges) {
 			ranges |= l.all
 		}
 	}

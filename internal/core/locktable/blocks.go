@@ -30,7 +30,7 @@ func (w *Wait) Queuing() Queuing {
 		long := w.turn > 0 && w.queue.long && w.Holder()
 		return Queuing{Deep: w.deep, Long: long, Moving: long, Aside: long, LongQueue: long}
 	}
-	aside := w.scope.extent != everywhere && w.place != outside
+	aside := w.scope.extent != everywhere && w.place != outside && !w.hasHadEnoughRanges()
 	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Early: w.parts == askedEarly, Outside: w.place == outside}
 }
 

@@ -4,7 +4,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/net/wire"
 )
 
 // An obstacle is why a call cannot be granted: one lock or one reservation, and the scope that ranges leave the call.
@@ -115,7 +114,7 @@ func (w *Wait) findHolders(need []held.Claim, ranges, exact *obstacle) {
 		s.store.Conflicts(w.Holding, need[i:i+1], func(_ *held.Claim, l held.Lock) bool {
 			why, turning := s.judge(w, &need[i], &l)
 			into := exact
-			if l.Form != held.Keys && w.heeds(l.Form == held.Coarsened) {
+			if l.Form != held.Keys {
 				into = ranges
 			}
 			if turning != 0 && (into.turning == 0 || turning < into.turning) {
@@ -176,14 +175,13 @@ func (w *Wait) findRangesAhead(need []held.Claim, o *obstacle) {
 				return next
 			}
 			r, coarse := e.claim, e.claim.Form == held.Coarsened || e.wait.scope.coarse
-			heeded := w.heeds(coarse)
-			if heeded && o.meetRangeAhead(e, coarse) || !o.found() {
+			if o.meetRangeAhead(e, coarse) || !o.found() {
 				o.setEntry(&need[i], e, at)
 			}
-			if seen++; seen >= mostSeen && heeded {
+			if seen++; seen >= mostSeen {
 				o.scope.giveUpAt(o.at.Lo)
 			}
-			if heeded && r.Mode.Writes() || seen >= mostSeen {
+			if r.Mode.Writes() || seen >= mostSeen {
 				return stop
 			}
 			return next
@@ -209,14 +207,14 @@ func (w *Wait) findKeysAhead(need []held.Claim, o *obstacle) {
 	for _, q := range w.binding(need) {
 		for i := 0; i < len(need) && x.has(q.roles); i++ {
 			x.meet(&need[i], &q, func(e *entry, at keyspace.Range) step {
-				if q.roles == confinable && !e.wait.barsRanges() {
+				if q.roles == confinable && !e.wait.bars(need[i].Form) {
 					return next
 				}
 				if w.holdsUp(e.wait) {
 					return w.passQueue(&q, e, &need[i])
 				}
 				theirs := &e.wait.scope
-				confines := theirs.extent == inRange && w.heeds(theirs.coarse)
+				confines := theirs.extent == inRange
 				if !o.found() || confines && o.scope.extent == everywhere {
 					o.setEntry(&need[i], e, at)
 				}
@@ -250,9 +248,6 @@ func (w *Wait) passQueue(q *search, e *entry, in *held.Claim) step {
 	}
 	return next
 }
-
-// heeds reports whether a range confines w. One that was asked for does so only so many times, or ranges could starve it.
-func (w *Wait) heeds(coarsened bool) bool { return coarsened || w.retreats <= wire.RetreatsForRanges }
 
 // holdsUp reports whether v waits for the transaction of w anyway, so that queueing behind v would close a cycle.
 // It looks only a few calls ahead; the search for deadlocks finds the longer cycles.

@@ -148,7 +148,7 @@ func (s *Shard) countPassesByRange(w *Wait, c *held.Claim) {
 	x, grant := &w.holding.table.index, s.nextSerial()
 	x.meet(c, &search{roles: confinable, except: w.Branch, before: w}, func(e *entry, _ keyspace.Range) step {
 		v := e.wait
-		if v.standsAsideForShortRange() && !v.barsRanges() && e.class&reservedKeys == 0 && v.passedBy != grant {
+		if v.standsAsideForShortRange() && !v.bars(held.Explicit) && e.class&reservedKeys == 0 && v.passedBy != grant {
 			v.passedBy, v.passedAside = grant, v.passedAside+1
 		}
 		return next
@@ -159,17 +159,23 @@ func (w *Wait) standsAsideForShortRange() bool {
 	return w.scope.extent == inRange && !w.scope.coarse && !w.cause.long()
 }
 
-// barring returns the role of the entries, if any, that stop need if their wait barsRanges.
+// barring returns the role of the entries, if any, that stop need if their wait bars it.
 func barring(need []held.Claim) class {
-	if len(need) > 0 && need[0].Form == held.Explicit {
+	if !onlyKeys(need) {
 		return confinable
 	}
 	return 0
 }
 
-// barsRanges reports whether later ranges must leave alone even the keys that w does not reserve. Calls for keys need not.
-func (w *Wait) barsRanges() bool {
-	return w.passedAside >= w.Branch.shard.config.Bounds.Passes && w.standsAsideForShortRange()
+// bars reports whether a later claim must leave alone even the keys that w does not reserve. One for keys never need.
+func (w *Wait) bars(form held.Form) bool {
+	oftenPassed := w.passedAside >= w.Branch.shard.config.Bounds.Passes && w.standsAsideForShortRange()
+	return form == held.Explicit && oftenPassed || form != held.Keys && w.hasHadEnoughRanges()
+}
+
+// hasHadEnoughRanges reports whether ranges that were asked for confine w, and could starve it.
+func (w *Wait) hasHadEnoughRanges() bool {
+	return w.retreats > wire.RetreatsForRanges && w.scope.extent == inRange && !w.scope.coarse
 }
 
 func (s *Shard) countPass(w *Wait, grant uint64) {

@@ -76,10 +76,7 @@ func (s *Shard) makeRoom(w *Wait, res *Result) bool {
 // park makes w wait for its obstacle, and brings its reservation up to date. changed says that its need is new.
 func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	w.looked, w.lookedAt = s.upsets, s.now
-	if w.noteRetreat(o) && w.retreats == wire.RetreatsForRanges+1 {
-		*o = obstacle{}
-		w.findObstacle(w.need, o)
-	}
+	lastRetreat := w.noteRetreat(o) && w.retreats > wire.RetreatsForRanges
 	w.noteMove(o)
 	if s.takeTurn(w, o) {
 		s.standInTail(w, o)
@@ -90,7 +87,7 @@ func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	keys := w.dueKeys(o)
 	s.noteParked(w, o)
 	s.stand(w, o, newCause)
-	if scope, band := w.dueScope(o), w.dueBand(); unindexed || newCause || scope != w.scope || band != w.band || keys != w.indexed {
+	if scope, band := w.dueScope(o), w.dueBand(); unindexed || newCause || lastRetreat || scope != w.scope || band != w.band || keys != w.indexed {
 		w.scope, w.band = scope, band
 		s.setEntries(w, keys)
 		s.reserve(w)

@@ -117,13 +117,17 @@ func (w *world) binding(o, v *Wait, need []lock) []lock {
 	return nil
 }
 
-// barred returns what o keeps from a later range without reserving it, because short ranges have passed it too often.
-func (w *world) barred(o, v *Wait, need []lock) []lock {
-	isAside := o.scope.extent == inRange && !o.scope.coarse && !o.cause.long()
-	if isAside && o.passedAside >= w.shard.config.Bounds.Passes && o.olderThan(v) && !v.passes && need[0].Form == held.Explicit {
-		return locksIn(o.need)
+// barred returns what o keeps from a later range without reserving it, because ranges have passed it too often.
+func (w *world) barred(o *Wait, need []lock) []lock {
+	oftenPassed := o.passedAside >= w.shard.config.Bounds.Passes && !o.cause.long() && need[0].Form == held.Explicit
+	if o.scope.extent == inRange && !o.scope.coarse && (oftenPassed || o.retreats > wire.RetreatsForRanges) {
+		return inTheWay(locksIn(o.need), where(need, isRange))
 	}
 	return nil
+}
+
+func (w *world) binds(o, v *Wait, need []lock) bool {
+	return clash(need, w.binding(o, v, need)) || o.olderThan(v) && !v.passes && len(w.barred(o, need)) > 0
 }
 
 // waitsFor reports whether o, or a call that it queues behind, waits for h or is one of its own.
@@ -193,7 +197,10 @@ func (w *world) checkAnswer(t *txn, r *Request, asked []lock, res Result, quiet 
 }
 
 func (w *world) anyoneWants(h *held.Holding, locks []lock) bool {
-	return clash(locks, w.heldByOthers(h)) || slices.ContainsFunc(w.waits(h.Table.ID), func(o *Wait) bool { return o.Holding != h && clash(locks, reserved(o)) })
+	wants := func(o *Wait) bool {
+		return o.Holding != h && clash(locks, slices.Concat(reserved(o), w.barred(o, locks)))
+	}
+	return clash(locks, w.heldByOthers(h)) || slices.ContainsFunc(w.waits(h.Table.ID), wants)
 }
 
 // checkAlways holds even while Work has calls to look at: exclusion, the index, the gates' counts, and no ring of waits.
@@ -377,9 +384,9 @@ func (w *world) checkWait(v *Wait) {
 			w.Fatalf("%s waits for no holder", name(v))
 		}
 		w.checkStuck(v, holders)
-	case o == nil || !clash(need, slices.Concat(w.binding(o, v, need), w.barred(o, v, need))) || clash(locksOf(v.Holding), locksIn(o.need)):
+	case o == nil || !w.binds(o, v, need) || clash(locksOf(v.Holding), locksIn(o.need)):
 		w.Fatalf("%s queues behind nothing that binds it", name(v))
-	case v.cause != o.cause || o.scope.extent == inRange && v.heeds(o.scope.coarse) && v.scope.extent == everywhere:
+	case v.cause != o.cause || o.scope.extent == inRange && v.scope.extent == everywhere:
 		w.Fatalf("%s is not stuck or confined as %s is", name(v), name(o))
 	}
 	w.checkReservation(v, need, inTheWay(holders, indexed(v, need)))
@@ -438,7 +445,7 @@ func (w *world) checkQueues(tb *table) {
 // It reserves no key outside a held range that blocks it, unless that lies in an awaited one in a writing mode.
 func (w *world) checkReservation(v *Wait, need, holders []lock) {
 	has, reserves := locksOf(v.Holding), reserved(v)
-	ranges := where(holders, func(l lock) bool { return isCoarsened(l) || isRange(l) && v.retreats <= wire.RetreatsForRanges })
+	ranges := where(holders, isRange)
 	var awaited []lock
 	for _, o := range w.waits(v.holding.table.id) {
 		awaited = append(awaited, where(inTheWay(w.binding(o, v, need), need), isRange)...)

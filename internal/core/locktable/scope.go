@@ -71,8 +71,8 @@ func (c *scope) weaken(mode keyspace.Mode) keyspace.Mode {
 
 // wants returns the roles in which all that w needs is indexed. A hot range, or a settlement that widens, must not visit its whole queue.
 func (w *Wait) wants() class {
-	switch {
-	case w.scope.sealed() && !(w.standsAsideForShortRange() && w.needsMoreThan(w.scope.span)): // see countPassesByRange
+	switch mayBar := w.standsAsideForShortRange() || w.hasHadEnoughRanges(); {
+	case w.scope.sealed() && !(mayBar && w.needsMoreThan(w.scope.span)):
 		return wanted
 	case w.scope.extent == inRange && len(w.entries) == 1:
 		return wanted | sealable

@@ -56,7 +56,7 @@ func (w *Wait) dueKeys(o *obstacle) keyMask {
 		return allKeys
 	}
 	switch stop := maskOf(w.need, only(o.at.Lo)); {
-	case o.scope.sealed():
+	case o.scope.sealed() && (o.scope.coarse || o.cause.long() && !w.outOfPatience()): // it bars no range
 		return maskOf(w.need, o.scope.span) | stop
 	case o.scope.extent != everywhere || w.outOfPatience():
 		return allKeys
