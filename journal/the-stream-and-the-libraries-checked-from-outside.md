@@ -51,6 +51,7 @@ The second row is the loosest. It goes by the time of the faults, since the reco
 
 The last check left a `TryLock` unexplained. By rule 4.6, a call among over 30 waiters may reserve only the key at which it is stopped, and the `TryLock` wanted that key.
 A trial on the lock table gave the same refusal with the range and without it. The record makes that cause likely, but cannot prove it.
+A later search found no way in which a range causes such a refusal. In 1,200 random scenes of up to 160 calls, every key outside the ranges was free once only ranges kept anybody waiting: `TestACrowdThatWaitsOnlyForRangesHoldsUpNoKeyOutsideThem`.
 
 ## After the last fix
 

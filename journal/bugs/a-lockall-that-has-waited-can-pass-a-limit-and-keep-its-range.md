@@ -13,6 +13,6 @@ All four failing seeds lower a limit. The same happened with shared keys of a wh
 An owner believes that number up to the default limit, or the highest that its shard has given out, so that no client can choose its own.
 
 **Cost.** About four bytes in the answer to each part of a call that spans shards. Such a call can pass a limit that was lowered after it began.
-A limit of over 10,000 that is lowered is not kept if the shard also changes owners during that wait.
+A limit of over 10,000 that is lowered is not kept if the shard also changes owners during that wait, which [is still open](a-lockall-can-lose-the-room-that-it-kept.md).
 
 **Tests.** `TestALockAllThatHasBegunToCoarsenIsNotRefusedForALoweredLimit` in `lab/sim/world`. Seeds 2295, 410026183, 410026975 and 410047455 failed before it, and pass with it.

@@ -17,8 +17,6 @@ It also allowed a key to drop out of the weight when one of two calls for it is 
 A `LockTable` counts only once it is admitted. A range stands for each key whose record it absorbs, if what is left of the key can go while the range stays. The oracle's three allowances have gone.
 It had none left for a range that is recorded as an earlier call's, which [displacing](../admitting-calls-at-a-limit.md) had ended.
 
-One case is left, by reading. At the limit, a range that was asked for can absorb a key that an *earlier* call, still open, holds in a stronger mode. If that call fails, the key drops out.
-
 **Cost.** Such a call waits for a shard that it does not name, or gets `ErrUnavailable` under rule 18.7. A key that is exclusive inside a range which has absorbed its weaker lock weighs two, as it does if the range comes first (rule 14.3).
 
-**Tests.** `TestACallIsNotRefusedForTheKeysOfAFailedCallWhoseShardIsAway`, `TestACallIsNotRefusedForALockTableThatWillBe` and `TestKeysThatARangeHasAbsorbedStillWeighOnceTheirUpgradeIsUndone` in `lab/sim/world`.
+**Tests.** `TestACallIsNotRefusedForTheKeysOfAFailedCallWhoseShardIsAway`, `TestACallIsNotRefusedForALockTableThatWillBe`, `TestKeysThatARangeHasAbsorbedStillWeighOnceAnEarlierUpgradeHasFailed` and `TestKeysThatARangeHasAbsorbedStillWeighOnceTheirUpgradeIsUndone` in `lab/sim/world`.

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"cmp"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -13,8 +14,8 @@ const absorbedAtOnce, mostLooks, looksPerKey, copiesPerLook = 32, 1 << 18, 8, 4
 // OutOfLooks reports whether the latest Prepare may have left something to absorb.
 func (s *Store) OutOfLooks() bool { return s.looks >= s.sizes.looks }
 
-// absorbCalls advances next towards end, for as far as a request's looks go.
-func (s *Store) absorbCalls(h *Holding, form Form, next *uint64, end uint64) (changed bool) {
+// absorbCalls advances next towards end, for as far as a request's looks go. Its changes are like c.
+func (s *Store) absorbCalls(h *Holding, c Change, next *uint64, end uint64) (changed bool) {
 	for *next < end && !s.OutOfLooks() {
 		first, last := *next, end-1
 		from, to := h.calls(first, last)
@@ -26,12 +27,14 @@ func (s *Store) absorbCalls(h *Holding, form Form, next *uint64, end uint64) (ch
 			}
 		}
 		if slice != nil {
-			changed = s.make(h, Change{op: opAbsorb, form: Explicit, first: last, last: last, keys: slice}, 0) || changed
+			c.form, c.first, c.last, c.keys = Explicit, last, last, slice
+			changed = s.make(h, c, 0) || changed
 			s.looks = s.sizes.looks
 			break
 		}
-		changed = s.make(h, Change{op: opAbsorb, form: form, first: first, last: last}, 0) || changed
-		if *next = last + 1; form == Explicit {
+		c.first, c.last = first, last
+		changed = s.make(h, c, 0) || changed
+		if *next = last + 1; c.form == Explicit {
 			changed = h.noteReturned(first, last) || changed
 		}
 	}
@@ -86,7 +89,7 @@ func (s *Store) absorb(h *Holding, c *Change) (changed bool) {
 		}
 		s.remove(h, doubles)
 	}
-	return s.absorbInto(h, ranges, c.keys) || changed
+	return s.absorbInto(h, ranges, c) || changed
 }
 
 // redundant returns the keys of r that an earlier call holds too. Whatever takes them from that call takes them from r's.
@@ -112,15 +115,15 @@ type listed struct {
 	serial uint64
 }
 
-// absorbInto lets each of the explicit ranges take in what it can, with its weight. With calls, it takes only from those.
-func (s *Store) absorbInto(h *Holding, ranges []listed, calls []keyspace.Key) (changed bool) {
+// absorbInto lets each of the explicit ranges take in what it can, with its weight.
+func (s *Store) absorbInto(h *Holding, ranges []listed, of *Change) (changed bool) {
 	for _, l := range ranges {
 		r := l.record
 		if !r.held() || r.serial != l.serial {
 			continue
 		}
 		c, before := absorbingCut(r.mode, r.span, r.savepoint), h.tally.weight()
-		if c.by, c.calls = r, calls; s.cut(h, &c) {
+		if c.by, c.calls, c.mayGoFrom = r, of.keys, cmp.Or(of.savepoint, r.call); s.cut(h, &c) {
 			gain := before - h.tally.weight() + c.outlived
 			h.tally.absorbed += gain
 			s.replace(loss{record: r}, r.absorbed+gain)

@@ -18,7 +18,7 @@ type Change struct {
 	mode        keyspace.Mode
 	table       keyspace.Table
 	first, last uint64 // calls
-	savepoint   uint64
+	savepoint   uint64 // or with opAbsorb, unless 0, the first earlier call that may yet fail
 	weight      int64
 	age         time.Duration  // of the record that an image adds, so that a long lock stays long
 	keys        []keyspace.Key // or the ends of ranges
@@ -44,10 +44,13 @@ func (s *Store) Prepare(h *Holding, a *Ask) (changed bool) {
 	s.Restore(h, a.Call, a.retry().Displaced)
 	changed = s.Undo(h, a.Call, a.Call, nil)
 	s.looks = 0 // or a call that is repeated would never get to absorb
-	changed = s.absorbCalls(h, Keys, &h.floor, a.floor()) || changed
+	changed = s.absorbCalls(h, Change{op: opAbsorb}, &h.floor, a.floor()) || changed
 	for spans := a.retry().Returned; len(spans) >= 2; spans = spans[2:] {
-		first := h.firstUnknown(max(spans[0], a.floor()), spans[1])
-		changed = s.absorbCalls(h, Explicit, &first, spans[1]) || changed
+		absorb, first := Change{op: opAbsorb, form: Explicit}, h.firstUnknown(max(spans[0], a.floor()), spans[1])
+		if open := h.firstUnknown(a.floor(), spans[1]); open < first {
+			absorb.savepoint = open
+		}
+		changed = s.absorbCalls(h, absorb, &first, spans[1]) || changed
 	}
 	return changed
 }

@@ -18,6 +18,7 @@ type cut struct {
 	calls       []keyspace.Key // unless empty, that takes only the keys of these calls, whose numbers they are
 	final       bool           // it is being carried out, and not just planned
 	outlived    int64          // the keys that it has taken, and that count for now by another record: see weight.go
+	mayGoFrom   uint64         // the first call that can be undone while the range stays
 }
 
 func coarseningCut(h *Holding, c cover) cut {

@@ -165,7 +165,7 @@ func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []lo
 			if before[i].strongest(nil) == mode {
 				t.move(mode, after[i].strongest(nil))
 			}
-			if c.by != nil && after[i].mayAllGoBefore(c.by) {
+			if c.by != nil && after[i].mayAllGo(c) {
 				c.outlived++
 			}
 			if c.final {

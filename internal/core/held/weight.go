@@ -48,8 +48,8 @@ func (a *Ask) namesBelow(mode keyspace.Mode, k keyspace.Key) bool {
 	})
 }
 
-// mayAllGoBefore reports whether a key has records, and all are of later calls than the explicit range r, and too strong for it to absorb.
-func (f *firsts) mayAllGoBefore(r *record) bool {
-	stays := func(o *record) bool { return o != nil && (o.precedes(r) || r.mode.Covers(o.mode)) }
+// mayAllGo reports whether a key has records, all of which the explicit range of c cannot absorb, and may outlast.
+func (f *firsts) mayAllGo(c *cut) bool {
+	stays := func(o *record) bool { return o != nil && (o.call < c.mayGoFrom || c.by.mode.Covers(o.mode)) }
 	return *f != firsts{} && !slices.ContainsFunc(f[:], stays)
 }

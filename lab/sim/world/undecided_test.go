@@ -223,3 +223,24 @@ func TestAWithdrawnLockAvailableReturnsTheRoundsThatItCannotGiveBack(t *testing.
 		}
 	}
 }
+
+// Rule 14.2. At the limit, the range absorbs while the call that upgrades its keys is still open.
+func TestKeysThatARangeHasAbsorbedStillWeighOnceAnEarlierUpgradeHasFailed(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	x := d.begin(d.Clients[0])
+	d.do(x, lockAllOf(sharing(100, 10)))
+	d.begin(d.Clients[1]).lock(4, keyspace.Exclusive, 1, ignore)
+	d.run(5 * time.Millisecond)
+	upgrade, _ := x.launch(lockAllOf(holder.Request{Table: 3, Mode: keyspace.Increment, Keys: consecutive(100, 3)}, exclusively(4, consecutive(1, 1))))
+	d.run(5 * time.Millisecond)
+	for _, call := range []func(*holder.Call) error{overTheSharedKeys, lockAllOf(sharing(200, 1))} {
+		x.launch(call)
+		d.run(5 * time.Millisecond)
+	}
+	x.timeOut(upgrade, 0)
+	if d.run(time.Second); x.Locked() != 13 {
+		t.Errorf("eleven keys and a range weigh %d", x.Locked())
+	}
+}
