@@ -40,5 +40,9 @@ And where an open call asks for a sharing range, one that will not fit learns th
 
 A deferred call at first kept its room in its other tables. On paper, two `LockAll` calls then waited for each other, so it now gives up all its room and begins again.
 
+The bounds of a call's writing keys were taken to say whether it fits by itself. But one key beside a range is one entry, and two are a second range. Seed 105088 passed a budget of 1 by that, after 50,000 seeds had not.
+Such a call now sends all its keys: `TestALockAllThatNoLongerFitsByItselfIsRefusedBeforeItCoarsens`.
+And a deferred call whose parts all coarsened was counted again without end, until seed 121586 showed it: `TestADeferredLockAllSendsNothingWhileNothingChanges`.
+
 [A `LockAll` that waited and kept its range](bugs/a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) looked like the same fault, and was a lowered limit.
 [The refusal beside many waits](bugs/many-ranges-beside-a-wait-were-not-relied-on.md) was not either: those calls had been decided, and the owner forgot it.

@@ -42,3 +42,4 @@ The tests are `TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange` and `Te
 It now leaves out the sharing keys between each call's own exclusive ones, which `TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted` needs.
 And a count that fails no longer refuses. A call is refused only if the open calls do not fit even when all are granted, and [otherwise waits until they are decided](../undecided-calls.md), as the new rule 9.7 says.
 The tests are `TestACallThatMayFitBesideALockAllIsNotRefused` and `TestConcurrentLockAllsAtTheLimitAllEndAndLeaveNoRangeIfRefused`.
+The second found one more way to leave a range. Under a budget of 1, the room that a count reported let a later guess admit the other writing mode. It now reports none.

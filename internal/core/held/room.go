@@ -25,8 +25,11 @@ func (h *Holding) Room() Room {
 func (s *Store) roomBeside(table keyspace.Table, sharing int) Room {
 	l := s.config.Limits(table)
 	s.highestLimit = max(s.highestLimit, l.exact())
-	if l.Budget < 2 || table.IsSharded() { // the first has none for a second range, and the second's is known only to its client
+	switch {
+	case table.IsSharded(): // only its client knows what is left
 		return Room{Limit: l.exact()}
+	case l.Budget < 2: // which has none for a second range, and so promises nothing
+		return Room{}
 	}
 	return Room{max(l.exact()-sharing, 0), l.exact()}
 }
@@ -56,7 +59,9 @@ func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
 	switch {
 	case slices.ContainsFunc(p.folded, func(c Claim) bool { return a.Room != wire.Room_COUNT || !c.Mode.Writes() }):
 	case a.Room == wire.Room_COUNT:
-		p.Retained = h.roomLeft(a, p.adds, limits)
+		if p.Retained = h.roomLeft(a, p.adds, limits); limits.Budget < 2 {
+			p.Retained = min(p.Retained, 0) // or a guess could admit the other writing mode
+		}
 		p.adds, p.folded, fits = emptied(p.adds), emptied(p.folded), p.Retained >= 0
 	default:
 		fits = p.tally.keys == h.tally.keys && p.tally.ranges == h.tally.ranges && (len(p.adds) == 0 || h.sharingEntries(p.adds, nil) == h.sharingEntries(nil, nil))

@@ -165,8 +165,13 @@ func (r *recount) includeSureKeys() {
 	}
 }
 
+// partIn returns that of c in a whole table, or nil.
+func (c *Call) partIn(table keyspace.Table) *part {
+	return c.firstIn(func(p *part) bool { return p.ask.table == table })
+}
+
 func (r *recount) includeBounds(c *Call) {
-	p := c.firstIn(func(p *part) bool { return p.ask.table == r.table })
+	p := c.partIn(r.table)
 	for _, mode := range [...]keyspace.Mode{keyspace.Exclusive, keyspace.NoKeyUpdate} {
 		if b := p.boundsIn(mode); b != nil {
 			f := frame{shard: p.shard, mode: mode, keys: 2, packed: keyspace.Pack(nil, []keyspace.Key{b.Lo, b.Hi})}
@@ -190,16 +195,21 @@ func (p *part) boundsIn(mode keyspace.Mode) *keyspace.Range {
 	return &keyspace.Range{Lo: slices.MinFunc(ends, keyspace.Key.Compare), Hi: slices.MaxFunc(ends, keyspace.Key.Compare)}
 }
 
-// askTogether goes on to the second question. Of the writing keys, only the bounds can matter to that.
+// askTogether goes on to the second question. Of the writing keys it sends only the bounds, so its no is sure, and its yes is not.
+// But a call that is about to coarsen with no other beside it goes by that yes, and sends all.
 func (h *Holder) askTogether(r *recount) {
 	r.count = count{counter: r.counter, calls: 1, question: together}
 	for c, a := range r.asks {
 		if a.isAdmitted() {
 			r.admitted++
-		} else if c != r.counter {
-			continue
+			r.include(c, a)
+			r.includeBounds(c)
 		}
-		r.include(c, a)
+	}
+	if c := r.counter; c.keepsRoom && r.admitted == 0 {
+		r.union.frames = slices.Clone(c.partIn(r.table).frames)
+	} else {
+		r.include(c, c.askIn(r.table))
 		r.includeBounds(c)
 	}
 	h.recounts.push(&r.inHolder, r)

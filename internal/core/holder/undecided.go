@@ -30,12 +30,12 @@ func (h *Holder) awaitDecision(c *Call) {
 		}
 		a.basis = deferred
 	}
+	for i := range c.parts {
+		c.parts[i].coarsens = false
+	}
 	if c.keepsRoom = false; hasRivals && c.countedAmong == t.callSet() {
 		h.watch(t)
 		return
-	}
-	for i := range c.parts {
-		c.parts[i].coarsens = false
 	}
 	c.unreserve()
 	c.admit()

@@ -114,6 +114,43 @@ func crowdingCall(dice *rand.Rand, own keyspace.Table) func(*holder.Call) error 
 	return lockAllOf(append(requests, exclusively(own, consecutive(0, 7)))...)
 }
 
+// Rules 9.2 and 9.4. A LockAll is found to fit, and waits in table 3. Another call's range then takes in all but two of its keys in the weaker mode.
+func TestALockAllThatNoLongerFitsByItselfIsRefusedBeforeItCoarsens(t *testing.T) {
+	t.Parallel()
+	for _, budget := range []int{1, 4} {
+		d := newBed(1, time.Millisecond)
+		d.setLimits(held.Limits{Budget: budget})
+		x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		d.take(inWay, 3, 0)
+		_, outcome := x.launch(lockAllOf(exclusively(3, consecutive(0, 1)), inTable4(keyspace.NoKeyUpdate, 0, 6), exclusively(5, consecutive(0, 6))))
+		d.run(20 * time.Millisecond)
+		d.do(x, lockAllOf(inTable4(keyspace.Exclusive, 2, 6), inTable4(keyspace.Shared, 100, budget-1)))
+		inWay.release()
+		if d.run(time.Second); !errors.Is(*outcome, holder.ErrLimit) || d.entries(x, 5) > 0 {
+			t.Errorf("under a budget of %d, it has left %d entries: %v", budget, d.entries(x, 5), *outcome)
+		}
+	}
+}
+
+// Rule 9.7. Both parts of the LockAll coarsen. It fits only if its range absorbs the key of the call that waits.
+func TestADeferredLockAllSendsNothingWhileNothingChanges(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 1})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(inWay, 4, 1)
+	x.launch(lockAllOf(inTable4(keyspace.NoKeyUpdate, 1, 1)))
+	_, outcome := x.launch(lockAllOf(exclusively(3, consecutive(0, 3)), exclusively(4, consecutive(0, 3))))
+	d.run(time.Second)
+	before := d.locks
+	d.run(time.Second)
+	sent := d.locks - before
+	inWay.release()
+	if d.run(time.Second); sent > 0 || *outcome != nil {
+		t.Errorf("it has sent %d requests meanwhile: %v", sent, *outcome)
+	}
+}
+
 // Rules 9.2 and 9.6. A call is given up while a shard is cut off, in which it holds a part or waits for one.
 func TestACallIsNotRefusedForTheKeysOfAFailedCallWhoseShardIsAway(t *testing.T) {
 	t.Parallel()
