@@ -66,18 +66,21 @@ or say that there is none. FILE is updated with the epoch that was chosen, so th
 
 // readBackup also returns the file's fields, of which a later release may have written more.
 func readBackup(path string) (b record.Backup, fields map[string]json.RawMessage, _ error) {
-	if found, err := folder.Read(path, &fields); err != nil {
+	var text json.RawMessage // a pipe can be read only once
+	if found, err := folder.Read(path, &text); err != nil {
 		return b, nil, err
 	} else if !found {
 		return b, nil, fmt.Errorf("there is no file %s", path)
+	} else if err := json.Unmarshal(text, &fields); err != nil {
+		return b, nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	for _, name := range []string{"shards", "epoch", "tables"} {
 		if value := fields[name]; value == nil || string(value) == "null" && name != "tables" {
 			return b, nil, fmt.Errorf("%s is not a rowlock backup: it has no %q", path, name)
 		}
 	}
-	if _, err := folder.Read(path, &b); err != nil {
-		return b, nil, err
+	if err := json.Unmarshal(text, &b); err != nil {
+		return b, nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	if err := b.Check(); err != nil {
 		return b, nil, fmt.Errorf("%s is not a backup that can be restored: %w", path, err)

@@ -119,3 +119,11 @@ func TestUpDoesNotPassOverABackupThatNoneOfItsNodesHas(t *testing.T) {
 		localtest.WantMistake(t, "up --nodes 1 --dir "+dir, "is the folder of none of its nodes")
 	}
 }
+
+func TestABackupIsRestoredFromAPipe(t *testing.T) {
+	cmd := exec.Command(localtest.Binary(t), "restore", "/dev/stdin", "--above-fence", "1", "--dir", t.TempDir())
+	cmd.Stdin = strings.NewReader(goodBackup)
+	if out, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(out), "cannot note the new epoch") {
+		t.Errorf("it ended with %v, and said %q", err, out)
+	}
+}

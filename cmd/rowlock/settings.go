@@ -74,8 +74,12 @@ func fromFile(flags *pflag.FlagSet, path string) error {
 		} else if flags.Changed(name) {
 			continue
 		}
+		_, takesList := flags.Lookup(name).Value.(pflag.SliceValue)
 		for _, v := range values {
-			if v.Kind != yaml.ScalarNode {
+			if v.ShortTag() == "!!null" {
+				v.Value = "" // null and ~ mean what nothing after the colon does
+			}
+			if v.Kind != yaml.ScalarNode || len(values) > 1 && !takesList {
 				return fmt.Errorf("%s:%d: %s takes a plain value", path, v.Line, name)
 			} else if err := flags.Set(name, v.Value); err != nil {
 				return fmt.Errorf("%s:%d: %w", path, v.Line, err)
