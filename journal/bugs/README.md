@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
 |  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
@@ -90,6 +91,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A node's file took `null` for a name, and a list for its last item](a-nodes-file-took-null-for-a-name.md) |
 |  | [A keeper whose writes hang blocked every start](a-keeper-whose-writes-hang-blocked-every-start.md) |
 |  | [A node that was cut off said that a table had no locks](a-cut-off-node-listed-no-locks.md) |
 |  | [Five nodes could not shrink to four](five-nodes-could-not-shrink-to-four.md) |
