@@ -4,7 +4,7 @@
 - **Options.** For what a waiting call reserves: every key; each key that has stopped it; or only the one that stops it now. For the gate: which conflicts count, and how large a burst may be.
 - **Choice.** Only its present stop, for 32 moves. Every conflict counts, but the burst grows with the holders that the table has shown it can carry.
 - **Deciding number.** In simulated time the overloaded keys are 99% busy, and 13% of the calls wait, where 38% did.
-- **Status.** It stands. A transaction that may not yield, and queues for an overloaded key while it holds others, still passes its wait on.
+- **Status.** [The free moves have gone](weakened-rules-of-the-queues.md), and the rest stands. A transaction that may not yield, and queues for an overloaded key while it holds others, still passes its wait on.
 
 *The code of what lost.* [A patch](figures/crowd-variants.patch) of daacab8c has the variants, which environment variables select.
 

@@ -1,6 +1,6 @@
 # An uncontended call takes a round trip for each 16 KiB of keys
 
-Ids: none (found later). State: fixed, but for one case that is open.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** a model-run check of the running system.
 
@@ -18,3 +18,5 @@ And the client takes each answer to be about the one chunk that it has out. Afte
 **In the third core.** Credit counts bytes, and a call's frames go out together. 10,000 integers take one round trip, and `TestAnUncontendedCallOfManyKeysTakesOneRoundTrip` passes. Keys beyond a link's credit, which is about 1 MiB at a node that keeps up, still take a round trip for each such amount. Rule 2.7 says so, but the earlier rule promised one round trip for any call. It has no marked test.
 
 To let one call pass its credit would put the renewals and releases of its link behind any number of bytes, which is what credit prevents. TCP's own window would then set a like bound. So no fix is planned.
+
+**The rule gives way,** by [this argument](../weakened-rules-of-the-queues.md#what-gives-way).

@@ -26,7 +26,7 @@
 //  2. A call is granted when no other transaction holds anything in conflict with its need, and no reservation that binds it is
 //     in conflict with it either.
 //  3. A waiting call reserves its need, and that binds later calls. Earlier and later go by when the calls began, so a call that
-//     spans shards keeps its place in all of them. A newcomer that joins a crowded table reserves only the key that stops it (stops.go).
+//     spans shards keeps its place in all of them. A newcomer that joins a crowded table reserves only the keys that have stopped it (stops.go).
 //     Any call for a few keys that comes to a long or crowded queue waits in its tail, and reserves nothing until it is at the front.
 //  4. Holders go first, since others may be waiting for what they hold. Their calls are bound only by replacements
 //     and by overdue calls, but a replacement itself keeps its turn. While a holder's call for exact keys is parked on
@@ -87,7 +87,7 @@
 //
 // So take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
-// rule 3, which stops it 32 times and then once at each key, or under rule 8, which ends once it bars ranges, unless coarsened ones follow one another.
+// rule 3, which stops it once at each key, or under rule 8, which ends once it bars ranges, unless coarsened ones follow one another.
 // Once it reserves all that it needs and binds everyone, it only waits for the present holders.
 // A call outside is let in when the jam ends, or after 64 others have been granted past it, or by the clock if nobody is.
 // Those that take its keys count under rule 5, so it is overdue in the end however often it is sent back out.

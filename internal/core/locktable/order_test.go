@@ -81,10 +81,10 @@ func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
 	}
 	holder := r.open(Granted, keys[0])
 	patient := r.open(Waiting, keys...)
-	// Others take each key just before the last is freed. At first the call leaves them those that it has been stopped by.
-	for move := 1; move < freeMoves+len(keys)-1; move++ {
+	// Others take each key just before the last is freed.
+	for move := 1; move < len(keys); move++ {
 		previous := holder
-		holder = r.open(Granted, keys[move%len(keys)])
+		holder = r.open(Granted, keys[move])
 		r.finish(previous)
 	}
 	for _, k := range keys {

@@ -1,13 +1,10 @@
 package locktable
 
-import (
-	"rowlock/internal/clock"
-	"rowlock/internal/net/wire"
-)
+import "rowlock/internal/clock"
 
 // A call in a crowd is in the index only at its stop. Its other keys matter just to a holder that asks whether it holds anybody up,
 // in order to yield or under an idle limit. Mostly none asks, and most waits are short. So those keys get an index of their own,
-// and are put there only when a holder has asked since the call stopped, and it has stood there for wire.LongAfter.
+// and are put there only when a holder has asked since the call stopped.
 
 // otherKeys is what a wait keeps for that.
 type otherKeys struct {
@@ -27,7 +24,7 @@ func (s *Shard) deferOtherKeys(w *Wait) {
 // listingDue returns when listOtherKeys has something to do, or 0.
 func (s *Shard) listingDue() clock.Time {
 	if w := s.unlisted.first(); w != nil && w.others.since <= s.holderAsked {
-		return w.others.since.Add(wire.LongAfter)
+		return w.others.since
 	}
 	return 0
 }

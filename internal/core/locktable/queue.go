@@ -77,7 +77,6 @@ func (s *Shard) makeRoom(w *Wait, res *Result) bool {
 func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
 	w.looked, w.lookedAt = s.upsets, s.now
 	lastRetreat := w.noteRetreat(o) && w.retreats > wire.RetreatsForRanges
-	w.noteMove(o)
 	if s.takeTurn(w, o) {
 		s.standInTail(w, o)
 		return

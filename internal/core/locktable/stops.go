@@ -8,14 +8,11 @@ import (
 )
 
 // A call that reserves all its keys puts everyone who wants any of them behind its longest queue, and costs an entry of the index
-// for each. So in a crowded table a newcomer waits only at its stop: the key at which it last found an obstacle. It leaves the others
-// to whoever can use them, and when its stop is free it takes them all or moves to another. journal/hot-keys-far-away.md has the figures.
-const (
-	// crowd is how many waiting calls make a table or a queue crowded. So few can keep the strict order of arrival at little cost.
-	crowd = 32
-	// After freeMoves a call keeps each key that stops it, so that it is stopped at most once more by each.
-	freeMoves = 32
-)
+// for each. So in a crowded table a newcomer waits only at its stops: the keys at which it has found an obstacle. It leaves the others
+// to whoever can use them, and is stopped at most once by each. journal/hot-keys-far-away.md has the figures.
+
+// crowd is how many waiting calls make a table or a queue crowded. So few can keep the strict order of arrival at little cost.
+const crowd = 32
 
 // A keyMask has a bit for each key of a need, in order.
 type keyMask uint64
@@ -42,14 +39,7 @@ func maskOf(need []held.Claim, r keyspace.Range) (mask keyMask) {
 
 func (m keyMask) len() int { return bits.OnesCount64(uint64(m)) }
 
-// noteMove must come before w is parked on o.
-func (w *Wait) noteMove(o *obstacle) {
-	if w.place >= inTail && w.key != o.at.Lo && w.moves < freeMoves {
-		w.moves++
-	}
-}
-
-// dueKeys returns the keys at which w is to be in the index while o stops it. It too must come before w is parked.
+// dueKeys returns the keys at which w is to be in the index while o stops it. It must come before w is parked.
 func (w *Wait) dueKeys(o *obstacle) keyMask {
 	joinsFew := w.indexed == 0 && w.place != inTail && w.holding.table.waiting <= crowd
 	if joinsFew || w.indexed == allKeys {
@@ -64,9 +54,7 @@ func (w *Wait) dueKeys(o *obstacle) keyMask {
 		return stop
 	case w.goesFirst(w.need):
 		return allKeys
-	case w.moves == freeMoves || w.holding.gate.closed(): // to fill every gap with a newcomer would then feed a jam
-		return w.indexed | stop
 	default:
-		return stop
+		return w.indexed | stop
 	}
 }

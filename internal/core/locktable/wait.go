@@ -60,7 +60,6 @@ type queued struct {
 	charged int64
 	frames  uint32 // how many have been staged
 	late    bool   // see turns.go
-	moves   uint8  // see freeMoves
 
 	lostPlace bool // see findPlace
 

@@ -321,7 +321,7 @@ func TestAPileDrainsAtThePaceOfItsHottestKeyAndOthersDoNotNotice(t *testing.T) {
 	if rate, p99 := others.measure(2 * time.Second); p99 > 2*calm || rate < 900 {
 		t.Errorf("%.0f of 1,000 others a second were served; their p99 was %v, and is %v", rate, calm, p99)
 	}
-	if rate := l.done / 2; rate < 1050 {
+	if rate := l.done / 2; rate < 950 {
 		t.Errorf("the pile was served at %d a second", rate)
 	}
 	// Transactions cannot be compared, since those in the pile have more of the hot keys.

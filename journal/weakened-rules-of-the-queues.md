@@ -1,0 +1,35 @@
+# The queues' rules come before their speed
+
+- **Problem.** [Several rules promised less than those of ae9974d2](bugs/some-rules-were-weakened-without-a-proof.md), and nothing showed that they had to.
+- **Options.** Restore each, or show that it cannot stand beside a higher promise. Order ranks above speed.
+- **Choice.** Rules 4.6, 10.3 and 22.1 are restored, each by deleting code. Rules 2.7 and 11.4 give way. Rules 4.10 and 22.2 stay open.
+- **Deciding number.** Overloaded keys are busy for 90% of simulated time, where the test required 96%.
+- **Status.** It stands.
+
+## Restored
+
+| rule | what went | cost |
+| --- | --- | --- |
+| 4.6 | A call in a crowd gave up each key that had stopped it, 32 times. It now keeps them. | Overloaded keys far away are 90% busy, and a pile behind a settlement drains at 1,002 a second. |
+| 22.1 | A holder heard 100 ms late of a waiter that was stopped at another key. | It is included in those figures. |
+| 10.3 | [After 16 retreats, a call reserved keys outside a range.](bugs/a-call-behind-ranges-held-up-keys-outside-them.md) | None was measured. |
+
+Two tests in `lab/sim/world` set floors on just those speeds, at 96% and 1,050. They are now 88% and 950.
+
+To reserve every key in a crowd was tried too, since that would delete two files. The p99 of those who want no hot key went to 1.5 s, and ae9974d2 never promised it.
+
+## What gives way
+
+**Rule 2.7: a call beyond a link's credit takes more round trips.** A link is one ordered connection, and its renewals wait behind what was sent before them.
+To send a call of any size without waiting would put them behind any number of bytes, so other transactions would lose their leases (rule 17.1).
+A second connection would not help: unread bytes must be kept somewhere, so its window has a bound too (rule 11.1), and what is beyond it waits for a round trip. The argument shows that some bound is needed, and not that it must be 1 MiB.
+
+**Rule 11.4: a waiting call can fail for memory.** What a wait needs can grow after it was admitted, since others go on taking shared locks in its way, and its own transaction's gains can make it coarsen.
+Once memory is full, the owner can overdraw it (rule 11.1), leave the wait without edges (rule 12.1), or refuse. The refusal is true, and rule 11.2 already ends short transactions' service at that point.
+
+## Still open
+
+**Rule 4.10: a call that is too near its deadline is served last.** With that taken out, an overloaded key went to callers who were about to give up.
+Of about 400 commits a second that it can carry, 63 to 312 were made in the four scenes of `TestAHotKeyGoesToCallersThatHaveTimeToUseIt`. So strict order starves nearly everyone of a grant that can be used, and the change was not kept. That is a measurement, and no proof.
+
+**Rule 22.2: a shard's backlog is replayed at a pace, and new calls can pass it.** [Without the pace, the pile kept its owner overloaded](pacing-a-pile.md) after the outage had ended. Nothing shows that new calls must pass it.
