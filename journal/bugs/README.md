@@ -91,6 +91,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An `Attach` that retried a yield hid a cycle](an-attach-that-retried-a-yield-hid-a-cycle.md) |
 |  | [A node's file took `null` for a name, and a list for its last item](a-nodes-file-took-null-for-a-name.md) |
 |  | [A keeper whose writes hang blocked every start](a-keeper-whose-writes-hang-blocked-every-start.md) |
 |  | [A node that was cut off said that a table had no locks](a-cut-off-node-listed-no-locks.md) |

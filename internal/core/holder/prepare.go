@@ -143,7 +143,9 @@ func (h *Holder) startPrepare(c *Call) {
 	}
 }
 
-func (h *Holder) startAttach(c *Call) { c.txn.prepared = &preparation{stage: attaching, name: c.name} }
+func (h *Holder) startAttach(c *Call) {
+	c.txn.prepared, c.txn.awaits = &preparation{stage: attaching, name: c.name}, nil
+}
 
 // stepPrepare is the whole protocol of Prepare and of Attach.
 func (h *Holder) stepPrepare(c *Call) {

@@ -243,3 +243,22 @@ func TestAReleaseOfPreparedLocksReportsNoLossAfterALongSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAttachThatRetriesAYieldHidesNoCycle(t *testing.T) {
+	d := newBedWithStandbys()
+	tables, long, yielder := d.apart(3), d.begin(d.Clients[1]), d.begin(d.Clients[2])
+	d.prepared(d.Clients[0], "a", tables[0])
+	d.take(long, tables[1], 1)
+	yielder.MayYield = true
+	d.take(yielder, tables[2], 1)
+	d.begin(d.Clients[3]).lock(tables[2], keyspace.Exclusive, 1, ignore)
+	yielder.lock(tables[1], keyspace.Exclusive, 1, func(error) { yielder.release() })
+	d.run(time.Second)
+	attached := d.begin(yielder.client)
+	if attached.Retry(&yielder.Txn); !attached.Awaits() {
+		t.Fatal("the earlier attempt has not yielded")
+	}
+	must(0, d.outcomeOf(attached.attach, "a"))
+	attached.lock(tables[1], keyspace.Exclusive, 1, ignore)
+	d.wantCycleEnded(t, long, tables[0], 1)
+}
