@@ -61,9 +61,12 @@ func (t *Txn) admitAlways() {
 	_ = t.standing.CompareAndSwap(unadmitted, over) || t.standing.CompareAndSwap(refused, over)
 }
 
+// isRefused reports whether all the calls of t have been, so that it has nothing to lose while its client is open.
+func (t *Txn) isRefused() bool { return t.standing.Load() == refused }
+
 // dropIfRefused reports whether it has released t. In a surge most transactions end so, and to wait for the driver would pile them up too.
 func (t *Txn) dropIfRefused() bool {
-	return t.standing.Load() == refused && t.standing.CompareAndSwap(refused, dropped) && !t.observed.Load()
+	return t.isRefused() && t.standing.CompareAndSwap(refused, dropped) && !t.observed.Load()
 }
 
 // admitCall is admit for a call that has been filled in. Unless it fails, call.Settle must follow.

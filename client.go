@@ -24,6 +24,7 @@ type Client struct {
 	drivers   *driver.Pool
 	admission *admission.Control
 	tracer    Tracer
+	closed    atomic.Bool
 	_         cpu.CacheLinePad // every call reads those
 	lastSeq   atomic.Uint64
 }
@@ -72,6 +73,7 @@ func (c *Client) Shards() int { return c.drivers.Shards() }
 // Close aborts and releases the transactions that are still open, and closes the connections.
 // Locks at an owner that does not answer at once go when their lease ends. Those of prepared transactions stay.
 func (c *Client) Close() error {
+	c.closed.Store(true)
 	c.drivers.Close()
 	return nil
 }

@@ -299,6 +299,9 @@ func ended(state *holder.Txn) {
 // If the doubt outlasts the client's lease, the transaction is aborted. Locks that a standby has, or whose shard is being moved,
 // get at least 10 s.
 func (t *Txn) Err() error {
+	if t.isRefused() && !t.client.closed.Load() { // to wait for the driver would pile up those that a surge refuses
+		return nil
+	}
 	defer t.giveBack()
 	if t.borrow().Safe(clock.Now()) {
 		return nil

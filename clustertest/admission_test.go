@@ -15,7 +15,9 @@ import (
 
 	"rowlock"
 	"rowlock/internal/client/driver"
+	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
+	"rowlock/internal/core/holder"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -49,6 +51,32 @@ func TestAClientRefusesNewTransactionsBeyondMaxOpen(t *testing.T) {
 	tryLock(t, dropped, table, x, rowlock.ErrInvalid, 3)
 	lock(t, late, table, x, 3)
 	tryLock(t, c.Begin(), table, x, rowlock.ErrUnavailable, 5)
+}
+
+// Nothing bounds those that are refused, so their steps would pile up ahead of the admitted ones'.
+func TestARefusedTransactionEndsWithoutATurnOfItsDriver(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared, rowlock.WithMaxOpen(1), rowlock.WithLease(time.Minute)), newTable()
+	admitted, refused, left := c.Begin(), c.Begin(), c.Begin()
+	lock(t, admitted, table, x, 1)
+	tryLock(t, refused, table, x, rowlock.ErrUnavailable, 2)
+	tryLock(t, left, table, x, rowlock.ErrUnavailable, 2)
+	d, _ := driver.Unwrap(refused)
+	d.With(func(*holder.Holder, clock.Time) {
+		ended := make(chan error, 1)
+		go func() { ended <- errors.Join(refused.Err(), refused.Release(context.Background())) }()
+		select {
+		case err := <-ended:
+			if err != nil {
+				t.Error(err)
+			}
+		case <-soon(t).Done():
+			t.Error("it waits for a turn")
+		}
+	})
+	if c.Close(); left.Err() == nil {
+		t.Error("a refused transaction has outlived its client")
+	}
 }
 
 func TestTheAttemptsOfARunKeepOnePlace(t *testing.T) {
