@@ -19,6 +19,7 @@ import (
 	"rowlock/lab/cores"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 var (
@@ -26,28 +27,41 @@ var (
 	shards = flag.Int("shards", 64, "how many shards they have")
 )
 
-// BenchmarkQuorumBack reports how long 300 nodes on four cores take to serve again, once two of their three coordinators have restarted.
 // The calls of nodes that have no quorum must not take the cores that the coordinators need to agree on a new one.
+func TestHundredsOfNodesOnFourCoresGetALostQuorumBack(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	t.Logf("it took %v", startHundreds(t).regainQuorum())
+}
+
+// BenchmarkQuorumBack reports how long 300 nodes on four cores take to serve again, once two of their three coordinators have restarted.
 func BenchmarkQuorumBack(b *testing.B) {
-	if len(cores.Allowed()) < 4 {
-		b.Skip("it needs four cores to pin its nodes to")
-	}
-	few := cores.Allowed()[:4]
-	c := start(b, local.Config{Nodes: 300, Coordinators: 3, Wrap: func(_ int, argv []string) []string {
-		return append([]string{"taskset", "-c", few.String()}, argv...)
-	}})
+	c := startHundreds(b)
 	var seconds []float64
 	for b.Loop() {
-		c.kill(1, 2)
-		time.Sleep(8 * time.Second)
-		c.start(1, 2)
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(b.Context(), 30*time.Second)
-		c.must(c.WaitReady(ctx))
-		cancel()
-		seconds = append(seconds, time.Since(began).Seconds())
+		seconds = append(seconds, c.regainQuorum().Seconds())
 	}
 	reportTimes(b, seconds)
+}
+
+func startHundreds(t testing.TB) cluster {
+	if len(cores.Allowed()) < 4 {
+		t.Skip("it needs four cores to pin its nodes to")
+	}
+	few := cores.Allowed()[:4]
+	return start(t, local.Config{Nodes: 300, Coordinators: 3, Wrap: func(_ int, argv []string) []string {
+		return append([]string{"taskset", "-c", few.String()}, argv...)
+	}})
+}
+
+func (c cluster) regainQuorum() (took time.Duration) {
+	c.kill(1, 2)
+	time.Sleep(8 * time.Second)
+	c.start(1, 2)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(c.Context(), 30*time.Second)
+	defer cancel()
+	c.must(c.WaitReady(ctx))
+	return time.Since(began)
 }
 
 // BenchmarkIdle reports the time to form a cluster, and what it costs while nobody locks anything.
