@@ -43,6 +43,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
+|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 
 ## Physical limits
 
@@ -91,6 +92,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A refused transaction's Err took a turn of its driver](a-refused-transactions-err-took-a-turn.md) |
 |  | [An `Attach` that retried a yield hid a cycle](an-attach-that-retried-a-yield-hid-a-cycle.md) |
 |  | [A node's file took `null` for a name, and a list for its last item](a-nodes-file-took-null-for-a-name.md) |
 |  | [A keeper whose writes hang blocked every start](a-keeper-whose-writes-hang-blocked-every-start.md) |
@@ -289,7 +291,6 @@ These are fixed.
 |  | [A feed that fell 200 ms behind its searcher never caught up](a-slow-feed-never-catches-up.md) |
 |  | [A client asked the way only of a node that had an old map](a-client-asked-only-a-node-with-an-old-map.md) |
 |  | [An idle link whose last replies were late was taken for away](an-idle-link-stayed-under-suspicion.md) |
-|  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
 |  | [Replies from before a break put off the next connection](replies-from-before-a-break-put-off-the-next-dial.md) |
 |  | [A call gave up on its shard at once after its client's pause](a-call-gave-up-at-once-after-its-clients-pause.md) |
 |  | [A survey of a shard that was being dropped made its node panic](a-survey-of-a-dropped-shard-panicked.md) |

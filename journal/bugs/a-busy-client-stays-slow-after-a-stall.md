@@ -16,9 +16,11 @@ But the p99, which had been 15 to 28 ms, was still 3.6 s, 3.4 s and 0.2 s six se
 
 [A long absence now trims its pile, and the next is kept small](../a-full-process.md). At half the peak the p99 is 4 to 5 ms in the second second after the stall, in three runs of three.
 
+The timers that kept the next pile small also [refused a bearable load](a-clients-refusals-outlasted-their-cause.md), and have gone. A smaller window [gained nothing](../a-room-without-timers.md#options).
+
 **What is left.** The collections after a pile take ten times as long as before it. In those runs they later took the p99 to 62 and 151 ms, and in the third they led to refusals.
 Only a smaller first pile would avoid that, and until a failover is overdue the client cannot tell that pile from a burst of 100,000 callers.
 
 **Cost.** In a pile, a first call can be passed by later ones for other shards. A call that has waited for an absent shard can still be refused.
 
-**Test.** `TestAPileIsServedInOrderAndAWindowAtATime` in `internal/core/admission/lobby_test.go`, and `TestAnAbsenceThatOutlastsAFailoverShedsTheNewestOfItsPile`. What is left has none.
+**Test.** `TestAPileIsServedInOrderAndAWindowAtATime` in `internal/core/admission/lobby_test.go`, and `TestAnAbsenceThatOutlastsAFailoverShedsTheNewestOfItsPile`. What is left is a matter of time, and has none. A pile that fills has [that of a rolling restart](a-rolling-restart-at-full-load-refuses-calls.md).

@@ -11,7 +11,7 @@ Ids: none (found later). State: fixed on 12 cores, and open on eight.
 | 16 | 3 of 3 passed | 3 of 5 passed. In two, 5% and 10% of the transactions failed, the first with a refusal as overload. The settlement kept its locks. |
 | 8 | 0 of 1: 14% failed, and the settlement did not finish | 0 of 1, and 0 of 1 at `5b977eeb`. The process that makes the load fell behind, and grew until it was killed, once at 125 GB. |
 
-**Cause.** Not traced. The fixes [take a quarter more CPU for a transaction](../what-the-fixes-cost.md), which leaves less room for the backlog of a move. The load is an open loop with no bound on its transactions.
+**Cause.** [A profile](../a-room-without-timers.md#the-profile) shows cores that serve less than the load for the whole run, and far less once a pile grows. The fixes [take a quarter more CPU for a transaction](../what-the-fixes-cost.md), which leaves less room for the backlog of a move. The load is an open loop with no bound on its transactions.
 
 **Fix.** A shard is now copied while it serves, over a lasting connection, by a new core. Which part of that ended it was not measured. With the defaults, five runs of five passed on 12 cores of a busy machine, and the longest pause of a shard was 55 to 91 ms.
 On eight cores five of five passed with `--rate 20000`. At the full rate two of five passed there, and three were stopped unfinished after 75 s, one at 14 GB.
@@ -22,6 +22,16 @@ So eight cores leave that load little room, which is [the open case of a full ma
 
 **Cost.** None yet.
 
-**Test.** None that is marked, since that load could take all the memory of the machine that runs the tests. `TestRollingRestartAbortsNothing` in `lab/chaos/drill_test.go` passes with four nodes and a lower rate.
+**Test.** `TestNobodyIsRefusedWhileThePileOfASurgeIsWorkedOff` in `internal/core/admission/admission_test.go` is marked as expected to fail. It counts the refusals that follow a full pile. The drill itself could take all the memory of the machine that runs the tests. `TestRollingRestartAbortsNothing` in `lab/chaos/drill_test.go` passes with four nodes and a lower rate.
 
-**Still open.** The bug is about a machine that is short of CPU, and on eight cores one run of the last seven did not finish.
+**Still open.** The room [no longer has timers](a-clients-refusals-outlasted-their-cause.md), and [a refused transaction takes no turn](a-refused-transactions-err-took-a-turn.md). Neither made the drill pass on a busy host. These are all the unchanged runs on eight cores since, in order of their code.
+
+| code | passed | cores that the host stole |
+| --- | --- | --- |
+| c4073806 | 0 of 1, stopped after 80 s | not measured |
+| c4073806 | 2 of 2 | 0.01, 0 |
+| without timers | 2 of 2 | 0, 0 |
+| the same, half an hour later | 0 of 5, stopped after 100 s at 11 to 30 GB | 2.53, 2.28, 2.21, 1.18, 1.56 |
+| and without that turn | 0 of 9, with a failure stopped at 2.5 GB | 1.43, 1.71, 1.65, 1.11, 1.06, 0.77, 0.93, 0.60, 1.41 |
+
+In a dump of such a run, 149,000 goroutines stood in the drill's recorder, which bounds nobody.

@@ -10,6 +10,9 @@ Ids: none (found later). State: fixed for one connection in HTTP/2, and otherwis
 
 **What is left.** To refuse a `Begin` costs the node about as much as to serve it. So at twice the peak over 20 or 100 connections only a quarter of the peak completed, and with 100 the pile outlasted the surge by 3 s. At six times the peak on one connection it did so by 2 s. In HTTP/1 no `Begin` waits, and that was not measured.
 
+**An attempt, which was not kept.** One bound replaced the timers: a line of over 64 always refuses. These are two runs each over 100 connections, with 4,000 a second for 4 s and 600 afterwards, on a host that stole about half of the cores.
+The pile reached 6,000 and not 10,000, and 7 s after the surge under 2,000 were left and not over 5,000. But under either rule hundreds a second still failed then, and that bound would refuse a plain burst too.
+
 **Cost.** In a surge that lasts for over a second, `Begin` gets `UNAVAILABLE`.
 
-**Test.** Those of `internal/node/callers/surge_test.go`, and `TestUnreadBodiesAreChargedAndHoldUpNoOther`. `rowlock bench surge --single-requests --clients 100` shows what is left.
+**Test.** Those of `internal/node/callers/surge_test.go`, and `TestUnreadBodiesAreChargedAndHoldUpNoOther`. `rowlock bench surge --single-requests --clients 100` shows what is left, and for HTTP/1 so does `TestASurgeOfBeginsInHTTP1IsHeldBack`, which is marked as expected to fail.
