@@ -22,19 +22,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	suite.Long(t)
 	schedules := map[string]string{"former": "FormerCoordinatorsReturn", "forced": "ForcedRecoveriesThatRace", "init": "InitsThatRace",
 		"away": "SeatsThatMoveAway", "losses": "OneGroupOutlivesTheLoss", "folders": "OneGoodFolder", "absent": "CopiesWaitFor", "minority": "RestartsBesideASilentMinority",
-		"turns": "StopsWhileTheSilentMinorityChanges", "stops": "StopsJustAfterTheSilentMinority"}
+		"turns": "StopsWhileTheSilentMinorityChanges", "rejoin": "PlansThatComeDuringARejoin", "stops": "StopsJustAfterTheSilentMinority"}
 	// The search begins where it last found these, which are rare. It goes on from there if the schedules have changed.
 	first := map[string]int{"one of three folders may be empty": 1964, "the only coordinator is moved": 2912, "a steward ends a move that is not saved": 398,
 		"a party accepts though it has promised another init": 2317,
 		"an init that has been superseded takes effect":       976, "a bare majority of the keepers starts": 1964,
 		"a bare majority of the coordinators starts": 584, "a restarted coordinator counts as a survivor": 584,
-		"a witness does not save the record of the one that leaves": 862}
+		"a witness does not save the record of the one that leaves": 862, "a node that accepts a plan as it rejoins stays a survivor": 689}
 	for _, bug := range []struct{ name, file, old, new, want string }{
 		{"a bare majority of the coordinators starts", "quorum.go", "len(list.Nodes)-list.Majority()-1", "len(list.Nodes)-list.Majority()", "turns: two groups"},
 		{"a restarted coordinator counts as a survivor", "quorum.go", "s.Seated != 0 && s.Seated == list.Version", "true", "turns: two groups"},
 		{"the absent have no voters", "plan.go", `p.Voters = append(p.Voters, Voter{n.Peer, fmt.Sprint("absent", i)})`, "_ = i", "minority: two groups"},
 		{"an old folder takes part in a hand-over", "handover.go", "s.HasRead && s.Disk.Counts()", "s.Disk.Counts()", "stops: fences fall|setting is lost"},
 		{"a witness does not save the record of the one that leaves", "plan.go", "s.Learn(p.First), nil // the one", "s, nil // the one", "stops: fences fall|setting is lost"},
+		{"a node that accepts a plan as it rejoins stays a survivor", "state.go", "s.Phase == Idle || s.Phase == Accepted {\n\t\ts.Seated", "s.Phase == Idle {\n\t\ts.Seated", "rejoin: counts as a survivor"},
 		{"a hand-over outlasts another plan", "plan.go", "p.Handover == nil || !p.Handover.isWith(s)", "false", "TestAHandoverEndsOnceAnotherGroupMayStart"},
 		{"a bare majority of the keepers starts", "quorum.go", "(keepers+1)/2+1", "keepers/2+1", "fences fall|setting is lost"},
 		{"empty folders count", "disk.go", "return d.Filled && d.Cluster.ID ==", "return d.Cluster.ID ==", "former: two groups"},

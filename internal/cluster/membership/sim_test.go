@@ -32,6 +32,13 @@ func TestSeededSchedules(t *testing.T) {
 	search(t, *seeds, 0, (*world).run)
 }
 
+func TestPlansThatComeDuringARejoin(t *testing.T) {
+	search(t, *seeds/6, 0, func(w *world) {
+		w.slowJoins = true
+		w.run()
+	})
+}
+
 // search runs that many schedules, with the given number of coordinators, or if that is 0, with any.
 func search(t *testing.T, schedules, size int, run func(*world)) {
 	t.Parallel()
@@ -97,6 +104,7 @@ type world struct {
 	whims        bool            // and any move may begin at any time
 	leftBehind   map[string]bool // the addresses that those take seats from, if not all
 	nobodyLeaves bool
+	slowJoins    bool         // the read before a rejoin takes a while, in which a plan may come
 	lossless     bool         // no request of a plan is late by chance
 	former       *former      // only in the schedules of former_test.go
 	foundings    [][]*machine // the parties of each recovery
@@ -434,7 +442,11 @@ func (w *world) act(m *machine, d Decision) {
 	w.trace("%v %s (%s %s, list %d) does %v %s", w.now, m.Node.Name, m.Phase, m.Group, m.Disk.Coordinators.Version, d.Action, d.Why)
 	switch d.Action {
 	case Join:
-		w.join(m)
+		if w.slowJoins {
+			m.busyUntil, m.next = w.now+time.Duration(w.IntN(300))*time.Millisecond, func() { w.join(m) }
+		} else {
+			w.join(m)
+		}
 	case Propose:
 		w.carry(m, d.Plan, m.then)
 	case StartMember:
@@ -501,6 +513,9 @@ func (w *world) join(m *machine) {
 	g := w.confirm(m, known)
 	if g == nil {
 		return
+	}
+	if m.Seated != 0 {
+		w.fail("%s removes its voter, and still counts as a survivor", m.Node.Name)
 	}
 	w.remove(m, g, m.Node.Peer, m.then, func() {
 		m.State, m.since = m.Join(g.name), w.now
