@@ -16,7 +16,9 @@
 - The owner's hostile test prepared half as often. Its share is back.
 - The assertion that `give-up` refuses a coordinator had gone, and is back.
 
-## Looser, and still so
+## Looser, and left so by those checks
+
+[A later entry](eased-tests-and-checkers.md) says what became of each.
 
 | test | what it now allows |
 | --- | --- |

@@ -15,3 +15,4 @@ A and B then started a group without the setting, and with epochs that had been 
 Two silent members might then have been a quorum beside a new group. It now gives that up in both phases.
 
 **Tests.** `TestAHandoverKeepsWhatItsWitnessHadMissed` and `TestASurvivorMustBeSureThatItsAddressHasAVoter` in `internal/cluster/membership/survivors_test.go`.
+The simulator [now finds both](../eased-tests-and-checkers.md#the-membership-simulator) if they are planted.

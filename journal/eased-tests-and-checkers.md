@@ -1,0 +1,58 @@
+# The tests and checkers that had been eased, and what became of each
+
+- **Problem.** Earlier reviews listed tests that were loosened after they had failed, and checkers that allowed more than the contract. Most were left so.
+- **Options.** For each: restore it, or show by a rule that the old one was wrong, and make the new one as strict.
+- **Choice.** The tables have each verdict. They are model-run, and no second model has checked the changes yet.
+- **Deciding number.** The stricter checks reject three histories and five planted bugs of membership that the old ones let pass. None found a fault in the product.
+- **Status.** It stands. The last section lists what is still loose.
+
+*The code of what lost.* The looser tests are in 498ebfbc.
+
+## Tests
+
+| what had been eased | verdict |
+| --- | --- |
+| A writer could be passed 192 times by short ranges. | 0acd722d had already restored 64. |
+| A waiter with 30 keys is charged 2.7 times its heap, where 2 was the limit. | A call in a crowd pays for entries that it gets only later. The test now also gives each waiter those, and wants the old limit. The ratio is then 0.99. |
+| Two tests of `admission` allowed an eighth more. | Both are exact again. One needed no slack. In the other, each admission gives back a tenth of a call, which makes 1,525 of 1,372. |
+| `TestACoordinatorThatIsSlowIsGivenNoMoreWork` allowed a call a second to a seed. | It allows no such call again. It counts apart the knock that every node makes each second, which guards against a second cluster. |
+| `TestCallersThatWaitForLocksAreNoOverload` tries a shed call again. | The old test was wrong by rule 11.5. A refusal by the client still fails it, and so does one by the node once all wait. |
+| The stop at the last epoch came at epoch 80. | Drains go no further. `TestAnOwnerThatStopsWithNoEpochLeftWaitsForTheKeepers` has the last epoch, and requires that nobody is aborted. |
+| `TestInspection` sets a scene again. | The old test was wrong by rules 4.7 and 22.2, once a lock is 100 ms old. The clock alone decides on a repeat, and the assertions are the same. |
+| `bank` got another seed. | The old test was wrong: no rule says that transfers which barely overlap must deadlock. The new seed has more of them overlap, under the same assertions. |
+| A short transaction may allocate twice in the holder. | Those are the copies that keep an `Unlock` from freeing another key (rule 25.1), so no allocation at all was the bug. The limit has no slack. |
+| `TestAMoveFromADeadCoordinatorFinishesAfterAFullStop` starts the dead node again. | A full start now waits for every keeper. A new test leaves the node dead, requires that wait, and requires the move to finish after `recover`. |
+| Two tests of a stopping node skipped themselves if the shard began elsewhere. | They now move it into place. Both passed twice with the shard put on another node first. |
+| `TestManyThreadsKeepNoticesInOrderAndLeaveNothing` stopped counting trust that came after `LEFT` (12ec187d). | The old test was wrong. Rule 15.4 is about `HeldUntil`, and a client shuts a shard's route at `LEFT`. Trust from before that still counts. It had failed 7 runs of 367 under the race detector, and has now failed none of 400. |
+
+## The checker of histories
+
+Each has a history in `lab/check/testdata` that the old checker accepted.
+
+| it accepted | now |
+| --- | --- |
+| a later call kept outside a jam, whomever its transaction held up | Rule 4.4: not once another has certainly waited a second for that transaction. |
+| a yield to any queue with two others in it | Rule 22.4: the most that were at the key at once, times the age of the oldest, must reach 100 ms. A history shows no more than that upper bound of the owner's forecast. |
+| a yield for a call's own part beside any other call (f0a50ce8) | Rule 22.1: that other call must have waited or failed, or a shard must have been away. |
+
+## The membership simulator
+
+It had missed [both gaps of the hand-over](bugs/a-hand-over-lost-what-its-witness-had-missed.md). Its nodes survey one another so often that a witness had always heard of what it had missed. And the read before a rejoin took no time.
+Three new kinds of schedule mend that. With no bug planted, 4,000, 4,000 and 500 of them pass.
+
+| planted bug | schedule | first seed |
+| --- | --- | --- |
+| a witness does not save the leaver's record, which was the first gap | stops just after the silent minority has changed | 862 |
+| an old folder takes part in a hand-over | the same | 161 |
+| a bare majority of the coordinators starts | stops while the silent minority changes | 584 |
+| a restarted coordinator counts as a survivor | the same | 584 |
+| a node that accepts a plan as it rejoins stays a survivor, which was the second gap | plans that come during a rejoin | 689 |
+
+The last is caught as a survivor that removes its voter, and not yet as two groups.
+
+**A wrong guess.** We expected one kind of schedule to find the first four. Stalling the other nodes' surveys in the unordered one cut its hand-overs from 260 to 96 in 500 schedules, and it then found none of them.
+
+## What is still loose
+
+- Only spelled-out tests catch these planted bugs of membership, of which the search once found the first three: two of three keepers change the keepers, half of four seats start, a plan leaves out two while a seat is added, and a hand-over outlasts another plan. The last was tried with the new schedules, in vain.
+- The floods of `callers`, the jam, Java's runs, `large-step` and `TestAChainHasNoVictim` use real leases, and so still need CPU, as rule 12.5 does. CI gives each lane its own cores, and on under four it names the runs of the race detector that it leaves out. Only the chain has gained a simulated twin, `TestALongChainUnwindsWithNoVictim`.
