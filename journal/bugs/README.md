@@ -132,6 +132,7 @@ These are fixed.
 |  | [Beside an external etcd, a failover just after a change of the grantors aborts mirrored transactions](a-failover-after-a-change-of-grantors-outlasts-a-settlements-doubt.md) |
 | m8 | [A member of etcd could deadlock while it stopped](a-member-of-etcd-deadlocked-while-it-stopped.md) |
 |  | [An owner whose lock memory is quite full drops its standby](an-owner-with-full-memory-drops-its-standby.md) |
+|  | [Prepare kept a failed call's keys in a sharded table's count](prepare-kept-a-failed-calls-keys-in-the-count.md) |
 |  | [Two ranges over 100,000 keys stopped their node for seconds](two-ranges-stopped-a-node.md) |
 |  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |
 |  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |

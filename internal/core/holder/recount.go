@@ -267,6 +267,10 @@ func (h *Holder) peek(r *recount) {
 		all.frames = []frame{{shard: r.table.Shard(len(h.routes)), mode: keyspace.Shared}}
 	}
 	if all.divide(&ask{table: r.table}, 0); y != nil {
+		y.entries = 0 // Prepare may have released a branch before its UNDO was answered
+		for _, br := range r.txn.branches {
+			y.entries += br.shareOf(y).entries
+		}
 		r.total, r.entries, r.beside = y.entries+y.beside()-r.unadmittedLocks(y), y.entries, y.beside()
 	}
 	for i := range r.counter.parts { // a PEEK would end its shadows unseen

@@ -151,6 +151,29 @@ func TestADeferredLockAllSendsNothingWhileNothingChanges(t *testing.T) {
 	}
 }
 
+// Rule 9.6. Prepare releases the branch in which a failed call's part has yet to be undone.
+func TestAPreparedTransactionIsNotRefusedForAFailedCallsKeys(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	d.setLimits(held.Limits{Budget: 2})
+	x, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(x, 7, 1)
+	d.do(other, lockAllOf(exclusively(spread, []keyspace.Key{keyIn(2, 0)})))
+	first, _ := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(1, 0), keyIn(2, 0)})))
+	for x.Locked() < 2 {
+		d.Step()
+	}
+	d.Partition(x.client.Host, d.etcd.shards[1].owner.node.Host, 500*time.Millisecond)
+	x.client.After(0, func() { x.client.Holder.Abandon(first, x.client.Clock()) })
+	if err := d.outcomeOf(x.prepare, "batch"); err != nil {
+		t.Fatal(err)
+	}
+	_, outcome := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(0, 0), keyIn(3, 0)})))
+	if d.run(time.Second); *outcome != nil {
+		t.Error(*outcome)
+	}
+}
+
 // Rules 9.2 and 9.6. A call is given up while a shard is cut off, in which it holds a part or waits for one.
 func TestACallIsNotRefusedForTheKeysOfAFailedCallWhoseShardIsAway(t *testing.T) {
 	t.Parallel()
