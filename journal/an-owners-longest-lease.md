@@ -27,6 +27,9 @@ These figures are worked out, not measured. A request now says how much patience
 
 **A wrong guess.** At first the coordinators derived the patience from the length. An owner that can send and hears nothing makes four more requests, so it was replaced after 1.3 s, and the new test failed for it in five phases of five. Its second now counts from when the answers stopped.
 
+**A sweep of 17,500 seeds** then had three owners replaced after pauses of 0.81 to 0.83 s. Two had a setting of 1 s, asked every 0.2 s, and had lost their grace. Such an owner now asks every 0.1 s.
+The third had heard nothing from stalled coordinators before its pause, and so had the usual lease by the rule above. The oracle now expects the longer one only of a node that is being answered.
+
 ## Failing over again and again
 
 A node that is replaced joins again, and was given shards a second later. Three real nodes ran with no load, and one was stopped and continued by signals for a minute. These are its failovers, in one run each:

@@ -173,7 +173,11 @@ func (g *Grantee) Due() clock.Time { return g.due }
 func (g *Grantee) Interval() time.Duration { return g.intervalAmong(g.owners) }
 
 func (g *Grantee) intervalAmong(owners int) time.Duration {
-	return min(max(g.setting/asksPerLease, time.Duration(owners)*askGap), Slowest)
+	paced := g.setting
+	if paced <= Long { // such a lease has less grace, so it asks as often as the default does
+		paced = min(paced, Default)
+	}
+	return min(max(paced/asksPerLease, time.Duration(owners)*askGap), Slowest)
 }
 
 // Ask returns the next request, for all coordinators. With long, it is for Long at least.

@@ -20,3 +20,15 @@ func TestManyOwnersAskLessOftenAndRideOutTheSameDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestASettingOfLongOutlastsThePauseThatAStarvedOwnersLeaseDoes(t *testing.T) {
+	outlasts := func(setting time.Duration) time.Duration {
+		var g Grantee
+		g.Follow(List{"g", 1}, []string{"a"}, setting)
+		g.Claim(0, 1, false)
+		return time.Duration(g.Ask(true, clock.Time(time.Hour)).PatienceNs) - g.Interval()
+	}
+	if set, taken := outlasts(Long), outlasts(Default); set != taken {
+		t.Errorf("it outlasts %v, and the other %v", set, taken)
+	}
+}

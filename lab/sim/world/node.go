@@ -148,6 +148,12 @@ func (n *Node) ask() {
 			names = append(names, name)
 		}
 	}
+	// The longer lease counts from when the answers stopped.
+	answering := slices.DeleteFunc(slices.Clone(w.etcd.coordinators), func(name string) bool {
+		c := w.etcd.coordinatorAt(name)
+		return c == nil || n.unanswered[c] > 0
+	})
+	long = long && len(answering) > len(w.etcd.coordinators)/2 && n.grantee.InTouch(n.Clock())
 	for _, name := range names {
 		c := w.etcd.coordinatorAt(name)
 		if c == nil || n.unanswered[c] >= mostUnanswered {
