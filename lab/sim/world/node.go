@@ -17,6 +17,8 @@ import (
 // A Node is a process that runs an owner, as packages server and node do.
 type Node struct {
 	Process
+	renewed time.Duration // when its lease was last extended
+
 	Zone    int
 	Owner   *owner.Owner
 	Request wire.Request // the one being handled, if any
@@ -153,7 +155,7 @@ func (n *Node) ask() {
 		c := w.etcd.coordinatorAt(name)
 		return c == nil || n.unanswered[c] > 0
 	})
-	long = long && len(answering) > len(w.etcd.coordinators)/2 && n.grantee.InTouch(n.Clock())
+	long = long && len(answering) > len(w.etcd.coordinators)/2 && w.Now-n.renewed < 3*n.grantee.Interval()/2
 	for _, name := range names {
 		c := w.etcd.coordinatorAt(name)
 		if c == nil || n.unanswered[c] >= mostUnanswered {
@@ -165,8 +167,11 @@ func (n *Node) ask() {
 			reply := c.answer(in, r)
 			w.Post(&c.Process, &n.Process, func() {
 				n.unanswered[c]--
-				returns := n.grantee.Returns()
+				returns, until := n.grantee.Returns(), n.grantee.Until()
 				n.grantee.Receive(name, reply, n.Clock())
+				if n.grantee.Until() > until {
+					n.renewed = w.Now
+				}
 				if n.grantee.Returns() > returns {
 					n.checkOnce()
 				}
