@@ -108,6 +108,7 @@ These are fixed.
 |  | [A later command of the stream made a `prepare` fail](a-later-command-made-a-prepare-fail.md) |
 |  | [A first call that had no room ended its transaction](a-first-call-without-room-ended-its-transaction.md) |
 |  | [Java stayed at a node that was cut off and refused every call](java-stayed-at-a-node-that-was-cut-off.md) |
+|  | [A burst of calls in TypeScript ended its own stream](a-typescript-burst-ended-its-own-stream.md) |
 |  | [An amount wrapped a balance in the ledger example](an-amount-wrapped-a-balance-in-the-example.md) |
 |  | [A client's refusals outlasted their cause](a-clients-refusals-outlasted-their-cause.md) |
 |  | [A flood through a relay cost other callers their locks](a-flood-through-a-relay-cost-others-their-locks.md) |

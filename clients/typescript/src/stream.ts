@@ -23,6 +23,8 @@ export interface Limits {
 // A command that has no answer yet.
 interface Pending {
   bytes: Buffer;
+  end: number; // the weight of all commands up to it
+  due: number; // it may leave once the node has read up to this weight
   txn?: number;
   sent: number;
   waiter?: Waiter;
@@ -44,6 +46,10 @@ const lastChanceMs = 1000; // but for so long before a lease ends, it dials at e
 export const giveUpAfterMs = 4000;
 const maxBatchBytes = 2 ** 20;
 const usualBatchBytes = 2 ** 14; // so that the node answers while the rest is on its way
+// The node keeps each answer until a later batch says that it was read. That word must not wait behind a whole burst.
+// So only a window of commands is on its way, and a command that is answered at once marks each quarter of that.
+const windowWeight = 2 ** 19, markEvery = windowWeight / 4;
+const commandWeight = 256; // beside its bytes: about those of a refusal
 const maxRenewals = 4; // that are out
 const maxOpenings = 128; // likewise. In a burst the rest wait here, and do not hold up the calls and renewals of those that have locks.
 
@@ -70,7 +76,9 @@ export class Stream<T extends Member> implements LinkEvents {
   readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
   #link?: Link;
   #name = '';
-  #unsent: Buffer[] = [];
+  #unsent: Pending[] = [];
+  #weight = 0; // of all commands
+  #weightRead = 0; // of those that the node is known to have read
   #lastId = 0;
   #lastTxn = 0;
   #received = 0;
@@ -135,6 +143,7 @@ export class Stream<T extends Member> implements LinkEvents {
     this.#received += answers.length;
     for (const answer of answers) this.#take(answer);
     this.#openMore();
+    if (this.#unsent[0]?.due <= this.#weightRead) this.#flush();
   }
 
   stirred(): void {
@@ -160,7 +169,7 @@ export class Stream<T extends Member> implements LinkEvents {
     this.#dials.delete(link);
     this.#link?.close();
     this.#roundTripMs = Math.min(this.#roundTripMs || Infinity, performance.now() - link.dialled);
-    [this.#link, this.#name, this.#unsent] = [link, name, Array.from(this.#pending.values(), ({ bytes }) => bytes)];
+    [this.#link, this.#name, this.#unsent] = [link, name, [...this.#pending.values()]];
     this.#flush();
   }
 
@@ -172,18 +181,21 @@ export class Stream<T extends Member> implements LinkEvents {
     }
   }
 
-  #send(command: Message, waiter?: Waiter, counted?: Set<number>): void {
+  #send(command: Message, waiter?: Waiter, counted?: Set<number>, due = this.#weight - windowWeight): void {
     const id = ++this.#lastId, bytes = encode({ commands: [{ ...command, id }] });
     if (bytes.length > maxBatchBytes) return waiter?.reject(new RowlockError('limit', `the request has ${bytes.length} bytes, and may have 1 MiB: name fewer keys at once`));
     if (waiter) waiter.id = id;
     counted?.add(id);
-    this.#pending.set(id, { bytes, txn: command.txn, sent: now(), waiter });
-    if (this.#unsent.push(bytes) === 1) setImmediate(() => this.#unsent.length > 0 && this.#flush());
+    const weight = commandWeight + bytes.length, pending = { bytes, end: (this.#weight += weight), due, txn: command.txn, sent: now(), waiter };
+    this.#pending.set(id, pending);
+    if (this.#unsent.push(pending) === 1) setImmediate(() => this.#unsent.length > 0 && this.#flush());
+    if (pending.end % markEvery < weight) this.#send({ cancel: 0 }, undefined, undefined, due);
   }
 
   // It sends at least one batch, since even an empty one renews the leases.
   #flush(): void {
-    const unsent = this.#unsent.splice(0);
+    const firstHeld = this.#unsent.findIndex(({ due }) => due > this.#weightRead);
+    const unsent = this.#unsent.splice(0, firstHeld < 0 ? Infinity : firstHeld).map(({ bytes }) => bytes);
     for (let from = 0, to = 0; this.#link && (to === 0 || from < unsent.length); from = to) {
       for (let bytes = unsent[to++]?.length; to < unsent.length && (bytes += unsent[to].length) <= usualBatchBytes; ) to++;
       this.#link.send([encode({ received: this.#received }), ...unsent.slice(from, to)]);
@@ -194,7 +206,8 @@ export class Stream<T extends Member> implements LinkEvents {
   #take(answer: Message): void {
     const id = Number(answer.id), failure = answer.failure ? errorFrom(answer.failure) : undefined;
     if (id === 0) return this.members.get(Number(answer.ended))?.ended(failure!);
-    const { txn = 0, sent, waiter } = this.#pending.get(id)!, member = this.members.get(txn);
+    const { txn = 0, sent, end, waiter } = this.#pending.get(id)!, member = this.members.get(txn);
+    this.#weightRead = Math.max(this.#weightRead, end);
     this.#pending.delete(id);
     this.#renewals.delete(id);
     this.#openings.delete(id);

@@ -697,3 +697,18 @@ func TestTypeScriptRunsCarryOnWhileTheirOwnerAndTheirNodesFail(t *testing.T) {
 	nodeCommand(t) // skip before starting a cluster
 	transfersCarryOn(t, func(args ...string) *exec.Cmd { return nodeCommand(t, append([]string{"transfers.js"}, args...)...) })
 }
+
+// The node has no room for all their answers, so it must hear that some have been read before it has read all the calls.
+func TestATypeScriptBurstOfRefusedCallsEndsNoTransaction(t *testing.T) {
+	suite.Long(t)
+	nodeCommand(t) // skip before starting a gateway
+	nextLine := script(t, serveInClear(t, gateway.Config{}), newTable(), `
+		const client = new Client([address]), key = Buffer.alloc(1024, 1);
+		const [holder, asker] = await Promise.all([1, 2].map(() => client.begin({ leaseMs: 60_000 })));
+		await holder.lock(table, 'EXCLUSIVE', [key]);
+		await Promise.allSettled(Array.from({ length: 20_000 }, () => asker.lock(table, 'EXCLUSIVE', [key], { noWait: true })));
+		console.log(await holder.validate().then(() => 'kept', (err) => err.message));`)
+	if got := nextLine(); got != "kept" {
+		t.Fatal(got)
+	}
+}
