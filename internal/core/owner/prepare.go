@@ -185,7 +185,7 @@ func (s *shard) beginHome(ss *Session, b *branch, r *wire.Request) {
 
 // toPrepare returns the branch that a PREPARE is about, which with OK is nil if it is to be created. own is what its handle leads to.
 func (s *shard) toPrepare(own *branch, asked *wire.Prepared, caller string) (*branch, wire.Status) {
-	id, byName := deadlock.IDOf(asked.Txn), asked.Step == wire.Prepared_FIND
+	id, byName := deadlock.IDOf(asked.Txn), asked.Step == wire.Prepared_ATTACH || asked.Step == wire.Prepared_FIND
 	b, named := s.branch(id), s.named(asked.Name, "")
 	if byName {
 		b = cmp.Or(s.named(asked.Name, caller), named)
@@ -237,6 +237,9 @@ func (s *shard) nextPreparation(ss *Session, b *branch, r *wire.Request) *prepar
 		p = *b.prepared
 	} else {
 		p.name, p.preparer, p.idProof, p.since = strings.Clone(asked.Name), strings.Clone(ss.actsFor(asked)), slices.Clone(asked.IdProof), s.now
+	}
+	if asked.Step == wire.Prepared_ATTACH && p.handle != handle {
+		p.generation++
 	}
 	p.handle, p.generation = handle, max(p.generation, asked.Generation)
 	if b.prepared == nil || asked.Creates { // one that an earlier client has left unlisted begins anew

@@ -13,9 +13,8 @@ func (p *peer) prepareOf(txn uint64, name string) *wire.Request {
 	}}
 }
 
-// attachOf is the first to take transaction 1 of p.
-func (p *peer) attachOf(txn uint64, name string) *wire.Request {
-	return &wire.Request{Op: wire.Op_PREPARE, Txn: txn, Prepared: &wire.Prepared{Name: name, Txn: p.id(1).Wire(), Generation: 1}}
+func attachOf(txn uint64, name string) *wire.Request {
+	return &wire.Request{Op: wire.Op_PREPARE, Txn: txn, Prepared: &wire.Prepared{Step: wire.Prepared_ATTACH, Name: name}}
 }
 
 func (p *peer) showing(certificate string) *peer {
@@ -34,7 +33,7 @@ func TestNoRequestFreesALockThatTheEarlierClientMayTrust(t *testing.T) {
 			earlier, later := a.connect(1), a.connect(2)
 			s.ok(earlier, lockOf(1, 1, 7))
 			s.ok(earlier, earlier.prepareOf(1, "x"))
-			s.ok(later, earlier.attachOf(1, "x"))
+			s.ok(later, attachOf(1, "x"))
 			later.send(frees())
 			s.settle()
 			a.connect(3).gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(1, 1, 7)))
@@ -59,12 +58,12 @@ func TestAClientReachesOnlyWhatItsCertificateHasPrepared(t *testing.T) {
 	s.failover()
 	s.settle()
 	other := b.connect(2).showing("other")
-	for _, step := range []wire.Prepared_Step{wire.Prepared_FIND, wire.Prepared_LIST} {
+	for _, step := range []wire.Prepared_Step{wire.Prepared_ATTACH, wire.Prepared_FIND, wire.Prepared_LIST} {
 		r := preparer.prepareOf(1, "x")
 		r.Prepared.Step, r.Prepared.Generation, r.Prepared.Preparer = step, 1, "ledger"
 		other.gets(wire.Status_DENIED, r)
 	}
-	s.ok(b.connect(3).showing("ledger"), preparer.attachOf(1, "x"))
+	s.ok(b.connect(3).showing("ledger"), attachOf(1, "x"))
 }
 
 func TestNoBranchIsMadeUnderAnotherClientsIDWithoutItsProof(t *testing.T) {
