@@ -15,7 +15,7 @@ Read [the architecture](../docs/architecture.md) first. The core has been writte
 | The protocol has fewer mechanisms, under a changed contract. | [measuring-the-release](measuring-the-release.md) | a suite for each goal, the peers' best settings, and what the rehearsals showed |
 | [the-third-core](the-third-core.md) | [a-clients-state](a-clients-state.md), [a-nodes-state](a-nodes-state.md), [the-contract-audited](the-contract-audited.md) |
 | The data path has no pointers, and a fast path for short transactions. | [trial-of-the-data-path](trial-of-the-data-path.md) | [records](records.md), [thin-grants](thin-grants.md), [spinning](spinning.md) |
-| The coordinators find deadlocks, without the clients. | [searchers](searchers.md) | [lost-waits](lost-waits.md) |
+| The coordinators find deadlocks, without the clients. | [searchers](searchers.md) | [silent-clients](silent-clients.md) |
 | Queues go by age, and nobody waits long while holding others up. | [queues-by-age](queues-by-age.md) | [long-queues](long-queues.md), and the earlier [yielding](yielding.md) and [jams](jams.md) |
 | Only long transactions are mirrored to a standby. | [trial-of-standbys](trial-of-standbys.md) | [mirroring](mirroring.md), [placing-standbys](placing-standbys.md), [prepared-transactions](prepared-transactions.md) |
 | There is one cluster, and it replaces its own coordinators. | [trial-of-the-coordinators](trial-of-the-coordinators.md) | [keepers](keepers.md), [seats](seats.md), and the earlier [leases-from-memory](leases-from-memory.md) |
@@ -83,7 +83,8 @@ These entries were written for the present core.
 | [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
-| [lost-waits](lost-waits.md) | the searchers keep the waits of a lost owner; which cycles no protocol can see |
+| [silent-clients](silent-clients.md) | a silent client loses the locks that could be on a cycle, whatever its lease |
+| [lost-waits](lost-waits.md) | *superseded:* the searchers keep the waits of a lost owner; which cycles no protocol can see |
 | **Failures** | |
 | [trial-of-standbys](trial-of-standbys.md) | three ways to outlive an owner, in a model |
 | [trial-of-the-coordinators](trial-of-the-coordinators.md) | keepers and five seats in a model, and why etcd stays |

@@ -4,7 +4,7 @@
 - **Options.** Mirror a waiter once its client is silent, as before. Mirror whoever waits for a mirrored branch. Stream waits to the standby without waiting for it. Or use the copy that exists anyway, at the searchers.
 - **Choice.** The searchers keep an epoch's edges, and ask the next owner whether each waiter's client has come. If one has not, that owner checks the wait by its keys, and its cycle is tried like any other.
 - **Deciding number.** In seeds that are rich in such faults, 28 of about 58,000 had a late cycle or a late victim before, and 7 of about 116,000 with this change alone. Ten more of those were cut short by a fault of the simulator.
-- **Status.** It stands. At first such a cycle aborted the lost waiter, under a rule 12.7 that is gone. What no copy can cover is [a limit](#what-no-protocol-can-do).
+- **Status.** Superseded by [silent-clients](silent-clients.md): no wait outlives its epoch any more. [The proof below](#what-no-protocol-can-do) stands, and is why a silent client's lease gave way. Rule numbers here are of their day. At first such a cycle aborted the lost waiter, under an earlier rule 12.7.
 
 *The code of what lost.* The mirroring of silent waiters is `owner/carry.go` at `353e763b`. The abort of the lost waiter is `owner/lostwait.go` at `e592ee16`. The others were only weighed.
 

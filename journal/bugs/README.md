@@ -23,11 +23,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A move of the shard starts `rowlock kill` afresh](a-move-starts-a-kill-afresh.md) |
 |  | [Cycles at owners that are far from every coordinator do not end](cycles-at-far-owners-do-not-end.md) |
 |  | [A cycle through a transaction stands until its owner has read that transaction's burst of calls](a-transactions-burst-holds-up-its-own-deadlock.md) |
-|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
 |  | [A waiting call is passed after a break or a move](a-waiting-call-is-passed-after-a-break.md) |
-|  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
-|  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
-|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
 |  | [The loss of an owner at full load slows those who need none of its shards](a-silent-loss-at-full-load-slows-bystanders.md) |
 |  | [Where CPU is short, a break of under a second that all clients share outlasts their leases](a-break-of-all-clients-outlasts-their-leases-where-cpu-is-short.md) |
 |  | [Over a long route, a break of under a second outlasts the default lease](a-break-on-a-long-route-outlasts-the-lease.md) |
@@ -40,7 +36,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Seeds of the simulator that still fail](seeds-that-still-fail.md) |
 |  | [Some steps still grow with one transaction, and stop its shard or client meanwhile](some-steps-still-grow-with-one-transaction.md) |
 |  | [A cycle at a failed owner stands until a long failover has ended](a-cycle-outlasts-a-slow-failover.md) |
-|  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 |  | [A jam among a few keys can close the whole table, if some of its members begin with another key](a-jam-among-a-few-keys-closes-the-whole-table.md) |
 |  | [A rolling restart at full load gets calls refused where CPU is short](a-rolling-restart-at-full-load-refuses-calls.md) |
 |  | [With 300 nodes on four cores, the coordinators did not get a lost quorum back](hundreds-of-nodes-on-four-cores-get-no-quorum-back.md) |
@@ -92,7 +87,15 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
+|  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
+|  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |
+|  | [A cycle through a silent client's part is not seen if its other part never left](a-cycle-through-a-part-that-was-given-back-is-not-seen.md) |
+|  | [A promotion renews the lease of a cycle's member that was lost with its owner](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md) |
+|  | [A cycle stood while a member was cut off from one owner](a-cycle-stood-while-a-member-was-cut-off-from-one-owner.md)
 |  | [A refused transaction's Err took a turn of its driver](a-refused-transactions-err-took-a-turn.md) |
+|  | [An `Attach` forgot a lock of a sharded table](an-attach-forgot-a-sharded-table-lock.md) |
+|  | [A cycle of prepared transactions failed calls that did not wait](a-cycle-of-prepared-transactions-failed-other-calls.md) |
 |  | [An `Attach` that retried a yield hid a cycle](an-attach-that-retried-a-yield-hid-a-cycle.md) |
 |  | [A node's file took `null` for a name, and a list for its last item](a-nodes-file-took-null-for-a-name.md) |
 |  | [A keeper whose writes hang blocked every start](a-keeper-whose-writes-hang-blocked-every-start.md) |

@@ -10,4 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** [Both are now checked](../lost-waits.md#a-true-verdict), and the weakest member gets `ErrDeadlock`. Rule 12.7 is gone.
 
-**Test.** `TestACycleThroughALostWaitEndsInTimeWithItsWeakestAsTheVictim`, `TestALostWaitThatIsOverMakesNoVictim` and `TestALostWaitMakesNoVictimOnceItsHolderHasUnlockedTheKey` in `lab/sim/world`.
+**Test.** `TestACycleThroughALostWaitEndsInTimeAtItsSilentClientsCost`, `TestALostWaitThatIsOverMakesNoVictim` and `TestALostWaitMakesNoVictimOnceItsHolderHasUnlockedTheKey` in `lab/sim/world`.
+
+**Since then.** Lost waits are no longer kept. [A silent client loses the locks that could be on a cycle](../silent-clients.md), with `ErrAborted` and whatever its weight (rule 12.6). Today's rule 12.7 is another.

@@ -21,3 +21,5 @@ To mirror every waiter under a long lease would close the case below. It was not
 **The rest.** A wait was still lost if its transaction was not mirrored, or if it had over 1,024 keys, was beyond 64 of a branch, or found no lock memory. [The searchers now keep those](../lost-waits.md), and silent waiters are no longer mirrored. A wait that no searcher had heard of is [still lost](a-promotion-renews-the-lease-of-a-lost-member-of-a-cycle.md).
 
 **Tests.** `TestAMoveHidesNoCycleThroughAPausedClientWithALongLease`, and the four scenes of cycles in `promotion_test.go`, in `lab/sim/world`; `carry_test.go` in `internal/core/owner`. `TestACycleEndsInTimeThoughAnOwnerAndThenAShortWaitersClientFail` and `lostwait_test.go` have the rest.
+
+**Since then.** No wait is carried or kept any more, and `carry_test.go` is gone. [The silent client loses the locks that could be on a cycle](../silent-clients.md).

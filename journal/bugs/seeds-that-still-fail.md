@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+[The latest figures](#under-the-rule-for-silent-clients) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -30,7 +30,7 @@ the seeds from 1,000,000,000 are rich in faults that strike a cycle, and those f
 | --- | --- |
 | 83204405 and 83212694 at `c64af51d`, 215010069 at `0e45de24`, and five more | **Open:** [a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md) |
 | 215001238 at `0e45de24` | **Open,** by a reading of its trace. A paused owner reads a dead client's `TRY` late. That renews its lease, and replaces its shadow by nothing, since under the default lease a refused `TRY` leaves none. The cycle stood for over 2 s. A `TRY` that replaces a shadow should leave one, and its client must know that. |
-| 300591188 at `842b49be` | **Open:** [a false victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
+| 300591188 at `842b49be` | Fixed: [a false victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 | 300284275, 300414010, 300466260, 300470159, 300606734, 300654289 and 300953295 there | **Not traced.** A shard of the cycle was away for over 2 s, as in the first row. |
 | 300003887, 300275636, 300462273 and 300473971 | **Not traced.** No owner had one of the cycle's waits, though its client's lease was 1.5 s or less. |
 | 300107213, 300701533 and 300997912 | **Not traced.** The first two cycles had no verdict, and the victim of the third kept its locks. |
@@ -49,8 +49,8 @@ Seed 82049706 at `59b8f2a3`, where a promotion with little lock memory kept one 
 
 Not all of the fall since `353e763b` is the system's. The oracle allows these:
 
-- A wait that only failed processes knew of does not count. That is [a limit](../lost-waits.md#what-no-protocol-can-do), but the same allowance hides [an open bug](a-cycle-through-a-part-that-was-given-back-is-not-seen.md).
-- Nor does one that its owner has refused, or that an `Attach` or the end of a prepared transaction's lease has withdrawn.
+- Until [the rule for silent clients](../silent-clients.md), a wait that only failed processes knew of did not count. That hid [a bug](a-cycle-through-a-part-that-was-given-back-is-not-seen.md).
+- Nor did one that its owner had refused, or that an `Attach` or the end of a prepared transaction's lease had withdrawn.
 - After several faults it takes off the outage what one failover cost the cycle's own shards, 0.75 to 1.1 s.
 
 Five of the failures above were its own false alarms:
@@ -82,3 +82,17 @@ Of 80,000 seeds from 410,000,000, eight failed. The simulator had gained changes
 | 410048661 | An `Attach` overtakes a `Prepare`, and a promotion then loses one shard's PREPARE. Calls wait for that branch for good. It seems that the earlier client's `Release` had ended at TAKEN. Not traced further. |
 
 Seed 3506 failed at ad56b3e1 with [a silent standby beside prepared locks](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md).
+
+## Under the rule for silent clients
+
+With [that rule](../silent-clients.md#the-simulator) the oracle lost its excuses for lost waits, so these counts cannot be compared with those above.
+
+| seeds | failed |
+| --- | --- |
+| 2,000 ordinary | 0 |
+| 2,000 from 1,000,000,001 | 4 |
+| 2,000 from 2,000,000,001 | 5 |
+| 32,000 ordinary, on a slightly earlier draft | about 40 |
+
+The nine are cycles of 2.02 to 2.03 s, and aborts or refusals for which the oracle sees no reason. None of these failures is traced.
+At the draft's rate 2,000 ordinary seeds would have only two or three, so the first row does not show that its failures are gone.

@@ -1,6 +1,6 @@
 # Calls that span shards and contend for several rows are served out of order
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** the protocol's model.
 
@@ -8,7 +8,7 @@ Ids: none (found later). State: open.
 
 **Cause.** A call waits at one part at a time. A younger one can take a later part meanwhile, and keeps that while it queues for its own next part.
 
-**What was tried.** An owner recalled a part when an older call waited for it, and its client then gave it back whenever it had to wait ([the patch](../figures/recall-for-older-calls.patch), with both scenes, on `6120fd19`).
+**Fix.** An owner recalls a part when an older call waits for it, and its client then gives it back whenever it has to wait. These figures are of its first version ([the patch](../figures/recall-for-older-calls.patch), with both scenes, on `6120fd19`).
 
 | rows, and rows in a call | most passes | p99, ms | calls a second |
 | --- | --- | --- | --- |
@@ -17,8 +17,8 @@ Ids: none (found later). State: open.
 | 16, 4 | 130 → 40 | 603 → 312 | 405 → 336 |
 | 40, 3 | 86 → 26 | 240 → 112 | 1,609 → 1,564 |
 
-That is as fair as one table, at up to a sixth of the rate. Paced payments over three tables with skewed keys gained nothing: their p99 was within 2% at four loads. With a fee account in the first table it rose from 23.9 to 27.6 ms. So it was left out.
+That is as fair as one table, at up to a sixth of the rate. Paced payments over three tables with skewed keys gained nothing: their p99 was within 2% at four loads. With a fee account in the first table it rose from 23.9 to 27.6 ms. So it was at first left out. But order ranks above speed.
 
 To give parts back whenever the holder in the way waits too did less. The 130 passes stayed.
 
-**Test.** None.
+**Test.** `TestACallThatSpansShardsIsPassedAtMost64Times` in `lab/sim/world`.

@@ -259,6 +259,8 @@ func (c Config) validateObstacle() error {
 		return errors.New("--lull must be part of --stall, in an open loop")
 	case c.Obstacle != shardAway && c.Fault != "":
 		return errors.New("a convoy takes --fault only with --obstacle shard")
+	case c.Obstacle == pausedClient && c.StallFor > time.Second:
+		return errors.New("--obstacle paused takes a --stall of up to 1s, since a silent client soon loses the locks that others wait for")
 	case c.Obstacle == shardAway && (c.Fault == "" || c.Fault == outsideFault || c.Chain > 0 || c.Sharded):
 		return errors.New("--obstacle shard needs --fault cut, kill or pause, and takes neither --chain nor --sharded")
 	}

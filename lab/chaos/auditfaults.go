@@ -45,7 +45,7 @@ var auditFaults = []auditFault{
 	{"short-cut", true, shortBreak("cut")},
 	{"short-deaf", true, shortBreak("deaf")},
 	{"short-mute", true, shortBreak("mute")},
-	{"pause-long-lease", true, audit.pauseLongestLease},
+	{"pause-long-lease", false, audit.pauseLongestLease},
 	{"hog", true, func(a audit, _ *blow) func() error { return a.hog }},
 	{"kill-node", false, audit.killNode},
 	{"pause-node", false, audit.pauseNode},
@@ -205,6 +205,7 @@ func longBreak(how string) func(audit, *blow) func() error {
 	}
 }
 
+// pauseLongestLease may cost its client only the locks that a holder waits for.
 func (a audit) pauseLongestLease(b *blow) func() error {
 	b.client, b.length = 0, longestLease-2*time.Second
 	b.harm.Silence = b.length

@@ -195,7 +195,7 @@ func (c *Checker) believe(t *txn, e *history.Event) {
 // that, and no owner can have ended it well. So it must have ended in an abort within t's patience.
 func (c *Checker) checkDoubt(t *txn, e *history.Event, called clock.Time) {
 	o, lease := t.overtake, c.leaseOf(c.pulses[t.source])
-	silence := lease
+	silence := min(lease, longestSilence)
 	if mayBeVictim := len(t.waits) > 0; mayBeVictim {
 		silence = min(lease, victimGrace)
 	}

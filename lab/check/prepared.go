@@ -9,10 +9,10 @@ import "rowlock/lab/history"
 func (c *Checker) notePhase(t *txn, e *history.Event) (more bool) {
 	switch e.More().Phase {
 	case history.Preparing:
-		t.durable = true
+		t.durable, t.preparing = true, true
 		return false
 	case history.Prepared:
-		t.mirrored = min(t.mirrored, e.At.Latest)
+		t.mirrored, t.prepared = min(t.mirrored, e.At.Latest), true
 	case history.Displaced:
 		c.report.Attached++
 		if e.Outcome == history.OK {

@@ -22,6 +22,8 @@ type pulse struct {
 	until  clock.Time    // when its next tick was due, or it ended
 	dead   bool
 	lapsed clock.Time // by when every owner must have ended its lease, as of the last search; else never
+	// Likewise, by when they must have taken the locks that a holder waits for.
+	silenced clock.Time
 }
 
 // pulses are by source.
@@ -30,7 +32,7 @@ type pulses map[int]*pulse
 func (ps pulses) note(e *history.Event) {
 	switch p := ps[e.Source]; {
 	case e.Kind == history.Tick && e.Host != 0:
-		ps[e.Source] = &pulse{host: e.Host, lease: e.Lease, ticked: e.At.Earliest, until: e.At.Latest.Add(history.TickEvery), lapsed: never}
+		ps[e.Source] = &pulse{host: e.Host, lease: e.Lease, ticked: e.At.Earliest, until: e.At.Latest.Add(history.TickEvery), lapsed: never, silenced: never}
 	case e.Kind == history.End && e.Outcome != history.OK:
 		delete(ps, e.Source) // it may have run on
 	case e.Kind == history.End && p != nil:
@@ -66,17 +68,17 @@ func (c *Checker) silentSince(p *pulse) clock.Time {
 	return never
 }
 
-// lapse is by when the lease of a silent process must have ended everywhere.
+// lapse is by when such a lease of a silent process must have ended everywhere.
 //
 // Time under a node's fault does not count: it may hold back the last renewal, or a move, during which a lease does
 // not run. Such a move may outlast the fault. A fault of the client's own gives up what it held back only as it ends.
-func (c *Checker) lapse(p *pulse) clock.Time {
+func (c *Checker) lapse(p *pulse, lease time.Duration) clock.Time {
 	from := c.silentSince(p)
 	if from == never {
 		return never
 	}
 	from = max(from, c.now.Add(-linger)) // older faults are forgotten
-	left, moving := c.leaseOf(p)+reapGrace+c.config.Stalls, false
+	left, moving := lease+reapGrace+c.config.Stalls, false
 	for _, o := range c.stalls {
 		if o.from > from.Add(left) {
 			break
@@ -95,21 +97,14 @@ func (c *Checker) lapse(p *pulse) clock.Time {
 	return from.Add(left)
 }
 
-// noteLapses reports whether any process has been silent for longer than its lease.
+// noteLapses reports whether any process has been silent for long enough to lose locks.
 func (c *Checker) noteLapses() (some bool) {
 	for source, p := range c.pulses {
-		p.lapsed = c.lapse(p)
-		some = some || p.lapsed < c.now
+		p.lapsed, p.silenced = c.lapse(p, c.leaseOf(p)), c.lapse(p, longestSilence)
+		some = some || min(p.lapsed, p.silenced) < c.now
 		if p.dead && p.until.Add(linger) < c.now {
 			delete(c.pulses, source)
 		}
 	}
 	return some
-}
-
-func (c *Checker) lapsed(t *txn) clock.Time {
-	if p := c.pulses[t.source]; p != nil {
-		return p.lapsed
-	}
-	return never
 }

@@ -104,15 +104,15 @@ func (c *Checker) delays() (all stalls) {
 	return all
 }
 
-// delaysCycle reports whether s can hold up a cycle. The owners end one without its clients (rule 12.2),
-// so a client's longer lease counts only if its fault may have kept one of the calls from leaving.
+// delaysCycle reports whether s can hold up a cycle. A silent client loses the locks that any call on it is known to wait for,
+// so its longer lease counts only if its fault may have kept all of the calls from leaving.
 func (s stall) delaysCycle(cycle []link) bool {
 	if s.among == nil {
 		return slices.ContainsFunc(cycle, s.touches)
 	}
 	outsider := func(l link) bool { return l.waiter.ask.Host != 0 && !slices.Contains(s.among, l.waiter.ask.Host) }
-	heldBack := func(l link) bool { return s.host == 0 || s.from.Sub(l.waiter.ask.At.Latest) <= scanEvery }
-	return !slices.ContainsFunc(cycle, outsider) && slices.ContainsFunc(cycle, heldBack)
+	hadLeft := func(l link) bool { return s.host != 0 && s.from.Sub(l.waiter.ask.At.Latest) > scanEvery }
+	return !slices.ContainsFunc(cycle, outsider) && !slices.ContainsFunc(cycle, hadLeft)
 }
 
 func (s stall) touches(l link) bool {

@@ -8,7 +8,7 @@ import (
 	"rowlock/internal/clock"
 )
 
-// A call is stranded if it still waits for a client whose lease must have ended, and nothing else explains that.
+// A call is stranded if it still waits for a lock that a silent client must have lost, and nothing else explains that.
 // It need not be on a cycle. If it is, no search for cycles would see that one, as the silent member says nothing.
 const (
 	// Its client must have been granted later calls in its table, in this many ticks, since its way was clear.
@@ -65,10 +65,10 @@ func (c *Checker) judgeStranded(k *call, search int) {
 // lapsedHolder returns a lock that k certainly wants, if all that are known to be in its way should be gone.
 func (c *Checker) lapsedHolder(k *call) (held *claim) {
 	for b := range k.holders {
-		if min(c.lapsed(b.txn), b.txn.gone) > c.now {
+		if min(c.lapsedFor(k, b), b.txn.gone) > c.now {
 			return nil
 		}
-		if held == nil && c.lapsed(b.txn) < c.now && k.certainlyWants(b) {
+		if held == nil && c.lapsedFor(k, b) < c.now && k.certainlyWants(b) {
 			held = b
 		}
 	}
@@ -91,7 +91,7 @@ func (c *Checker) queueOf(k *call, search int) (queue []*call, free clock.Time) 
 			if looked > longestQueue {
 				return nil, never
 			}
-			switch cleared := c.cleared(b.txn); {
+			switch cleared := c.cleared(queue[i], b); {
 			case cleared < c.now:
 				free = max(free, cleared)
 			case b.answer != nil || b.kind == reach && b.overlapped:
@@ -108,9 +108,9 @@ func (c *Checker) queueOf(k *call, search int) (queue []*call, free clock.Time) 
 	return queue, free
 }
 
-// cleared is by when nobody should be waiting because of t.
-func (c *Checker) cleared(t *txn) clock.Time {
-	at := c.lapsed(t)
+// cleared is by when k should not be waiting because of b.
+func (c *Checker) cleared(k *call, b *claim) clock.Time {
+	t, at := b.txn, c.lapsedFor(k, b)
 	if at != never && t.isLarge() {
 		at = at.Add(longestSpread)
 	}

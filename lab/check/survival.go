@@ -82,7 +82,8 @@ func (f *fault) takesAnyOf(shards []int) bool {
 func (c *Checker) judgeAbort(t *txn, e *history.Event) {
 	life, needsClient := period{t.began, e.At.Latest}, e.More().Phase != history.Attached
 	cause := func(f *fault) bool {
-		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || needsClient && f.strikesClient(t.host, t.via)
+		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || needsClient && f.strikesClient(t.host, t.via) ||
+			c.mayHaveLostAwaited(t, f, life.to)
 	}
 	if c.causes.during(life, cause) {
 		return

@@ -23,6 +23,8 @@ type txn struct {
 	mirrored       clock.Time // from when it certainly is, because it has asked or coarsened; else never
 	outlives       []*fault   // those that took a shard of its when it was mirrored
 	durable        bool
+	preparing      bool // Prepare may have taken effect
+	prepared       bool // it has
 	victim         bool
 	onCycle        bool // for certain, as its call failed
 	stuck          bool

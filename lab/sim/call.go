@@ -46,9 +46,7 @@ type call struct {
 	candidates []keyspace.Key // of a LockAvailable, in its order
 	contended  claim          // of one that cannot wait: what others have held or awaited in its table since it began
 	recalls    []recall
-	blockers   []blocker
 	heldIn     uint64  // the shards where its transaction held locks when it last sent an UNDO
-	failing    bool    // its client has told an owner so
 	withdrawn  uint64  // the shards where an UNDO is the last that it has sent
 	wasGranted bool    // an owner has had a record of it
 	coarsened  bool    // a part that was allowed to coarsen has been granted, and there is such a range

@@ -6,7 +6,6 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
-	"rowlock/internal/net/wire"
 )
 
 // A branch is one transaction's in one shard.
@@ -29,7 +28,7 @@ func (r *run) checkCopy(shard int) {
 	record := v.node.Record(shard)
 	v.stream, v.mirrored = record.Stream, v.mirrored[:0]
 	standby, idle := v.node.Standby(shard)
-	if v.settled = idle && standby != nil && !r.disturbed(r.Now, v.node.Host|standby.Host); standby == nil {
+	if standby == nil {
 		return
 	}
 	for _, b := range v.branches {
@@ -69,17 +68,14 @@ func (r *run) checkOpening(shard int, was *view) {
 	}
 	if !record.Inherit { // a standby that has missed a verdict may keep its victim
 		r.verdicts = slices.DeleteFunc(r.verdicts, func(given verdict) bool { return given.shard == shard })
-		r.loseBlockers(shard)
 	}
 	for _, given := range r.verdicts {
 		if given.shard == shard && v.has(given.txn) && !slices.Contains(v.doomed, given.txn) {
 			r.fail(Copied, "%s opens shard %d without the verdict on %s", n.Name, shard, given.txn)
 		}
 	}
-	for _, w := range v.waits { // checkRights judges those of calls that have failed
-		if w.manner != wire.Manner_SHADOW || w.succeeded() {
-			r.fail(Copied, "%s opens shard %d with a wait of %s that is no shadow of one that stood", n.Name, shard, w.call)
-		}
+	for _, w := range v.waits {
+		r.fail(NoRevival, "%s opens shard %d with a wait of %s", n.Name, shard, w.call)
 	}
 	for _, b := range v.branches {
 		if !was.has(b.txn) {
@@ -98,26 +94,6 @@ func (r *run) checkOpening(shard int, was *view) {
 	for _, t := range was.mirrored {
 		if was.has(t) && (!v.has(t) || t.lost != nil && t.lost.at == r.Now && !t.dropped) {
 			r.fail(Survives, "%s is promoted, and opens shard %d without the locks of %s", n.Name, shard, t)
-		}
-	}
-	if was.settled && r.Memory == ampleMemory {
-		r.checkCarried(shard, was)
-	}
-}
-
-// checkCarried requires that a promotion keeps a mirrored transaction waiting. The searchers would end its cycle too, but with no true verdict.
-// Nor may it bring back a wait that had ended.
-func (r *run) checkCarried(shard int, was *view) {
-	for _, w := range r.views[shard].waits {
-		if was.open && !slices.ContainsFunc(was.waits, func(o wait) bool { return o.txn == w.txn }) {
-			r.fail(NoRevival, "shard %d is promoted with a wait of %s that had ended", shard, w.call)
-		}
-	}
-	hasLongKeys := func(t table) bool { return t.keys[0] == longKeys[1] } // for which there may be no room
-	for _, w := range was.waits {
-		due := w.manner == wire.Manner_WAIT && slices.Contains(was.mirrored, w.txn) && was.isBlocked(w.ask) && !slices.ContainsFunc(r.tables, hasLongKeys)
-		if due && !slices.ContainsFunc(r.views[shard].waits, func(o wait) bool { return o.txn == w.txn }) {
-			r.fail(Copied, "shard %d is promoted without the wait of %s", shard, w.call)
 		}
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
 const (
-	cycleBound = 2 * time.Second
+	cycleBound     = 2 * time.Second
+	longestSilence = 1500 * ms
 	// oneFailover is as long as that of a paused owner can take under the default lease. Only a longer outage, of more than one
 	// failure, lengthens the bound.
 	oneFailover = 1100 * ms
@@ -19,8 +19,6 @@ const (
 	quickFailover = 750 * ms
 	// slowestFeed is the longest round trip at which an owner still reaches a coordinator, as rule 12.5 means that.
 	slowestFeed = 200 * ms
-	// reportWithin is when an owner has sent a searcher a holder's wait.
-	reportWithin = 3 * ms
 )
 
 // shownWithin is when the owners must know all that a holder's call waits for. Its requests may wait a second for credit.
@@ -69,6 +67,10 @@ func (r *run) auditCycles() {
 		grown := r.growth(since, lost, shards)
 		switch age := r.Now - since; {
 		case r.awaitsPreparedClient(needs):
+		case !slices.ContainsFunc(needs, r.reachesOwner): // rule 12.5
+			for _, n := range needs {
+				r.needs[n.need] = r.Now
+			}
 		case age > cycleBound+grown:
 			r.fail(Broken, "%s, after %v, and %v without an owner or a searcher: %v", r.diagnose(needs), age, lost, needs)
 		case grown == 0:
@@ -110,6 +112,11 @@ func (r *run) growth(since, lost time.Duration, shards uint64) time.Duration {
 		}
 	}
 	return max(0, lost-failover)
+}
+
+// reachesOwner is false of a call that its owner does not have, and whose client is cut off.
+func (r *run) reachesOwner(n timedNeed) bool {
+	return r.shown(n.need) || !r.cutOff(n.call.txn.client, r.Now)
 }
 
 func (r *run) shown(n need) bool {
@@ -198,7 +205,7 @@ func (r *run) outageSince(since time.Duration, shards uint64, mirrored bool) (un
 func (r *run) findNeeds() (needs []timedNeed) {
 	before, now := r.needs, map[need]time.Duration{}
 	add := func(n need, since time.Duration) {
-		if n.call.state != returned && !n.call.failing && n.call.txn != n.holder {
+		if n.call.state != returned && n.call.Err == nil && n.call.txn != n.holder {
 			needs = append(needs, timedNeed{n, since})
 		}
 	}
@@ -245,7 +252,7 @@ func (v *view) isBlocked(a *ask) bool {
 }
 
 // knownNeeds yields the calls for what another has been told that it holds, whatever the owners have been sent.
-// One that no owner has ever had counts only while its client could have sent it.
+// Only a prepared transaction's call waits for nothing while no owner has it, and its client is cut off (rule 27.2).
 func (r *run) knownNeeds(yield func(need)) {
 	for _, t := range r.open {
 		for _, c := range t.calls {
@@ -271,13 +278,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 			continue
 		}
 		shown := r.shown(n)
-		if shown {
-			r.noteBlocker(n)
-		}
-		if reaped := !v.has(q.txn); v.open && (reaped || r.lostItsLease(q, v)) {
-			q.blockers = slices.DeleteFunc(q.blockers, func(b blocker) bool { return b.shard == shard && !b.lost })
-		}
-		if r.isKnown(n) && q.txn.lost == nil && !q.txn.condemned || shown || !r.cutOff(q.txn.client, r.Now) {
+		if shown || q.txn.stage == unprepared || !r.cutOff(q.txn.client, r.Now) {
 			yield(n)
 		}
 		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
@@ -289,94 +290,11 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 	}
 }
 
-// lostItsLease is rule 27.2: the wait of a prepared transaction has ended with its client's lease.
-func (r *run) lostItsLease(q *request, v *view) bool {
-	c := q.txn.client
-	return q.txn.stage != unprepared && !slices.ContainsFunc(v.waits, func(w wait) bool { return w.call == q.call }) &&
-		r.outlasted(q.began, c.Host|v.node.Host, c.Lease)
-}
-
-// A blocker is a need that an audit has found at an owner.
-type blocker struct {
-	need
-	reported time.Duration // when that owner was last seen able to have told a searcher, or 0
-	lost     bool          // with that owner
-}
-
-func (r *run) noteBlocker(n need) {
-	c, v := n.call, &r.views[n.shard]
-	if c.withdrawn&(1<<n.shard) != 0 {
-		return
-	}
-	i := slices.IndexFunc(c.blockers, func(b blocker) bool { return b.need == n })
-	if i < 0 {
-		i, c.blockers = len(c.blockers), append(c.blockers, blocker{need: n})
-	}
-	old := func(e *edge) bool {
-		return e.call == c && e.holder == n.holder && r.Now-e.since > reportWithin+r.Latency+r.Jitter
-	}
-	if c.blockers[i].lost = false; slices.ContainsFunc(v.edges, old) && v.node.Searched(0) {
-		c.blockers[i].reported = r.Now
-	}
-}
-
-func (r *run) loseBlockers(shard int) {
-	for _, t := range r.open {
-		for _, c := range t.calls {
-			for i := range c.blockers {
-				c.blockers[i].lost = c.blockers[i].lost || c.blockers[i].shard == shard
-			}
-		}
-	}
-}
-
-// isKnown is rule 12.6, and allows for the known issue of a request that no running owner has. It reports whether a process that has not failed could know of n, other than its client.
-func (r *run) isKnown(n need) bool {
-	return slices.ContainsFunc(n.call.blockers, func(b blocker) bool { return b.need == n && (!b.lost || r.HasSearcherFrom(b.reported)) })
-}
-
 // noteWithdrawn follows an UNDO, or an Attach. That may be the last that an owner hears of a call, which then waits there no more.
 func (r *run) noteWithdrawn(t *txn, shard int, first, last uint64) {
 	for _, c := range t.calls {
 		if c.Number() >= first && c.Number() <= last {
-			c.blockers = slices.DeleteFunc(c.blockers, func(b blocker) bool { return b.shard == shard })
 			c.heldIn, c.withdrawn = r.shardsHeld(t), c.withdrawn|1<<shard
-		}
-	}
-}
-
-// noteFailing follows a client's word that calls wait no more. It may die before they have returned.
-func (r *run) noteFailing(t *txn, ended wire.EndedCalls) {
-	for _, c := range t.calls {
-		c.failing = c.failing || c.locks() && c.Number() != 0 && ended.Has(c.Number())
-		if c.failing && c.Err == nil {
-			r.fail(Visible, "%s is said to have ended", c)
-		}
-	}
-}
-
-// noteRefused follows an answer. A call that an owner has refused for a limit waits for nobody, whether or not its client hears that.
-func (r *run) noteRefused(n *world.Node, c *world.Client, m *wire.Reply) {
-	if m.Status != wire.Status_OVER_MEMORY && m.Status != wire.Status_OVER_LIMIT {
-		return
-	}
-	r.refusals[n]++
-	for _, t := range r.open {
-		if a := t.asks[m.Id]; t.client == c && a != nil {
-			a.blockers = nil
-		}
-	}
-}
-
-// noteUntoldRefusals is noteRefused for the waits that have just ended with no answer, since their client has no connection.
-// Their owner must have counted a refusal for each, beyond those that are accounted for.
-func (r *run) noteUntoldRefusals(v *view, before []wait) {
-	for _, w := range before {
-		same := func(o wait) bool { return o.call == w.call && o.table == w.table }
-		if len(w.blockers) > 0 && !slices.ContainsFunc(v.waits, same) && r.cutOff(w.txn.client, r.Now) &&
-			v.node.Owner.Stats(v.node.Clock()).Refused > r.refusals[v.node] {
-			r.refusals[v.node]++
-			w.blockers = nil
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/holder"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
@@ -54,11 +55,16 @@ func (r *run) mayBeUnavailable(c *call) bool {
 	switch {
 	case strings.Contains(why, "overloaded"):
 		return r.mayBeShed(c)
-	case r.mustAwaitShards(c) && !strings.Contains(why, "older than their lease"):
+	case r.mustAwaitShards(c) && !strings.Contains(why, "older than their lease") && !r.mayHideCycle(t, c.began):
 		return false
 	}
 	// Any node may be asked the way to a shard.
 	return r.outlasted(r.troubleSince(c), t.hosts|r.nodeHosts(), min(t.client.Lease, holder.DefaultLease)) || r.connectsSlowly(c)
+}
+
+// mayHideCycle is what rules 12.6 and 12.7 take: since then the client of t has had a fault of its own, and somebody has waited for t.
+func (r *run) mayHideCycle(t *txn, since time.Duration) bool {
+	return r.cutOff(t.client, since-wire.StretchedLease) && slices.ContainsFunc(t.blocked, func(e *edge) bool { return e.stoodSince(since) })
 }
 
 // mustAwaitShards is rule 18.7.
@@ -113,6 +119,9 @@ func (r *run) troubleSince(c *call) time.Duration {
 // from one for most of its lease. Trouble with the coordinators counts only for as long as it has left a shard of t unserved.
 func (r *run) mayBeAborted(t *txn) bool {
 	lease := t.client.Lease
+	if t.lost != nil && r.mayHideCycle(t, t.lost.at) {
+		lease = min(lease, longestSilence)
+	}
 	if r.mustSurvive(t) || !r.outlasted(t.began, t.hosts, lease) {
 		return false
 	}

@@ -17,9 +17,6 @@ type edge struct {
 	since      time.Duration // when its call began to wait for that holder there, without a break
 	begin, end int           // versions
 	endedAt    time.Duration
-	need       claim
-	withEpoch  bool          // it stood until that ended
-	metUntil   time.Duration // in later epochs: when its holder was last seen in the way
 }
 
 type link struct {
@@ -45,20 +42,15 @@ func (r *run) findEdges(v *view) {
 		for i := range v.holds {
 			if h := &v.holds[i]; h.table == w.table && h.txn != w.txn && h.conflicts(w.need) {
 				e := r.edgeOf(link{w.ask, h.txn, h.partInWayOf(w.need)}, old)
-				e.need.add(w.need)
 				v.edges = append(v.edges, e)
 			}
 		}
 	}
 	for _, e := range old {
 		if !slices.Contains(v.edges, e) {
-			e.end, e.endedAt, e.withEpoch = r.version, r.Now, !v.open || v.openedAt == r.Now
+			e.end, e.endedAt = r.version, r.Now
 		}
 	}
-}
-
-func (v *view) meets(e *edge) bool {
-	return slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == e.holder && h.table == e.table && h.conflicts(e.need) })
 }
 
 func (h *hold) partInWayOf(need claim) (part *call) {

@@ -104,7 +104,6 @@ type run struct {
 	greeted    map[*world.Client]time.Duration // when each last began a session
 	mayCoarsen map[lockID]*call                // the parts of calls that have several
 	toldLeft   map[*world.Client]uint64        // the shards that each has been told have left, and has not asked since
-	refusals   map[*world.Node]uint64          // for a limit, that each has been seen to make
 	workers    []int                           // by client: how many are still at work
 
 	slowRoute  *world.Fault
@@ -131,7 +130,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{
 		seed: seed, profile: newProfile(random),
-		closing: map[*world.Client]bool{}, refusals: map[*world.Node]uint64{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
+		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
 		toldLeft: map[*world.Client]uint64{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	if seed >= firstRichSeed {

@@ -6,8 +6,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-
-	"rowlock/lab/suite"
 )
 
 var (
@@ -46,12 +44,5 @@ func TestASeedRepeatsItself(t *testing.T) {
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(0); b.Loop(); seed++ {
 		_, _ = Run(seed, nil)
-	}
-}
-
-func TestAWaitThatWasWithdrawnAtAPausedOwnerMakesNoVictim(t *testing.T) {
-	suite.KnownIssue(t)
-	if _, violation := Run(300591188, nil); violation != nil {
-		t.Fatal(violation)
 	}
 }

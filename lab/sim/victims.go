@@ -31,7 +31,7 @@ type recall struct {
 
 // ordered is for world.World.OnOrder. An owner cannot send RECALL to a client that has no connection, so the order counts.
 func (r *run) ordered(n *world.Node, o *wire.Order) {
-	if slices.ContainsFunc(o.Hops, func(h *wire.Hop) bool { return h.Lost != nil && h.Lost.Claim == nil }) {
+	if o.Step == wire.Order_VOUCH || o.Step == wire.Order_SERVED {
 		return // it is about no cycle
 	}
 	r.ambushOrder(n, o)
@@ -70,7 +70,7 @@ func (r *run) judgeVerdict(t *txn, shard int) {
 	r.checkReport(t, report)
 	var cycles [][]*edge
 	r.findCycles(report.Cycle, nil, 0, stands, func(c []*edge) { cycles = append(cycles, slices.Clone(c)) })
-	if cycles = slices.DeleteFunc(cycles, r.hasEndedCall); len(cycles) == 0 {
+	if len(cycles) == 0 {
 		r.fail(RealCycle, "%s is told: %v", t, report)
 	}
 	first := cycles[0]
@@ -112,8 +112,6 @@ func (r *run) findCycles(waits []deadlock.Wait, sofar []*edge, begin, end int, f
 	for _, e := range r.txn(w.Waiter.Seq).waited {
 		switch {
 		case e.holder.Seq != w.Holder.Seq || e.table != placeOf(w.Table):
-		case r.outlivesOwner(e):
-			r.findCycles(waits, append(sofar, e), begin, end, found)
 		case e.stoodSince(r.Now-oldestCycle) && max(begin, e.begin) < min(end, e.end):
 			r.findCycles(waits, append(sofar, e), max(begin, e.begin), min(end, e.end), found)
 		}
@@ -169,31 +167,6 @@ func (r *run) judgeVictim(t *txn) {
 		r.fail(RealCycle, "%s is told: %v", t, t.cause)
 	}
 	r.checkReport(t, report)
-}
-
-// outlivesOwner reports whether e is of an earlier epoch, and its holder is in its way at the present owner, which its client has had trouble to reach.
-func (r *run) outlivesOwner(e *edge) bool {
-	v := &r.views[e.shard]
-	return slices.Contains(v.earlier, e) && !r.calm(e.txn.client, e.endedAt) && (e.metUntil >= r.Now-oldestCycle || v.meets(e))
-}
-
-// hasEndedCall is rule 13.2, for such edges. A call that has returned counts only if its client has failed, and either its owner never heard
-// of that, or the word cannot have stayed where its transaction is waited for.
-func (r *run) hasEndedCall(cycle []*edge) bool {
-	for i, in := range cycle {
-		e := cycle[(i+1)%len(cycle)]
-		if e.stoodSince(r.Now-oldestCycle) || e.state != returned {
-			continue
-		}
-		untold := func(f *world.Fault) bool {
-			return f.Kind == world.Failover && f.From >= e.endedAt && f.A&r.views[in.shard].owners != 0 ||
-				f.From <= e.ended+r.Latency+r.Jitter && r.cutsOff(f, e.txn.client, e.ended)
-		}
-		if !r.cutOff(e.txn.client, e.ended) || !e.withEpoch && !slices.ContainsFunc(r.Faults, untold) {
-			return true
-		}
-	}
-	return false
 }
 
 // checkGrace follows the loss of a lock.

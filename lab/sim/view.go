@@ -23,10 +23,8 @@ type view struct {
 	sight
 	holds    []hold
 	edges    []*edge
-	earlier  []*edge // of earlier epochs
-	stream   uint64  // the one that was named when it was last seen open
-	mirrored []*txn  // and those that the standby had then
-	settled  bool    // with nothing under way to it
+	stream   uint64 // the one that was named when it was last seen open
+	mirrored []*txn // and those that the standby had then
 }
 
 func (v *view) served() bool { return v.open && v.node.Leased() }
@@ -57,6 +55,7 @@ type wait struct {
 	need     claim
 	retreats int
 	outside  bool
+	coarsens bool
 	ahead    *ask // only to time the cycles that a queue's order makes
 }
 
@@ -67,7 +66,6 @@ type ask struct {
 	manner       wire.Manner
 	weight       int64
 	firm         bool // the call has stepped aside so often that its own parts count as held
-	carried      *ask // the shadow that a move has made of it
 }
 
 type lockID struct {
@@ -107,8 +105,6 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if t := r.txn(m.Txn); m.Op == wire.Op_UNDO {
 		r.checkUndoneKeys(t, m)
 		r.noteWithdrawn(t, int(m.Shard), m.Call, m.LastCall)
-	} else if m.Op == wire.Op_PROGRESS && m.Txn == t.Seq {
-		r.noteFailing(t, wire.EndedCalls(m.EndedCalls))
 	} else if m.Op == wire.Op_PREPARE && m.Txn != t.Seq && m.Prepared.Step != wire.Prepared_FIND {
 		r.noteWithdrawn(t, int(m.Shard), 0, math.MaxUint64)
 	}
@@ -119,7 +115,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 		r.toldLeft[c] &^= 1 << m.Shard
 	}
 	t := r.txn(m.Txn)
-	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight, m.Retreats > wire.RetreatsForRanges, nil}
+	a := &ask{t.callOf(m.Call), placeOf(keyspace.Table(m.Table)), int(m.Shard), m.Manner, m.Weight, m.Retreats > wire.RetreatsForRanges}
 	if t.asks == nil {
 		t.asks = map[uint64]*ask{}
 	}
@@ -142,7 +138,6 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 	switch t := r.txn(m.Txn); m.Kind {
 	case wire.Kind_ANSWER:
-		r.noteRefused(n, c, m)
 		if call := r.mayCoarsen[lockID{c, m.Id}]; call != nil && m.Coarsened {
 			call.coarsened = true
 		}
@@ -164,28 +159,15 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 func (r *run) Opened(n *world.Node, shard int) {
 	v := &r.views[shard]
 	v.node, v.openedAt, v.owners = n, r.Now, v.owners|n.Host
-	v.earlier = nil
 	for _, t := range r.open {
 		if t.shards&(1<<shard) != 0 {
-			t.hosts, v.earlier = t.hosts|n.Host, append(v.earlier, t.waited...)
+			t.hosts |= n.Host
 		}
 	}
-	v.earlier = slices.DeleteFunc(v.earlier, func(e *edge) bool { return e.shard != shard })
 	was := *v
 	was.branches = slices.Clone(v.branches)
 	r.look(shard)
 	r.checkOpening(shard, &was)
-}
-
-// asShadow returns what a is once a move has carried it.
-func (a *ask) asShadow() *ask {
-	if a.manner == wire.Manner_SHADOW {
-		return a
-	}
-	if a.carried == nil {
-		a.carried = &ask{a.call, a.table, a.shard, wire.Manner_SHADOW, a.weight, a.firm, nil}
-	}
-	return a.carried
 }
 
 // NodeStepped is for world.Observer.
@@ -213,17 +195,10 @@ func (r *run) look(shard int) {
 	if v.digest == s.digest && slices.Equal(v.waits, s.waits) && len(v.doomed) == len(s.doomed) {
 		return
 	}
-	v.earlier = slices.DeleteFunc(v.earlier, func(e *edge) bool {
-		if v.meets(e) {
-			e.metUntil = r.Now
-		}
-		return !e.holder.present && e.holder.cause != nil && r.Now-e.metUntil > oldestCycle
-	})
 	v.sight, *s = *s, v.sight
 	r.version++
 	r.sumHolds(v)
 	r.findEdges(v)
-	r.noteUntoldRefusals(v, s.waits)
 	r.checkView(v)
 	for _, t := range v.doomed {
 		if !slices.Contains(s.doomed, t) {
@@ -265,9 +240,6 @@ func (s *sight) add(l record) {
 
 func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 	a := t.asks[w.ID]
-	if w.Manner == wire.Manner_SHADOW {
-		a = a.asShadow()
-	}
 	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside}, &r.tables[a.table]
 	if ahead := w.Ahead(); ahead != nil {
 		found.ahead = r.txn(ahead.Branch.ID.Seq).asks[ahead.ID]
@@ -282,6 +254,7 @@ func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 		for _, c := range w.Need() {
 			if c.Form == held.Coarsened {
 				found.need.add(claimOf(spanOf(c.Range), c.Mode))
+				found.coarsens = true
 			}
 		}
 	}

@@ -91,10 +91,10 @@ func (r *rig) newShard() *shard {
 	s := &shard{branches: map[deadlock.TxnID]*locktable.Branch{}}
 	s.reporter = edges.New(edges.Config{
 		Memory: r.memory, Slice: r.slice,
-		Branch: func(id deadlock.TxnID) *locktable.Branch { return s.branches[id] },
-		Ended:  func(*locktable.Branch, uint64) bool { return false },
-		Heard:  func(*locktable.Branch) (clock.Time, bool) { return cmp.Or(r.lastHeard, r.now), !r.disconnected },
-		Condemn: func(b *locktable.Branch, cycle *wire.Cycle, _ bool) {
+		Branch:  func(id deadlock.TxnID) *locktable.Branch { return s.branches[id] },
+		Awaited: func(*locktable.Branch) {},
+		Heard:   func(*locktable.Branch) (clock.Time, bool) { return cmp.Or(r.lastHeard, r.now), !r.disconnected },
+		Condemn: func(b *locktable.Branch, _ uint64, cycle *wire.Cycle, _ bool) {
 			t := r.txns[b.ID.Seq]
 			if t.cycle == nil {
 				r.victims = append(r.victims, t)

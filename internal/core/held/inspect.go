@@ -40,6 +40,16 @@ func (h *Holding) Ranges(buf []HeldRange) []HeldRange {
 	return h.appendRanges(buf, keyspace.Mode.Writes)
 }
 
+// RangeModes has a bit for the index of each mode in which h holds a range.
+func (h *Holding) RangeModes() (modes uint32) {
+	for i, n := range h.tally.ranges {
+		if n > 0 {
+			modes |= 1 << i
+		}
+	}
+	return modes
+}
+
 func (h *Holding) appendRanges(buf []HeldRange, wanted func(keyspace.Mode) bool) []HeldRange {
 	start := len(buf)
 	for i, root := range h.trees[ranged] {

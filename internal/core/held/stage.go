@@ -37,15 +37,6 @@ func (s *Store) Keep(h *Holding, a *Ask) Status {
 	return Fits
 }
 
-// KeepFolded is Keep for claims that a store has had before, and may have folded.
-func (s *Store) KeepFolded(h *Holding, a *Ask) Status {
-	status := s.Keep(h, a)
-	if status == Fits {
-		a.kept.checked = true
-	}
-	return status
-}
-
 // Discard gives back what Stage and Keep have charged, and empties a. It must follow them, also after a grant or a refusal.
 func (s *Store) Discard(a *Ask) {
 	if a.kept != nil {

@@ -37,7 +37,6 @@ type Thin struct {
 
 	Label          string // its user's, like the next three
 	Priority, Born int64
-	Floor          uint64
 
 	Since clock.Time
 	call  uint64

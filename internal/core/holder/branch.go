@@ -21,7 +21,8 @@ type branch struct {
 	listed    int  // the edition of the tickets that it has, if it is prepared
 	enlisting bool // a PREPARE is out
 	// As it was last told.
-	told progress
+	unreachedAt clock.Time // when the other shards were last told that its own is
+	told        progress
 
 	out, unsent  list[*request] // each oldest first
 	failedRanges int            // the UNDOs among those that take a range back, which answers can show until then

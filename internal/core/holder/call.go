@@ -7,7 +7,6 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/net/wire"
 )
 
 // A Call is one thing that a transaction asks for. It is filled in by one of its Set methods, which need no
@@ -216,7 +215,6 @@ func (h *Holder) fail(c *Call, err error) {
 		h.finish(c, err)
 		return
 	}
-	waited := c.op == lockOp && c.txn.locking.len <= wire.EndedWindow && (c.state == cancelling || c.firstIn((*part).isAtOwner) != nil)
 	h.stopAwaiting(c)
 	h.dropPeeks(c)
 	h.giveBackRounds(c)
@@ -227,11 +225,8 @@ func (h *Holder) fail(c *Call, err error) {
 	c.txn.forgetTableLocks(c.first, c.first)
 	c.state, c.since, c.Err, c.Picked = failing, h.now, err, nil
 	c.txn.others.push(&c.place, c) // only now may a floor pass it
-	if h.leaveCounts(c); waited {
-		h.reportEnd(c.txn)
-	} else {
-		h.report(c.txn)
-	}
+	h.leaveCounts(c)
+	h.report(c.txn)
 	h.step(c)
 }
 

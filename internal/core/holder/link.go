@@ -114,6 +114,9 @@ func (h *Holder) write(l *Link, m *wire.Request) {
 	if far := max(l.quickest, l.roundTrip, l.slowness/tripsToConnect); far >= wire.LongAfter/2 {
 		m.DistanceNs = int64(far)
 	}
+	if deaf := h.now.Sub(max(l.owedSince, l.advanced)); l.owedSince != 0 && deaf > wire.LongAfter+l.distance() {
+		m.DeafNs = int64(deaf)
+	}
 	if m.SizeVT() > wire.MaxRequest {
 		h.overlong = append(h.overlong, m.Txn)
 		return
@@ -181,6 +184,8 @@ func (h *Holder) Receive(l *Link, conn Conn, r *wire.Reply, now clock.Time) {
 		h.recalled(r)
 	case wire.Kind_MIRRORED:
 		h.mirroredIn(r)
+	case wire.Kind_CUT_OFF:
+		h.cutOff(r)
 	case wire.Kind_CYCLE:
 		h.onCycle(r)
 	}

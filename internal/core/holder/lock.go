@@ -45,7 +45,7 @@ type stance uint8
 
 const (
 	keeping  stance = iota
-	aside           // it has given them back for something long, which the owner counts as a retreat
+	aside           // it has given them back for an older call, or for something long, which the owner counts as a retreat
 	recalled        // it has given them back to end a cycle
 )
 
@@ -128,6 +128,7 @@ func (h *Holder) stepLock(c *Call) {
 		h.giveBackHeld(c, func(*part) bool { return true })
 	}
 	h.castShadows(c)
+	h.mindUnreached(c, absent)
 	if absent != nil || c.progress != wire.Progress_RUNNING || t.progress.state != wire.Progress_RUNNING {
 		h.report(t)
 	}
@@ -220,27 +221,30 @@ func (h *Holder) recalled(reply *wire.Reply) {
 		return
 	}
 	for c := range t.locking.all {
-		if c.number == reply.Call && reply.Early {
-			if c.state == asking && h.giveBackHeld(c, c.isEarly) {
+		switch {
+		case c.number != reply.Call:
+			continue
+		case c.state != asking:
+		case reply.Early:
+			if h.giveBackHeld(c, c.isEarly) {
 				h.step(c)
 			}
-			return
+		case !reply.Aside:
+			h.heedRecall(c)
+		case c.stance == keeping && !c.isNext && !c.firm: // an older call waits, so c keeps its parts only while it need not
+			c.stance = aside
+			h.step(c)
 		}
-		if c.number == reply.Call {
-			if c.stance == keeping {
-				c.stance = recalled
-			}
-			if c.state == asking {
-				h.heedRecall(c)
-			}
-			return
-		}
+		return
 	}
 }
 
 // heedRecall has a call that waits nowhere begin again at its first part. If it tried them all, it could take the later ones
 // from the rival that is granted the first, and the two would be recalled in turn.
 func (h *Holder) heedRecall(c *Call) {
+	if c.stance == keeping {
+		c.stance = recalled
+	}
 	if c.count[held] > 0 && c.count[waiting] == 0 && c.op == lockOp {
 		c.refused = c.firstIn(func(*part) bool { return true })
 	}

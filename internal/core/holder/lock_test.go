@@ -169,7 +169,7 @@ func TestACallFailsIfItsShadowIsRefused(t *testing.T) {
 	r.want("wait 0")
 	r.pass(wire.LongAfter, true)
 	r.answer(r.want("shadow 1")[0], &wire.Reply{Status: wire.Status_OVER_MEMORY})
-	r.confirm(r.want("undo 0", "running 3")[0])
+	r.confirm(r.want("undo 0")[0])
 	r.wantOutcome(c, ErrLimit)
 }
 

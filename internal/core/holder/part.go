@@ -40,10 +40,6 @@ const (
 
 func (p *part) isIdle() bool { return p.state <= shadowed }
 
-func (p *part) isAtOwner() bool {
-	return p.request != nil && (p.request.hasLeft() || p.request.repeated)
-}
-
 // before is the order in which every call waits, so that calls never deadlock over their parts alone.
 func (p *part) before(o *part) bool {
 	if p.coarsens != o.coarsens {

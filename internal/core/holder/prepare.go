@@ -169,6 +169,9 @@ func (h *Holder) stepPrepare(c *Call) {
 		p.frees = true
 		h.abort(t, p.loss)
 	case h.vouched(t):
+		if p.stage == taking {
+			t.inheritTableLocks(len(h.routes))
+		}
 		p.stage = prepared
 		h.finish(c, nil)
 	}
@@ -376,7 +379,9 @@ func (h *Holder) inherit(br *branch, reply *wire.Reply) {
 	p.quietAt = max(p.quietAt, h.now.Add(trusted+2*(trusted-clock.Discount(trusted))))
 	t.lastCall, t.lockCalls, t.Label = p.generation<<wire.GenerationShift, 1, cmp.Or(t.Label, strings.Clone(reply.Prepared.Label))
 	for _, r := range reply.Retained {
-		br.retain(t.tallyOf(keyspace.Table(r.Table)), int(r.Entries))
+		y := t.tallyOf(keyspace.Table(r.Table))
+		br.retain(y, int(r.Entries))
+		br.shareOf(y).wholeModes = r.WholeModes
 	}
 	br.weigh(reply.Weight)
 }
@@ -440,10 +445,14 @@ func (h *Holder) taken(reply *wire.Reply) {
 	}
 }
 
-// onCycle handles CYCLE.
+// onCycle handles CYCLE. Each searcher can send one, so it may be about a call that has returned.
 func (h *Holder) onCycle(reply *wire.Reply) {
-	if t := h.txns.get(reply.Txn); t != nil && t.state == active {
-		for _, c := range t.locking.snapshot() {
+	t := h.txns.get(reply.Txn)
+	if t == nil || t.state != active || reply.Call != 0 && !t.isOpen(reply.Call) {
+		return
+	}
+	for _, c := range t.locking.snapshot() {
+		if isNamed := c.number == reply.Call || reply.Call == 0 && c.firm; isNamed || c.progress != wire.Progress_RUNNING {
 			h.fail(c, deadlock.ErrorOf(reply.Cycle))
 		}
 	}

@@ -84,37 +84,12 @@ func (h *Holder) tell(br *branch) {
 	}
 }
 
-func (t *Txn) endedCalls() wire.EndedCalls {
-	if t.locking.len == 0 {
-		return wire.EndedBelow(t.lastCall + 1)
-	}
-	floor := t.locking.oldest().first
-	ended := wire.EndedBelow(floor)
-	for call := floor + 1; call <= min(t.lastCall, floor+wire.EndedWindow); call++ {
-		if !t.isOpen(call) {
-			ended = ended.With(call)
-		}
-	}
-	return ended
-}
-
-// reportEnd is report for the failure of a call that may have had edges. Its owners must hear of that though the progress is the same.
-func (h *Holder) reportEnd(t *Txn) {
-	t.progress = h.progress(t)
-	for _, br := range t.branches {
-		if br.weight > 0 && br.state == holding {
-			br.told.state = -1
-		}
-		h.tell(br)
-	}
-}
-
 func (h *Holder) sendProgress(br *branch, p progress, yieldedTo *wire.Blocker) {
 	if br.route.state != open || br.state >= releasing {
 		return
 	}
 	m := h.messageFor(br, wire.Op_PROGRESS)
-	br.told, m.Progress, m.Call, m.EndedCalls = p, p.state, p.call, uint64(br.txn.endedCalls())
+	br.told, m.Progress, m.Call = p, p.state, p.call
 	if calls := &br.txn.locking; p.call == 0 && calls.len == 1 {
 		m.Call = calls.oldest().number
 	}

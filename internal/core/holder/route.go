@@ -210,7 +210,7 @@ func (h *Holder) missing(br *branch) {
 // causeOfLoss goes by the client's clock, since an owner keeps nothing of a branch whose lease has run out.
 func (h *Holder) causeOfLoss(r *route) error {
 	if h.now < r.leased {
-		return fmt.Errorf("shard %d lost its state, or no longer has its locks", r.shard)
+		return fmt.Errorf("shard %d lost its state, or no longer has its locks, as when others wait for a silent client", r.shard)
 	}
 	return fmt.Errorf("shard %d no longer has its locks: the client reached it %v after its lease there ran out",
 		r.shard, h.now.Sub(r.leased).Round(time.Millisecond))

@@ -34,8 +34,9 @@ func (y *tally) most() int { return y.entries + y.reserved + y.beside() }
 
 // retained is a branch's share of a tally's entries.
 type retained struct {
-	tally   *tally
-	entries int
+	tally      *tally
+	entries    int
+	wholeModes uint32 // as an Attach has found them: see wire.Retained
 }
 
 func (br *branch) shareOf(y *tally) *retained {
@@ -91,6 +92,25 @@ func (c *Call) admitTableLock(a *ask) {
 	}
 	if y.locks = append(y.locks, tableLock{c.first, a.mode}); len(y.locks) > 1 {
 		a.total = y.most()
+	}
+}
+
+// inheritTableLocks ends an Attach. A LockTable that was cut short is in only some of the shards.
+func (t *Txn) inheritTableLocks(shards int) {
+	type lockOf struct {
+		tally *tally
+		mode  keyspace.Mode
+	}
+	parts := map[lockOf]int{}
+	for _, br := range t.branches {
+		for _, r := range br.retained {
+			for i, mode := range keyspace.Modes {
+				l := lockOf{r.tally, mode}
+				if parts[l] += int(r.wholeModes >> i & 1); parts[l] == shards {
+					r.tally.locks = append(r.tally.locks, tableLock{t.lastCall, mode})
+				}
+			}
+		}
 	}
 }
 

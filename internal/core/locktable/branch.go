@@ -26,10 +26,11 @@ type Branch struct {
 	shard  *Shard
 	serial uint64
 	doomed bool
+	waits  int32 // in any manner, and staged
 
-	earlyCall uint64 // the latest that has asked early: see early.go
+	partsBegan clock.Time // when the latest call that spans tables did, until it is told of an older one
+	earlyCall  uint64     // the latest that has asked early: see early.go
 
-	waits    int       // in any manner, and staged
 	shown    [idle]int // its waits with manner WAIT, by what they show of it
 	newcomer *Wait     // one of them that does not go first, and would if there were another call
 	diverted *Wait     // one that is outside though b holds locks: see divert

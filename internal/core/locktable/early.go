@@ -1,5 +1,7 @@
 package locktable
 
+import "rowlock/internal/core/held"
+
 // A call that spans tables waits for its parts in order. If it asked for the later ones only after its grant, it would keep a hot key
 // for two round trips in place of one. So it is told when it is next, and asks for them early. That is out of order, and could close a cycle
 // with the very holder that it waits for. So an early part is recalled as soon as anyone waits for it, with no search.
@@ -31,6 +33,14 @@ func (s *Shard) noteNext(w *Wait) {
 func (s *Shard) recallEarly(b *Branch, call uint64) {
 	if b.earlyCall == call && call != 0 {
 		b.earlyCall = 0
-		s.config.RecallEarly(b, call)
+		s.config.RecallPart(b, call, true)
+	}
+}
+
+// recallForOlder must follow too. A call that kept a part while it queued for the next would put w behind all who are older than itself there.
+func (s *Shard) recallForOlder(b *Branch, l *held.Lock, w *Wait) {
+	if w.Began < b.partsBegan && b.partsBegan <= l.Since {
+		b.partsBegan = 0
+		s.config.RecallPart(b, l.Call, false)
 	}
 }

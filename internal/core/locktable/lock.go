@@ -175,6 +175,9 @@ func (s *Shard) firstFrame(b *Branch, r *Request, res *Result) *Wait {
 	if len(h.waits) > 0 {
 		s.withdrawReplaced(h, r)
 	}
+	if r.ExactOnly && r.Manner != wire.Manner_SHADOW {
+		b.partsBegan = r.Began
+	}
 	if r.Early {
 		b.earlyCall = r.Call
 	}

@@ -123,6 +123,7 @@ func (s *Shard) stand(w *Wait, o *obstacle, newCause bool) {
 	}
 	h := holdingOf(o.lock.Holding)
 	w.place, w.behind, w.behindSerial, h.lastAwaited = onHolder, nil, 0, max(h.lastAwaited, o.lock.Call)
+	s.recallForOlder(h.branch, &o.lock, w)
 	switch s.recallEarly(h.branch, o.lock.Call); {
 	case o.lock.Form == held.Coarsened:
 		w.join(&h.behindRange)

@@ -35,8 +35,9 @@ func newRig(tb testing.TB, budget int, memory int64, bounds Bounds) *rig {
 				r.granted = append(r.granted, w.Branch)
 			}
 		},
-		Queuing: func(*Wait) {},
-		Wanted:  func(*Branch, Block) {},
+		Queuing:    func(*Wait) {},
+		Wanted:     func(*Branch, Block) {},
+		RecallPart: func(*Branch, uint64, bool) {},
 	})
 	return r
 }

@@ -20,8 +20,8 @@ type Config struct {
 	Queuing func(*Wait)
 	// Wanted is told, once for each SetProgress, that a call waits for a branch that is YIELDING, and not just for parts of its stuck call.
 	Wanted func(holder *Branch, by Block)
-	// RecallEarly is told that a call waits for what a request with Early has been granted.
-	RecallEarly func(holder *Branch, call uint64)
+	// RecallPart is told that a call waits for a part of this one, which is younger or has asked early.
+	RecallPart func(holder *Branch, call uint64, early bool)
 	// Silent, unless nil, reports whether the client of a branch has missed a renewal.
 	Silent func(*Branch) bool
 	// Inflated is told that thin grants have become a branch. That can be in any step, and in any look at who holds what.

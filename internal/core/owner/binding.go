@@ -52,19 +52,22 @@ func (o *Owner) newHeir(client uint64) *Session {
 // inherit binds b to an heir, which lasts at least as long as b's last session would have.
 func (ss *Session) inherit(b *branch) {
 	ss.heard, ss.lease = max(ss.heard, b.heard), max(ss.lease, b.lease)
+	ss.silentAt, ss.distance = max(ss.silentAt, b.silentAt), max(ss.distance, b.distance)
 	ss.link(b)
 }
 
 // tripsToResume is what a client may need to hear of a new owner, connect, secure that, be welcomed and send RESUME.
 const tripsToResume = 5
 
+func (ss *Session) timeToResume() time.Duration { return 2*wire.RenewEvery + tripsToResume*ss.distance }
+
 // leaseElsewhere returns the lease that a shard's next owner is to give the branches of ss.
 func (ss *Session) leaseElsewhere() time.Duration {
-	return max(ss.presentLease(), 2*wire.RenewEvery+tripsToResume*ss.distance)
+	return max(ss.presentLease(), ss.timeToResume())
 }
 
 func (ss *Session) link(b *branch) {
-	b.session, b.lease, b.prev, b.next = ss, ss.leaseElsewhere(), nil, ss.first
+	b.session, b.lease, b.distance, b.prev, b.next = ss, ss.leaseElsewhere(), ss.distance, nil, ss.first
 	if ss.first != nil {
 		ss.first.prev = b
 	}
@@ -88,6 +91,7 @@ func (o *Owner) unbind(b *branch) {
 		b.next.prev = b.prev
 	}
 	b.session, b.prev, b.next, b.heard, b.lease = nil, nil, nil, ss.heard, ss.leaseElsewhere()
+	b.silentAt, b.distance = ss.silentAt, ss.distance
 	over := ss.isEmpty() && ss.is(closed)
 	ss.mu.Unlock()
 	ss.client.branches.Add(-1)

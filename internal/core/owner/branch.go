@@ -20,6 +20,7 @@ type head struct {
 	priority int64
 	born     int64
 	lease    time.Duration // its client's, or if longer the time that it needs to find another owner
+	distance time.Duration // its client's round trip, if that is long
 	prepared *preparation  // nil unless it has been
 	verdict  *verdict      // nil unless it is a victim
 }
@@ -34,11 +35,11 @@ type branch struct {
 
 type branchState struct {
 	head
-	locks   *locktable.Branch // nil once a victim's locks have been freed
-	place   int               // in shard.list
-	session *Session          // nil while the shard is frozen
-	heard   clock.Time        // while it has no session: when its client was last heard, as of shard.frozenAt
-	carried []*wire.Request   // while the shard is not served: see carry.go
+	locks    *locktable.Branch // nil once a victim's locks have been freed
+	place    int               // in shard.list
+	session  *Session          // nil while the shard is frozen
+	heard    clock.Time        // while it has no session: when its client was last heard, as of shard.frozenAt
+	silentAt clock.Time        // likewise that of its last session
 
 	began, lastCall clock.Time
 	draw            *draw
@@ -114,9 +115,11 @@ func (s *shard) forget(b *branch) {
 	s.o.unbind(b)
 	s.o.rations.giveBack(b.draw)
 	s.locks.Store().Refund(b.bytes())
-	s.carry(b, nil)
 	if b.verdict != nil {
 		s.o.agenda.cancel(&b.verdict.timer)
+	}
+	if b.wanted.silence != nil {
+		s.o.agenda.cancel(b.wanted.silence)
 	}
 	b.locks, b.verdict = nil, nil
 	last := len(s.list) - 1
@@ -158,7 +161,6 @@ func (s *shard) orphan(b *branch) {
 	s.o.newHeir(b.handle().Client).inherit(b)
 	b.session.lease = min(b.lease, wire.DefaultLease) // or if it is killed, what is left of it could stay for an hour
 	s.forgetRequests(b)
-	s.streamWaits(b)
 }
 
 func (s *shard) endAbandoned(b *branch) {
@@ -224,7 +226,7 @@ func (s *shard) resumeAll(ss *Session, r *wire.Request) {
 		s.o.refuse(ss, "a RESUME lists too many transactions")
 		return
 	}
-	ss.expectRepeats(s.now, wire.LongestBreak)
+	ss.noteResume(s.now)
 	var lost []uint64
 	for _, seq := range r.Txns {
 		b := s.branchFor(ss, seq)
@@ -245,7 +247,7 @@ func (s *shard) resume(b *branch, ss *Session) bool {
 	if !s.o.rebind(b, ss) {
 		return false
 	}
-	s.forgetAllButShadows(b)
+	s.forgetRequests(b)
 	if b.verdict != nil {
 		b.session.mu.Lock()
 		s.tellVictim(b)

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"time"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
 )
@@ -9,7 +11,8 @@ import (
 // so its branch is not reaped for such a silence. The node goes by its renewals, which come only while its clients' port can be reached.
 type contact struct {
 	renewed clock.Time
-	back    clock.Time // when clients will have had time to return after the latest gap
+	back    clock.Time    // when clients will have had time to return after the latest gap
+	lost    time.Duration // in that gap, and in those that it followed before they had
 }
 
 // longestGap is more than the slowest renewals are apart, and less than the shortest lease of a client.
@@ -17,9 +20,17 @@ const longestGap = wire.MinLease - wire.LongAfter
 
 func (c *contact) note(now clock.Time) {
 	if c.renewed != 0 && now.Sub(c.renewed) > longestGap {
-		c.back = now.Add(wire.LongestBreak)
+		if c.renewed >= c.back {
+			c.lost = 0
+		}
+		c.back, c.lost = now.Add(wire.LongestBreak), c.lost+now.Sub(c.renewed)
 	}
 	c.renewed = max(c.renewed, now)
+}
+
+// isSound reports whether clients reach the node, and have had time to return.
+func (c *contact) isSound(now clock.Time) bool {
+	return now.Sub(c.renewed) <= longestGap && now >= c.back
 }
 
 // spare reports whether b outlasts its client's lease for now. It is then looked at again shortly.
@@ -45,7 +56,7 @@ func (s *shard) sparedUntil(b *branch) clock.Time {
 	s.o.mu.Lock()
 	c := s.o.contact
 	s.o.mu.Unlock()
-	if s.now.Sub(c.renewed) <= longestGap && s.now >= c.back {
+	if c.isSound(s.now) {
 		return 0
 	}
 	return max(c.back, s.now.Add(longestGap))

@@ -21,12 +21,12 @@ import (
 // An intake is how far the latest copy has come. It outlasts the copy, so that no stream begins twice.
 type intake struct {
 	stream, position uint64
-	revision         int64                    // a record before this one cannot know of the stream
-	whole            bool                     // it is a move's
-	discarded        string                   // why, if it has been
-	spare            int64                    // its share of Owner.spare
-	silences         map[uint64]time.Duration // by client
-	change           held.Change              // scratch space
+	revision         int64              // a record before this one cannot know of the stream
+	whole            bool               // it is a move's
+	discarded        string             // why, if it has been
+	spare            int64              // its share of Owner.spare
+	silences         map[uint64]silence // by client
+	change           held.Change        // scratch space
 }
 
 var errNoRoom = errors.New("it has no lock memory for the copy")
@@ -170,34 +170,26 @@ func (s *shard) replayEntry(e *wire.Entry) error {
 		s.replayHead(b, e)
 	case len(e.Change) > 0:
 		return s.replayChange(b, e.Change)
-	case e.EndedCalls != 0:
-		b.wanted.ended = wire.EndedCalls(e.EndedCalls)
 	case e.End:
 		s.release(b)
-	default:
-		s.carry(b, clone(e).Waits)
 	}
 	return nil
 }
 
 func (s *shard) replayHead(b *branch, e *wire.Entry) {
 	in, h := &s.intake, e.Head
-	b.lease = time.Duration(h.LeaseNs) // another client may have attached it
-	b.wanted.ended = wire.EndedCalls(e.EndedCalls)
+	b.lease, b.distance = time.Duration(h.LeaseNs), time.Duration(h.DistanceNs) // another client may have attached it
 	if h.Verdict != nil {
 		s.replayVerdict(b, clone(h.Verdict))
 	}
 	if b.mirrored = h.Mirrored && b.verdict == nil; h.Drawn > 0 {
 		b.drawn = &draw{drawers(h.Pool, strings.Clone(h.Caller)), h.Drawn}
 	}
-	if len(e.Waits) > 0 || !b.mirrored {
-		s.carry(b, clone(e).Waits)
-	}
 	if e.Silence != nil {
 		if in.silences == nil {
-			in.silences = map[uint64]time.Duration{}
+			in.silences = map[uint64]silence{}
 		}
-		in.silences[b.handle().Client] = max(time.Duration(e.Silence.Ns), 0)
+		in.silences[b.handle().Client] = silence{max(time.Duration(e.Silence.Ns), 0), time.Duration(e.Silence.AllowedNs)}
 	}
 }
 
@@ -248,7 +240,7 @@ func (s *shard) becomeStandby() {
 
 // promote seals a copy. How long its clients had been silent is not known, so their leases begin anew when it is opened.
 func (s *shard) promote() {
-	s.state, s.frozenAt, s.intake.silences = promoted, s.now, map[uint64]time.Duration{}
+	s.state, s.frozenAt, s.intake.silences = promoted, s.now, map[uint64]silence{}
 	s.countSpare()
 	s.keepMirrored()
 }
@@ -268,7 +260,12 @@ func (s *shard) adopt(b *branch, handed *stream) {
 	if s.intake.silences == nil {
 		return
 	}
-	b.heard = s.frozenAt.Add(-s.intake.silences[b.handle().Client])
+	silent, known := s.intake.silences[b.handle().Client]
+	if !known {
+		silent = unknownSilence
+	}
+	b.heard = s.frozenAt.Add(-silent.lasted)
+	b.silentAt = b.heard.Add(silent.allowed)
 	if d := b.drawn; d != nil {
 		b.draw, b.drawn = s.o.rations.count(nil, d.by, d.bytes), nil
 	}

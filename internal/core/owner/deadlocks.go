@@ -80,20 +80,15 @@ func (s *shard) joinFeeds() {
 	for _, f := range feeds.all {
 		if s.shareOf(f) == nil {
 			s.feeds = append(s.feeds, shardFeed{s.reporter.Open(func() { f.enqueue(s) }), f})
-			if s.epoch > 1 || s.counts.Probes > 0 { // its searcher may have kept earlier waits, and must know whom to ask about them
-				f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Promoted: s.trustedBefore == 0 && s.now == s.openedAt && s.epoch > 1})
-			}
+			f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Promoted: s.trustedBefore == 0 && s.now == s.openedAt && s.epoch > 1})
 		}
 		s.shareOf(f).SetFirst(f == feeds.first)
 	}
 }
 
-// leaveFeeds ends the epoch. The searchers keep its waits for a while, so they first get the latest news.
+// leaveFeeds ends the epoch, and so its edges.
 func (s *shard) leaveFeeds() {
 	for _, sf := range s.feeds {
-		if last := s.report(sf.of); last != nil {
-			sf.of.answer(last)
-		}
 		sf.Close()
 		sf.of.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Closed: true})
 	}
@@ -163,9 +158,18 @@ func (s *shard) report(f *Feed) *wire.Report {
 // Receive carries out a searcher's order, and keeps its cycle. Without a lease the node vouches for nothing: another may be serving the shard.
 func (f *Feed) Receive(order *wire.Order, now clock.Time) {
 	s := f.o.shard(int(order.Shard))
-	if s == nil {
-		return
+	switch {
+	case s == nil:
+	case order.Step == wire.Order_VOUCH:
+		s.look(now, func() { s.vouch(f) })
+	case order.Step == wire.Order_SERVED:
+		raise(&s.elsewhere.servedUntil, now.Add(wire.Patience))
+	default:
+		f.obey(s, order, now)
 	}
+}
+
+func (f *Feed) obey(s *shard, order *wire.Order, now clock.Time) {
 	finding := &wire.Finding{Id: order.Id}
 	s.lock(now)
 	if share := s.shareOf(f); share != nil && s.epoch == order.Epoch && s.o.leased(s.now) {
@@ -180,20 +184,19 @@ func (f *Feed) Receive(order *wire.Order, now clock.Time) {
 
 func (s *shard) newReporter() *edges.Reporter {
 	return edges.New(edges.Config{
-		Memory: s.o.config.Memory, Slice: s.o.config.Slice, JudgeLost: s.judgeLost,
+		Memory: s.o.config.Memory, Slice: s.o.config.Slice,
 		Branch: func(id deadlock.TxnID) *locktable.Branch {
 			if b := s.branch(id); b != nil {
 				return b.locks
 			}
 			return nil
 		},
-		Survived: func(b *locktable.Branch) bool { return !b.Doomed() && branchOf(b).began <= s.openedAt },
-		Ended:    func(b *locktable.Branch, call uint64) bool { return branchOf(b).wanted.ended.Has(call) },
+		Awaited: func(b *locktable.Branch) { s.watchSilence(branchOf(b)) },
 		Heard: func(b *locktable.Branch) (clock.Time, bool) {
 			ss := branchOf(b).session
 			return ss.lastHeard(), ss.Open() && !s.o.behind(s.now)
 		},
-		Condemn: func(b *locktable.Branch, cycle *wire.Cycle, overdue bool) { s.breakCycle(branchOf(b), cycle, overdue) },
+		Condemn: s.breakCycle,
 		Recall:  func(b *locktable.Branch, call uint64) { s.recall(branchOf(b), call) },
 		Pass: func(w *locktable.Wait) {
 			s.counts.Passes++

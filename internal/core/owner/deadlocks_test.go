@@ -86,13 +86,15 @@ func TestNoCutCountsWithoutALease(t *testing.T) {
 	p.only(wire.Kind_VICTIM)
 }
 
-func TestOrdersEndWithTheirEpochAndEdgesOnceTheirClientsHaveAskedAgain(t *testing.T) {
+func TestOrdersAndEdgesEndWithTheirEpoch(t *testing.T) {
 	r := newRig(t, Config{})
 	p, s := r.connect(1), r.newSearcher()
 	p.deadlock()
 	s.listen(5 * ms)
 	r.must(r.Freeze(0, r.now))
-	s.listen(0)
+	if s.listen(0); s.Counts().Edges != 0 {
+		t.Fatalf("%d edges have outlasted their epoch", s.Counts().Edges)
+	}
 	r.open(0, true)
 	p.ok(resumeOf(1, 2))
 	p.waits(lockOf(1, 2, 2))
@@ -106,10 +108,8 @@ func TestOrdersEndWithTheirEpochAndEdgesOnceTheirClientsHaveAskedAgain(t *testin
 	p.only(wire.Kind_VICTIM)
 	p.ok(releaseOf(1))
 	p.ok(releaseOf(2))
-	s.listen(wire.Patience)
-	s.deliver()
-	if s.listen(0); s.Counts().Edges != 0 {
-		t.Errorf("%d edges are left", s.Counts().Edges)
+	if s.listen(wire.Patience); s.Counts().Edges != 0 || len(s.orders) > 0 {
+		t.Errorf("%d edges are left, and the orders %v", s.Counts().Edges, s.orders)
 	}
 }
 

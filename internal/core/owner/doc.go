@@ -12,10 +12,11 @@
 //
 //	uncontended calls    run.go, thin.go
 //	shards and epochs    lease.go, contact.go, epoch.go, routes.go
-//	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, copy.go, carry.go
+//	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, copy.go
 //	load and memory      credit.go, ration.go, agenda.go
 //	long waits           yield.go, idle.go
 //	victims              victim.go
+//	silent clients       silence.go
 //	two-phase commits    prepare.go
 //	operators            stats.go, survey.go, history.go
 //
@@ -23,7 +24,7 @@
 //
 // The first four keep a client from believing in a lock that is gone.
 //
-//  1. A reply is stamped and queued under its session's mutex. Its trust ends before the session does, and before the node's lease.
+//  1. A reply is stamped and queued under its session's mutex. Its trust ends before the session does or is silent, and before the node's lease.
 //  2. A session is renewed and ended under that mutex too. So no trust is given for a session whose branches are being freed.
 //  3. VICTIM is queued in the same step in which its deadline is read off the session. So every trust that reaches further comes after it.
 //  4. LEFT is queued for every session before a shard is frozen or dropped, under the mutex under which WELCOME lists the shards.

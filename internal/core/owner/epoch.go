@@ -22,7 +22,7 @@ import (
 // A shard can be as large as lock memory, so these let other steps in while they work (see Config.Between). Until one has returned,
 // none may be called for the same shard.
 //
-// A frozen shard does not change. Its branches have no waits (but see carry.go) and no sessions, and none is reaped. What was left of each client's lease
+// A frozen shard does not change. Its branches have no waits and no sessions, and none is reaped. What was left of each client's lease
 // when the shard was frozen counts from when it is opened.
 
 // Open starts to serve a shard. With inherit it serves the branches that were frozen in the epoch before.
@@ -76,7 +76,7 @@ func (s *shard) create() {
 			Memory: o.config.Memory, Seed: o.config.Seed, Slice: o.config.Slice, Changed: s.streamChange,
 			Limits: func(t keyspace.Table) held.Limits { return (*o.limits.Load())(t) },
 		},
-		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, RecallEarly: s.recallEarly, Silent: s.silent,
+		Bounds: o.config.Bounds, Done: s.waitDone, Queuing: s.queuingChanged, Wanted: s.wanted, RecallPart: s.recallPart, Silent: s.silent,
 		Inflated: s.inflated, Observer: s.reporter,
 	})
 	s.reporter.Follow(s.locks)
@@ -95,10 +95,8 @@ func (s *shard) stop() {
 // freeze ends the epoch, and keeps its branches for the next.
 func (s *shard) freeze() {
 	s.stop()
-	room := int64(mostCarriedBytes)
 	s.inSlices(func(b *branch) {
 		s.o.unbind(b)
-		room = s.carryWaits(b, room)
 		s.forgetRequests(b)
 	})
 }
@@ -135,10 +133,6 @@ func (s *shard) thaw(epoch uint64) {
 		if b.verdict != nil {
 			victims = append(victims, b.verdict)
 		}
-		if b.carried != nil && !b.mirrored {
-			s.streamHead(b) // a standby has got these waits if a move to it was called off, and will not hear of their end
-		}
-		s.castCarried(b)
 	})
 	if s.intake.silences = nil; handed != nil {
 		s.expectAnswer(handed)
@@ -149,7 +143,8 @@ func (s *shard) thaw(epoch uint64) {
 		forgiven = mostForgiven
 	}
 	for _, ss := range sessions {
-		ss.heard, ss.forgiven = ss.heard.Add(away), forgiven
+		ss.excuse(s.frozenAt, away)
+		ss.forgiven = forgiven
 		o.agenda.set(&ss.expiry, ss.end())
 	}
 	for _, v := range victims {

@@ -135,8 +135,9 @@ func FuzzReceiveBesideAStandby(f *testing.F) {
 			switch i := 1 + tape.next(2); tape.next(30) {
 			case 1:
 				peers[i] = peers[i].reconnect()
-			case 2:
-				s.pass(time.Duration(tape.next(256)) * 8 * ms)
+			case 2: // the bystander is never silent
+				peers[0].ok(resumeOf(1))
+				s.pass(time.Duration(tape.next(256))*8*ms, peers[0])
 			case 3:
 				at.Kill(peers[i].id(uint64(tape.next(4))), "why", at.now)
 			case 4:

@@ -39,7 +39,6 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 			return
 		}
 	}
-	b.wanted.ended = max(b.wanted.ended, wire.EndedBelow(r.Floor))
 	b.lastCall, req.LeavesShadow = s.now, ss.lease > wire.DefaultLease
 	req.Repeated = r.AgeNs > 0 && ss.repeatsSince(req.Began)
 	result := s.locks.Lock(b.locks, req, s.now)
@@ -47,7 +46,7 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	if r.Mirror && !hasNoRoom {
 		s.mirror(b)
 	}
-	switch s.streamWaits(b); {
+	switch {
 	case result.Outcome == locktable.Staged || result.Outcome == locktable.Waiting && r.Manner == wire.Manner_SHADOW:
 	case result.Outcome == locktable.Waiting:
 		s.beganToWait(b, &result, r)
@@ -231,7 +230,7 @@ func (s *shard) waitDone(w *locktable.Wait, result locktable.Result) {
 
 func (s *shard) answerWait(w *locktable.Wait, result locktable.Result) *wire.Reply {
 	b := branchOf(w.Branch)
-	if w.Manner != wire.Manner_SHADOW { // one that has been carried here is no sign of its client
+	if w.Manner != wire.Manner_SHADOW { // the end of a shadow is no sign of its client
 		b.lastCall = s.now
 	}
 	s.noteWaited(w)

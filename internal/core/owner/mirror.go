@@ -21,12 +21,11 @@ import (
 // So a copy that is promoted has every answered change of its branches, and no branch whose keys were freed. It may have a key that
 // was being given back, but that request is unanswered, and comes again. A branch that it lacks is reported lost, and so aborted.
 type mirroring struct {
-	mirrored      bool
-	changes       uint64 // to it while it was mirrored, with the beginnings and ends of that
-	marked        uint64 // the change by which it was last mirrored
-	streamedWaits uint64 // a digest of those that the standbys have
-	debts         []debt
-	unread        Unread // what the replies among those are charged to
+	mirrored bool
+	changes  uint64 // to it while it was mirrored, with the beginnings and ends of that
+	marked   uint64 // the change by which it was last mirrored
+	debts    []debt
+	unread   Unread // what the replies among those are charged to
 }
 
 // A debt is something to be done once the standbys have so many changes of a branch.
@@ -47,7 +46,6 @@ const (
 // mirror may be called from the lock table.
 func (s *shard) mirror(b *branch) {
 	if !b.isEnding() && !b.mirrored && b.prepared == nil {
-		b.streamedWaits = 0
 		s.markMirrored(b)
 	}
 }
@@ -66,7 +64,6 @@ func (s *shard) markMirrored(b *branch) {
 			s.enter(st, b)
 		}
 	}
-	s.streamWaits(b)
 }
 
 // answerMirror tells a client again what it may have missed in another session or epoch.

@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
@@ -220,8 +221,6 @@ func (s *shard) enlist(ss *Session, b *branch, r *wire.Request) bool {
 		if isLeftOver := r.Prepared.Creates && b.weight() == 0; !isLeftOver {
 			p.quietAt = max(p.quietAt, from.lastHeard().Add(wire.MaxTrust))
 		}
-		b.wanted.ended = wire.EndedBelow(p.generation << wire.GenerationShift)
-		s.forgetRequests(b) // or they would stay as shadows, which this client will never undo
 		s.resume(b, ss)
 	}
 	s.markMirrored(b)
@@ -257,7 +256,9 @@ func (s *shard) answerPrepare(ss *Session, b *branch, id uint64) {
 		reply.Prepared, reply.Weight = s.describePrepared(b), b.weight()
 		reply.Prepared.TrustedNs, reply.Prepared.Bare = trustedNs, !s.isAtStandby(b) && !s.isAlone()
 		for _, h := range b.holdings() {
-			reply.Retained = appendRetained(reply.Retained, h.Table.ID, h.Retained())
+			if table := h.Table.ID; table.IsSharded() {
+				reply.Retained = append(reply.Retained, &wire.Retained{Table: uint64(table), Entries: uint64(h.Retained()), WholeModes: h.RangeModes()})
+			}
 		}
 		s.o.send(ss, reply)
 		return false
@@ -299,13 +300,14 @@ func (s *shard) replayPrepared(b *branch, p *wire.Prepared) bool {
 }
 
 // breakCycle carries out a searcher's verdict. That falls on a prepared transaction only if all on its cycle are.
-func (s *shard) breakCycle(b *branch, cycle *wire.Cycle, overdue bool) {
+func (s *shard) breakCycle(locks *locktable.Branch, call uint64, cycle *wire.Cycle, overdue bool) {
+	b := branchOf(locks)
 	if !b.isPrepared() {
 		s.condemn(b, cycle, "", overdue)
 		return
 	}
 	s.noteDeadlock(cycle)
 	reply := s.newNotice(wire.Kind_CYCLE, b)
-	reply.Cycle = cycle
+	reply.Cycle, reply.Call = cycle, call
 	s.o.send(b.session, reply)
 }

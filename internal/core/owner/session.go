@@ -53,20 +53,20 @@ type Session struct {
 	place  int           // in Owner.sessions, under the Owner's mutex
 	state  atomic.Int32  // it changes under the Owner's mutex and its own
 
-	mu        sync.Mutex
-	conn      Conn          // nil once closed
-	heard     clock.Time    // when its latest request was read
-	forgiven  time.Duration // of an heir: how much of its client's silence heard leaves out, because the shard was away
-	repeating clock.Time    // see expectRepeats
-	theirs    clock.Time    // the least that the client's clock read then
-	echo      int64         // what that request said of it
-	distance  time.Duration // likewise of its round trips
-	itsClock  clock.Remote
-	credit    credit
-	first     *branch // of those that are bound to it
-	thin      int     // its transactions that have no branch yet, once for each shard
-	watched   bool    // expiry is set, or running
-	repeatMs  uint16
+	mu       sync.Mutex
+	conn     Conn          // nil once closed
+	heard    clock.Time    // when its latest request was read
+	forgiven time.Duration // of an heir: how much of its client's silence heard leaves out, because the shard was away
+	silentAt clock.Time    // see silence.go
+	resumed  clock.Time    // when its latest RESUME was read
+	theirs   clock.Time    // the least that the client's clock read then
+	echo     int64         // what that request said of it
+	distance time.Duration // likewise of its round trips
+	itsClock clock.Remote
+	credit   credit
+	first    *branch // of those that are bound to it
+	thin     int     // its transactions that have no branch yet, once for each shard
+	watched  bool    // expiry is set, or running
 }
 
 // NewSession returns the Session to pass to Receive with the requests that arrive on conn.
@@ -104,9 +104,12 @@ func (o *Owner) renewLocked(ss *Session, r *wire.Request, now clock.Time) {
 	} else if r.ShortTrust {
 		raise(&o.slowUntil, now.Add(slowRemembered))
 	}
+	allowed := wire.LongestSilence
 	if (ss.distance > 0 || o.overloaded(now)) && ss.distance <= wire.StretchedUpTo {
 		raise(&ss.client.slowAt, ss.heard)
+		allowed = wire.StretchedLease
 	}
+	ss.silentAt = max(ss.silentAt, ss.heard.Add(allowed-staleness(r, ss.theirs.Sub(sent))))
 }
 
 func (o *Owner) send(ss *Session, r *wire.Reply) {
@@ -133,7 +136,7 @@ func (o *Owner) stamp(ss *Session, r *wire.Reply) {
 	if r.LateNs = int64(ss.theirs) - ss.echo; r.LateNs < int64(wire.Tick/4) {
 		r.LateNs = 0
 	}
-	if left := min(wire.MaxTrust, ss.lease, clock.Time(o.leaseEnd.Load()).Sub(ss.heard)); left > 0 {
+	if left := min(wire.MaxTrust, ss.lease, ss.silentAt.Sub(ss.heard), clock.Time(o.leaseEnd.Load()).Sub(ss.heard)); left > 0 {
 		r.Trust = ss.onItsClock(left)
 	}
 }
@@ -157,6 +160,19 @@ func (ss *Session) lastHeard() clock.Time {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	return ss.heard
+}
+
+func (ss *Session) noteResume(now clock.Time) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.resumed = now
+}
+
+// repeatsSince reports whether ss has begun to send its unanswered requests again after the given time.
+func (ss *Session) repeatsSince(t clock.Time) bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.resumed > t
 }
 
 func (ss *Session) from() fmt.Stringer {

@@ -27,10 +27,11 @@ const (
 
 // A shard is the node's place for one, whether that is here or not.
 type shard struct {
-	o       *Owner
-	number  int
-	work    timer
-	tending timer
+	o         *Owner
+	number    int
+	work      timer
+	tending   timer
+	elsewhere elsewhere
 
 	mu       sync.Mutex
 	now      clock.Time // of the step under way; it never goes back
@@ -215,7 +216,7 @@ func (s *shard) newNotice(kind wire.Kind, b *branch) *wire.Reply {
 
 // tell sends the client of b a reply about it. Nothing is said in an epoch that is over: the client asks again in the next.
 func (s *shard) tell(b *branch, r *wire.Reply) {
-	switch s.streamWaits(b); {
+	switch {
 	case s.state != serving:
 	case s.owesNothing(b):
 		s.o.send(b.session, r)

@@ -152,21 +152,6 @@ func TestAStandbyOutlastsAMoveToItThatIsCalledOffAfterTheFreeze(t *testing.T) {
 	}
 }
 
-func TestAStandbyForgetsTheShortWaitsOfAMoveThatIsCalledOff(t *testing.T) {
-	s, a, b := newPair(t)
-	p := a.connect(1)
-	s.ok(p, durable(lockOf(1, 1, 1)))
-	p.ok(lockOf(2, 1, 2))
-	wait := lockOf(2, 2, 1)
-	wait.Holder = true
-	p.waits(wait)
-	s.callOffAfterTheFreeze(a, b, a)
-	s.pass(probeEvery)
-	if waits := b.shards[0].branches[p.id(2)].carried; len(waits) > 0 {
-		t.Errorf("the copy keeps %v, which a later move would revive", waits)
-	}
-}
-
 func TestASilentStandbyStaysHoweverMuchIsQueuedForIt(t *testing.T) {
 	s := newSite(t, Config{Memory: held.NewMemory(2 * mostQueued)}, Config{})
 	s.name(s.nodes[1])

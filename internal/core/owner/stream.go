@@ -15,8 +15,8 @@ import (
 //  2. A large image is read only while nothing else is queued, so it holds up no other branch. Its own branch's changes wait behind it.
 //  3. Only after those does a head say that the branch is mirrored. So a copy that is promoted keeps no part of a branch,
 //     and no key that another of its branches has been granted since.
-//  4. Clients ask again for what was waiting, and queues go by age. Only a move's last pass has waits, which become shadows (carry.go).
-//  5. That pass comes once the shard is frozen. It takes in the remaining branches, and how long each client had been silent.
+//  4. Clients ask again for what was waiting, and queues go by age. So no wait is sent.
+//  5. A move's last pass comes once the shard is frozen. It takes in the remaining branches, and how long each client had been silent.
 //     It repeats each verdict, whose time would otherwise grow by all that an earlier batch took to arrive.
 //  6. What is queued or unanswered is charged to lock memory. A stream that falls too far behind fails, and the shard serves on.
 //     One that answers wait for may fill that memory instead, since it may have the only other copy. Calls are then refused,
@@ -179,10 +179,11 @@ func (s *shard) visit(st *stream, b *branch) (effort int) {
 		return effort
 	}
 	heard, known := st.heard[b.handle().Client]
-	if heardLater := !known || b.heard > heard; heardLater || b.verdict != nil || b.carried != nil || b.draw != nil {
-		heard = max(heard, b.heard)
+	if heardLater := !known || b.heard > heard; heardLater || b.verdict != nil || b.draw != nil {
 		e := s.headOf(b, st.members[b])
-		st.heard[b.handle().Client], e.Waits, e.Silence = heard, b.carried, &wire.Silence{Ns: int64(s.frozenAt.Sub(heard))}
+		if heardLater {
+			st.heard[b.handle().Client], e.Silence = b.heard, &wire.Silence{Ns: int64(s.frozenAt.Sub(b.heard)), AllowedNs: int64(b.silentAt.Sub(b.heard))}
+		}
 		st.push(s.charge(st, e))
 	}
 	return effort
@@ -219,9 +220,6 @@ func (s *shard) readImage(st *stream, m *member) (effort int) {
 		}
 		st.push(m.behind...)
 		if m.image, m.behind = nil, nil; b.mirrored {
-			if b.streamedWaits != 0 && s.state == serving {
-				st.push(s.charge(st, s.waitsEntry(b)))
-			}
 			s.enqueue(st, m, s.headOf(b, m))
 		}
 	}
@@ -298,7 +296,7 @@ func changeEntry(id deadlock.TxnID, c *held.Change) *wire.Entry {
 }
 
 func (s *shard) headOf(b *branch, m *member) *wire.Entry {
-	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease), Prepared: s.describePrepared(b)}
+	h := &wire.Head{Label: b.label, Priority: b.priority, Born: b.born, LeaseNs: int64(b.lease), DistanceNs: int64(b.distance), Prepared: s.describePrepared(b)}
 	h.Mirrored = b.mirrored && m != nil && m.image == nil
 	if d := b.draw; d != nil {
 		h.Drawn, h.Pool, h.Caller = d.bytes, d.by[0].client, d.by[1].caller
@@ -307,6 +305,6 @@ func (s *shard) headOf(b *branch, m *member) *wire.Entry {
 		h.Verdict = &wire.Verdict{GraceNs: int64(v.deadline.Sub(s.now)), Cycle: v.cycle, Text: v.reason, Freed: b.locks == nil}
 	}
 	e := entryOf(b.id)
-	e.Head, e.EndedCalls = h, uint64(b.wanted.ended)
+	e.Head = h
 	return e
 }

@@ -51,7 +51,6 @@ func (run *Run) lockThin(r *wire.Request) bool {
 	if t == nil {
 		return false
 	}
-	t.Floor = r.Floor
 	if s.countCall(r); first == nil {
 		t.Data, t.Label, t.Priority, t.Born = run.ss, s.keepLabel(r.Label, t.Label), rank(r.Priority), r.Born
 		run.begun++
@@ -141,7 +140,7 @@ func (s *shard) inflated(locks *locktable.Branch, first *held.Thin) {
 	b := s.attach(locks, head{id: first.ID, label: first.Label, priority: first.Priority, born: first.Born})
 	b.began = first.Since
 	for t := first; t != nil; t = t.Next {
-		b.lastCall, b.wanted.ended = t.Since, wire.EndedBelow(t.Floor)
+		b.lastCall = t.Since
 	}
 	ss := sessionOf(first)
 	ss.mu.Lock()

@@ -14,7 +14,6 @@ func (s *shard) undo(ss *Session, b *branch, r *wire.Request) {
 		return
 	}
 	if b == nil || b.locks == nil {
-		ss.expectRepeats(s.now, wire.LongAfter) // it may have withdrawn a lost wait, and the rest are on their way
 		s.o.send(ss, s.newAnswer(r.Id, wire.Status_OK))
 		return
 	}

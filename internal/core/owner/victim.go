@@ -43,6 +43,9 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string, overdue boo
 	// past the deadline, before the client knows that it does not hold for b.
 	b.session.mu.Lock()
 	deadline := b.session.heard.Add(wire.VictimGrace - b.session.forgiven)
+	if b.prepared == nil { // or an earlier client may trust it
+		deadline = min(deadline, b.session.silentAt)
+	}
 	if overdue { // no trust reaches past the node's lease
 		deadline = min(deadline, max(clock.Time(s.o.leaseEnd.Load()), s.trustedBefore, s.now.Add(wire.VictimGrace-mostForgiven)))
 	}

@@ -11,15 +11,19 @@ import (
 
 // wanting is what a branch keeps for that.
 type wanting struct {
-	stuckCall uint64 // the one that its client has said waits elsewhere
-	ended     wire.EndedCalls
+	stuckCall uint64         // the one that its client has said waits elsewhere
+	silence   *timer         // nil until it has been awaited: see silence.go
 	heldUp    *deadlock.Wait // what the latest WANTED for that has said
 	blocking  []blocking     // for the idle limits
 }
 
 func (s *shard) noteProgress(b *branch, r *wire.Request) {
 	progress := r.Progress
-	if b == nil || b.verdict != nil || progress < wire.Progress_RUNNING || progress > wire.Progress_YIELDED {
+	if b == nil || b.verdict != nil || progress < wire.Progress_RUNNING || progress > wire.Progress_UNREACHED {
+		return
+	}
+	if progress == wire.Progress_UNREACHED {
+		s.answerUnreached(b, r)
 		return
 	}
 	if progress == wire.Progress_YIELDED {
@@ -27,7 +31,6 @@ func (s *shard) noteProgress(b *branch, r *wire.Request) {
 		progress = wire.Progress_RUNNING
 	}
 	b.wanted.stuckCall = r.Call
-	s.noteEnded(b, wire.EndedCalls(r.EndedCalls))
 	s.locks.SetProgress(b.locks, progress, r.Call, s.now)
 }
 
@@ -69,9 +72,9 @@ func (s *shard) noteYield(b *branch, obstacle *wire.Blocker) {
 	b.wanted.heldUp = nil
 }
 
-// recallEarly is locktable.Config.RecallEarly.
-func (s *shard) recallEarly(holder *locktable.Branch, call uint64) {
+// recallPart is locktable.Config.RecallPart.
+func (s *shard) recallPart(holder *locktable.Branch, call uint64, early bool) {
 	reply := s.newNotice(wire.Kind_RECALL, branchOf(holder))
-	reply.Call, reply.Early = call, true
+	reply.Call, reply.Early, reply.Aside = call, early, !early
 	s.tell(branchOf(holder), reply)
 }

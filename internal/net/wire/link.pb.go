@@ -297,6 +297,8 @@ const (
 	Progress_STUCK_DEEP Progress = 5
 	// It has yielded, because of the blocker. Only operators care, and otherwise it is RUNNING.
 	Progress_YIELDED Progress = 6
+	// It is as it was, and a call needs the one shard in shards, which the client cannot reach. It may be told CUT_OFF, and asks again otherwise.
+	Progress_UNREACHED Progress = 7
 )
 
 // Enum value maps for Progress.
@@ -309,6 +311,7 @@ var (
 		4: "STUCK",
 		5: "STUCK_DEEP",
 		6: "YIELDED",
+		7: "UNREACHED",
 	}
 	Progress_value = map[string]int32{
 		"RUNNING":      0,
@@ -318,6 +321,7 @@ var (
 		"STUCK":        4,
 		"STUCK_DEEP":   5,
 		"YIELDED":      6,
+		"UNREACHED":    7,
 	}
 )
 
@@ -378,6 +382,8 @@ const (
 	Kind_TAKEN Kind = 12
 	// The transaction is on a cycle of prepared ones. Its waiting calls are to fail, and it keeps its locks.
 	Kind_CYCLE Kind = 13
+	// The shard that UNREACHED has named is being served, and the transaction could be on a cycle. Its calls for that shard are to fail.
+	Kind_CUT_OFF Kind = 14
 	// The node has too many packets, and asks the client to reach it through the relay whose address is in text.
 	Kind_RELAY Kind = 20
 )
@@ -399,6 +405,7 @@ var (
 		11: "MIRRORED",
 		12: "TAKEN",
 		13: "CYCLE",
+		14: "CUT_OFF",
 		20: "RELAY",
 	}
 	Kind_value = map[string]int32{
@@ -416,6 +423,7 @@ var (
 		"MIRRORED":         11,
 		"TAKEN":            12,
 		"CYCLE":            13,
+		"CUT_OFF":          14,
 		"RELAY":            20,
 	}
 )
@@ -598,8 +606,6 @@ type Request struct {
 	Call uint64 `protobuf:"varint,10,opt,name=call,proto3" json:"call,omitempty"`
 	// The transaction's lowest open call. All below it have succeeded, or their UNDO has gone before this request.
 	Floor uint64 `protobuf:"varint,11,opt,name=floor,proto3" json:"floor,omitempty"`
-	// PROGRESS: an EndedCalls. If the owner where one waited fails before the searchers hear of its end, no cycle leads through it from here.
-	EndedCalls uint64 `protobuf:"varint,93,opt,name=ended_calls,json=endedCalls,proto3" json:"ended_calls,omitempty"`
 	// The transaction holds locks or parts, or has other calls out. Otherwise it is a newcomer. Only a holder is sent QUEUED.
 	Holder bool `protobuf:"varint,12,opt,name=holder,proto3" json:"holder,omitempty"`
 	// What ranks the transaction as a victim, with priority. The weight is fixed when the call begins.
@@ -669,7 +675,9 @@ type Request struct {
 	// With any request: a reply has come with less than half of its trust left, so the client could do with a longer one.
 	ShortTrust bool `protobuf:"varint,38,opt,name=short_trust,json=shortTrust,proto3" json:"short_trust,omitempty"`
 	// With any request, if it is long: a round trip on this link. A shard's next owner gives the client a few of those to find it.
-	DistanceNs    int64 `protobuf:"varint,51,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
+	DistanceNs int64 `protobuf:"varint,51,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
+	// With any request, if it is long: for how long a reply has been due, and none has come. That counts as silence.
+	DeafNs        int64 `protobuf:"varint,94,opt,name=deaf_ns,json=deafNs,proto3" json:"deaf_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,13 +785,6 @@ func (x *Request) GetCall() uint64 {
 func (x *Request) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
-	}
-	return 0
-}
-
-func (x *Request) GetEndedCalls() uint64 {
-	if x != nil {
-		return x.EndedCalls
 	}
 	return 0
 }
@@ -1075,6 +1076,13 @@ func (x *Request) GetDistanceNs() int64 {
 	return 0
 }
 
+func (x *Request) GetDeafNs() int64 {
+	if x != nil {
+		return x.DeafNs
+	}
+	return 0
+}
+
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client's id is a hash of this secret, so knowing an id is not enough to speak for it.
@@ -1224,8 +1232,9 @@ type Reply struct {
 	Retreats uint32 `protobuf:"varint,23,opt,name=retreats,proto3" json:"retreats,omitempty"`
 	Passes   bool   `protobuf:"varint,24,opt,name=passes,proto3" json:"passes,omitempty"`
 	// QUEUED: the holder in the way is waiting too; what is in the way is long; the call is to give back its other parts.
-	Deep  bool `protobuf:"varint,25,opt,name=deep,proto3" json:"deep,omitempty"`
-	Long  bool `protobuf:"varint,26,opt,name=long,proto3" json:"long,omitempty"`
+	Deep bool `protobuf:"varint,25,opt,name=deep,proto3" json:"deep,omitempty"`
+	Long bool `protobuf:"varint,26,opt,name=long,proto3" json:"long,omitempty"`
+	// RECALL: an older call waits, so its parts are to be given back whenever it has to wait.
 	Aside bool `protobuf:"varint,27,opt,name=aside,proto3" json:"aside,omitempty"`
 	// With long: only because a holder has stood in moving queues all that time. A call that may not yield is BLOCKED by that, and not STUCK.
 	Moving bool `protobuf:"varint,34,opt,name=moving,proto3" json:"moving,omitempty"`
@@ -1236,7 +1245,7 @@ type Reply struct {
 	// Who is in the way. It comes with CONFLICT for NO_WAIT, with a QUEUED that is long or traced, and with the answer to an UNDO
 	// that has withdrawn a wait. With WANTED it is the other's wait for this transaction.
 	Blocker *Blocker `protobuf:"bytes,28,opt,name=blocker,proto3" json:"blocker,omitempty"`
-	// RECALL, and a WANTED that answers YIELDING.
+	// RECALL, CYCLE unless the call is firm, and a WANTED that answers YIELDING.
 	Call uint64 `protobuf:"varint,29,opt,name=call,proto3" json:"call,omitempty"`
 	// WANTED: the transaction must end if it blocks others this long and makes no call; and for how long it has blocked them here.
 	IdleLimitNs int64 `protobuf:"varint,30,opt,name=idle_limit_ns,json=idleLimitNs,proto3" json:"idle_limit_ns,omitempty"`
@@ -1770,9 +1779,11 @@ func (x *Prepared) GetAgeNs() int64 {
 }
 
 type Retained struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Entries       uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Entries uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// In the answer to a PREPARE: the modes in which the branch holds all keys, a bit for the index of each.
+	WholeModes    uint32 `protobuf:"varint,3,opt,name=whole_modes,json=wholeModes,proto3" json:"whole_modes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1828,13 @@ func (x *Retained) GetTable() uint64 {
 func (x *Retained) GetEntries() uint64 {
 	if x != nil {
 		return x.Entries
+	}
+	return 0
+}
+
+func (x *Retained) GetWholeModes() uint32 {
+	if x != nil {
+		return x.WholeModes
 	}
 	return 0
 }
@@ -1964,7 +1982,7 @@ var File_rowlock_wire_link_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe9\v\n" +
+	"\x17rowlock/wire/link.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe1\v\n" +
 	"\aRequest\x12 \n" +
 	"\x02op\x18\x01 \x01(\x0e2\x10.rowlock.wire.OpR\x02op\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x10R\x04sent\x12\x0e\n" +
@@ -1977,9 +1995,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04keys\x18\t \x01(\fR\x04keys\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x04R\x04call\x12\x14\n" +
-	"\x05floor\x18\v \x01(\x04R\x05floor\x12\x1f\n" +
-	"\vended_calls\x18] \x01(\x04R\n" +
-	"endedCalls\x12\x16\n" +
+	"\x05floor\x18\v \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06holder\x18\f \x01(\bR\x06holder\x12\x12\n" +
 	"\x04born\x18\r \x01(\x10R\x04born\x12\x16\n" +
 	"\x06weight\x18\x0e \x01(\x03R\x06weight\x12\x14\n" +
@@ -2027,7 +2043,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vshort_trust\x18& \x01(\bR\n" +
 	"shortTrust\x12\x1f\n" +
 	"\vdistance_ns\x183 \x01(\x03R\n" +
-	"distanceNs\"\xb0\x01\n" +
+	"distanceNs\x12\x17\n" +
+	"\adeaf_ns\x18^ \x01(\x03R\x06deafNs\"\xb0\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1e\n" +
 	"\n" +
@@ -2121,10 +2138,12 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x06ATTACH\x10\x01\x12\b\n" +
 	"\x04FIND\x10\x02\x12\t\n" +
-	"\x05BEGIN\x10\x03\":\n" +
+	"\x05BEGIN\x10\x03\"[\n" +
 	"\bRetained\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\x04R\aentries\"I\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1f\n" +
+	"\vwhole_modes\x18\x03 \x01(\rR\n" +
+	"wholeModes\"I\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x16\n" +
@@ -2167,7 +2186,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x04Room\x12\f\n" +
 	"\bNOT_KEPT\x10\x00\x12\t\n" +
 	"\x05COUNT\x10\x01\x12\r\n" +
-	"\tNONE_LEFT\x10\x02*l\n" +
+	"\tNONE_LEFT\x10\x02*{\n" +
 	"\bProgress\x12\v\n" +
 	"\aRUNNING\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\x10\n" +
@@ -2176,7 +2195,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05STUCK\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STUCK_DEEP\x10\x05\x12\v\n" +
-	"\aYIELDED\x10\x06*\xc1\x01\n" +
+	"\aYIELDED\x10\x06\x12\r\n" +
+	"\tUNREACHED\x10\a*\xce\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWELCOME\x10\x01\x12\v\n" +
@@ -2198,7 +2218,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x12\f\n" +
 	"\bMIRRORED\x10\v\x12\t\n" +
 	"\x05TAKEN\x10\f\x12\t\n" +
-	"\x05CYCLE\x10\r\x12\t\n" +
+	"\x05CYCLE\x10\r\x12\v\n" +
+	"\aCUT_OFF\x10\x0e\x12\t\n" +
 	"\x05RELAY\x10\x14*\x85\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +

@@ -50,12 +50,12 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EndedCalls != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedCalls))
+	if m.DeafNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeafNs))
 		i--
 		dAtA[i] = 0x5
 		i--
-		dAtA[i] = 0xe8
+		dAtA[i] = 0xf0
 	}
 	if m.Early {
 		i--
@@ -1261,6 +1261,11 @@ func (m *Retained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeModes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeModes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Entries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Entries))
 		i--
@@ -1580,8 +1585,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.Early {
 		n += 3
 	}
-	if m.EndedCalls != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedCalls))
+	if m.DeafNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeafNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1870,6 +1875,9 @@ func (m *Retained) SizeVT() (n int) {
 	}
 	if m.Entries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Entries))
+	}
+	if m.WholeModes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WholeModes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3202,11 +3210,11 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Early = bool(v != 0)
-		case 93:
+		case 94:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedCalls", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeafNs", wireType)
 			}
-			m.EndedCalls = 0
+			m.DeafNs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3216,7 +3224,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EndedCalls |= uint64(b&0x7F) << shift
+				m.DeafNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5210,6 +5218,25 @@ func (m *Retained) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeModes", wireType)
+			}
+			m.WholeModes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholeModes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6805,11 +6832,11 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Early = bool(v != 0)
-		case 93:
+		case 94:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedCalls", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DeafNs", wireType)
 			}
-			m.EndedCalls = 0
+			m.DeafNs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6819,7 +6846,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EndedCalls |= uint64(b&0x7F) << shift
+				m.DeafNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8806,6 +8833,25 @@ func (m *Retained) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Entries |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeModes", wireType)
+			}
+			m.WholeModes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholeModes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -96,6 +96,10 @@ const (
 	Order_RECALL Order_Step = 5
 	// Let the wait of the only hop pass its queue. Not answered.
 	Order_PASS Order_Step = 6
+	// Answer only if the shard is being served, and its clients have had time to find it.
+	Order_VOUCH Order_Step = 7
+	// The shard's owner has just done so.
+	Order_SERVED Order_Step = 8
 )
 
 // Enum value maps for Order_Step.
@@ -108,6 +112,8 @@ var (
 		4: "CUT_WHOLE",
 		5: "RECALL",
 		6: "PASS",
+		7: "VOUCH",
+		8: "SERVED",
 	}
 	Order_Step_value = map[string]int32{
 		"PONG":      0,
@@ -117,6 +123,8 @@ var (
 		"CUT_WHOLE": 4,
 		"RECALL":    5,
 		"PASS":      6,
+		"VOUCH":     7,
+		"SERVED":    8,
 	}
 )
 
@@ -144,7 +152,7 @@ func (x Order_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Step.Descriptor instead.
 func (Order_Step) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5, 0}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Finding_Standing int32
@@ -157,8 +165,6 @@ const (
 	// Only a part is in its way.
 	Finding_PART Finding_Standing = 2
 	Finding_HELD Finding_Standing = 3
-	// The holder's client has said that its call on the cycle has ended. So it is the next hop that does not stand.
-	Finding_NEXT_ENDED Finding_Standing = 4
 )
 
 // Enum value maps for Finding_Standing.
@@ -168,14 +174,12 @@ var (
 		1: "ENDED",
 		2: "PART",
 		3: "HELD",
-		4: "NEXT_ENDED",
 	}
 	Finding_Standing_value = map[string]int32{
-		"LAPSED":     0,
-		"ENDED":      1,
-		"PART":       2,
-		"HELD":       3,
-		"NEXT_ENDED": 4,
+		"LAPSED": 0,
+		"ENDED":  1,
+		"PART":   2,
+		"HELD":   3,
 	}
 )
 
@@ -203,7 +207,7 @@ func (x Finding_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Finding_Standing.Descriptor instead.
 func (Finding_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{6, 0}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // An edge of the wait-for graph. It never changes. Its id, and the numbers of waits and claims, are unique in the shard's epoch.
@@ -219,12 +223,10 @@ type Edge struct {
 	Client uint64 `protobuf:"fixed64,6,opt,name=client,proto3" json:"client,omitempty"`
 	Seq    uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	// WAITS: the call, unless it is firm, so that its parts count as held; and what ranks the transaction as a victim.
-	Call     uint64 `protobuf:"varint,8,opt,name=call,proto3" json:"call,omitempty"`
-	Priority int64  `protobuf:"zigzag64,9,opt,name=priority,proto3" json:"priority,omitempty"`
-	Weight   int64  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`
-	Born     int64  `protobuf:"fixed64,11,opt,name=born,proto3" json:"born,omitempty"`
-	// HELD: a searcher only keeps this, for a LostWait.
-	Wanted        *Need `protobuf:"bytes,12,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Call          uint64 `protobuf:"varint,8,opt,name=call,proto3" json:"call,omitempty"`
+	Priority      int64  `protobuf:"zigzag64,9,opt,name=priority,proto3" json:"priority,omitempty"`
+	Weight        int64  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`
+	Born          int64  `protobuf:"fixed64,11,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,91 +338,6 @@ func (x *Edge) GetBorn() int64 {
 	return 0
 }
 
-func (x *Edge) GetWanted() *Need {
-	if x != nil {
-		return x.Wanted
-	}
-	return nil
-}
-
-// The keys of a claim.
-type Need struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Mode  uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	Lo    []byte                 `protobuf:"bytes,3,opt,name=lo,proto3" json:"lo,omitempty"`
-	Hi    []byte                 `protobuf:"bytes,4,opt,name=hi,proto3" json:"hi,omitempty"`
-	// Only a range over all of it is in its way.
-	Cover         bool `protobuf:"varint,5,opt,name=cover,proto3" json:"cover,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Need) Reset() {
-	*x = Need{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Need) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Need) ProtoMessage() {}
-
-func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Need.ProtoReflect.Descriptor instead.
-func (*Need) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Need) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *Need) GetMode() uint32 {
-	if x != nil {
-		return x.Mode
-	}
-	return 0
-}
-
-func (x *Need) GetLo() []byte {
-	if x != nil {
-		return x.Lo
-	}
-	return nil
-}
-
-func (x *Need) GetHi() []byte {
-	if x != nil {
-		return x.Hi
-	}
-	return nil
-}
-
-func (x *Need) GetCover() bool {
-	if x != nil {
-		return x.Cover
-	}
-	return false
-}
-
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -434,14 +351,18 @@ type Report struct {
 	// It is about no shard, and is answered by PONG.
 	Ping bool `protobuf:"varint,7,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The epoch has just begun, by a failover.
-	Promoted      bool `protobuf:"varint,8,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	Promoted bool `protobuf:"varint,8,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	// The shard is another node's, and a client cannot reach it. That node is sent VOUCH. If it has just vouched, the answer is SERVED.
+	Unreached bool `protobuf:"varint,9,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// The answer to VOUCH.
+	Vouches       bool `protobuf:"varint,10,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[2]
+	mi := &file_rowlock_wire_search_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +374,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[2]
+	mi := &file_rowlock_wire_search_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +387,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -525,6 +446,20 @@ func (x *Report) GetPromoted() bool {
 	return false
 }
 
+func (x *Report) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
+}
+
+func (x *Report) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
+}
+
 // One step of a cycle: a wait, and a transaction that is thought to be in its way.
 type Hop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -534,16 +469,14 @@ type Hop struct {
 	// The holder's call that waits on the cycle. What that call has been granted is only a part, and can be recalled.
 	Part uint64 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	// The victim's error is to show this hop.
-	Shown bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
-	// In place of wait.
-	Lost          *LostWait `protobuf:"bytes,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	Shown         bool `protobuf:"varint,5,opt,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hop) Reset() {
 	*x = Hop{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	mi := &file_rowlock_wire_search_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +488,7 @@ func (x *Hop) String() string {
 func (*Hop) ProtoMessage() {}
 
 func (x *Hop) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[3]
+	mi := &file_rowlock_wire_search_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +501,7 @@ func (x *Hop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hop.ProtoReflect.Descriptor instead.
 func (*Hop) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Hop) GetWait() uint64 {
@@ -606,75 +539,6 @@ func (x *Hop) GetShown() bool {
 	return false
 }
 
-func (x *Hop) GetLost() *LostWait {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-// A wait of an earlier epoch. It is ENDED once its client has come to ask again, and LAPSED while that may just be on its way.
-// A hop without a claim is on no cycle, and asks only whether its waiter or its holder is still worth keeping.
-type LostWait struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Waiter        *TxnID                 `protobuf:"bytes,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
-	Call          uint64                 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
-	Claim         *Need                  `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LostWait) Reset() {
-	*x = LostWait{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LostWait) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LostWait) ProtoMessage() {}
-
-func (x *LostWait) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LostWait.ProtoReflect.Descriptor instead.
-func (*LostWait) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LostWait) GetWaiter() *TxnID {
-	if x != nil {
-		return x.Waiter
-	}
-	return nil
-}
-
-func (x *LostWait) GetCall() uint64 {
-	if x != nil {
-		return x.Call
-	}
-	return 0
-}
-
-func (x *LostWait) GetClaim() *Need {
-	if x != nil {
-		return x.Claim
-	}
-	return nil
-}
-
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -691,7 +555,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[5]
+	mi := &file_rowlock_wire_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +567,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[5]
+	mi := &file_rowlock_wire_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +580,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Order) GetShard() uint32 {
@@ -782,7 +646,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_rowlock_wire_search_proto_msgTypes[6]
+	mi := &file_rowlock_wire_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +658,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_search_proto_msgTypes[6]
+	mi := &file_rowlock_wire_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +671,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_rowlock_wire_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Finding) GetId() uint64 {
@@ -835,7 +699,7 @@ var File_rowlock_wire_search_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/search.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xe9\x02\n" +
+	"\x19rowlock/wire/search.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xbd\x02\n" +
 	"\x04Edge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.rowlock.wire.Edge.KindR\x04kind\x12\x12\n" +
@@ -848,20 +712,13 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\bpriority\x18\t \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06weight\x18\n" +
 	" \x01(\x03R\x06weight\x12\x12\n" +
-	"\x04born\x18\v \x01(\x10R\x04born\x12*\n" +
-	"\x06wanted\x18\f \x01(\v2\x12.rowlock.wire.NeedR\x06wanted\"2\n" +
+	"\x04born\x18\v \x01(\x10R\x04born\"2\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WAITS\x10\x00\x12\t\n" +
 	"\x05NEEDS\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
-	"\x04HELD\x10\x03\"f\n" +
-	"\x04Need\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x12\n" +
-	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x0e\n" +
-	"\x02lo\x18\x03 \x01(\fR\x02lo\x12\x0e\n" +
-	"\x02hi\x18\x04 \x01(\fR\x02hi\x12\x14\n" +
-	"\x05cover\x18\x05 \x01(\bR\x05cover\"\xeb\x01\n" +
+	"\x04HELD\x10\x03\"\xa3\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -870,18 +727,16 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\x12/\n" +
 	"\afinding\x18\x06 \x01(\v2\x15.rowlock.wire.FindingR\afinding\x12\x12\n" +
 	"\x04ping\x18\a \x01(\bR\x04ping\x12\x1a\n" +
-	"\bpromoted\x18\b \x01(\bR\bpromoted\"\x99\x01\n" +
+	"\bpromoted\x18\b \x01(\bR\bpromoted\x12\x1c\n" +
+	"\tunreached\x18\t \x01(\bR\tunreached\x12\x18\n" +
+	"\avouches\x18\n" +
+	" \x01(\bR\avouches\"m\n" +
 	"\x03Hop\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x04R\x04wait\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\x04R\x04part\x12\x14\n" +
-	"\x05shown\x18\x05 \x01(\bR\x05shown\x12*\n" +
-	"\x04lost\x18\x06 \x01(\v2\x16.rowlock.wire.LostWaitR\x04lost\"u\n" +
-	"\bLostWait\x12+\n" +
-	"\x06waiter\x18\x01 \x01(\v2\x13.rowlock.wire.TxnIDR\x06waiter\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
-	"\x05claim\x18\x03 \x01(\v2\x12.rowlock.wire.NeedR\x05claim\"\xb5\x02\n" +
+	"\x05shown\x18\x05 \x01(\bR\x05shown\"\xcc\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -889,7 +744,7 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12%\n" +
 	"\x04hops\x18\x05 \x03(\v2\x11.rowlock.wire.HopR\x04hops\x12)\n" +
 	"\x05cycle\x18\x06 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x18\n" +
-	"\aoverdue\x18\a \x01(\bR\aoverdue\"V\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\"m\n" +
 	"\x04Step\x12\b\n" +
 	"\x04PONG\x10\x00\x12\t\n" +
 	"\x05CHECK\x10\x01\x12\v\n" +
@@ -898,19 +753,20 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\tCUT_WHOLE\x10\x04\x12\n" +
 	"\n" +
 	"\x06RECALL\x10\x05\x12\b\n" +
-	"\x04PASS\x10\x06\"\xbe\x01\n" +
+	"\x04PASS\x10\x06\x12\t\n" +
+	"\x05VOUCH\x10\a\x12\n" +
+	"\n" +
+	"\x06SERVED\x10\b\"\xae\x01\n" +
 	"\aFinding\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x04hops\x18\x02 \x03(\x0e2\x1e.rowlock.wire.Finding.StandingR\x04hops\x12(\n" +
-	"\x05shown\x18\x03 \x03(\v2\x12.rowlock.wire.WaitR\x05shown\"E\n" +
+	"\x05shown\x18\x03 \x03(\v2\x12.rowlock.wire.WaitR\x05shown\"5\n" +
 	"\bStanding\x12\n" +
 	"\n" +
 	"\x06LAPSED\x10\x00\x12\t\n" +
 	"\x05ENDED\x10\x01\x12\b\n" +
 	"\x04PART\x10\x02\x12\b\n" +
-	"\x04HELD\x10\x03\x12\x0e\n" +
-	"\n" +
-	"NEXT_ENDED\x10\x04B\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\x04HELD\x10\x03B\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_search_proto_rawDescOnce sync.Once
@@ -925,40 +781,33 @@ func file_rowlock_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_rowlock_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rowlock_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rowlock_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_rowlock_wire_search_proto_goTypes = []any{
 	(Edge_Kind)(0),        // 0: rowlock.wire.Edge.Kind
 	(Order_Step)(0),       // 1: rowlock.wire.Order.Step
 	(Finding_Standing)(0), // 2: rowlock.wire.Finding.Standing
 	(*Edge)(nil),          // 3: rowlock.wire.Edge
-	(*Need)(nil),          // 4: rowlock.wire.Need
-	(*Report)(nil),        // 5: rowlock.wire.Report
-	(*Hop)(nil),           // 6: rowlock.wire.Hop
-	(*LostWait)(nil),      // 7: rowlock.wire.LostWait
-	(*Order)(nil),         // 8: rowlock.wire.Order
-	(*Finding)(nil),       // 9: rowlock.wire.Finding
-	(*TxnID)(nil),         // 10: rowlock.wire.TxnID
-	(*Cycle)(nil),         // 11: rowlock.wire.Cycle
-	(*Wait)(nil),          // 12: rowlock.wire.Wait
+	(*Report)(nil),        // 4: rowlock.wire.Report
+	(*Hop)(nil),           // 5: rowlock.wire.Hop
+	(*Order)(nil),         // 6: rowlock.wire.Order
+	(*Finding)(nil),       // 7: rowlock.wire.Finding
+	(*Cycle)(nil),         // 8: rowlock.wire.Cycle
+	(*Wait)(nil),          // 9: rowlock.wire.Wait
 }
 var file_rowlock_wire_search_proto_depIdxs = []int32{
-	0,  // 0: rowlock.wire.Edge.kind:type_name -> rowlock.wire.Edge.Kind
-	4,  // 1: rowlock.wire.Edge.wanted:type_name -> rowlock.wire.Need
-	3,  // 2: rowlock.wire.Report.edges:type_name -> rowlock.wire.Edge
-	9,  // 3: rowlock.wire.Report.finding:type_name -> rowlock.wire.Finding
-	7,  // 4: rowlock.wire.Hop.lost:type_name -> rowlock.wire.LostWait
-	10, // 5: rowlock.wire.LostWait.waiter:type_name -> rowlock.wire.TxnID
-	4,  // 6: rowlock.wire.LostWait.claim:type_name -> rowlock.wire.Need
-	1,  // 7: rowlock.wire.Order.step:type_name -> rowlock.wire.Order.Step
-	6,  // 8: rowlock.wire.Order.hops:type_name -> rowlock.wire.Hop
-	11, // 9: rowlock.wire.Order.cycle:type_name -> rowlock.wire.Cycle
-	2,  // 10: rowlock.wire.Finding.hops:type_name -> rowlock.wire.Finding.Standing
-	12, // 11: rowlock.wire.Finding.shown:type_name -> rowlock.wire.Wait
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0, // 0: rowlock.wire.Edge.kind:type_name -> rowlock.wire.Edge.Kind
+	3, // 1: rowlock.wire.Report.edges:type_name -> rowlock.wire.Edge
+	7, // 2: rowlock.wire.Report.finding:type_name -> rowlock.wire.Finding
+	1, // 3: rowlock.wire.Order.step:type_name -> rowlock.wire.Order.Step
+	5, // 4: rowlock.wire.Order.hops:type_name -> rowlock.wire.Hop
+	8, // 5: rowlock.wire.Order.cycle:type_name -> rowlock.wire.Cycle
+	2, // 6: rowlock.wire.Finding.hops:type_name -> rowlock.wire.Finding.Standing
+	9, // 7: rowlock.wire.Finding.shown:type_name -> rowlock.wire.Wait
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_search_proto_init() }
@@ -973,7 +822,7 @@ func file_rowlock_wire_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_search_proto_rawDesc), len(file_rowlock_wire_search_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -229,11 +229,7 @@ type Entry struct {
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	End    bool   `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
 	// It holds for all of the client's branches, and comes only once the shard is frozen.
-	Silence *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
-	// Its waits, as the LOCKs for shadows. They replace the earlier ones, so an entry with nothing in it says that it has none.
-	Waits []*Request `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`
-	// As in its latest PROGRESS. It comes with a head, or alone.
-	EndedCalls    uint64 `protobuf:"varint,23,opt,name=ended_calls,json=endedCalls,proto3" json:"ended_calls,omitempty"`
+	Silence       *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,20 +306,6 @@ func (x *Entry) GetSilence() *Silence {
 	return nil
 }
 
-func (x *Entry) GetWaits() []*Request {
-	if x != nil {
-		return x.Waits
-	}
-	return nil
-}
-
-func (x *Entry) GetEndedCalls() uint64 {
-	if x != nil {
-		return x.EndedCalls
-	}
-	return 0
-}
-
 // What a branch has apart from its locks.
 type Head struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +313,9 @@ type Head struct {
 	Priority int64                  `protobuf:"zigzag64,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	Born     int64                  `protobuf:"fixed64,3,opt,name=born,proto3" json:"born,omitempty"`
 	LeaseNs  int64                  `protobuf:"varint,4,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
-	Verdict  *Verdict               `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// As in its client's requests.
+	DistanceNs int64    `protobuf:"varint,9,opt,name=distance_ns,json=distanceNs,proto3" json:"distance_ns,omitempty"`
+	Verdict    *Verdict `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// What it has taken of its client's and this caller's rations of scarce memory. Otherwise each move would bring them new ones.
 	Drawn  int64  `protobuf:"varint,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	Pool   uint64 `protobuf:"fixed64,20,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -397,6 +381,13 @@ func (x *Head) GetBorn() int64 {
 func (x *Head) GetLeaseNs() int64 {
 	if x != nil {
 		return x.LeaseNs
+	}
+	return 0
+}
+
+func (x *Head) GetDistanceNs() int64 {
+	if x != nil {
+		return x.DistanceNs
 	}
 	return 0
 }
@@ -515,8 +506,10 @@ func (x *Verdict) GetFreed() bool {
 
 // For how long the owner had not heard from a client when it froze the shard.
 type Silence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ns            int64                  `protobuf:"varint,1,opt,name=ns,proto3" json:"ns,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ns    int64                  `protobuf:"varint,1,opt,name=ns,proto3" json:"ns,omitempty"`
+	// How long that may last, from its beginning, before the client loses the locks that are awaited.
+	AllowedNs     int64 `protobuf:"varint,2,opt,name=allowed_ns,json=allowedNs,proto3" json:"allowed_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +551,13 @@ func (x *Silence) GetNs() int64 {
 	return 0
 }
 
+func (x *Silence) GetAllowedNs() int64 {
+	if x != nil {
+		return x.AllowedNs
+	}
+	return 0
+}
+
 var File_rowlock_wire_stream_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_stream_proto_rawDesc = "" +
@@ -578,22 +578,21 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06missed\x18\x04 \x01(\bR\x06missed\x12\x1c\n" +
-	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\"\x82\x02\n" +
+	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\"\xb4\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12&\n" +
 	"\x04head\x18\x03 \x01(\v2\x12.rowlock.wire.HeadR\x04head\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
-	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12+\n" +
-	"\x05waits\x18\a \x03(\v2\x15.rowlock.wire.RequestR\x05waits\x12\x1f\n" +
-	"\vended_calls\x18\x17 \x01(\x04R\n" +
-	"endedCalls\"\xaa\x02\n" +
+	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\"\xcb\x02\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
 	"\x04born\x18\x03 \x01(\x10R\x04born\x12\x19\n" +
-	"\blease_ns\x18\x04 \x01(\x03R\aleaseNs\x12/\n" +
+	"\blease_ns\x18\x04 \x01(\x03R\aleaseNs\x12\x1f\n" +
+	"\vdistance_ns\x18\t \x01(\x03R\n" +
+	"distanceNs\x12/\n" +
 	"\averdict\x18\x05 \x01(\v2\x15.rowlock.wire.VerdictR\averdict\x12\x14\n" +
 	"\x05drawn\x18\x06 \x01(\x03R\x05drawn\x12\x12\n" +
 	"\x04pool\x18\x14 \x01(\x06R\x04pool\x12\x16\n" +
@@ -604,9 +603,11 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\bgrace_ns\x18\x01 \x01(\x03R\agraceNs\x12)\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\tR\x04text\x12\x14\n" +
-	"\x05freed\x18\x04 \x01(\bR\x05freed\"\x19\n" +
+	"\x05freed\x18\x04 \x01(\bR\x05freed\"8\n" +
 	"\aSilence\x12\x0e\n" +
-	"\x02ns\x18\x01 \x01(\x03R\x02nsB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
+	"\x02ns\x18\x01 \x01(\x03R\x02ns\x12\x1d\n" +
+	"\n" +
+	"allowed_ns\x18\x02 \x01(\x03R\tallowedNsB\x1bZ\x19rowlock/internal/net/wireb\x06proto3"
 
 var (
 	file_rowlock_wire_stream_proto_rawDescOnce sync.Once
@@ -628,23 +629,21 @@ var file_rowlock_wire_stream_proto_goTypes = []any{
 	(*Head)(nil),     // 3: rowlock.wire.Head
 	(*Verdict)(nil),  // 4: rowlock.wire.Verdict
 	(*Silence)(nil),  // 5: rowlock.wire.Silence
-	(*Request)(nil),  // 6: rowlock.wire.Request
-	(*Prepared)(nil), // 7: rowlock.wire.Prepared
-	(*Cycle)(nil),    // 8: rowlock.wire.Cycle
+	(*Prepared)(nil), // 6: rowlock.wire.Prepared
+	(*Cycle)(nil),    // 7: rowlock.wire.Cycle
 }
 var file_rowlock_wire_stream_proto_depIdxs = []int32{
 	2, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
 	3, // 1: rowlock.wire.Entry.head:type_name -> rowlock.wire.Head
 	5, // 2: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
-	6, // 3: rowlock.wire.Entry.waits:type_name -> rowlock.wire.Request
-	4, // 4: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
-	7, // 5: rowlock.wire.Head.prepared:type_name -> rowlock.wire.Prepared
-	8, // 6: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 3: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
+	6, // 4: rowlock.wire.Head.prepared:type_name -> rowlock.wire.Prepared
+	7, // 5: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_stream_proto_init() }

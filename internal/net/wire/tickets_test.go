@@ -63,12 +63,3 @@ func TestTheLongestListOfTicketsFitsARequest(t *testing.T) {
 		t.Errorf("it is not valid, or takes %d bytes", r.SizeVT())
 	}
 }
-
-func TestEndedCallsAreToldApartInEveryGeneration(t *testing.T) {
-	for _, generation := range []uint64{0, 255, 256, MaxGeneration} {
-		floor := generation<<GenerationShift + 5
-		if e := EndedBelow(floor).With(floor + 1); !e.Has(floor-1) || e.Has(floor) || !e.Has(floor+1) || e.Has(floor+2) {
-			t.Errorf("not in generation %d", generation)
-		}
-	}
-}

@@ -17,8 +17,11 @@ const (
 	// Tick is how often a client looks at the time. It is many round trips, so most transactions never meet one.
 	Tick = LongAfter / 5
 
-	// DefaultLease is a client's. It must outlast a break, and yet end a dead client's cycles in time, so it lies halfway.
-	DefaultLease = (LongestBreak + CycleBound) / 2
+	// LongestSilence is how long a client may go unheard before it loses the locks that could be on a cycle, whatever its lease.
+	// It must outlast a break, and yet end a dead client's cycles in time, so it lies halfway.
+	LongestSilence = (LongestBreak + CycleBound) / 2
+	// DefaultLease is a client's. Its other locks then go at the same time.
+	DefaultLease = LongestSilence
 	// RenewEvery is how often an idle session is renewed at the least. A break that begins just before a renewal
 	// then still leaves 300 ms in which to connect again.
 	RenewEvery = 200 * time.Millisecond

@@ -131,8 +131,12 @@ func TestBystandersDoNotFeelALongWait(t *testing.T) {
 			}
 			table, end := obstruct(c)
 			c.run(400 * time.Millisecond)
+			lasts := 2 * time.Second
+			if name == "a paused client" { // rule 12.6
+				lasts = time.Second
+			}
 			// A bystander that meets a waiter's account waits two round trips for it, where it would wait for its millisecond.
-			if p99 := c.runWith(2*time.Second, table); p99 > calm+time.Millisecond || c.yields < 300 {
+			if p99 := c.runWith(lasts, table); p99 > calm+time.Millisecond || c.yields < 150*int(lasts.Seconds()) {
 				t.Errorf("the p99 was %v, and is %v with %d yields", calm, p99, c.yields)
 			}
 			yields := c.yields

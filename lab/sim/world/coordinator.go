@@ -220,14 +220,6 @@ func (w *World) SetLease(d time.Duration) {
 // search is not metered, and nor is anything else that a searcher does: it has a goroutine of its own, and no request waits for it.
 func (c *coordinator) search(now clock.Time) { meter.Exempt(func() { c.searcher.Work(now) }) }
 
-// HasSearcherFrom reports whether a coordinator that ran before the given time still does.
-func (w *World) HasSearcherFrom(then time.Duration) bool {
-	return slices.ContainsFunc(w.etcd.coordinators, func(name string) bool {
-		c := w.etcd.coordinatorAt(name)
-		return c != nil && c.started < then
-	})
-}
-
 // lacksMajority reports whether most coordinators are dead or paused. A real etcd would then be away too.
 func (e *etcd) lacksMajority() bool {
 	running := 0

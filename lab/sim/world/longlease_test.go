@@ -415,7 +415,11 @@ func TestASearcherThatIsHeldUpMakesNoSecondVictimAndNoLongerCycle(t *testing.T) 
 			}
 			d.run(closed + wire.CycleBound - d.Now)
 			inTime := *outcome
-			if d.run(4 * time.Second); inTime != nil || stronger.Cause() != nil || !errors.Is(weaker.Cause(), deadlock.Err) || d.deadlocks() != 1 {
+			want, verdicts := deadlock.Err, 1
+			if moves == 2 { // its wait has ended with that epoch, so it pays for its silence
+				want, verdicts = holder.ErrAborted, 0
+			}
+			if d.run(4 * time.Second); inTime != nil || stronger.Cause() != nil || !errors.Is(weaker.Cause(), want) || int(d.deadlocks()) != verdicts {
 				t.Errorf("with a delay of %v and %d moves, the stronger's call: %v; it has ended with %v, and the weaker with %v", delay, moves, inTime, stronger.Cause(), weaker.Cause())
 			}
 		}
@@ -586,19 +590,14 @@ func TestACycleThroughAFailedClientsPartEndsInTime(t *testing.T) {
 
 // The client has no link to the second owner yet, so it dies before the part that would wait there has left.
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartWasRefusedUnheard(t *testing.T) {
-	dieWithOnePart(t, wire.CycleBound, func(*bed, *Client, *Node) {})
+	dieWithOnePart(t, func(*bed, *Client, *Node) {})
 }
 
 func TestACycleThroughASilentClientsPartEndsInTimeThoughItsOtherPartNeverLeft(t *testing.T) {
-	suite.KnownIssue(t)
-	dieWithOnePart(t, wire.CycleBound, func(d *bed, c *Client, other *Node) { d.Partition(c.Host, other.Host, time.Minute) })
+	dieWithOnePart(t, func(d *bed, c *Client, other *Node) { d.Partition(c.Host, other.Host, time.Minute) })
 }
 
-func TestASilentClientsPartGoesWithItsLeaseIfItsOtherPartNeverLeft(t *testing.T) {
-	dieWithOnePart(t, 31*time.Second, func(d *bed, c *Client, other *Node) { d.Partition(c.Host, other.Host, time.Minute) })
-}
-
-func dieWithOnePart(t *testing.T, bound time.Duration, before func(d *bed, c *Client, other *Node)) {
+func dieWithOnePart(t *testing.T, before func(d *bed, c *Client, other *Node)) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	patient := d.AddClient(30 * time.Second)
@@ -613,7 +612,7 @@ func dieWithOnePart(t *testing.T, bound time.Duration, before func(d *bed, c *Cl
 	d.Crash(&patient.Process, true)
 	ended := false
 	b.lock(tables[0], keyspace.Exclusive, 1, func(error) { ended = true })
-	if d.run(bound); !ended {
+	if d.run(wire.CycleBound); !ended {
 		t.Error("the cycle still stands")
 	}
 }

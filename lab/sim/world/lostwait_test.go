@@ -11,7 +11,6 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 // A lostWait has a transaction with a long lease wait for a durable one, which is the weaker. Each holds key 1 of its table.
@@ -43,7 +42,7 @@ func (s lostWait) withdraw() {
 	c.After(0, func() { c.Holder.Withdraw(s.call, c.Clock()) })
 }
 
-func TestACycleThroughALostWaitEndsInTimeWithItsWeakestAsTheVictim(t *testing.T) {
+func TestACycleThroughALostWaitEndsInTimeAtItsSilentClientsCost(t *testing.T) {
 	for name, c := range map[string]struct {
 		keys  int
 		fault func(lostWait)
@@ -57,7 +56,7 @@ func TestACycleThroughALostWaitEndsInTimeWithItsWeakestAsTheVictim(t *testing.T)
 			s.failOver()
 			s.run(15 * time.Second)
 		}},
-		"it is too large for a move to carry": {2000, func(s lostWait) {
+		"its shard moves": {2000, func(s lostWait) {
 			s.Move(s.awaited, s.etcd.shards[s.held].owner.node, func(_, _ *Node) {})
 			s.run(100 * time.Millisecond)
 		}},
@@ -68,7 +67,7 @@ func TestACycleThroughALostWaitEndsInTimeWithItsWeakestAsTheVictim(t *testing.T)
 			c.fault(s)
 			s.wantCycleEnded(t, s.holder, s.held, 1)
 			s.run(20 * time.Second)
-			if !errors.Is(s.holder.Cause(), deadlock.Err) || s.waiter.Cause() != nil {
+			if s.holder.Cause() != nil || !isAborted(s.waiter) {
 				t.Errorf("the waiter has ended with %v, and the holder with %v", s.waiter.Cause(), s.holder.Cause())
 			}
 		})
@@ -100,7 +99,7 @@ func TestALostWaitIsForgottenOnceItsClientHasReachedTheNextOwner(t *testing.T) {
 	d.run(2 * time.Second)
 	d.Pause(&waiter.client.Process, 5*time.Second)
 	durable.lock(tables[0], keyspace.Exclusive, 1, ignore)
-	if d.run(6 * time.Second); c.Err == nil || waiter.Cause() != nil {
+	if d.run(6 * time.Second); c.Err == nil || !isAborted(waiter) || durable.Cause() != nil {
 		t.Errorf("its call has returned %v, and it has ended with %v", c.Err, waiter.Cause())
 	}
 }
@@ -172,10 +171,14 @@ func TestACycleEndsInTimeThoughAFailoverBringsItsVictimBack(t *testing.T) {
 	s.Pause(&s.waiter.client.Process, 20*time.Second)
 	s.Deafen(owner.Host, standby.Host|s.holder.client.Host, time.Minute)
 	s.After(100*time.Millisecond, s.failOver)
-	var judge *Node
-	s.onVerdict = func(n *Node, _ *Client) { judge = n }
-	if s.wantCycleEnded(t, s.holder, s.held, 1); judge != standby || !errors.Is(s.holder.Cause(), deadlock.Err) {
-		t.Errorf("the victim has not come back for a second verdict: %v", s.holder.Cause())
+	var verdicts int
+	s.OnOrder = func(n *Node, o *wire.Order) {
+		if n == owner && o.Step == wire.Order_CUT {
+			verdicts++
+		}
+	}
+	if s.wantCycleEnded(t, s.holder, s.held, 1); verdicts == 0 || s.holder.Cause() != nil {
+		t.Errorf("after %d verdicts, the victim has not come back: %v", verdicts, s.holder.Cause())
 	}
 }
 
@@ -238,10 +241,11 @@ func TestALostWaitThatIsOverMakesNoVictim(t *testing.T) {
 	}
 }
 
+// wantNoVictim is for a waiter whose client is silent, and so loses the lock that the holder comes to wait for.
 func (s lostWait) wantNoVictim(t *testing.T) {
 	t.Helper()
 	s.holder.lock(s.held, keyspace.Exclusive, 1, ignore)
-	if s.run(6 * time.Second); s.waiter.Cause() != nil || s.holder.Cause() != nil {
+	if s.run(6 * time.Second); !isAborted(s.waiter) || s.holder.Cause() != nil {
 		t.Errorf("the waiter has ended with %v, and the holder with %v", s.waiter.Cause(), s.holder.Cause())
 	}
 }
@@ -312,7 +316,6 @@ func TestAYoungWaitGoesToAllSearchersWhenItsKeyPassesToAMirroredHolder(t *testin
 }
 
 func TestACycleThroughALostWaitEndsInTimeThoughItsKeyHasChangedHands(t *testing.T) {
-	suite.KnownIssue(t)
 	s := newLostWait(1)
 	s.Pause(&s.waiter.client.Process, 20*time.Second)
 	s.failOver()
@@ -351,5 +354,25 @@ func TestALostWaitThatIsOverMakesNoVictimThroughALaterLock(t *testing.T) {
 			s.Pause(&s.waiter.client.Process, 5*time.Second)
 			s.wantNoVictim(t)
 		})
+	}
+}
+
+func TestACycleEndsInTimeThoughAMemberIsCutOffFromOneOwner(t *testing.T) {
+	for _, isPrepared := range []bool{false, true} {
+		d := newBedWithStandbys()
+		tables, cut, other := d.apart(2), d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		cut.Durable = true
+		d.take(cut, tables[0], 1)
+		d.take(other, tables[1], 1)
+		if isPrepared {
+			d.take(cut, tables[1], 2)
+			must(0, d.outcomeOf(cut.prepare, "a"))
+		}
+		d.Partition(cut.client.Host, d.etcd.shards[tables[1]].owner.node.Host, time.Minute)
+		outcome := cut.outcomeOf(tables[1], 1)
+		other.lock(tables[0], keyspace.Exclusive, 1, ignore)
+		if d.run(wire.CycleBound); !errors.Is(*outcome, holder.ErrUnavailable) || other.Cause() != nil {
+			t.Errorf("prepared: %v; its call got %v, and the other has ended with %v", isPrepared, *outcome, other.Cause())
+		}
 	}
 }

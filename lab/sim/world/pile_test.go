@@ -79,18 +79,24 @@ func TestWorkThatBeganLongBeforeAnOutageDoesNotStretchItsBacklogs(t *testing.T) 
 		d.run(50 * time.Millisecond)
 	}
 	d.Partition(client.Host, d.etcd.shards[tables[0]].owner.node.Host, 700*time.Millisecond)
-	var granted []time.Duration
+	var granted int
+	var replayed []time.Duration
 	for key, x := range old {
 		if key%2 == 0 {
 			x.release()
 			x = d.begin(client)
 			x.Retry(&old[key].Txn)
 		}
-		x.lock(tables[0], keyspace.Exclusive, key, func(err error) { granted = append(granted, must(d.Now, err)) })
+		x.lock(tables[0], keyspace.Exclusive, key, func(err error) {
+			// The first half leave before the shard counts as away, and arrive whenever TCP repeats them.
+			if granted++; must(key, err) >= len(old)/2 {
+				replayed = append(replayed, d.Now)
+			}
+		})
 		d.run(3 * time.Millisecond)
 	}
-	if d.run(10 * time.Second); len(granted) < len(old) || slices.Max(granted)-granted[0] > 550*time.Millisecond {
-		t.Errorf("%d of %d were granted, over %v", len(granted), len(old), slices.Max(granted)-granted[0])
+	if d.run(10 * time.Second); granted < len(old) || slices.Max(replayed)-replayed[0] > 550*time.Millisecond {
+		t.Errorf("%d of %d were granted, and the backlogs over %v", granted, len(old), slices.Max(replayed)-replayed[0])
 	}
 }
 

@@ -81,10 +81,10 @@ func failOverUnderAPausedWaiter(t *testing.T, after time.Duration) {
 	d.wantCycleEnded(t, live, tables[0], 1)
 }
 
-// The promotion takes 1.3 s, so there is no time left for all of a victim's grace.
+// The promotion takes 1.1 s, the longest that rule 12.3 covers. So there is no time left for all of a victim's grace.
 func TestADeadVictimsGraceRunsWhileItsShardIsAway(t *testing.T) {
 	d := newBed(1, time.Millisecond)
-	d.SetLease(1200 * time.Millisecond)
+	d.SetLease(time.Second)
 	d.nameStandbys()
 	live, dead := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	dead.Durable, live.Durable = true, true

@@ -355,7 +355,9 @@ func TestAShadowThatABreakLostHidesNoCycle(t *testing.T) {
 		}
 	})
 	d.matches = func(r *wire.Request) bool { return r.Txn == a.Seq && r.Manner == wire.Manner_SHADOW }
-	d.run(100 * time.Millisecond)
+	for end := d.Now + wire.LongAfter + 2*wire.Tick; d.matches != nil && d.Now < end; {
+		d.Step()
+	}
 	if d.matches != nil {
 		t.Fatal("the call has left no shadow")
 	}

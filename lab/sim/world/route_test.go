@@ -518,17 +518,15 @@ func TestAPlannedMoveAbortsNoFarClientThatIsConnectedToTheNextOwner(t *testing.T
 func moveFromFarClient(t *testing.T, roundTrip time.Duration, late bool) {
 	d, shard := newBed(1, time.Millisecond), keyspace.Table(3).Shard(64)
 	from, c := d.etcd.shards[shard].owner.node, d.AddClient(holder.DefaultLease)
-	to := d.Nodes[(slices.Index(d.Nodes, from)+1)%len(d.Nodes)]
-	d.Reroute(c.Host, from.Host|to.Host, roundTrip)
+	d.Reroute(c.Host, from.Host, roundTrip)
 	d.run(3 * time.Second)
 	a := d.begin(c)
 	if !late {
 		d.take(a, 3, 1)
 	}
 	d.run(3 * time.Second)
-	if c.reached[to] {
-		t.Fatal("the client has a connection already")
-	}
+	to := d.Nodes[slices.IndexFunc(d.Nodes, func(n *Node) bool { return n != from && !c.reached[n] })]
+	d.Reroute(c.Host, to.Host, roundTrip)
 	if late {
 		d.take(a, 3, 1)
 	}

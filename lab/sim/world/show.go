@@ -123,7 +123,6 @@ func (w *World) showReport(r *wire.Report) string {
 func (w *World) showOrder(o *wire.Order) string {
 	l := line{fmt.Sprintf("%s %d shard %d@%d", o.Step, o.Id, o.Shard, o.Epoch)}
 	for _, h := range o.Hops {
-		l.add(h.Lost != nil, "lost %s", w.showTxn(h.Lost.GetWaiter()))
 		l.add(true, "wait %d>%s", h.Wait, w.showTxn(&wire.TxnID{Client: h.Client, Seq: h.Seq}))
 	}
 	return strings.Join(l, " ")
@@ -141,7 +140,7 @@ func showBatch(b *wire.Changes, ack *wire.Ack) string {
 	for _, e := range b.Entries {
 		switch {
 		case e.Head != nil:
-			s += fmt.Sprintf(" [.%d mirrored=%t victim=%t waits %d]", e.Txn, e.Head.Mirrored, e.Head.Verdict != nil, len(e.Waits))
+			s += fmt.Sprintf(" [.%d mirrored=%t victim=%t]", e.Txn, e.Head.Mirrored, e.Head.Verdict != nil)
 		case e.End:
 			s += fmt.Sprintf(" [.%d ends]", e.Txn)
 		default:

@@ -9,7 +9,6 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
-	"rowlock/lab/suite"
 )
 
 // The owner's lease outlasts the client's. After 2 s it is back, and after 5 s it has been replaced.
@@ -57,16 +56,6 @@ func cutOffWithItsOwner() (d *bed, live *txn) {
 }
 
 func TestACycleEndsInTimeThoughAMirroredMemberIsCutOffWithItsOwner(t *testing.T) {
-	suite.KnownIssue(t)
 	d, live := cutOffWithItsOwner()
 	d.wantCycleEnded(t, live, 0, 1)
-}
-
-func TestAMirroredMemberThatIsCutOffWithItsOwnerGoesWithItsLease(t *testing.T) {
-	d, live := cutOffWithItsOwner()
-	granted := false
-	live.lock(0, keyspace.Exclusive, 1, func(err error) { granted = err == nil })
-	if d.run(time.Second + d.Clients[0].Lease); !granted {
-		t.Error("its key has outlasted the failover and its lease")
-	}
 }

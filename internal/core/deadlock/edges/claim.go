@@ -61,8 +61,6 @@ type claim struct {
 	audience audience // the widest that any of its waits has had
 	// It has had a holder. Until then the edges to it are not worth reporting, and afterwards they outlast each hand-over.
 	contended bool
-	// It has had a mirrored holder. Its waits go to all searchers at once, since the first may be lost together with this owner.
-	outlivesOwner bool
 
 	cover     *piece // or nil
 	number    uint64
@@ -184,15 +182,10 @@ func (r *Reporter) askNextHolding(c *claim) {
 }
 
 func (c *claim) isBlockedBy(h *held.Holding) (is bool) {
-	c.stoppedBy(h, func(*held.Claim, held.Lock) bool { is = true; return false })
-	return is
-}
-
-// stoppedBy yields the locks of h, which may be nil, that give it an edge from c.
-func (c *claim) stoppedBy(h *held.Holding, yield func(*held.Claim, held.Lock) bool) {
 	if h != nil {
-		h.InTheWay(c.asNeed(), func(in *held.Claim, l held.Lock) bool { return !c.counts(l) || yield(in, l) })
+		h.InTheWay(c.asNeed(), func(_ *held.Claim, l held.Lock) bool { is = c.counts(l); return !is })
 	}
+	return is
 }
 
 // widen sees to it that an audience is told of n and of its claim's holders, if there have been any.

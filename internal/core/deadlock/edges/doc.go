@@ -11,7 +11,7 @@
 //
 //  1. A holder's wait is reported to the first searcher when it is [ReportAfter] old, or at once if it upgrades,
 //     together with the waits that it is parked behind.
-//     Every wait is reported to all searchers when its call is [SpreadAfter] old, or from the start if a mirrored branch is in its way.
+//     Every wait is reported to all searchers when its call is [SpreadAfter] old.
 //     But those of newcomers are left out while their clients are heard (herd.go).
 //  2. Edges are derived from who holds what now, and change when that does. A wait that merely stands costs nothing.
 //  3. A [Feed] is only a position in the list of live edges, and the ids of those that it has passed and that have ended.
@@ -28,9 +28,7 @@
 //  7. CONFIRM and CUT succeed if no pin has broken, and the CHECK is less than [wire.PinLife] old.
 //  8. A hop that rests only on what the holder's waiting call has been granted is a part, and is recalled instead.
 //     It counts as held once its recall is [wire.Patience] old.
-//  9. No hop stands that leads to a victim, or to a call that the holder's client has said is over.
-//  10. A hop may name a wait that has been lost with an earlier epoch. It stands while its holder is in the way of its claim,
-//     and its client has not come to repeat or withdraw it.
+//  9. No hop stands that leads to a victim.
 //
 // # Example
 //

@@ -20,9 +20,6 @@ const (
 // spreadPace is the least time between two reports to a searcher that is not first. It sees nothing that is urgent.
 const spreadPace = SpreadAfter / 10
 
-// edgeBytes is the most that an edge takes in a report, unless it has long keys.
-const edgeBytes = 64
-
 // An edge is a place in a log, which lists the live edges for one audience in the order of their ids.
 type edge struct {
 	id       uint64 // 0 while it is in no log
@@ -56,15 +53,6 @@ func (r *Reporter) retract(e *edge) {
 	}
 	r.logs[e.audience].Remove(&e.inLog)
 	e.id = 0
-}
-
-// hurryEnd must come before e is retracted. Those who know of e then hear of that without a pause.
-func (r *Reporter) hurryEnd(e *edge) {
-	for _, f := range r.feeds {
-		if e.id != 0 && f.hasSent(e) {
-			f.rested = 1
-		}
-	}
 }
 
 func (f *Feed) hasSent(e *edge) bool {
@@ -144,7 +132,6 @@ func (f *Feed) take(edges []*wire.Edge, to audience) []*wire.Edge {
 		e := f.next[to]
 		m := &wire.Edge{Id: e.id}
 		e.of.describe(m)
-		n += m.Wanted.SizeVT() / edgeBytes
 		edges, f.next[to] = append(edges, m), e.inLog.Next()
 	}
 	return edges

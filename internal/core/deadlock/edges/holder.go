@@ -37,7 +37,6 @@ type holdKey struct {
 
 func (h *hold) describe(m *wire.Edge) {
 	m.Kind, m.Claim, m.Client, m.Seq = wire.Edge_HELD, h.claim.number, h.holder.id.Client, h.holder.id.Seq
-	m.Wanted = h.wanted()
 }
 
 // A gain is a range that has been granted, and how far it has been compared with the claims.
@@ -154,8 +153,9 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 		return false
 	}
 	h := &hold{holdKey: holdKey{c, r.holderOf(b)}}
-	if h.of, r.holds[h.holdKey] = h, h; b.Held.Mirrored && !c.outlivesOwner {
-		r.spread(c)
+	h.of, r.holds[h.holdKey] = h, h
+	if h.holder.holds.Len() == 0 {
+		r.cfg.Awaited(b)
 	}
 	c.holds.Push(h, &h.inClaim)
 	h.holder.holds.Push(h, &h.inHolder)
@@ -171,13 +171,19 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 	return true
 }
 
-// spread is for a claim that has got its first mirrored holder. The waits of a long queue are left to their age.
-func (r *Reporter) spread(c *claim) {
-	if c.outlivesOwner = true; c.needs.Len() <= maxTested {
-		for n := range c.needs.All {
-			r.lookSoon(n.wait)
-		}
+// Awaited reports whether b is in the way of a reported wait. Only then can it be on a cycle.
+func (r *Reporter) Awaited(b *locktable.Branch) bool {
+	h := r.holders[b]
+	if h == nil {
+		return false
 	}
+	for edge := range h.holds.All {
+		if h.blocking(edge.claim) != nil {
+			return true
+		}
+		r.dropHold(edge)
+	}
+	return false
 }
 
 func (r *Reporter) dropHold(h *hold) {
@@ -205,8 +211,6 @@ const maxTested = 64
 func (r *Reporter) Lost(b *locktable.Branch) {
 	switch h := r.holders[b]; {
 	case h == nil:
-	case b.Doomed() && b.Held.Mirrored: // a standby that has missed the verdict would bring it back, so its edges stay as hints
-		r.breakPinsTo(h)
 	case b.Doomed():
 		r.Released(b)
 	default:

@@ -31,7 +31,6 @@ type check struct {
 type pin struct {
 	standing                   wire.Finding_Standing
 	wait                       *wait
-	lost                       *lostWait // in place of wait and waiter
 	waiter, holder             *holder
 	part                       uint64
 	at                         clock.Time
@@ -76,9 +75,7 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 	r.checks.Push(c, &c.inChecks)
 	for i, hop := range o.Hops {
 		p := &c.pins[i]
-		if hop.GetLost() != nil && !keyspace.Mode(hop.Lost.Claim.GetMode()).Valid() {
-			p.standing = r.judgeEnd(hop)
-		} else if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
+		if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
 			finding.Shown = append(finding.Shown, p.show(met))
 		}
 		c.last, finding.Hops = hop, append(finding.Hops, p.standing)
@@ -91,33 +88,22 @@ func (r *Reporter) holderIn(hop *wire.Hop) *locktable.Branch {
 }
 
 func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
-	var lost *lostWait
-	if hop.GetLost() != nil {
-		lost = lostWaitOf(hop.Lost)
-	}
 	w, b := r.waits[hop.GetWait()], r.holderIn(hop)
-	if w == nil && (lost == nil || r.cfg.JudgeLost(lost.waiter, lost.call) != wire.Finding_HELD) {
+	if w == nil {
 		p.standing = wire.Finding_ENDED
 		return met
 	}
-	if b == nil || b.Doomed() || w != nil && b == w.Branch {
-		return met
-	}
-	if hop.Part != 0 && r.cfg.Ended(b, hop.Part) {
-		p.standing = wire.Finding_NEXT_ENDED
+	if b == nil || b.Doomed() || b == w.Branch {
 		return met
 	}
 	h := r.holderOf(b)
-	*p = pin{wait: w, lost: lost, holder: h, part: hop.Part, at: now}
-	if h.pins.Push(p, &p.inHolder); w != nil {
-		p.waiter = r.holderOf(w.Branch)
-		w.pins.Push(p, &p.inWait)
-		p.waiter.waiting.Push(p, &p.inWaiter)
-	}
+	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, at: now}
+	h.pins.Push(p, &p.inHolder)
+	w.pins.Push(p, &p.inWait)
+	p.waiter.waiting.Push(p, &p.inWaiter)
 	if p.standing, met = p.look(); p.standing == wire.Finding_LAPSED {
-		if r.breakPin(p, p.standing); w != nil {
-			r.testEdges(w, h)
-		}
+		r.breakPin(p, p.standing)
+		r.testEdges(w, h)
 	}
 	return met
 }
@@ -149,20 +135,13 @@ func (p *pin) look() (standing wire.Finding_Standing, met meeting) {
 		standing, met = wire.Finding_HELD, meeting{in.Mode, overlap(in, l.Keys), in.Form == held.Coarsened || l.Form == held.Coarsened}
 		return false
 	}
-	if holding := p.holder.branch.Held.Holding(p.table()); p.lost != nil {
-		p.lost.stoppedBy(holding, meet)
-	} else if holding != nil {
+	if holding := p.holder.branch.Held.Holding(p.table()); holding != nil {
 		p.wait.StoppedBy(holding, meet)
 	}
 	return standing, met
 }
 
-func (p *pin) table() keyspace.Table {
-	if p.lost != nil {
-		return p.lost.table
-	}
-	return p.wait.Holding.Table.ID
-}
+func (p *pin) table() keyspace.Table { return p.wait.Holding.Table.ID }
 
 // isPart is rule 8. A part that has been granted again since its recall has not been recalled.
 func (p *pin) isPart(l held.Lock) bool {
@@ -193,12 +172,7 @@ func overlap(c *held.Claim, r keyspace.Range) keyspace.Range {
 }
 
 func (p *pin) show(met meeting) *wire.Wait {
-	w := deadlock.Wait{Holder: p.holder.id, Table: p.table(), Mode: met.mode, Keys: met.keys, Gap: met.gap}
-	if p.lost != nil {
-		w.Waiter = p.lost.waiter
-	} else {
-		w.Waiter, w.Label = p.waiter.id, p.wait.Branch.Label
-	}
+	w := deadlock.Wait{Waiter: p.waiter.id, Label: p.wait.Branch.Label, Holder: p.holder.id, Table: p.table(), Mode: met.mode, Keys: met.keys, Gap: met.gap}
 	shown := w.Wire()
 	shown.Lo, shown.Hi = shown.Lo[:min(len(shown.Lo), shownKeyLen)], shown.Hi[:min(len(shown.Hi), shownKeyLen)]
 	return shown
@@ -217,11 +191,9 @@ func (r *Reporter) testPin(p *pin) {
 }
 
 func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
-	if p.wait != nil {
-		p.wait.pins.Remove(&p.inWait)
-		p.waiter.waiting.Remove(&p.inWaiter)
-		r.tidy(p.waiter)
-	}
+	p.wait.pins.Remove(&p.inWait)
+	p.waiter.waiting.Remove(&p.inWaiter)
+	r.tidy(p.waiter)
 	p.holder.pins.Remove(&p.inHolder)
 	r.tidy(p.holder)
 	*p = pin{standing: standing}
@@ -231,9 +203,7 @@ func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
 func (r *Reporter) confirm(c *check, finding *wire.Finding) {
 	for i := range c.pins {
 		p := &c.pins[i]
-		if p.lost != nil && r.cfg.JudgeLost(p.lost.waiter, p.lost.call) != wire.Finding_HELD {
-			r.breakPin(p, wire.Finding_ENDED)
-		} else if p.holder != nil {
+		if p.holder != nil {
 			r.testPin(p)
 		}
 		finding.Hops = append(finding.Hops, p.standing)
@@ -278,7 +248,7 @@ func (r *Reporter) conclude(c *check, cut bool, finding *wire.Finding, cycle *wi
 	}
 	r.unpin(c)
 	if victim := r.holderIn(c.last); victim != nil {
-		r.cfg.Condemn(victim, cycle, c.overdue)
+		r.cfg.Condemn(victim, c.last.Part, cycle, c.overdue)
 	}
 }
 

@@ -31,17 +31,13 @@ type Config struct {
 	Memory *held.Memory
 	Slice  int // unless 0, how many edges one Work or one report handles; the simulator narrows it
 
-	Branch  func(deadlock.TxnID) *locktable.Branch                 // or nil
-	Heard   func(*locktable.Branch) (at clock.Time, audible bool)  // when its session's latest request was read
-	Condemn func(b *locktable.Branch, _ *wire.Cycle, overdue bool) // it must doom the branch
+	Branch  func(deadlock.TxnID) *locktable.Branch                              // or nil
+	Heard   func(*locktable.Branch) (at clock.Time, audible bool)               // when its session's latest request was read
+	Condemn func(b *locktable.Branch, call uint64, _ *wire.Cycle, overdue bool) // it must doom the branch
 	Recall  func(b *locktable.Branch, call uint64)
 	Pass    func(*locktable.Wait)
-	Refuse  func(*locktable.Wait) // for want of memory; it must end the wait
-
-	// These are for rule 10.
-	JudgeLost func(waiter deadlock.TxnID, call uint64) wire.Finding_Standing // see wire.LostWait
-	Survived  func(*locktable.Branch) bool                                   // it has come from the epoch before, and is not ending
-	Ended     func(b *locktable.Branch, call uint64) bool                    // its client has said so
+	Refuse  func(*locktable.Wait)   // for want of memory; it must end the wait
+	Awaited func(*locktable.Branch) // Reporter.Awaited has become true of it; this must not call the Reporter
 }
 
 // A Reporter is the locktable.Observer of one shard.

@@ -144,7 +144,7 @@ func (r *Reporter) report(w *wait, to audience) bool {
 	if !r.setNeeds(w, pieces(need)) {
 		return false
 	}
-	if w.waits.audience == all || slices.ContainsFunc(w.needs, outlivesOwner) {
+	if w.waits.audience == all {
 		to = all
 	}
 	for i := range w.needs {
@@ -160,10 +160,6 @@ func (r *Reporter) report(w *wait, to audience) bool {
 		r.publish(&w.waits, to)
 	}
 	return true
-}
-
-func outlivesOwner(n need) bool {
-	return n.claim != nil && n.claim.outlivesOwner || n.cover != nil && outlivesOwner(*n.cover)
 }
 
 // setNeeds takes up the new claims before it lets go of the earlier ones, so that those in both keep their holders.
@@ -206,9 +202,6 @@ func (r *Reporter) withdraw(w *wait) {
 	}
 	for p := range w.pins.All {
 		r.breakPin(p, wire.Finding_ENDED)
-	}
-	if slices.ContainsFunc(w.needs, outlivesOwner) { // a searcher that missed its end would go on counting it
-		r.hurryEnd(&w.waits)
 	}
 	r.retract(&w.waits)
 	r.retract(&w.behind.edge)

@@ -37,12 +37,6 @@
 //  9. If all cycles were tried at once, each CUT could wait behind the CHECKs of the others until its pins had run out.
 //     So an owner that has let a trial run out is given one at a time, and then as many as its answers show that it can finish.
 //
-// # Lost waits
-//
-//  10. The edges of an epoch outlast it, since a client that has failed too will not repeat its waits. The next owner is asked about each
-//     waiter and holder. A wait counts again if its client has not come to that owner within [wire.Patience], and is forgotten once it has.
-//     That owner checks such a hop by its keys, and the cycle is tried like any other.
-//
 // # Example
 //
 // H and each of A, B and C wait for one another. A is the weakest, and then comes H.

@@ -37,14 +37,14 @@ func (f *Feed) resume() {
 
 // A source is one epoch of a shard, as one feed tells of it.
 type source struct {
-	feed     *Feed // or else it has a loss
+	feed     *Feed
 	shard    uint32
 	epoch    uint64
 	edges    map[uint64]*edge
 	vertices map[name]*vertex
-	*loss
 
 	overdueUntil clock.Time // see wire.Order
+	servedUntil  clock.Time // its owner has vouched for that
 }
 
 // Open returns a new feed. Its orders go to send, which must not re-enter the searcher.
@@ -69,6 +69,12 @@ func (f *Feed) Receive(r *wire.Report, now clock.Time) error {
 	switch src := f.sources[r.Shard]; {
 	case r.Ping:
 		f.send(&wire.Order{Step: wire.Order_PONG})
+	case r.Unreached:
+		f.askAfter(r.Shard, now)
+	case r.Vouches:
+		if src != nil {
+			src.servedUntil = now.Add(wire.Patience)
+		}
 	case r.Finding != nil:
 		s.hear(r.Finding, now)
 	case !r.Closed:
@@ -77,6 +83,15 @@ func (f *Feed) Receive(r *wire.Report, now clock.Time) error {
 		s.drop(src)
 	}
 	return nil
+}
+
+// askAfter keeps no note of who has asked, since the question comes again.
+func (f *Feed) askAfter(shard uint32, now clock.Time) {
+	for _, src := range f.s.sources[shard] {
+		if src.order(&wire.Order{Step: wire.Order_VOUCH}); now < src.servedUntil {
+			f.send(&wire.Order{Step: wire.Order_SERVED, Shard: shard})
+		}
+	}
 }
 
 func (f *Feed) change(r *wire.Report, now clock.Time) error {
@@ -114,7 +129,6 @@ func (f *Feed) sourceOf(shard uint32, epoch uint64) *source {
 	}
 	src := &source{feed: f, shard: shard, epoch: epoch, edges: map[uint64]*edge{}, vertices: map[name]*vertex{}}
 	f.sources[shard], s.sources[shard] = src, append(s.sources[shard], src)
-	s.succeed(src)
 	return src
 }
 
@@ -126,14 +140,8 @@ func (s *Searcher) drop(src *source) {
 			s.end(t)
 		}
 	}
-	for _, earlier := range s.lost {
-		if earlier.successor == src {
-			earlier.doubt()
-		}
-	}
-	s.keep(src)
-	for _, other := range s.sources[src.shard] { // its owner's next feed may have come first
-		s.succeed(other)
+	for id := range src.edges { // the lists that they leave come out the same in any order
+		s.remove(src, id)
 	}
 }
 

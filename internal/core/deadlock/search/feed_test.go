@@ -31,7 +31,7 @@ func TestALaterEpochEndsTheReportsAndTrialsOfASilentOwner(t *testing.T) {
 	receive(other, waitFor(1, 1, 2, 1))
 	receive(heir, waitFor(0, 2, 1, 2))
 	receive(paused, waitFor(0, 1, 3, 2))
-	if checks != 1 || s.Counts().Edges != 9 { // three are kept as lost
+	if checks != 1 || s.Counts().Edges != 6 {
 		t.Errorf("the heir has had %d checks, and there are %d edges", checks, s.Counts().Edges)
 	}
 }

@@ -47,12 +47,8 @@ type edge struct {
 	kind   wire.Edge_Kind
 	source *source // nil once it is gone
 	aside  *list.List[edge]
-	rank   *rank      // WAITS
-	wanted *wire.Need // HELD
+	rank   *rank // WAITS
 }
-
-// size counts long keys as so many more edges.
-func (e *edge) size() int { return 1 + e.wanted.SizeVT()/256 }
 
 // A rank is what a wait says of its transaction.
 type rank struct {
@@ -98,7 +94,7 @@ func (s *Searcher) add(src *source, m *wire.Edge) {
 		return
 	}
 	var from, to *vertex
-	e, id := &edge{id: m.Id, kind: m.Kind, source: src, aside: &s.pending, wanted: m.Wanted}, deadlock.TxnID{Client: m.Client, Seq: m.Seq}
+	e, id := &edge{id: m.Id, kind: m.Kind, source: src, aside: &s.pending}, deadlock.TxnID{Client: m.Client, Seq: m.Seq}
 	switch m.Kind {
 	case wire.Edge_WAITS:
 		from, to = s.txn(id), src.vertex(name{m.Wait, false})
@@ -114,8 +110,8 @@ func (s *Searcher) add(src *source, m *wire.Edge) {
 	}
 	e.ends[forward], e.ends[backward], src.edges[m.Id] = to, from, e
 	s.pending.Push(e, &e.links[0])
-	s.counts.Edges += e.size()
-	src.feed.edges += e.size()
+	s.counts.Edges++
+	src.feed.edges++
 }
 
 func (s *Searcher) remove(src *source, id uint64) {
@@ -133,9 +129,8 @@ func (s *Searcher) remove(src *source, id uint64) {
 	}
 	e.source = nil
 	delete(src.edges, id)
-	if s.counts.Edges -= e.size(); src.feed != nil {
-		src.feed.edges -= e.size()
-	}
+	s.counts.Edges--
+	src.feed.edges--
 }
 
 // txn returns a transaction's vertex, and counts a use of it.

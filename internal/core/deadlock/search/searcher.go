@@ -40,8 +40,6 @@ type Searcher struct {
 	feeds   int
 	sources map[uint32][]*source // by shard
 	txns    map[deadlock.TxnID]*vertex
-	lost    []*source
-	askAt   clock.Time // about those
 
 	pending list.List[edge]
 	batch   []*edge // the oldest that are pending, in the order of rule 7
@@ -72,9 +70,6 @@ func (s *Searcher) Due() (due clock.Time) {
 	if len(s.ready) > 0 || s.searching() {
 		return 1
 	}
-	if len(s.lost) > 0 {
-		due = max(s.askAt, 1)
-	}
 	for _, t := range [...]*trial{s.trying.First(), s.resting.First(), s.sparing.First()} {
 		if t != nil && (due == 0 || t.deadline < due) {
 			due = t.deadline
@@ -87,9 +82,7 @@ func (s *Searcher) searching() bool { return s.pending.Len() > 0 && s.tried < ma
 
 // Work does one slice of what is due.
 func (s *Searcher) Work(now clock.Time) {
-	if s.expire(now); now >= s.askAt {
-		s.askAboutLost(now)
-	}
+	s.expire(now)
 	for end := s.counts.Followed + uint64(s.cfg.Slice); s.searching() && s.counts.Followed < end; s.counts.Followed++ {
 		s.admit(s.nextPending(), now)
 	}

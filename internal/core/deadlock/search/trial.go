@@ -48,10 +48,10 @@ type trial struct {
 
 // A hop leads from a transaction, through its wait and a claim, to the next.
 type hop struct {
-	waits, held, next *edge // the last is the waits of the next hop
-	order             *wire.Hop
-	standing          wire.Finding_Standing
-	shown             *wire.Wait
+	waits, held *edge
+	order       *wire.Hop
+	standing    wire.Finding_Standing
+	shown       *wire.Wait
 }
 
 // A leg is the hops that go in one order. The first leg of a trial ends with the hop that is to be cut.
@@ -67,7 +67,7 @@ type leg struct {
 func (s *Searcher) resolve(cycle []*edge, now clock.Time) {
 	s.counts.Cycles++
 	for _, e := range cycle {
-		if f := e.source.served().feed; f.busy() {
+		if f := e.source.feed; f.busy() {
 			e.setAside(&f.aside)
 			return
 		}
@@ -120,13 +120,9 @@ func newTrial(cycle []*edge) *trial {
 	at := func(i int) *edge { return cycle[(weakest+i)%len(cycle)] }
 	for i := 0; i < len(cycle); i += 3 {
 		waits, held, next := at(i), at(i+2), at(i+3)
-		t.hops = append(t.hops, hop{waits: waits, held: held, next: next, order: &wire.Hop{
+		t.hops = append(t.hops, hop{waits: waits, held: held, order: &wire.Hop{
 			Wait: waits.ends[forward].name.number, Client: next.rank.id.Client, Seq: next.rank.id.Seq, Part: next.rank.call, Shown: len(t.hops) < maxShown,
 		}})
-		if o := t.hops[len(t.hops)-1].order; waits.source.loss != nil {
-			o.Wait, o.Lost = 0, waits.rank.lostWait()
-			o.Lost.Claim = held.wanted
-		}
 	}
 	return t
 }
@@ -135,10 +131,10 @@ func (s *Searcher) divide(t *trial) {
 	open := map[*source]*leg{}
 	for i := range slices.Backward(t.hops) {
 		h := &t.hops[i]
-		l := open[h.held.source.served()]
+		l := open[h.held.source]
 		if l == nil || len(l.hops) == s.cfg.LegHops {
 			s.numbered++
-			l = &leg{id: s.numbered, trial: t, source: h.held.source.served()}
+			l = &leg{id: s.numbered, trial: t, source: h.held.source}
 			l.source.feed.legs++
 			l.place = l.source.feed.legs
 			open[l.source], t.legs = l, append(t.legs, l)
@@ -201,7 +197,6 @@ func (s *Searcher) ask(l *leg, o *wire.Order) {
 func (s *Searcher) hear(f *wire.Finding, now clock.Time) {
 	l := s.legs[f.Id]
 	if l == nil {
-		s.hearOfLost(f)
 		return
 	}
 	delete(s.legs, l.id)
@@ -238,8 +233,6 @@ func (l *leg) note(f *wire.Finding) (failed []*edge) {
 		switch {
 		case h.standing == wire.Finding_ENDED:
 			failed = append(failed, h.waits)
-		case h.standing == wire.Finding_NEXT_ENDED:
-			failed = append(failed, h.next)
 		case h.standing == wire.Finding_HELD && h.order.Shown && len(shown) > 0:
 			h.shown, shown = shown[0], shown[1:]
 		case h.standing != wire.Finding_HELD && !h.isPart():

@@ -1,0 +1,91 @@
+package owner
+
+import (
+	"time"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// Nobody knows what a silent client waits for. Its call may never have left, and waits end with their session and their epoch.
+// So nobody guesses: whatever its lease, it loses each branch that could be on a cycle, just as if that lease had run out.
+//
+//  1. A branch could be on a cycle while it is awaited, which is when an edge of the wait-for graph leads to it.
+//  2. A client is silent from wire.LongestSilence after it was last in touch. No trust reaches further.
+//  3. That time runs while the shard is away. But its next owner gives the client time to resume.
+//  4. It does not run out while the silence may be this node's own doing.
+//  5. A client that is out of touch with only another shard's owner is not silent here. It gives up its calls there (unreached.go).
+//  6. A prepared branch stays. Those of its calls that no owner has wait for nothing.
+
+// A silence is a client's at the time when a shard was frozen.
+type silence struct{ lasted, allowed time.Duration }
+
+// unknownSilence is for a promotion. To notice that the owner has failed can have taken the rest of wire.LongestSilence.
+var unknownSilence = silence{allowed: wire.LongestSilence / 2}
+
+// staleness is for how long a client may have been out of touch, though a request that was so long under way has just been read.
+// However late that is, it earns a whole trust, or a slow route would get nowhere.
+// A client that hears no replies cannot go on with its calls, so it is out of touch however much it sends.
+func staleness(r *wire.Request, underWay time.Duration) time.Duration {
+	if underWay < wire.LongAfter {
+		underWay = 0
+	}
+	return max(min(underWay, wire.LongestSilence-wire.MaxTrust), claimed(r.DeafNs)-underWay)
+}
+
+// excuse is rule 3, for an heir whose shard has been away for so long. Its lease has not run meanwhile.
+func (ss *Session) excuse(frozenAt clock.Time, away time.Duration) {
+	quiet := min(frozenAt.Sub(ss.heard), wire.RenewEvery) // as any client is between two renewals
+	ss.heard = ss.heard.Add(away)
+	ss.silentAt = max(ss.silentAt, ss.heard.Add(ss.timeToResume()+quiet))
+}
+
+// watchSilence is edges.Config.Awaited. Most branches are gone long before the first look.
+func (s *shard) watchSilence(b *branch) {
+	if b.wanted.silence == nil {
+		b.wanted.silence = &timer{run: func(now clock.Time) {
+			s.lock(now)
+			s.checkSilence(b)
+			s.unlock()
+		}}
+	}
+	s.o.agenda.set(b.wanted.silence, s.now.Add(wire.Patience))
+}
+
+func (s *shard) couldBeOnCycle(b *branch) bool {
+	return s.branches[b.id] == b && !b.isEnding() && !b.isPrepared() && s.reporter.Awaited(b.locks)
+}
+
+func (s *shard) checkSilence(b *branch) {
+	if !s.couldBeOnCycle(b) {
+		return
+	}
+	next := s.now.Add(wire.Patience)
+	if s.state == serving {
+		next = s.o.closeIfSilent(b.session, s.now)
+	}
+	if next > s.now || s.locks.WithdrawSome(b.locks, s.now) {
+		s.o.agenda.set(b.wanted.silence, next)
+		return
+	}
+	s.o.agenda.set(b.wanted.silence, s.now.Add(wire.LongestSilence)) // it can be resumed while it waits for its standby
+	s.abandon(b)
+}
+
+// closeIfSilent returns when to ask again, or now if ss is silent. It is then closed in the same step, as in nextExpired.
+func (o *Owner) closeIfSilent(ss *Session, now clock.Time) clock.Time {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	c := o.contact
+	returnsBy := min(c.back, ss.heard.Add(c.lost+wire.LongestBreak))
+	if at := max(ss.silentAt.Add(reapGrace), returnsBy); now < at {
+		return at
+	}
+	if now.Sub(c.renewed) > longestGap || o.behind(now) {
+		return now.Add(wire.LongAfter / 2)
+	}
+	o.closeLocked(ss, "the client was silent while others waited for its locks")
+	return now
+}

@@ -1,0 +1,56 @@
+package owner
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"rowlock/internal/clock"
+	"rowlock/internal/net/wire"
+)
+
+// A client that reaches this node, and not the owner of a shard that its call needs, can hide a cycle without being silent here.
+// It must then give that call up, unless the shard is away for everyone. It cannot tell which it is, so this node asks the searchers.
+//
+//	client ─UNREACHED─► this node ─unreached─► searcher ─VOUCH─► that owner
+//	       ◄──CUT_OFF──           ◄──SERVED───          ◄vouches─
+//
+// The client keeps asking, and each link answers from what it has just heard. So nobody keeps track of a question.
+
+// elsewhere is what the node knows of a shard that it does not serve. Both are a clock.Time.
+type elsewhere struct{ servedUntil, nextQuestion atomic.Int64 }
+
+func (s *shard) answerUnreached(b *branch, r *wire.Request) {
+	if len(r.Shards) != 1 || !s.reporter.Awaited(b.locks) {
+		return
+	}
+	switch other := s.o.shard(int(r.Shards[0])); {
+	case other == nil:
+	case s.now < clock.Time(other.elsewhere.servedUntil.Load()):
+		s.o.send(b.session, &wire.Reply{Kind: wire.Kind_CUT_OFF, Txn: r.Txn, Shard: r.Shards[0]})
+	case s.now >= clock.Time(other.elsewhere.nextQuestion.Load()):
+		raise(&other.elsewhere.nextQuestion, s.now.Add(wire.LongAfter/2))
+		for _, f := range s.o.openFeeds() {
+			f.answer(&wire.Report{Shard: r.Shards[0], Unreached: true})
+		}
+	}
+}
+
+func (o *Owner) openFeeds() []*Feed {
+	o.feeds.mu.Lock()
+	defer o.feeds.mu.Unlock()
+	return slices.Clone(o.feeds.all)
+}
+
+// foundAfter is how long clients get to find a shard's new owner, beside the time that the answer takes to reach them.
+const foundAfter = wire.MaxTrust - wire.Patience
+
+// vouch answers only if it is no fault of this node's that a client cannot reach the shard.
+func (s *shard) vouch(f *Feed) {
+	o := s.o
+	o.mu.Lock()
+	inContact := o.contact.isSound(s.now)
+	o.mu.Unlock()
+	if s.state == serving && s.now.Sub(s.openedAt) >= foundAfter && o.leased(s.now) && inContact && !o.behind(s.now) {
+		f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Vouches: true})
+	}
+}

@@ -1,0 +1,170 @@
+//go:build unix
+
+package world
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// isAborted is false of a deadlock's victim.
+func isAborted(x *txn) bool {
+	return errors.Is(x.Cause(), holder.ErrAborted) && !errors.Is(x.Cause(), deadlock.Err)
+}
+
+// A standoff is two durable transactions, each with key 1 of its own table. The one whose client will fail is the stronger.
+type standoff struct {
+	*bed
+	silent, healthy *txn
+	held, awaited   int // the silent one's tables
+}
+
+func newStandoff(lease time.Duration) standoff {
+	d := newBed(1, time.Millisecond)
+	silent := d.begin(d.AddClient(lease))
+	d.nameStandbys()
+	tables := d.apart(2)
+	s := standoff{d, silent, d.begin(d.Clients[0]), tables[0], tables[1]}
+	silent.Durable, s.healthy.Durable, silent.Priority = true, true, 1
+	d.take(silent, s.held, 1)
+	d.take(silent, s.awaited, 9)
+	d.take(s.healthy, s.awaited, 1)
+	return s
+}
+
+func (s standoff) ownerOf(table int) *Node { return s.etcd.shards[table].owner.node }
+
+// wantKeyHandedOver has the healthy one ask for the other's key.
+func (s standoff) wantKeyHandedOver(t *testing.T) {
+	t.Helper()
+	outcome, trusted := errStillOut, false
+	s.healthy.lock(s.held, keyspace.Exclusive, 1, func(err error) { outcome, trusted = err, s.silent.Trusted(s.silent.client.Clock()) })
+	if s.run(wire.CycleBound); outcome != nil || trusted {
+		t.Errorf("after 2 s, the healthy one's call: %v; the other still trusted its lock: %t", outcome, trusted)
+	}
+}
+
+func TestAWaitThatWasWithdrawnAtAPausedOwnerMakesNoVictim(t *testing.T) {
+	s, c := newStandoff(time.Minute), new(holder.Call)
+	s.silent.start(c, c.SetLock(64, keyspace.Table(s.awaited), keyspace.Exclusive, false, consecutive(1, 1)), ignore)
+	s.run(50 * time.Millisecond)
+	s.Pause(&s.ownerOf(s.awaited).Process, time.Minute)
+	s.silent.timeOut(c, 0)
+	s.run(holder.WithdrawPatience + 10*time.Millisecond)
+	s.take(s.silent, s.held, 2)
+	s.Pause(&s.silent.client.Process, time.Minute)
+	s.run(time.Second)
+	outcome := s.healthy.outcomeOf(s.awaited, 9)
+	if s.run(wire.CycleBound); c.Err == nil || *outcome != nil {
+		t.Errorf("the withdrawn call has returned %v, and the healthy one's: %v", c.Err, *outcome)
+	}
+}
+
+func TestAWithdrawalThatOnlyAFailedOwnerHeardMakesNoVictim(t *testing.T) {
+	s, c := newStandoff(time.Minute), new(holder.Call)
+	s.silent.start(c, c.SetLock(64, keyspace.Table(s.awaited), keyspace.Exclusive, false, consecutive(1, 1)), ignore)
+	s.run(50 * time.Millisecond)
+	zone := s.silent.client.Host | s.ownerOf(s.awaited).Host
+	s.Partition(zone, ^zone, time.Minute)
+	s.silent.timeOut(c, 0)
+	if s.run(time.Second); c.Err == nil {
+		t.Fatal("the call has not returned")
+	}
+	s.wantKeyHandedOver(t)
+}
+
+func TestARequestThatIsReadLateDoesNotProlongItsDeadClientsCycle(t *testing.T) {
+	s := newStandoff(holder.DefaultLease)
+	s.take(s.healthy, s.held, 2)
+	s.Pause(&s.ownerOf(s.held).Process, 550*time.Millisecond)
+	lockBoth(s.silent, s.held, s.held+64, 2, ignore)
+	s.Deafen(s.silent.client.Host, s.ownerOf(s.awaited).Host, time.Minute)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.healthy.release()
+	s.healthy = s.begin(s.Clients[1])
+	s.take(s.healthy, s.awaited, 1)
+	s.Crash(&s.silent.client.Process, true)
+	s.wantKeyHandedOver(t)
+}
+
+// Whatever room a standby has, it could not keep all the waits of a transaction.
+func TestAPromotionHidesNoCycleThroughAnyOfASilentClientsWaits(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.take(s.begin(s.Clients[1]), s.awaited, 2)
+	for i := range 200 {
+		if s.silent.lock(s.awaited, keyspace.Exclusive, 2, ignore); i == 100 {
+			s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+		}
+	}
+	s.Partition(s.ownerOf(s.awaited).Host, Etcd, time.Minute)
+	s.run(20 * time.Millisecond)
+	s.Crash(&s.silent.client.Process, true)
+	s.wantKeyHandedOver(t)
+}
+
+func TestAClientThatSendsButCannotHearIsSilent(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.Deafen(^s.silent.client.Host, s.silent.client.Host, time.Minute)
+	s.Crash(&s.ownerOf(s.awaited).Process, false)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.wantKeyHandedOver(t)
+}
+
+func TestACycleHasATrueVictimIfItsClientIsBackJustInTime(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.Pause(&s.silent.client.Process, 1400*time.Millisecond)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	if s.wantCycleEnded(t, s.healthy, s.held, 1); s.silent.Cause() != nil || !errors.Is(s.healthy.Cause(), deadlock.Err) {
+		t.Errorf("the stronger has ended with %v, and the weaker with %v", s.silent.Cause(), s.healthy.Cause())
+	}
+}
+
+func TestASilentClientKeepsLocksThatCannotBeOnACycle(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.Pause(&s.silent.client.Process, 5*time.Second)
+	newcomer := s.begin(s.Clients[1]).outcomeOf(s.held, 1)
+	if s.run(7 * time.Second); s.silent.Cause() != nil || !errors.Is(*newcomer, errStillOut) {
+		t.Errorf("it has ended with %v, and the call of one that holds nothing: %v", s.silent.Cause(), *newcomer)
+	}
+}
+
+func TestACallForAnOwnerThatOnlyItsClientCannotReachEndsItsCycleInTime(t *testing.T) {
+	for _, prepared := range []bool{false, true} {
+		t.Run(fmt.Sprint("prepared is ", prepared), func(t *testing.T) {
+			s := newStandoff(holder.DefaultLease)
+			if prepared {
+				s.silent.release()
+				s.silent = s.prepared(s.silent.client, "a", s.held)
+				s.take(s.silent, s.awaited, 9)
+			}
+			s.Partition(s.silent.client.Host, s.ownerOf(s.awaited).Host, time.Minute)
+			outcome := s.silent.outcomeOf(s.awaited, 1)
+			s.healthy.lock(s.held, keyspace.Exclusive, 1, ignore)
+			if s.run(wire.CycleBound); !errors.Is(*outcome, holder.ErrUnavailable) || s.silent.Cause() != nil || s.healthy.Cause() != nil {
+				t.Errorf("its call: %v; it has ended with %v, and the other with %v", *outcome, s.silent.Cause(), s.healthy.Cause())
+			}
+		})
+	}
+}
+
+func TestAnAwaitedSettlementAndItsCallOutlastASlowFailover(t *testing.T) {
+	for _, where := range []string{"it is awaited", "it asks"} {
+		t.Run(where, func(t *testing.T) {
+			s := newStandoff(holder.DefaultLease)
+			s.healthy.lock(s.held, keyspace.Exclusive, 1, ignore)
+			s.LoseQuorum(4 * time.Second)
+			s.Crash(&s.ownerOf(map[string]int{"it is awaited": s.held, "it asks": s.awaited}[where]).Process, true)
+			outcome := s.silent.outcomeOf(s.awaited, 2)
+			if s.run(7 * time.Second); *outcome != nil || s.silent.Cause() != nil {
+				t.Errorf("its call: %v; it has ended with %v", *outcome, s.silent.Cause())
+			}
+		})
+	}
+}
