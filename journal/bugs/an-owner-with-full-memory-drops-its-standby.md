@@ -16,6 +16,8 @@ Two other ways there were closed before: [a long queue](a-long-queue-cost-a-shar
 
 **What failed.** Having each branch pay 320 bytes for its last entries left a bystander too little of its ration, in `TestACallerWithManyClientsLeavesMemoryForOthers`. To keep a failed stream's standby named would have stalled a cluster of two nodes for good.
 
+The first version also put off the head of a branch whose image was being read, and its release was then never answered. The simulator found that (seed 3982 at 300797dc), and `TestABranchThatIsBeingCopiedCanBeReleasedThoughLockMemoryIsFull` shows it.
+
 **Cost.** With full memory, a stream can hold one slice of entries that is not charged, or 128 KiB for a candidate.
 
 **Test.** `TestAnOwnerWhoseLockMemoryIsFullKeepsItsStandby`, `TestWhatWaitsForASilentStandbyTakesNoMemoryThatIsNotThere` and `TestAnOwnerWhoseLockMemoryIsFullReplacesASilentStandby` in `internal/core/owner`.

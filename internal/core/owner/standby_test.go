@@ -266,6 +266,15 @@ func TestWhatWaitsForASilentStandbyTakesNoMemoryThatIsNotThere(t *testing.T) {
 	b.wantLost(1, all, ended...)
 }
 
+func TestABranchThatIsBeingCopiedCanBeReleasedThoughLockMemoryIsFull(t *testing.T) {
+	s, a, _ := newPair(t)
+	p, memory := withBudget(a.rig, 1<<20).connect(1), a.config.Memory
+	s.lockMany(p, 1, 100)
+	memory.Reserve(memory.Limit() - memory.Used())
+	p.send(&wire.Request{Op: wire.Op_MIRROR, Txn: 1})
+	s.ok(p, releaseOf(1))
+}
+
 func TestAnOwnerWhoseLockMemoryIsFullReplacesASilentStandby(t *testing.T) {
 	s := newSite(t, Config{}, Config{}, Config{})
 	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]

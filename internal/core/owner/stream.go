@@ -228,10 +228,11 @@ func (s *shard) readImage(st *stream, m *member) (effort int) {
 
 // putOff leaves the head of b to a later pass if there is no room for it, and reports whether it has. Answers wait for that pass.
 func (st *stream) putOff(b *branch) bool {
-	if st.heed == ignored || !st.isBackedUp() || b.verdict != nil {
+	m := st.members[b]
+	if isImaging := m != nil && m.image != nil; st.heed == ignored || !st.isBackedUp() || b.verdict != nil || isImaging {
 		return false
 	}
-	if m := st.members[b]; m != nil {
+	if m != nil {
 		m.stale = true
 	}
 	st.left = max(st.left, b.place+1)
