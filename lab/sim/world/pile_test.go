@@ -79,24 +79,22 @@ func TestWorkThatBeganLongBeforeAnOutageDoesNotStretchItsBacklogs(t *testing.T) 
 		d.run(50 * time.Millisecond)
 	}
 	d.Partition(client.Host, d.etcd.shards[tables[0]].owner.node.Host, 700*time.Millisecond)
-	var granted int
-	var replayed []time.Duration
+	var granted []time.Duration
 	for key, x := range old {
+		if len(granted) > 0 { // a run ends at the first event after its time, so these can outlast the outage
+			old = old[:key]
+			break
+		}
 		if key%2 == 0 {
 			x.release()
 			x = d.begin(client)
 			x.Retry(&old[key].Txn)
 		}
-		x.lock(tables[0], keyspace.Exclusive, key, func(err error) {
-			// The first half leave before the shard counts as away, and arrive whenever TCP repeats them.
-			if granted++; must(key, err) >= len(old)/2 {
-				replayed = append(replayed, d.Now)
-			}
-		})
+		x.lock(tables[0], keyspace.Exclusive, key, func(err error) { granted = append(granted, must(d.Now, err)) })
 		d.run(3 * time.Millisecond)
 	}
-	if d.run(10 * time.Second); granted < len(old) || slices.Max(replayed)-replayed[0] > 550*time.Millisecond {
-		t.Errorf("%d of %d were granted, and the backlogs over %v", granted, len(old), slices.Max(replayed)-replayed[0])
+	if d.run(10 * time.Second); len(granted) < max(len(old), 100) || slices.Max(granted)-granted[0] > 550*time.Millisecond {
+		t.Errorf("%d of %d were granted, over %v", len(granted), len(old), slices.Max(granted)-granted[0])
 	}
 }
 
