@@ -54,6 +54,7 @@ type Config struct {
 	Logger *slog.Logger
 	// Registry, unless nil, has the node's metrics for as long as it runs.
 	// Nodes that share one each need a label of their own: see prometheus.WrapRegistererWith.
+	// If a metric has a label of that name already, such as node, its own is renamed exported_node.
 	Registry prometheus.Registerer
 }
 

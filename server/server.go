@@ -43,8 +43,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	cfg.Listening = n.live.Store
 	unregister := func() {}
 	if config.Registry != nil {
-		collector := metrics.Collector(n.readMetrics, cfg.Log)
-		if err := config.Registry.Register(collector); err != nil {
+		collector, err := metrics.Register(config.Registry, n.readMetrics, cfg.Log)
+		if err != nil {
 			stop()
 			return nil, fmt.Errorf("cannot register the node's metrics: %w", err)
 		}

@@ -215,3 +215,28 @@ func TestNodesOfOneProcessFoundAClusterAndCloseHandsOverItsLocks(t *testing.T) {
 		}
 	}
 }
+
+func TestARegistrysLabelMayHaveTheNameOfOneOfTheNodes(t *testing.T) {
+	for _, label := range []string{"node", "shard", "owner"} {
+		registry, config := prometheus.NewPedanticRegistry(), single(t)
+		config.Registry = prometheus.WrapRegistererWith(prometheus.Labels{label: "mine"}, registry)
+		node := start(t, config)
+		families, err := registry.Gather()
+		must(t, err)
+		labels := map[string]string{}
+		for _, family := range families {
+			if family.GetName() == "rowlock_build_info" {
+				for _, pair := range family.GetMetric()[0].GetLabel() {
+					labels[pair.GetName()] = pair.GetValue()
+				}
+			}
+		}
+		if _, renamed := labels["exported_node"]; labels[label] != "mine" || renamed != (label == "node") {
+			t.Errorf("with the label %s, rowlock_build_info has %v", label, labels)
+		}
+		must(t, node.Close())
+		if left, err := registry.Gather(); err != nil || len(left) > 0 {
+			t.Errorf("%d metrics outlive their node: %v", len(left), err)
+		}
+	}
+}

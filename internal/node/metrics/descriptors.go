@@ -3,12 +3,44 @@ package metrics
 import "github.com/prometheus/client_golang/prometheus"
 
 // descriptors has every metric that a scrape can give. A pedantic registry refuses any other.
-var descriptors []*prometheus.Desc
+var descriptors []*descriptor
 
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	desc := prometheus.NewDesc("rowlock_"+name, help, labels, nil)
-	descriptors = append(descriptors, desc)
-	return desc
+type descriptor struct {
+	name, help string
+	labels     []string
+}
+
+func describe(name, help string, labels ...string) *descriptor {
+	d := &descriptor{"rowlock_" + name, help, labels}
+	descriptors = append(descriptors, d)
+	return d
+}
+
+// describeTo gives the descriptors as a registry is to have them. If that adds a label of the same name as one of ours,
+// ours gets the prefix that a Prometheus server would give it.
+func describeTo(registry prometheus.Registerer) map[*descriptor]*prometheus.Desc {
+	descs := map[*descriptor]*prometheus.Desc{}
+	for _, d := range descriptors {
+		var labels []string
+		for _, label := range d.labels {
+			if adds(registry, label) {
+				label = "exported_" + label
+			}
+			labels = append(labels, label)
+		}
+		descs[d] = prometheus.NewDesc(d.name, d.help, labels, nil)
+	}
+	return descs
+}
+
+// adds reports whether the registry gives each metric this label. A Registerer tells that only by a refusal.
+func adds(registry prometheus.Registerer, label string) bool {
+	probe := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "rowlock_probe_" + label}, []string{label})
+	if registry.Register(probe) != nil {
+		return true
+	}
+	registry.Unregister(probe)
+	return false
 }
 
 var (

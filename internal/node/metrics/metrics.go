@@ -59,7 +59,7 @@ type Node struct {
 // and is not compressed, so a scrape that is left unread holds nothing but its bytes.
 func Handler(read func() Node, log *slog.Logger) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(Collector(read, log), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collector{read, log, describeTo(registry)}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	var scrapes singleflight.Group
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		page, err, _ := scrapes.Do("", func() (any, error) { return render(registry) })
@@ -81,16 +81,20 @@ func render(registry *prometheus.Registry) ([]byte, error) {
 	return page.Bytes(), err
 }
 
-// Collector has the node's own metrics, and none of its process.
-func Collector(read func() Node, log *slog.Logger) prometheus.Collector { return collector{read, log} }
-
-type collector struct {
-	read func() Node
-	log  *slog.Logger
+// Register adds the node's own metrics to a registry, and none of its process. It returns what to unregister.
+func Register(registry prometheus.Registerer, read func() Node, log *slog.Logger) (prometheus.Collector, error) {
+	c := collector{read, log, describeTo(registry)}
+	return c, registry.Register(c)
 }
 
-func (collector) Describe(ch chan<- *prometheus.Desc) {
-	for _, desc := range descriptors {
+type collector struct {
+	read  func() Node
+	log   *slog.Logger
+	descs map[*descriptor]*prometheus.Desc
+}
+
+func (c collector) Describe(ch chan<- *prometheus.Desc) {
+	for _, desc := range c.descs {
 		ch <- desc
 	}
 }
@@ -100,10 +104,10 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	defer func() {
 		if p := recover(); p != nil {
 			c.log.Error("panic in a scrape of the metrics", "panic", p, "stack", string(debug.Stack()))
-			ch <- prometheus.NewInvalidMetric(buildInfo, errors.New("the scrape panicked; see the node's log"))
+			ch <- prometheus.NewInvalidMetric(c.descs[buildInfo], errors.New("the scrape panicked; see the node's log"))
 		}
 	}()
-	n, out := c.read(), sink(ch)
+	n, out := c.read(), sink{ch, c.descs}
 	out.add(prometheus.GaugeValue, buildInfo, 1, n.Name, n.Version, runtime.Version())
 	out.flag(ready, n.Ready)
 	out.flag(quorum, n.Quorum)
@@ -135,7 +139,10 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	}
 }
 
-type sink chan<- prometheus.Metric
+type sink struct {
+	ch    chan<- prometheus.Metric
+	descs map[*descriptor]*prometheus.Desc
+}
 
 func (out sink) standbys(n Node) {
 	out.add(prometheus.GaugeValue, zoneInfo, 1, strings.ToValidUTF8(n.Zone, "?"))
@@ -197,7 +204,7 @@ func (out sink) waits(srv *server.Server) {
 			buckets[owner.WaitBound(i).Seconds()] = total
 		}
 	}
-	out <- prometheus.MustNewConstHistogram(waitSeconds, total, times.Sum.Seconds(), buckets)
+	out.ch <- prometheus.MustNewConstHistogram(out.descs[waitSeconds], total, times.Sum.Seconds(), buckets)
 }
 
 func (out sink) unreachable(srv *server.Server) {
@@ -218,23 +225,23 @@ func (out sink) jams(jams []owner.Jam) {
 	out.gauge(longestJamSeconds, longest.Seconds())
 }
 
-func (out sink) add(kind prometheus.ValueType, desc *prometheus.Desc, value float64, labels ...string) {
-	metric, err := prometheus.NewConstMetric(desc, kind, value, labels...)
+func (out sink) add(kind prometheus.ValueType, desc *descriptor, value float64, labels ...string) {
+	metric, err := prometheus.NewConstMetric(out.descs[desc], kind, value, labels...)
 	if err != nil {
-		metric = prometheus.NewInvalidMetric(desc, err)
+		metric = prometheus.NewInvalidMetric(out.descs[desc], err)
 	}
-	out <- metric
+	out.ch <- metric
 }
 
-func (out sink) gauge(desc *prometheus.Desc, value float64) {
+func (out sink) gauge(desc *descriptor, value float64) {
 	out.add(prometheus.GaugeValue, desc, value)
 }
 
-func (out sink) counter(desc *prometheus.Desc, value uint64) {
+func (out sink) counter(desc *descriptor, value uint64) {
 	out.add(prometheus.CounterValue, desc, float64(value))
 }
 
-func (out sink) flag(desc *prometheus.Desc, on bool) {
+func (out sink) flag(desc *descriptor, on bool) {
 	value := 0.0
 	if on {
 		value = 1
