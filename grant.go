@@ -11,7 +11,7 @@ func init() {
 		if g.txn == nil {
 			return grants.Origin{}, false
 		}
-		held := func() bool { return g.txn.Err() == nil && g.txn.unlocks.Load() == g.unlocks }
+		held := func(keys []Key) bool { return g.txn.Err() == nil && g.txn.log.Kept(g.call, g.table, keys) }
 		return grants.Origin{Table: g.table, Shards: g.shards, Began: g.txn.born, Log: &g.txn.log, Held: held}, true
 	}
 }
@@ -23,8 +23,8 @@ func (t *Txn) expectGrant(table Table, mode Mode) {
 	}
 }
 
-// takeGrant follows each that has succeeded. unlocks is from before the call, since a rollback may free the grant before that returns.
-func (t *Txn) takeGrant(table Table, mode Mode, g *holder.Grant, unlocks uint32) Grant {
+// takeGrant follows each that has succeeded. began is from before the call, since a rollback may free the grant before that returns.
+func (t *Txn) takeGrant(table Table, mode Mode, g *holder.Grant, began grants.Moment) Grant {
 	shards := t.driver.Shards()
 	if mode.Writes() && g.Fence != 0 {
 		if !table.IsSharded() {
@@ -36,6 +36,6 @@ func (t *Txn) takeGrant(table Table, mode Mode, g *holder.Grant, unlocks uint32)
 	}
 	return Grant{
 		Fence: g.Fence, Cluster: g.Cluster, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited,
-		table: table, shards: shards, fences: g.Fences, txn: t, unlocks: unlocks,
+		table: table, shards: shards, fences: g.Fences, txn: t, call: grants.Span{From: began, To: t.log.Now()},
 	}
 }

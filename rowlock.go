@@ -45,6 +45,7 @@ import (
 	"time"
 
 	"rowlock/internal/client/driver"
+	"rowlock/internal/client/grants"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
@@ -126,7 +127,7 @@ type Grant struct {
 	shards  int
 	fences  map[int]int64
 	txn     *Txn
-	unlocks uint32 // of txn, before the call
+	call    grants.Span // in txn
 }
 
 // FenceOf returns the fence for k, which must be one of the keys granted.

@@ -36,9 +36,8 @@ type Txn struct {
 	observed    atomic.Bool // Done has been called
 	prepared    atomic.Bool // Prepare has succeeded, for Run
 	lockTimeout time.Duration
-	attached    *TxnID        // that of the transaction which it has taken over
-	waited      atomic.Int64  // the sum of its grants' Waited, for Run
-	unlocks     atomic.Uint32 // rises as each RollbackTo or Unlock begins, and as it ends
+	attached    *TxnID       // that of the transaction which it has taken over
+	waited      atomic.Int64 // the sum of its grants' Waited, for Run
 	log         grants.Log
 
 	// Touched only in the driver's steps.
@@ -91,13 +90,13 @@ func (t *Txn) LockAll(ctx context.Context, requests ...Request) ([]Grant, error)
 	for _, r := range requests {
 		t.expectGrant(r.Table, r.Mode)
 	}
-	unlocks := t.unlocks.Load()
+	began := t.log.Now()
 	if err := t.await(ctx, call, call.SetLockAll(t.driver.Shards(), requests)); err != nil {
 		return nil, err
 	}
 	grants := make([]Grant, len(requests))
 	for i, r := range requests {
-		grants[i] = t.takeGrant(r.Table, r.Mode, call.Grant(i), unlocks)
+		grants[i] = t.takeGrant(r.Table, r.Mode, call.Grant(i), began)
 		// The requests of one table share a wait.
 		if waited := grants[i].Waited; waited > 0 && !slices.ContainsFunc(requests[:i], func(o Request) bool { return o.Table == r.Table }) {
 			t.waited.Add(int64(waited))
@@ -163,11 +162,11 @@ func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit i
 func (t *Txn) lock(ctx context.Context, table Table, call *driver.Call, invalid error) (Grant, error) {
 	_, mode := call.Asked()
 	t.expectGrant(table, mode)
-	unlocks := t.unlocks.Load()
+	began := t.log.Now()
 	if err := t.await(ctx, call, invalid); err != nil {
 		return Grant{}, err
 	}
-	grant := t.takeGrant(table, mode, call.Grant(0), unlocks)
+	grant := t.takeGrant(table, mode, call.Grant(0), began)
 	if grant.Waited > 0 {
 		t.waited.Add(int64(grant.Waited))
 	}
@@ -209,13 +208,14 @@ func (t *Txn) doInTime(ctx context.Context, call *driver.Call) error {
 type Savepoint struct {
 	txn   *Txn
 	level holder.Savepoint
+	at    grants.Moment
 }
 
 var errForeignSavepoint = fmt.Errorf("%w: the savepoint is not of this transaction", ErrInvalid)
 
 // Savepoint marks the present, without any I/O.
 func (t *Txn) Savepoint() Savepoint {
-	sp := Savepoint{txn: t}
+	sp := Savepoint{txn: t, at: t.log.Advance()}
 	t.leaveLobby()
 	t.driver.With(func(*holder.Holder, clock.Time) { sp.level = t.state().Savepoint() })
 	return sp
@@ -231,7 +231,7 @@ func (t *Txn) RollbackTo(ctx context.Context, sp Savepoint) error {
 	call := driver.NewCall()
 	defer call.Free()
 	call.SetRollback(sp.level)
-	return t.free(ctx, call)
+	return t.log.RollBack(sp.at, func() error { return t.do(ctx, call, 0) })
 }
 
 // Unlock is RollbackTo for just these keys, as READ COMMITTED needs for rows that turned out not to match. What was held at
@@ -250,14 +250,7 @@ func (t *Txn) Unlock(ctx context.Context, since Savepoint, table Table, keys ...
 	if err := call.SetUnlock(t.driver.Shards(), table, since.level, keys); err != nil {
 		return err
 	}
-	return t.free(ctx, call)
-}
-
-// free makes a call that gives some locks back.
-func (t *Txn) free(ctx context.Context, call *driver.Call) error {
-	t.unlocks.Add(1)
-	defer t.unlocks.Add(1)
-	return t.do(ctx, call, 0)
+	return t.log.Unlock(since.at, table, keys, func() error { return t.do(ctx, call, 0) })
 }
 
 // Done returns a channel that is closed when the transaction is aborted or released.

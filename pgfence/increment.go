@@ -60,11 +60,15 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, origin grants
 	s.locks.Own = s.locks.ownFences(origin)
 	if len(s.ids) > 0 && clock.Now().Sub(origin.Began) >= longTransaction {
 		var last int64
-		if err := conn.QueryRow(ctx, "select "+s.layout.home+"rowlock_last_folded()").Scan(&last); err != nil {
+		if err := conn.QueryRow(ctx, "select "+s.layout.home+"rowlock_seen_generation()").Scan(&last); err != nil {
 			s.layout.forget()
 			return statements, adviseInstall(err)
 		}
-		if origin.Held() { // which proves something only after the query
+		keys := make([]rowlock.Key, len(s.ids))
+		for i, id := range s.ids {
+			keys[i] = s.table.LockKey(id)
+		}
+		if origin.Held(keys) { // which proves something only after the query
 			s.locks.Seen = last
 		}
 	}

@@ -11,7 +11,7 @@ import (
 type lockList struct {
 	Rows []rowLock          `json:"rows"`           // in the order of the ids
 	Own  map[string][]int64 `json:"own,omitempty"`  // by space, the later fences of the same transaction
-	Seen int64              `json:"seen,omitempty"` // the number of a removal that had committed while the locks were still held
+	Seen int64              `json:"seen,omitempty"` // a generation of removals that had begun while the locks were still held
 }
 
 type rowLock struct {

@@ -97,8 +97,8 @@ var (
 )
 
 // Install gives the table a column named fence, and triggers that refuse TRUNCATE and every UPDATE or DELETE of a row but this package's,
-// in its partitions and the tables that inherit from it too. It also makes the tables rowlock_stamps, rowlock_recent_removals and rowlock_pin, and some
-// functions, in the current schema. Other roles need only USAGE on that schema, not a place for it in their search_path,
+// in its partitions and the tables that inherit from it too. It also makes the tables rowlock_stamps, rowlock_recent_removals, rowlock_floors and rowlock_pin,
+// a sequence and some functions, in the current schema. Other roles need only USAGE on that schema, not a place for it in their search_path,
 // and may install tables of their own. A role that may update some columns is granted the use of fence, tableoid and ctid.
 //
 // Calling it again is harmless, also from several processes at once. It locks only tables that lack a part of their guard.

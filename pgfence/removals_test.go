@@ -131,7 +131,7 @@ func TestRemovalsTakeBoundedSpaceAndStillRefuseOnlyLostLocks(t *testing.T) {
 func TestRemovalsThatAreFoldedAmidOtherWorkAdmitNoStaleIncrement(t *testing.T) {
 	suite.Long(t)
 	play(t, map[string]func(bank){"at each isolation level": func(b bank) {
-		b.exec("create or replace function rowlock_removals_kept() returns bigint language sql immutable as 'select 4'")
+		b.keepFewRemovals()
 		b.table = rowlock.Sharded(1)
 		const workers, rounds, fees = 6, 50, 20
 		var group errgroup.Group
@@ -159,5 +159,166 @@ func TestRemovalsThatAreFoldedAmidOtherWorkAdmitNoStaleIncrement(t *testing.T) {
 		if got, want := b.number("select balance from accounts where id = 20"), int64(200+workers*rounds); got != want {
 			b.Errorf("the fees are %d, want %d", got, want)
 		}
+	}})
+}
+
+// keepFewRemovals has a generation begin at every second removal.
+func (b bank) keepFewRemovals() {
+	b.exec("create or replace function rowlock_removals_kept() returns bigint language sql immutable as 'select 4'")
+}
+
+// replaceOthers replaces accounts 10 to 20, one at a time. After keepFewRemovals, that folds all earlier removals.
+func (b bank) replaceOthers() {
+	for id := int64(10); id <= 20; id++ {
+		b.must(b.send(replacing(b.read(id), id)))
+	}
+}
+
+// awaitWaiters returns once n statements wait for a lock, or one has ended.
+func (b bank) awaitWaiters(n int64, ended chan error) {
+	for len(ended) == 0 && b.number("select count(*) from pg_stat_activity where datname = current_database() and wait_event_type = 'Lock'") < n {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// sendSlowly sends the batch after a statement for each of meanwhile, which waits until that has returned.
+func (b bank) sendSlowly(batch *pgx.Batch, meanwhile ...func()) error {
+	gate, err := b.db.Acquire(b.Context())
+	b.must(err)
+	defer gate.Release()
+	var slow pgx.Batch
+	for i := range meanwhile {
+		_, err = gate.Exec(b.Context(), "select pg_advisory_lock($1)", i)
+		b.must(err)
+		slow.Queue("select pg_advisory_xact_lock($1)", i)
+	}
+	slow.QueuedQueries = append(slow.QueuedQueries, batch.QueuedQueries...)
+	done := make(chan error, 1)
+	go func() { done <- b.send(&slow) }()
+	for i, f := range meanwhile {
+		for len(done) == 0 && b.number(fmt.Sprint("select count(*) from pg_locks where not granted and objid = ", i)) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		f()
+		_, err = gate.Exec(b.Context(), "select pg_advisory_unlock($1)", i)
+		b.must(err)
+	}
+	return <-done
+}
+
+// longHolder returns a long transaction that has accounts 1 and 2 in Increment since the savepoint.
+func (b bank) longHolder() (*rowlock.Txn, rowlock.Savepoint, rowlock.Grant) {
+	b.keepFewRemovals()
+	b.replaceOthers()
+	txn := b.locks.Begin()
+	b.Cleanup(func() { txn.Release(context.Background()) })
+	start := txn.Savepoint()
+	grant := b.hold(txn, rowlock.Increment, 1, 2)
+	time.Sleep(time.Second / 3)
+	return txn, start, grant
+}
+
+func TestRemovalsOfOtherRowsRefuseNoIncrementWhoseLockIsHeld(t *testing.T) {
+	play(t, map[string]func(bank){
+		"before and during a slow statement of its batch": func(b bank) {
+			_, _, grant := b.longHolder()
+			b.replaceOthers()
+			b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers))
+		},
+		"but it is refused if it loses its lock and its row during that": func(b bank) {
+			txn, _, grant := b.longHolder()
+			b.wantStale(b.sendSlowly(b.increments(grant, 1), func() {
+				b.must(txn.Release(b.Context()))
+				b.must(b.send(replacing(b.read(1), 1)))
+			}, b.replaceOthers, b.replaceOthers))
+		},
+		"since its snapshot": func(b bank) {
+			_, _, grant := b.longHolder()
+			for _, level := range isolationLevels {
+				tx := b.snapshot(level)
+				b.replaceOthers()
+				b.must(errors.Join(tx.SendBatch(b.Context(), b.increments(grant, 1)).Close(), tx.Commit(b.Context())))
+			}
+		},
+		"after other locks were given back": func(b bank) {
+			txn, start, grant := b.longHolder()
+			later := txn.Savepoint()
+			b.hold(txn, rowlock.Exclusive, 1, 3)
+			b.must(errors.Join(txn.Unlock(b.Context(), later, b.table, rowlock.Int(1)), txn.RollbackTo(b.Context(), later),
+				txn.Unlock(b.Context(), start, b.table+1, rowlock.Int(1)), txn.Unlock(b.Context(), start, b.table, rowlock.Int(2))))
+			b.must(b.send(replacing(b.read(2), 2)))
+			b.replaceOthers()
+			b.must(b.send(b.increments(grant, 1)))
+			b.wantStale(b.send(b.increments(grant, 2)))
+		},
+		"by its own batch": func(b bank) {
+			_, _, grant := b.longHolder()
+			var batch pgx.Batch
+			batch.Queue("set constraints all immediate")
+			b.read(10, 11, 12, 13, 14, 15, 16, 17, 18, 19).Delete(&batch)
+			b.must(accounts.Increment(b.Context(), &batch, grant, []int64{1}, "balance = balance + 1"))
+			b.must(b.sendAt(pgx.ReadCommitted, &batch))
+		},
+	})
+}
+
+func TestRemovalsOfOtherRowsRefuseNoIncrementAfterSeveralSlowReadsInItsBatch(t *testing.T) {
+	suite.KnownIssue(t)
+	play(t, map[string]func(bank){"under READ COMMITTED": func(b bank) {
+		_, _, grant := b.longHolder()
+		b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers, b.replaceOthers))
+	}})
+}
+
+func TestAFoldAndOtherWorkDoNotHinderEachOther(t *testing.T) {
+	play(t, map[string]func(bank){
+		"a key is removed again after the fold's snapshot": func(b bank) {
+			b.keepFewRemovals()
+			for id := int64(1); id <= 6; id++ {
+				b.must(b.send(replacing(b.read(id), id)))
+			}
+			deletion := replacing(b.read(11, 12, 13, 14, 15, 16, 17, 18))
+			tx := b.snapshot(pgx.RepeatableRead)
+			b.must(b.send(replacing(b.read(5), 5)))
+			b.must(errors.Join(tx.SendBatch(b.Context(), deletion).Close(), tx.Commit(b.Context())))
+			if n := b.number("select count(*) from rowlock_recent_removals"); n > 9 {
+				b.Errorf("%d removals are kept, though only 9 are newer than the snapshot", n)
+			}
+		},
+		"the fold's transaction stays open": func(b bank) {
+			b.keepFewRemovals()
+			b.replaceOthers()
+			deletion := replacing(b.read(2, 3, 4, 5, 6, 7, 8, 9))
+			deletion.Queue("set constraints all immediate") // as PREPARE TRANSACTION does
+			tx := b.snapshot(pgx.ReadCommitted)
+			defer tx.Rollback(b.Context())
+			b.must(tx.SendBatch(b.Context(), deletion).Close())
+			for level, batch := range map[pgx.TxIsoLevel]*pgx.Batch{
+				pgx.Serializable: b.increments(b.grant(1, 19), 1, 19), pgx.ReadCommitted: replacing(b.read(17, 18, 20)),
+			} {
+				batch.QueuedQueries = append([]*pgx.QueuedQuery{{SQL: "set local lock_timeout = '5s'"}}, batch.QueuedQueries...)
+				b.must(b.sendAt(level, batch))
+			}
+		},
+	})
+}
+
+func TestThePinMovesWhileALongTransactionsIncrementWaitsForIt(t *testing.T) {
+	play(t, map[string]func(bank){"in a transaction of PostgreSQL's": func(b bank) {
+		_, _, grant := b.longHolder()
+		gate, done := b.snapshot(pgx.ReadCommitted), make(chan error, 2)
+		defer gate.Rollback(b.Context())
+		_, err := gate.Exec(b.Context(), "select from rowlock_pin")
+		b.must(err)
+		go func() {
+			_, err := b.db.Exec(b.Context(), "select rowlock_move_pin('another', 9e18::bigint)")
+			done <- err
+		}()
+		b.awaitWaiters(1, done)
+		credited := make(chan error, 1)
+		go func() { credited <- b.sendAt(pgx.ReadCommitted, b.increments(grant, 1)) }()
+		b.awaitWaiters(2, credited)
+		b.must(errors.Join(gate.Rollback(b.Context()), <-done))
+		b.wantWrongCluster(<-credited)
 	}})
 }

@@ -60,7 +60,7 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			b.must(errors.Join(b.update("balance = balance + 1", 1, 11), b.update("id = 12", 1)))
 			b.wantBalances(111, 11)
 			b.wantNoFence("update high set balance = 0", "truncate lowest")
-			if n := b.number("select count(*) from pg_trigger where tgqual is not null and tgname <> 'rowlock_fold'"); n != 4 {
+			if n := b.number("select count(*) from pg_trigger where tgqual is not null"); n != 4 {
 				b.Errorf("4 tables have %d of this release's guards for each row", n)
 			}
 		}

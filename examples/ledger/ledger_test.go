@@ -344,3 +344,47 @@ func TestAnErrorAfterTheHomesCommitRollsBackNoOtherPart(t *testing.T) {
 		t.Fatalf("the payee's balance has gone from %d to %d", opening, balance)
 	}
 }
+
+func TestAHungDatabaseLeavesConnectionsForWorkOnTheOther(t *testing.T) {
+	suite.KnownIssue(t)
+	const healthy, hung = 0, 1
+	for name, allUseBoth := range map[string]bool{"all wait for it": true, "the rest wait for a lock of one that does": false} {
+		t.Run(name, func(t *testing.T) {
+			sc := defaults
+			sc.Settled, sc.Busy = 3, 3
+			s, err := openSite(t.Context(), sc, t.Output())
+			defer s.close()
+			check(t, err)
+
+			var stuck errgroup.Group
+			defer stuck.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			pool := s.servers[healthy]
+			for i := range pool.Config().MaxConns {
+				home := healthy
+				if i == 0 || allUseBoth {
+					home = hung
+				}
+				stuck.Go(func() error {
+					return s.servers.Do(ctx, fmt.Sprint("work ", i), home, func(tx *twophase.Tx) error {
+						tx.AtCommit(healthy).Queue("select from accounts for update")
+						if home == hung {
+							tx.AtCommit(hung).Queue("select pg_sleep(60)")
+						}
+						return nil
+					})
+				})
+				for prepared := i > 0; !prepared; {
+					check(t, pool.QueryRow(ctx, "select exists (select from pg_prepared_xacts)").Scan(&prepared))
+				}
+			}
+			for i := 0; i < 500 && pool.Stat().AcquiredConns() < pool.Config().MaxConns; i++ {
+				time.Sleep(10 * time.Millisecond)
+			}
+			soon, stop := context.WithTimeout(ctx, 3*time.Second)
+			defer stop()
+			check(t, s.servers.Do(soon, "unrelated", healthy, func(*twophase.Tx) error { return nil }))
+		})
+	}
+}

@@ -51,7 +51,9 @@ begin
             'fences would fall: this database has %s, and those of the cluster %s start at %s. '
             'Raise them first, by "rowlock recover" or "rowlock restore" with --above-fence %1$s', largest, new_cluster, lowest_fence);
     end if;
-    truncate @home@.rowlock_recent_removals; -- from now on, the pin refuses all that they would
+    -- From now on, the pin refuses all that these would. TRUNCATE would deadlock with an increment that has read them, and waits for the pin.
+    delete from @home@.rowlock_recent_removals;
+    delete from @home@.rowlock_floors;
     insert into @home@.rowlock_pin (cluster) values (new_cluster);
     return format('pinned to %s', new_cluster);
 end $$;

@@ -3,32 +3,54 @@
 --
 --  1. An increment is refused if its lock has an entry with a higher fence, unless that fence is of its own transaction.
 --     It goes by the lock because PostgreSQL may have several spellings of one key.
---  2. Only the latest entries are kept. Each older one raises the floor of its space, which is its lock's table and shard.
---     A floor counts as an entry for every key there. A new grant is above it, since a shard's fences rise.
---  3. An increment may name an entry that had committed while its lock was still held. No entry up to that one is of a later holder,
---     so neither those nor a floor that is made of them refuses it. Otherwise a long transaction could be refused at every attempt.
+--  2. Only the latest generations of entries are kept. Each older entry is folded: it raises the floor of its space, which is its lock's
+--     table and shard. A floor counts as an entry for every key there. A new grant is above it, since a shard's fences rise.
+--  3. An increment may name a generation that had begun while its lock was still held. No earlier one has an entry of a later holder,
+--     so a floor that is made of those does not refuse it. Otherwise a long transaction could be refused at every attempt.
+--  4. A fold is part of a user's transaction, which may stay open or prepared for long. So others must not need what it locks:
+--     removals write only to the newest generation, and increments only select from floors and old generations.
+--  5. A batch that is running can name nothing more. So a fold, like VACUUM, leaves what is newer than the oldest running transaction.
 --
 -- The parameter locks is a lockList of locks.go.
 do $$
 begin
     if to_regclass('rowlock_recent_removals') is null then
+        create sequence rowlock_removal_count;
         create table rowlock_recent_removals (
-            relation regclass, -- the topmost table, since the next row may be in another partition
-            space    text collate "C",
-            key      bytea,    -- see rowlock_lock_key. A floor's is empty.
-            fence    bigint not null,
-            number   bigserial, -- a floor has the highest of its entries'
-            primary key (relation, space, key)
+            relation   regclass, -- the topmost table, since the next row may be in another partition
+            space      text collate "C",
+            key        bytea,    -- see rowlock_lock_key
+            generation bigint,
+            fence      bigint not null,
+            primary key (relation, space, key, generation)
         );
-        create index on rowlock_recent_removals (number) where key <> '';
-        create index on rowlock_recent_removals (number) where key = '' and number > 0;
+        create index on rowlock_recent_removals (generation) where fence > 0; -- without the rows of rowlock_probe_removals, which also reads it
+        alter sequence rowlock_removal_count owned by rowlock_recent_removals.generation;
     end if;
 end $$;
+
+create table if not exists rowlock_floors (
+    relation   regclass,
+    space      text collate "C",
+    fence      bigint not null,
+    generation bigint not null, -- the last that is in it
+    primary key (relation, space)
+);
 
 -- An earlier release kept this for its own programs, whose increments rowlock_stamp now refuses outright.
 drop table if exists rowlock_removals;
 
 create or replace function rowlock_removals_kept() returns bigint language sql immutable as 'select 16384';
+
+-- The newest generation and the two before it are never folded.
+create or replace function rowlock_generation(removals bigint) returns bigint language sql stable as $$
+    select 2 * removals / @home@.rowlock_removals_kept()
+$$;
+
+create or replace function rowlock_newest_generation() returns bigint language plpgsql as $$
+begin
+    return (select @home@.rowlock_generation(last_value) from @home@.rowlock_removal_count);
+end $$;
 
 create or replace function rowlock_lock_key(key text) returns bytea language sql stable as $$ select @home@.rowlock_digest('=' || key) $$;
 
@@ -38,96 +60,109 @@ create or replace function rowlock_above(relation oid) returns setof oid languag
     select id from above
 $$;
 
-create or replace function rowlock_note_removals(top oid, locks json) returns void language plpgsql as $$
+-- rowlock_fold_removals is rules 2 and 5. If another transaction is folding, or has since this one's snapshot, the work is left for the next time.
+create or replace function rowlock_fold_removals() returns void language plpgsql as $$
+declare
+    first_kept bigint := @home@.rowlock_newest_generation() - 2;
+    -- Another role's state may be hidden, and autovacuum has no role. The caller is among these, so its own entries stay.
+    oldest integer := (select max(greatest(age(backend_xmin), age(backend_xid))) from pg_stat_activity
+        where datname = current_database() and usesysid is not null and state is distinct from 'idle in transaction');
+    wrapped_around constant integer := -10000000; -- an entry that seems so much newer than the caller is in fact very old
 begin
-    insert into @home@.rowlock_recent_removals as removal (relation, space, key, fence)
-    select root, space, @home@.rowlock_lock_key(key), max(fence)
+    if not pg_try_advisory_xact_lock(x'726f776c'::int, '@home@.rowlock_floors'::regclass::oid::int) then
+        return;
+    end if;
+    first_kept := least(first_kept, (select min(generation) from @home@.rowlock_recent_removals
+        where generation < first_kept and fence > 0 and age(xmin) between wrapped_around and oldest));
+    with folded as (delete from @home@.rowlock_recent_removals where generation < first_kept and fence > 0 returning *)
+    insert into @home@.rowlock_floors as floor (relation, space, fence, generation)
+    select relation, space, max(fence), max(generation) from folded group by 1, 2
+    on conflict (relation, space) do update set fence = greatest(floor.fence, excluded.fence), generation = greatest(floor.generation, excluded.generation);
+exception when serialization_failure then
+    return;
+end $$;
+
+-- rowlock_note_removals also folds, if it sees a generation begin.
+create or replace function rowlock_note_removals(top oid, locks json) returns void language plpgsql as $$
+declare
+    newest bigint := @home@.rowlock_newest_generation();
+begin
+    insert into @home@.rowlock_recent_removals as removal (relation, space, key, generation, fence)
+    select root, space, @home@.rowlock_lock_key(key), @home@.rowlock_generation(nextval('@home@.rowlock_removal_count')), max(fence)
     from json_to_recordset(locks -> 'rows') as removed(space text, key text, fence bigint),
         unnest(array(select id from @home@.rowlock_above(top) as id where not exists (select from pg_inherits where inhrelid = id))) as root
     group by 1, 2, 3
-    on conflict (relation, space, key) do update set fence = greatest(removal.fence, excluded.fence), number = excluded.number;
+    on conflict (relation, space, key, generation) do update set fence = greatest(removal.fence, excluded.fence);
+    if @home@.rowlock_newest_generation() > newest then
+        perform @home@.rowlock_fold_removals();
+    end if;
 end $$;
 
 create or replace function rowlock_is_own(locks jsonb, space text, fence bigint) returns boolean language sql stable as $$
     select (locks #> array['own', space] @> to_jsonb(fence)) is true
 $$;
 
--- rowlock_check_removal applies the rules to one entry or floor. It fails, or returns false.
+-- rowlock_check_removal is rule 1. It fails, or returns false.
 create or replace function rowlock_check_removal(removal rowlock_recent_removals, mine bigint, locks jsonb) returns boolean language plpgsql as $$
 begin
-    if removal.number > coalesce((locks -> 'seen')::bigint, 0) and (removal.key = '' or not @home@.rowlock_is_own(locks, removal.space, removal.fence)) then
+    if not @home@.rowlock_is_own(locks, removal.space, removal.fence) then
         perform @home@.rowlock_fence(removal.fence, mine, false);
     end if;
     return false;
 end $$;
 
--- rowlock_sought gives the entries and floors that could refuse an increment, each with the increment's fence.
+-- rowlock_sought gives the entries that could refuse an increment, each with the increment's fence.
 create or replace function rowlock_sought(top oid, locks jsonb) returns table (relation oid, space text, key bytea, mine bigint) language sql stable as $$
-    select distinct above, held.space, sought, held.fence
-    from unnest(array(select * from @home@.rowlock_above(top))) as above, jsonb_to_recordset(locks -> 'rows') as held(space text, key text, fence bigint),
-        unnest(array[@home@.rowlock_lock_key(held.key), '']) as sought
+    select distinct above, held.space, @home@.rowlock_lock_key(held.key), held.fence
+    from unnest(array(select * from @home@.rowlock_above(top))) as above, jsonb_to_recordset(locks -> 'rows') as held(space text, key text, fence bigint)
 $$;
 
--- A SELECT is right at any isolation level: a snapshot that has the new row also has the removal of the old one.
--- But under SERIALIZABLE it would make transactions fail that have no row in common. There the search is an INSERT that is undone.
--- That sees past the snapshot, so it comes to the floors last, where an entry that it has missed must be by then.
+-- rowlock_probe_removals searches the three newest generations by an INSERT that is undone. That does not see an entry
+-- which has been folded since the snapshot. So it returns false if the snapshot may have entries that it has missed.
+create or replace function rowlock_probe_removals(top oid, locks jsonb) returns boolean language plpgsql as $$
+declare
+    newest bigint := @home@.rowlock_newest_generation();
+begin
+    if newest > 2 and exists (select from @home@.rowlock_recent_removals where generation < newest - 2 and fence > 0) then
+        return false;
+    end if;
+    insert into @home@.rowlock_recent_removals as removal (relation, space, key, generation, fence)
+    select relation, space, key, generation, -mine from @home@.rowlock_sought(top, locks), generate_series(newest - 2, newest) as generation
+    order by key, relation, space collate "C", generation
+    on conflict (relation, space, key, generation) do update set fence = removal.fence where @home@.rowlock_check_removal(removal, -excluded.fence, locks);
+    raise sqlstate 'RLUND';
+exception when sqlstate 'RLUND' then
+    return @home@.rowlock_newest_generation() = newest;
+end $$;
+
+-- A SELECT is right at any isolation level: a snapshot that has the new row also has the removal of the old one, or its floor.
+-- But under SERIALIZABLE, one of the entries would make transactions fail that have no row in common. Floors seldom change.
+-- They come last, since under READ COMMITTED an entry may be folded between the two statements.
 create or replace function rowlock_check_removals(top oid, locks jsonb) returns void language plpgsql as $$
 begin
-    if current_setting('transaction_isolation') <> 'serializable' then
-        perform (select @home@.rowlock_check_removal(removal, mine, locks) from @home@.rowlock_recent_removals as removal
+    if (case current_setting('transaction_isolation') when 'serializable' then not @home@.rowlock_probe_removals(top, locks) else true end) then
+        perform (select count(@home@.rowlock_check_removal(removal, mine, locks)) from @home@.rowlock_recent_removals as removal
             where (relation, space, key) = (sought.relation::regclass, sought.space, sought.key))
         from @home@.rowlock_sought(top, locks) as sought;
-        return;
     end if;
-    begin
-        insert into @home@.rowlock_recent_removals as removal (relation, space, key, fence, number)
-        select relation, space, key, mine, -1 from @home@.rowlock_sought(top, locks) order by key desc, relation, space collate "C"
-        on conflict (relation, space, key) do update set fence = removal.fence where @home@.rowlock_check_removal(removal, excluded.fence, locks);
-        raise sqlstate 'RLUND';
-    exception when sqlstate 'RLUND' then
-        return;
-    end;
+    perform (select @home@.rowlock_fence(floor.fence, held.fence, false) from @home@.rowlock_floors as floor
+        where (relation, space) = (above::regclass, held.space) and generation >= coalesce((locks -> 'seen')::bigint, 0))
+    from @home@.rowlock_above(top) as above, (select distinct * from jsonb_to_recordset(locks -> 'rows') as listed(space text, fence bigint)) as held;
 end $$;
 
--- rowlock_last_folded gives the entry for rule 3. It reads only floors, which seldom change, for the sake of SERIALIZABLE.
-create or replace function rowlock_last_folded() returns bigint language sql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
-    select coalesce(max(number), 0) from @home@.rowlock_recent_removals where key = '' and number > 0
-$$;
-
--- rowlock_fold_removals is rule 2. It runs at a commit, so that its transaction waits for no row of the user's while it has the entries locked.
--- What another transaction has locked or folded meanwhile is left for the next time.
-create or replace function rowlock_fold_removals() returns trigger language plpgsql security definer
+-- rowlock_seen_generation is for rule 3. It goes by committed rows, since a crash can set the sequence back.
+-- The floors will do for a transaction that keeps its snapshot, and under SERIALIZABLE it must not read where all removals write.
+create or replace function rowlock_seen_generation() returns bigint language plpgsql security definer
     set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off as $$
-declare
-    horizon bigint := currval('@home@.rowlock_recent_removals_number_seq') - @home@.rowlock_removals_kept();
-    task text := concat(tg_relid, ' ', horizon); -- a large deletion fires this many times
 begin
-    if current_setting('rowlock.folded', true) = task or not pg_try_advisory_xact_lock(x'726f776c'::int, tg_relid::int) then
-        return null;
+    if current_setting('transaction_isolation') in ('repeatable read', 'serializable') then
+        return (select coalesce(max(generation) + 1, 0) from @home@.rowlock_floors);
     end if;
-    perform set_config('rowlock.folded', task, true);
-    with folded as (
-        delete from @home@.rowlock_recent_removals
-        where ctid = any(array(select ctid from @home@.rowlock_recent_removals where key <> '' and number between 1 and horizon for update skip locked))
-        returning *
-    )
-    insert into @home@.rowlock_recent_removals as floor (relation, space, key, fence, number)
-    select relation, space, '', max(fence), max(number) from folded group by 1, 2 order by 1, 2
-    on conflict (relation, space, key) do update set fence = greatest(floor.fence, excluded.fence), number = greatest(floor.number, excluded.number);
-    return null;
-exception when serialization_failure then
-    return null;
-end $$;
-
-do $$
-begin
-    if not exists (select from pg_trigger where tgrelid = 'rowlock_recent_removals'::regclass and tgname = 'rowlock_fold') then
-        create constraint trigger rowlock_fold after insert or update on rowlock_recent_removals initially deferred for each row
-            when (new.key <> '' and new.number % rowlock_removals_kept() = 0) execute function rowlock_fold_removals();
-    end if;
+    return (select coalesce(max(generation), 0) from @home@.rowlock_recent_removals where fence > 0);
 end $$;
 
 create or replace function rowlock_forget_dropped_tables() returns void language sql security definer set search_path = pg_catalog, pg_temp as $$
     delete from @home@.rowlock_stamps where not exists (select from pg_class where oid = relation);
+    delete from @home@.rowlock_floors where not exists (select from pg_class where oid = relation);
     delete from @home@.rowlock_recent_removals where not exists (select from pg_class where oid = relation)
 $$;

@@ -14,33 +14,40 @@ import (
 type Origin struct {
 	Table  keyspace.Table
 	Shards int
-	Began  clock.Time  // its transaction
-	Log    *Log        // of its transaction
-	Held   func() bool // whether all of the grant is sure to be held at this instant
+	Began  clock.Time                // its transaction
+	Log    *Log                      // of its transaction
+	Held   func([]keyspace.Key) bool // whether these keys of the grant are sure to be held at this instant
 }
 
 // OriginOf takes a rowlock.Grant, and reports false if no transaction has returned that. Package rowlock sets it.
 var OriginOf func(grant any) (Origin, bool)
 
 // A Log has the fences of a transaction's writing grants in each table, from its first call for Increment there.
-// A stamp with one of those is the transaction's own, and no reason to refuse its increment. It is safe for concurrent use.
+// A stamp with one of those is the transaction's own, and no reason to refuse its increment.
+// It also has what the transaction has given back since that call: see frees.go. It is safe for concurrent use.
 type Log struct {
-	opened atomic.Pointer[openLog] // so other transactions pay for no more than a word
+	opened    atomic.Pointer[openLog] // so other transactions allocate nothing
+	now       atomic.Uint64           // a Moment
+	lastFreed atomic.Uint64           // the Moment after the latest RollbackTo or Unlock
+	freeing   atomic.Int32            // calls of RollbackTo and Unlock that are under way
 }
 
 type openLog struct {
-	mu     sync.Mutex
-	fences map[keyspace.Table]map[int][]int64 // by shard, in rising order
+	mu         sync.Mutex
+	fences     map[keyspace.Table]map[int][]int64 // by shard, in rising order
+	since      map[keyspace.Table]Moment          // each was opened
+	rolledBack []Span                             // apart, and in order
+	unlocked   map[row]Span
 }
 
 // Open precedes a call for Increment.
 func (l *Log) Open(table keyspace.Table) {
 	if l.opened.Load() == nil {
-		l.opened.CompareAndSwap(nil, &openLog{fences: map[keyspace.Table]map[int][]int64{}})
+		l.opened.CompareAndSwap(nil, &openLog{fences: map[keyspace.Table]map[int][]int64{}, since: map[keyspace.Table]Moment{}, unlocked: map[row]Span{}})
 	}
 	l.with(func(open *openLog) {
 		if open.fences[table] == nil {
-			open.fences[table] = map[int][]int64{}
+			open.fences[table], open.since[table] = map[int][]int64{}, l.Now()
 		}
 	})
 }
