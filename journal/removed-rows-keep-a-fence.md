@@ -35,3 +35,17 @@ After a `RollbackTo` or an `Unlock` the client does not know cheaply whether a g
 
 - A long transaction first asked for the number of the latest removal. That read the end of the index where all deletions write, and two serializable transactions with no row in common failed again. It now reads only the floors.
 - The first test for SERIALIZABLE passed on the old code. A failure takes both searches before both deletions.
+
+## Generations
+
+The floors above [refused valid increments](bugs/pgfences-floors-refused-increments-at-every-attempt.md) in four ways, and their folds [collided with other work](bugs/pgfences-folds-collided-with-other-work.md) in three. None accepted a stale write. All options but the last were rejected by argument.
+
+| option | verdict |
+| --- | --- |
+| No removals: each INSERT numbers its row from a sequence | A number cannot be compared with a fence, so every increment must first read the sequence while it holds its lock. A crash can set a sequence back, which would admit a stale write. It also needs a column or a trigger for every INSERT. |
+| The row's `xmin` tells its age | A busy row's is always new, and a view has none. |
+| Keep entries for some minutes | Space grows with the rate, and a longer batch is still refused. |
+| Generations of 8,192 removals, folded only when older than every running transaction | Chosen. All seven cases pass on real processes. |
+
+Nobody else writes to an old generation, so the fold need not wait for the commit, and its trigger is gone. What a running transaction holds back, VACUUM could not have freed either.
+A long transaction now names the newest committed generation, and the client knows which grants an `Unlock` or a `RollbackTo` can have reached.

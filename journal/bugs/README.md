@@ -11,6 +11,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
+|  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [TypeScript's background release of prepared locks has gaps](typescripts-background-release-has-gaps.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
@@ -88,6 +90,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence's floors refused valid increments at every attempt](pgfences-floors-refused-increments-at-every-attempt.md) |
+|  | [pgfence's folds collided with other work](pgfences-folds-collided-with-other-work.md) |
+|  | [A registry's label stopped a node's start](a-registrys-label-stopped-a-nodes-start.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |

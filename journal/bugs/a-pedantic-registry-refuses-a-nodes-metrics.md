@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** Each metric has a fixed descriptor, and the collector describes them all. One that describes nothing would pass too, but could not be removed when its node closes.
 
-**Cost.** None. The metrics are the same.
+**Cost.** The metrics are the same. At first [a registry's label could stop the start](a-registrys-label-stopped-a-nodes-start.md).
 
 **Test.** `TestAPedanticRegistryAcceptsANodesMetrics` in `server/server_test.go`.
