@@ -123,11 +123,11 @@ type Grant struct {
 	// Waited is how long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	Waited time.Duration
 
-	table   Table
-	shards  int
-	fences  map[int]int64
-	txn     *Txn
-	call    grants.Span // in txn
+	table  Table
+	shards int
+	fences map[int]int64
+	txn    *Txn
+	call   grants.Span // in txn
 }
 
 // FenceOf returns the fence for k, which must be one of the keys granted.
