@@ -72,9 +72,12 @@ func TestANodeRelaysFeedsOnlyToOwners(t *testing.T) {
 	link, err := relay(c.addr(1))
 	c.must(err)
 	defer link.Close()
-	var report wire.Report
-	if err := link.Receive(&report); err != nil || !report.Ping {
-		t.Errorf("the owner has sent %v, %v", &report, err)
+	for pinged, announced := false, false; !pinged || !announced; {
+		var report wire.Report
+		if err := link.Receive(&report); err != nil || !report.Ping && report.Epoch == 0 {
+			t.Fatalf("the owner has sent %v, %v", &report, err)
+		}
+		pinged, announced = pinged || report.Ping, announced || report.Epoch > 0
 	}
 	_, err = relay(c.Nodes()[1].HTTP)
 	if refusal, is := errors.AsType[*api.Error](err); !is || refusal.Status != http.StatusBadRequest {
