@@ -146,8 +146,8 @@ func (t *Txn) LockTable(ctx context.Context, table Table, mode Mode) (Grant, err
 // it takes only the keys that fit.
 //
 // It can take several rounds, on a sharded table or with thousands of candidates. If one of them fails, or the context ends before the last is sent,
-// it gives back the keys that it had taken, and returns the error. But keys in a coarsened range cannot be given back. So where the transaction
-// has one in the table, a limit or the end of the context makes it return the keys that it has so far.
+// it gives back the keys that it had taken, and returns the error. A range that it has coarsened stays. So where the transaction
+// has one in the table, a limit makes it return the keys that it has so far.
 func (t *Txn) LockAvailable(ctx context.Context, table Table, mode Mode, limit int, keys ...Key) ([]Key, Grant, error) {
 	call := driver.NewCall()
 	defer call.Free()

@@ -3,8 +3,8 @@
 - **Problem.** Calls that fitted got `ErrLimit`, because the count that refused them assumed the worst of other calls whose outcome was not known yet.
 - **Options.** Count exactly. Coarsen in two phases. Widen the range. Admit the call and hope. Or wait until the others are decided.
 - **Choice.** The last, and only where a second count says that the call may fit.
-- **Deciding number.** Seven kinds of false refusal in the scenes, and none now. 50,000 seeds show none with three allowances gone from the oracle.
-- **Status.** It stands. Rules 4.5 and 10.1 give way to it, in rule 9.7.
+- **Deciding number.** Seven kinds of false refusal in the scenes, and none of those now. 50,000 seeds show none with three allowances gone from the oracle.
+- **Status.** It stands in part. Rules 4.5 and 10.1 give way to it, in rule 9.7, and [further than is shown to be needed](#a-second-models-reading).
 
 *The code of what lost.* The count that refused is at c4073806. The other options were worked through on paper.
 
@@ -24,7 +24,7 @@ If the second is granted, the range reaches 1,000 and all three fit. If it is wi
 A true answer ranks higher, so it waits. It reserves nothing meanwhile, and so holds up nobody. No cycle is hidden: the calls that it waits for are its own transaction's, and it leaves its shadows.
 
 **The wait reaches somewhat further than this argument.** The first count is not exact. A call also waits if it fits in every order, but only by a range in the weaker writing mode, by the key of a call that began after the `LockAll`, or by a sharing range.
-And where an open call asks for a sharing range, one that will not fit learns that only when the `LockAll` has ended. Otherwise a call that does not fit together with all the open ones is refused at once, as on a sharded table.
+And where an open call asks for a sharing range, one that will not fit may learn that only when the `LockAll` has ended. Otherwise a call that does not fit together with all the open ones is refused at once, as on a sharded table.
 
 ## The other options
 
@@ -46,3 +46,17 @@ And a deferred call whose parts all coarsened was counted again without end, unt
 
 [A `LockAll` that waited and kept its range](bugs/a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md) looked like the same fault, and was a lowered limit.
 [The refusal beside many waits](bugs/many-ranges-beside-a-wait-were-not-relied-on.md) was not either: those calls had been decided, and the owner forgot it.
+
+## A second model's reading
+
+A model that had not written this read it, and ran scenes on real processes.
+
+| what | verdict |
+| --- | --- |
+| Rules 4.5, 9.7 and 10.1 | **Accepted only for the three calls above, and for a shard that is away.** Beyond those the wait is [an open bug](bugs/a-call-waits-though-its-fit-is-decided.md). Even the three calls show no impossibility: coarsening in two phases would avoid the wait, and was dropped for its complexity. |
+| Rule 10.2 | It says that a coarsened range has no exception, which rule 10.1 now contradicts. |
+| The last sentence of rule 9.6 | **Rejected.** It turns [a false refusal](bugs/a-call-is-refused-for-keys-that-are-never-held.md) into a limit. Its only reason is a long wait, while the argument above ranks a true answer higher. An argument may exist, since a grant is not safe, but none is written. |
+| A deferred call's shadows | [They made a false victim](bugs/a-deferred-call-made-a-victim.md). That scene is fixed, but a call that is refused in the end can still make one. |
+| `TestARangeTakesNoRoomFromALockAllThatHasCoarsened` | It demands the same outcomes as before, but no longer an answer at once. |
+
+Its concurrent calls at the limit, in about 2,600 transactions with cancels and mostly amid faults, showed no hang, leak or passed bound.

@@ -2,11 +2,11 @@
 
 - **Problem.** [Several rules promised less than those of ae9974d2](bugs/some-rules-were-weakened-without-a-proof.md), and nothing showed that they had to.
 - **Options.** Restore each, or show that it cannot stand beside a higher promise. Order ranks above speed.
-- **Choice.** Rules 4.6, 10.3 and 22.1 are restored, each by deleting code. Rules 2.7 and 11.4 give way. Rules 4.10 and 22.2 stay open.
+- **Choice.** Rule 22.1 is restored, and rules 4.6 and 10.3 in part, each by deleting code. Rules 2.7 and 11.4 give way. Rules 4.10 and 22.2 stay open.
 - **Deciding number.** Overloaded keys are busy for 90% of simulated time, where the test required 96%.
-- **Status.** It stands.
+- **Status.** It stands. The rest of rules 4.6 and 10.3 is open too, by [a second reading](#a-second-models-reading).
 
-## Restored
+## Restored, in whole or in part
 
 | rule | what went | cost |
 | --- | --- | --- |
@@ -33,3 +33,19 @@ Once memory is full, the owner can overdraw it (rule 11.1), leave the wait witho
 Of about 400 commits a second that it can carry, 63 to 312 were made in the four scenes of `TestAHotKeyGoesToCallersThatHaveTimeToUseIt`. So strict order starves nearly everyone of a grant that can be used, and the change was not kept. That is a measurement, and no proof.
 
 **Rule 22.2: a shard's backlog is replayed at a pace, and new calls can pass it.** [Without the pace, the pile kept its owner overloaded](pacing-a-pile.md) after the outage had ended. Nothing shows that new calls must pass it.
+
+## A second model's reading
+
+A model that had not written these changes compared them with ae9974d2's rules, and ran scenes on real processes.
+
+| rule | verdict |
+| --- | --- |
+| 2.7 | It may give way: it is speed, beside leases and bounded memory. Only some bound is proved. |
+| 11.4 | It may give way for a wait whose need or edges grow when memory is full. |
+| 22.1 | Restored, by the code. It was not timed. |
+| 4.6 | **Only partly restored.** The 32 moves are gone. But ae9974d2 had its exception only for a first call at a very long queue for one of its keys, and the rule has it whenever over 30 calls wait anywhere in the table. "Never promised it", above, overlooks that, and a p99 is speed, which ranks below order. |
+| 10.3 | **Only partly restored.** ae9974d2 allowed 16 passes, where there are now 64. And it had calls for keys never wait, where [those that coarsen now do](bugs/a-settlement-waits-for-a-range-outside-its-own.md). Starvation is not shown to require that, since rule 10.2 lets coarsened ranges pass without bound. |
+| 4.10, 22.2 | Rightly open. They still lack a test that is expected to fail. |
+| 4.11 | The eviction is accepted, since the last would have been refused without the fault. [The code fell short of the rule in two ways](bugs/max-queue-refused-the-first-and-missed-a-second-key.md), which are fixed. |
+
+It judged the two floors on speed to have been eased, and that acceptable as a recorded cost of order.

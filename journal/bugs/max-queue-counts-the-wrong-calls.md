@@ -14,3 +14,5 @@ A repeated call takes the place of the last one in a full queue, which fails as 
 **Cost.** A repeat walks through its queue once, which is no longer than the limit.
 
 **Test.** `TestMaxQueueRefusesNoCallOfABurstForFreeKeys`, `TestMaxQueueHoldsForCallsThatHaveWaitedOutsideInABurst` and `TestMaxQueueCountsLaterCallsOnlyAgainstACallThatIsNoRepeat` in `internal/core/locktable`.
+
+A call that is let in [is no longer judged like an arrival](max-queue-refused-the-first-and-missed-a-second-key.md).

@@ -1,6 +1,6 @@
 # Some cancelled calls fail, and keep their coarsened range
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed for the stream. A `LockAvailable` comes under rule 2.2.
 
 **Found by** a model-run check from outside.
 
@@ -10,9 +10,9 @@ A `LockAvailable` of 3,000 keys whose deadline passed in its first round also ke
 **Cause.** The gateway abandons all of a transaction's cancelled calls before those two commands, without the owner's answer. And a `LockAvailable` that needs more rounds fails, whatever the first has done.
 
 **Fix.** The stream abandons no call. An `unlock` goes ahead beside a call that is being withdrawn: all of that has been sent, so the owner sees the two in the stream's order. A `prepare` waits for those calls' outcomes.
-A withdrawn `LockAvailable` returns the keys that it has so far if its transaction has a coarsened range in the table, as it did at a limit.
+A withdrawn `LockAvailable` was made to return the keys that it had so far. [That was a false answer](a-cancelled-lockavailable-skipped-free-keys.md), and was undone, so it fails and keeps its range.
 
-**Cost.** A `prepare` can wait up to 0.15 s. Such a `LockAvailable` returns fewer keys than were free.
+**Cost.** A `prepare` can wait up to 0.15 s.
 A call whose owner does not answer in 0.15 s, or whose single request was cancelled by its caller, can still leave its range, under rule 2.2.
 
-**Tests.** `TestACancelledCommandKeepsItsGrantThoughAnUnlockOrAPrepareFollows` in `internal/node/gateway`, and `TestAWithdrawnLockAvailableReturnsTheRoundsThatItCannotGiveBack` in `lab/sim/world`.
+**Tests.** `TestACancelledCommandKeepsItsGrantThoughAnUnlockOrAPrepareFollows` in `internal/node/gateway`.

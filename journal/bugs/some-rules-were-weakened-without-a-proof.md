@@ -8,6 +8,6 @@ Ids: none (found later). State: open.
 
 **Cause.** Each was changed to fit the third core, and nothing shows that it had to be.
 
-**Attempts.** Rules 4.6, 10.3 and 22.1 are restored, and rule 11.4 gives way. [The decision](../weakened-rules-of-the-queues.md) also has the attempt at rule 4.10.
+**Attempts.** Rule 22.1 is restored, rules 4.6 and 10.3 are only in part, and rule 11.4 gives way. [The decision](../weakened-rules-of-the-queues.md) also has the attempt at rule 4.10.
 
 **Test.** None yet.

@@ -52,6 +52,7 @@ type Plan struct {
 	Coarsens  bool
 	Displaced Displaced // by the grant; with OverLimit, what the Ask must bring to fit
 	Pending   []uint64  // with OverLimit: see wire.Reply
+	Inside    int       // with OverLimit, of a range for which no room is left: the entries that it might absorb
 	Entries   int       // after the grant
 	Retained  int       // likewise: see Holding.Retained
 	Basis     Basis
@@ -85,7 +86,7 @@ func (s *Store) NoteLimits() { s.limitChanges++ }
 func (s *Store) plan(h *Holding, a *Ask, p *Plan, mayCoarsen bool) {
 	p.Status, p.Limit, p.Coarsens, p.cover, p.Entries, p.Retained, p.Basis = Fits, 0, false, nil, h.Entries(), h.Retained(), h.Basis()
 	p.Need, p.keys, p.tally, p.Displaced, p.Pending, p.displacedWeight = emptied(p.Need), emptied(p.keys), h.tally, nil, nil, 0
-	if !a.valid(h.Table.ID) {
+	if p.Inside = 0; !a.valid(h.Table.ID) {
 		p.Status = Invalid
 		return
 	}

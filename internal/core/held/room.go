@@ -68,6 +68,9 @@ func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
 	}
 	if !fits {
 		p.Status, p.Limit = OverLimit, limits.exact()
+		if len(a.Claims) == 1 && a.Claims[0].Form == Explicit {
+			p.Inside = h.sharingEntries(nil, nil) - h.sharingEntries(nil, cover{{keyspace.Exclusive, []keyspace.Range{a.Claims[0].Range}}})
+		}
 	}
 	return fits
 }

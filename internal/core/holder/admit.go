@@ -19,13 +19,14 @@ import (
 
 // A fit is how an ask is known to fit its table.
 type fit struct {
-	basis  basis
-	tally  *tally    // of a sharded table
-	total  int       // what its owners check against the limit; 0 if it adds nothing
-	room   int       // of a whole table: see wire.Reply
-	limit  int       // the highest that its owners have given it
-	within wire.Room // NONE_LEFT if its count has been refused
-	mayFit bool      // though it has
+	basis      basis
+	tally      *tally    // of a sharded table
+	total      int       // what its owners check against the limit; 0 if it adds nothing
+	room       int       // of a whole table: see wire.Reply
+	limit      int       // the highest that its owners have given it
+	within     wire.Room // NONE_LEFT if its count has been refused
+	mayFit     bool      // though it has
+	mustAbsorb bool      // it is a range, and may fit only in place of entries that are held
 }
 
 // A basis is what a fit rests on. Each round of LockAvailable begins again.
@@ -115,6 +116,8 @@ func (c *Call) mustCount(a *ask) {
 func (c *Call) miscount(a *ask, reply *wire.Reply) bool {
 	switch {
 	case reply.Status != wire.Status_OVER_LIMIT || reply.Text != "":
+		return false
+	case a.mustAbsorb && reply.Room == 0 && c.countedAmong == c.txn.callSet():
 		return false
 	case a.mayFit:
 		a.basis = undecided

@@ -139,15 +139,12 @@ func (h *Holder) stopPicking(c *Call) {
 		complete = c.missing() == 0
 		h.endRounds(c)
 	}
-	if complete || c.keepsRounds() {
+	if complete {
 		h.succeed(c)
 	} else {
 		h.fail(c, ErrWithdrawn)
 	}
 }
-
-// keepsRounds reports whether c has picked keys that it may be unable to give back, since they may have been coarsened.
-func (c *Call) keepsRounds() bool { return c.coarsened && len(c.taken) > 0 }
 
 // endRounds leaves c with the keys that it has, and no parts.
 func (h *Holder) endRounds(c *Call) {

@@ -16,7 +16,7 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 		c.StoppedBy = c.Blocker
 	}
 	if c.state != asking || !c.keepsLateGrant() || !c.hasAllOut() {
-		h.cutShort(c)
+		h.fail(c, ErrWithdrawn)
 		return
 	}
 	c.state = cancelling
@@ -24,22 +24,6 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 		h.sendUndo(c, p.branch, undo{first: c.number, last: c.number, scope: waitsInTable, table: p.ask.table})
 	}
 	h.step(c)
-}
-
-// cutShort ends a withdrawn call that will not have all its parts. A LockAvailable may have to return the keys of its earlier rounds.
-func (h *Holder) cutShort(c *Call) {
-	if !c.keepsRounds() || h.absentAt(c) != nil {
-		h.fail(c, ErrWithdrawn)
-		return
-	}
-	c.state = cancelling
-	h.dropPeeks(c)
-	h.leaveCounts(c)
-	for i := range c.parts {
-		h.giveBack(c, &c.parts[i])
-	}
-	h.endRounds(c)
-	h.succeed(c)
 }
 
 // keepsLateGrant leaves out a LockAvailable on a sharded table, which mostly needs further rounds, and can give all its keys back.
@@ -55,7 +39,7 @@ func (c *Call) hasAllOut() bool {
 func (h *Holder) stepCancel(c *Call) {
 	switch out := c.count[trying] + c.count[waiting]; {
 	case int(out+c.count[held]) < len(c.parts) || h.absentAt(c) != nil:
-		h.cutShort(c)
+		h.fail(c, ErrWithdrawn)
 	case out > 0:
 	case c.op == pickOp:
 		h.stopPicking(c)

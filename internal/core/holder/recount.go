@@ -40,6 +40,7 @@ type count struct {
 
 	// Of a whole table.
 	question question
+	byEnds   bool   // see countsALoneRange
 	writing  uint32 // see wire.Request
 	demand   int64  // Txn.demand as it began
 
@@ -198,11 +199,12 @@ func (p *part) boundsIn(mode keyspace.Mode) *keyspace.Range {
 // askTogether goes on to the second question. Of the writing keys it sends only the bounds, so its no is sure, and its yes is not.
 // But a call that is about to coarsen with no other beside it goes by that yes, and sends all.
 func (h *Holder) askTogether(r *recount) {
-	r.count = count{counter: r.counter, calls: 1, question: together}
+	r.count = count{counter: r.counter, calls: 1, question: together, byEnds: r.countsALoneRange()}
 	for c, a := range r.asks {
 		if a.isAdmitted() {
-			r.admitted++
-			r.include(c, a)
+			if r.admitted++; !r.byEnds {
+				r.include(c, a)
+			}
 			r.includeBounds(c)
 		}
 	}
@@ -212,7 +214,42 @@ func (h *Holder) askTogether(r *recount) {
 		r.include(c, c.askIn(r.table))
 		r.includeBounds(c)
 	}
+	if r.byEnds {
+		ends := r.counter.frames[0]
+		ends.keys = 2
+		r.union.unread = append(r.union.unread, &cursor{frames: []frame{ends}})
+	}
 	h.recounts.push(&r.inHolder, r)
+}
+
+// countsALoneRange reports whether the counter asks for the only sharing range, and can absorb nothing of the other calls.
+// It is then counted as the keys at its ends, without their sharing keys. A no says that it fits in no order, unless it absorbs what is held.
+// If it were deferred then, its shadow could make a victim for nothing.
+func (r *recount) countsALoneRange() bool {
+	var span *keyspace.Range
+	for c, a := range r.asks {
+		if a.shape != wire.Shape_RANGE || c.frames[0].mode.Writes() {
+			continue
+		}
+		if c != r.counter {
+			return false
+		}
+		span = c.partIn(r.table).boundsIn(c.frames[0].mode)
+	}
+	for c := range r.asks {
+		if span == nil || c != r.counter && (c.op == pickOp || c.partIn(r.table).mayShareIn(*span)) {
+			return false
+		}
+	}
+	return span != nil
+}
+
+// mayShareIn goes by the bounds of what p asks for in each sharing mode.
+func (p *part) mayShareIn(span keyspace.Range) bool {
+	return slices.ContainsFunc(keyspace.Modes[:], func(mode keyspace.Mode) bool {
+		b := p.boundsIn(mode)
+		return !mode.Writes() && b != nil && !b.Hi.Less(span.Lo) && !span.Hi.Less(b.Lo)
+	})
 }
 
 // include adds what a may yet be granted to the count.
@@ -353,6 +390,7 @@ func (h *Holder) endCount(r *recount) {
 func (h *Holder) findNoRoom(c *Call, a *ask, n *count) {
 	hasSharingRange := n.total > 0 // no count knows what that will absorb
 	a.mayFit, c.countedAmong = n.admitted > 0 && (n.refusal == nil || hasSharingRange), c.txn.callSet()
+	a.mustAbsorb = n.byEnds && n.refusal != nil
 	switch {
 	case !c.keepsRoom:
 		if a.basis = counted; n.admitted > 0 {

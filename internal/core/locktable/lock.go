@@ -68,6 +68,7 @@ type Result struct {
 	Pending   []uint64       // likewise
 	Holding   *held.Holding  // nil if it could not be opened
 	Entries   int            // for PEEK, those that a grant would leave
+	Inside    int            // see held.Plan
 	Coarsened bool           // this grant made a replacement
 	Picked    []uint32
 	Retreats  int
@@ -298,7 +299,7 @@ func (s *Shard) planFor(w *Wait, res *Result) bool {
 	switch s.store.Plan(w.Holding, &w.ask, p); {
 	case p.Status != held.Fits && (p.Status != held.OverMemory || w.place == arriving): // a wait has paid: see decide
 		res.refuse(p.Status, p.Limit)
-		res.Displaced, res.Pending = p.Displaced, p.Pending
+		res.Displaced, res.Pending, res.Inside = p.Displaced, p.Pending, p.Inside
 	case p.Coarsens && w.exactOnly:
 		res.Outcome = WouldCoarsen
 	default:

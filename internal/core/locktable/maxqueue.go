@@ -25,15 +25,20 @@ func (s *Shard) overMaxQueue(w *Wait, o *obstacle, res *Result) (over bool) {
 	return over
 }
 
-// findPlace reports whether fewer than so many others wait for k.
-// Later calls have come ahead of a repeated one only because of a fault, so it takes the place of the last.
+// movesTo reports whether w has been waiting inside its table at another key than k.
+func (w *Wait) movesTo(k keyspace.Key) bool { return w.place >= inTail && w.key != k }
+
+// findPlace reports whether fewer than so many others wait for k. Later calls do not count against one that has reserved k while it
+// waited elsewhere. And they have come ahead of one that is repeated, or was outside, only by a fault or a gate, so it takes the place of the last.
 func (s *Shard) findPlace(w *Wait, k keyspace.Key, most int) bool {
+	reserved := w.movesTo(k) && (w.indexed == allKeys || w.indexed&maskOf(w.need, only(k)) != 0)
+	delayed := w.place == outside || w.repeated && !w.movesTo(k)
 	last, n := w, 0
 	for v := range s.waitingFor(w.holding.table, k) {
-		if v == w || v.lostPlace {
+		if v == w || v.lostPlace || reserved && w.olderThan(v) {
 			continue
 		}
-		if n++; n >= most && !w.repeated {
+		if n++; n >= most && !delayed {
 			return false
 		} else if last.olderThan(v) {
 			last = v

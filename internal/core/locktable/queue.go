@@ -41,7 +41,7 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 		}
 		return true
 	}
-	if (w.place == outside || w.lostPlace) && !goesOut && s.overMaxQueue(w, &o, res) {
+	if (w.place == outside || w.lostPlace || blocked && w.movesTo(o.at.Lo)) && !goesOut && s.overMaxQueue(w, &o, res) {
 		return true
 	}
 	behind, standing := w.behindSerial, w.standing

@@ -249,3 +249,49 @@ func TestMaxQueueHoldsForCallsThatHaveWaitedOutsideInABurst(t *testing.T) {
 		t.Errorf("%d calls wait", r.waiting)
 	}
 }
+
+func TestMaxQueueRefusesTheLastCallAndNotOneThatABurstKeptOutside(t *testing.T) {
+	r := newRig(t, 100, 1<<30, Bounds{})
+	r.limits.MaxQueue = 4
+	var refused []*Branch
+	r.config.Done = func(w *Wait, res Result) {
+		if res.Outcome == QueueFull {
+			refused = append(refused, w.Branch)
+		}
+	}
+	for key := range int64(1000) {
+		r.lock(r.Begin(), exclusive, ints(key)...)
+	}
+	queue := []*Branch{r.open(Waiting, ints(0)...)}
+	for range 4 {
+		queue = append(queue, r.queueAsHolder())
+	}
+	if r.sleep(5 * time.Second); len(refused) != 1 {
+		t.Fatalf("%d calls are refused", len(refused))
+	}
+	if at := slices.Index(queue, refused[0]); at != 4 {
+		t.Errorf("call %d of 5 is refused", at+1)
+	}
+}
+
+// In a crowd, the calls do not reserve their second key.
+func TestMaxQueueHoldsForCallsThatComeFromAnotherKey(t *testing.T) {
+	for _, bystanders := range []int{0, 40} {
+		r := newRig(t, 1000, 1<<30, withoutGates)
+		r.limits.MaxQueue = 4
+		ofFirstKeys := r.open(Granted, keysEvery(1, 0, 199)...)
+		r.open(Granted, keysEvery(1, 1000, 1040)...)
+		for i := range bystanders {
+			r.open(Waiting, ints(1001+i)...)
+		}
+		r.sleep(2 * wire.LongAfter)
+		for i := range 20 {
+			r.lock(r.Begin(), exclusive, ints(i, 1000)...)
+			r.sleep(3 * time.Millisecond)
+		}
+		r.finish(ofFirstKeys)
+		if r.sleep(time.Second); r.waiting-bystanders != 4 {
+			t.Errorf("beside %d others, %d calls wait for one key", bystanders, r.waiting-bystanders)
+		}
+	}
+}

@@ -289,6 +289,7 @@ func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, r
 			"makes one for each of its keys; name a key in fewer calls", result.Limit, table)
 	case result.Why == held.OverLimit:
 		reply.Status, reply.Entries, reply.Displaced, reply.Pending = wire.Status_OVER_LIMIT, uint64(result.Limit), result.Displaced, result.Pending
+		reply.Room = max(reply.Room, uint32(result.Inside))
 		if len(result.Pending) > 0 { // its client asks again
 			return
 		}

@@ -1216,6 +1216,7 @@ type Reply struct {
 	// PICK: the positions of the keys taken, or with WOULD_COARSEN of those that would be.
 	Picked []uint32 `protobuf:"varint,20,rep,packed,name=picked,proto3" json:"picked,omitempty"`
 	// TRY: how far the entries that cannot be coarsened are from the table's limit.
+	// OVER_LIMIT, for a range with NONE_LEFT: how many such entries lie inside it.
 	Room uint32 `protobuf:"varint,61,opt,name=room,proto3" json:"room,omitempty"`
 	// TRY: that limit.
 	ExactLimit uint32 `protobuf:"varint,64,opt,name=exact_limit,json=exactLimit,proto3" json:"exact_limit,omitempty"`

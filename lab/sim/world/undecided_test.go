@@ -266,21 +266,52 @@ func TestKeysThatARangeHasAbsorbedStillWeighOnceTheirUpgradeIsUndone(t *testing.
 	}
 }
 
-// Rule 5.2. Its first round coarsens.
-func TestAWithdrawnLockAvailableReturnsTheRoundsThatItCannotGiveBack(t *testing.T) {
+// Rules 5.2 and 2.2. To return fewer keys would say that the others are held. Only a range that the call has coarsened may stay.
+func TestAWithdrawnLockAvailableReturnsAllFreeKeysOrFails(t *testing.T) {
 	t.Parallel()
-	for after := 100 * time.Microsecond; after < 5*time.Millisecond; after += 400 * time.Microsecond {
-		d := newBed(1, time.Millisecond)
-		d.setLimits(held.Limits{Budget: 10})
-		x := d.begin(d.Clients[0])
-		call, outcome := x.launch(func(c *holder.Call) error {
-			return c.SetAvailable(64, 3, keyspace.Exclusive, 9000, consecutive(0, 9000))
-		})
-		x.timeOut(call, after)
-		d.run(time.Second)
-		if next := keyspace.Int(int64(len(call.Picked))); *outcome == errStillOut || !d.canTake(3, next) {
-			t.Errorf("after %v it returns %d keys, and keeps more: %v", after, len(call.Picked), *outcome)
+	for _, mode := range []keyspace.Mode{keyspace.Shared, keyspace.Exclusive} {
+		for after := 100 * time.Microsecond; after < 5*time.Millisecond; after += 400 * time.Microsecond {
+			d := newBed(1, time.Millisecond)
+			d.setLimits(held.Limits{Budget: 10, ExactLimit: 10_000})
+			x := d.begin(d.Clients[0])
+			d.do(x, lockAllOf(exclusively(3, consecutive(-100, 11))))
+			call, outcome := x.launch(func(c *holder.Call) error { return c.SetAvailable(64, 3, mode, 9000, consecutive(0, 9000)) })
+			x.timeOut(call, after)
+			d.run(time.Second)
+			hasAll := *outcome == nil && len(call.Picked) == 9000
+			if !hasAll && (!errors.Is(*outcome, holder.ErrWithdrawn) || d.entries(x, 3) != 2 || !d.canTake(3, keyspace.Int(8999))) {
+				t.Errorf("%v, after %v: it returns %d keys, and leaves %d entries: %v", mode, after, len(call.Picked), d.entries(x, 3), *outcome)
+			}
 		}
+	}
+}
+
+// fullBesideALockAll returns a transaction that is at its limit in table 4 by shared keys from 100 on. Its LockAll waits to coarsen there.
+func (d *bed) fullBesideALockAll() *txn {
+	d.setLimits(held.Limits{Budget: 10})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(inWay, 4, 0)
+	d.do(x, lockAllOf(inTable4(keyspace.Exclusive, -100, 11)))
+	d.do(x, lockAllOf(inTable4(keyspace.Shared, 100, 10)))
+	x.launch(lockAllOf(exclusively(3, consecutive(0, 11)), inTable4(keyspace.Exclusive, 0, 11)))
+	d.run(500 * time.Millisecond)
+	return x
+}
+
+// Rule 13.1. The range fits in no order, so it never waits for the holder of key 500.
+func TestARangeThatCannotFitIsRefusedAtOnceAndMakesNoVictim(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	x := d.fullBesideALockAll()
+	other := d.begin(d.Clients[2])
+	d.take(x, 5, 1)
+	d.take(other, 4, 500)
+	_, ofOther := other.launch(lockAllOf(exclusively(5, consecutive(1, 1))))
+	_, ofRange := x.launch(func(c *holder.Call) error {
+		return c.SetRange(64, 4, keyspace.Shared, keyspace.Int(500), keyspace.Int(510))
+	})
+	if d.run(3 * time.Second); *ofOther != errStillOut || !errors.Is(*ofRange, holder.ErrLimit) {
+		t.Errorf("the other transaction: %v; the range: %v", *ofOther, *ofRange)
 	}
 }
 
