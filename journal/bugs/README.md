@@ -11,6 +11,12 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
+|  | [An earlier release's `Install` undoes pgfence's upgrade](an-earlier-install-undoes-pgfences-upgrade.md) |
+|  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
+|  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
+|  | [A starved owner fails over again and again](a-starved-owner-fails-over-again-and-again.md) |
+|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [TypeScript's background release of prepared locks has gaps](typescripts-background-release-has-gaps.md) |
@@ -110,7 +116,6 @@ These are fixed.
 |  | [Stopping coordinators one at a time lost the keepers' majority](stopping-coordinators-in-turn-lost-the-keepers-majority.md) |
 |  | [`rowlock recover` blamed another command for a change of seats](recover-blamed-another-command.md) |
 |  | [A call that had stepped aside 16 times held up keys outside a range](a-call-behind-ranges-held-up-keys-outside-them.md) |
-|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A label that was not UTF-8 hung another caller's Java client](a-label-hung-another-callers-java-client.md) |
 |  | [TypeScript dropped the release of a prepared transaction](typescript-dropped-the-release-of-prepared-locks.md) |
 |  | [TypeScript and Java dialled again only once the lease had ended](the-libraries-dialled-again-only-after-the-lease.md) |

@@ -25,3 +25,5 @@ Any fixed lease meets such an n·c, and rule 12 keeps the default under 2 s. Ren
 **Cost.** None.
 
 **Test.** `TestABreakOfAllClientsOfASlowOwnerLosesNothing` and `TestNorDoesOneOfMoreClientsThanItCanAcceptInTime` in `lab/sim/world/flood_test.go`.
+
+**A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).

@@ -34,3 +34,5 @@ That comes before it can hear again if R is over 0.4 s, and clients are served o
 **Cost.** A far client's locks outlast its death by 0.35 s more.
 
 **Test.** `TestABreakOnALongRouteLosesNothing` in `lab/sim/world/route_test.go`.
+
+**A draft.** [A patch](../figures/outliving-a-lease.patch) keeps the locks that nobody wants for 10 s beyond their lease, and mends this case for those. It lacks its hooks in the owner's `branch.go` and `epoch.go`, weakens rule 17.8, and has not been tried beside [the rule for silent clients](../silent-clients.md).

@@ -1,6 +1,6 @@
 # A late copy of an `Attach` takes the transaction from its own repeat
 
-Ids: none (found later). State: fixed, but for requests without `revision`.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run check from outside.
 
@@ -14,3 +14,5 @@ A later check showed the same on the stream, for 40 of 40 names. TypeScript gave
 **Cost.** One more round trip to the home. Through the public API it is one more to the node, and two more to the home.
 
 **Test.** `TestAnAttachThatWasGivenUpLeavesTheTransactionToItsRepeat` in `lab/sim/world`, and `TestATypeScriptAttachThatWasGivenUpLeavesTheTransactionToItsRepeat` and `TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat` in `internal/node/gateway`. The last now sends the field.
+
+**Still open.** A caller that sends no `revision`, as the libraries of e3ee674e do, still loses its transaction to its own late request. The marked test now sends one, so this case has none.

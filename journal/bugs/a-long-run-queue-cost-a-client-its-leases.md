@@ -14,3 +14,5 @@ Connections from `WithDialer`, and those on other systems than Linux, still wait
 **Test.** `TestAProcessWithSecondsOfWorkInItsRunQueueKeepsItsLeases` in `clustertest/admission_test.go`.
 
 **Still open.** The fix leaves out `WithDialer`, and all systems but Linux. No further fix has been tried yet.
+
+**A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).

@@ -11,3 +11,5 @@ Ids: none (found later). State: open.
 **Fix,** in part, by a changed rule. A client whose last connection took 0.25 s to make has [a stretched lease](../a-flood-with-breaks.md). One whose dials turn slow only with the fault is still aborted. To begin earlier by as long as the last dial took was written, and left out without a trial: clients that start together all have slow handshakes, and would storm a paused owner again.
 
 **Test.** `TestAConnectionThatDiesBehindAProxyIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`.
+
+**A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).

@@ -17,3 +17,6 @@ Ids: none (found later). State: open.
 **Attempts.** None yet.
 
 **Test.** None yet.
+
+**More, around 300797dc.** `rowlock-lab chaos audit --nodes 3 --rate 500 --api --kinds pause-long-lease,past-lease` failed on busy cores, with yields that had no reason, and a displaced prepared `Release` that took 14 s.
+`TestPromisesHoldUnderFaults` failed once on three starved cores, with first calls that waited for up to 0.5 s for free keys.
