@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 const shared, exclusive = keyspace.Shared, keyspace.Exclusive
@@ -111,5 +112,23 @@ func TestPartsAndPlainCallsTakeAHotKeyInTurn(t *testing.T) {
 	}
 	if !slices.Equal(r.granted, queue[1:]) {
 		t.Error("they were not served in the order in which they came")
+	}
+}
+
+// Rule 10.1. In the end only the range from 0 to 5 is held, and a writer of keys 1 and 1001 waits for it.
+func TestACallThatCoarsensDoesNotWaitForARangeOutsideItsOwn(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 10, 1<<30, Bounds{})
+	reader := r.lockAs(Granted, asRange(r.request(shared, ints(0, 5)...)))
+	r.open(Waiting, ints(1, 1001)...)
+	for passes := range wire.RetreatsForRanges {
+		lo := 1000 - passes%2*1000
+		next := r.lockAs(Granted, asRange(r.request(shared, ints(lo, lo+5)...)))
+		r.finish(reader)
+		reader = next
+	}
+	settlement := r.open(Granted, keysEvery(1, 900, 909)...)
+	if got := r.lock(settlement, exclusive, ints(2000)...).Outcome; got != Granted {
+		t.Errorf("the settlement's outcome is %d", got)
 	}
 }

@@ -315,6 +315,37 @@ func TestARangeThatCannotFitIsRefusedAtOnceAndMakesNoVictim(t *testing.T) {
 	}
 }
 
+// Rules 4.5 and 10.2. The range only frees room.
+func TestATryThatFitsInEveryOrderDoesNotWaitForALockAll(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	x := d.fullBesideALockAll()
+	_, outcome := x.launch(func(c *holder.Call) error {
+		return c.SetTryRange(64, 4, keyspace.Shared, keyspace.Int(100), keyspace.Int(200))
+	})
+	if d.run(time.Second); *outcome != nil {
+		t.Error(*outcome)
+	}
+}
+
+// Rule 9.4.
+func TestACallIsNotRefusedForTheKeysOfALockAllThatIsNeverGranted(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	x := d.begin(d.Clients[0])
+	d.take(d.begin(d.Clients[1]), 4, 5)
+	all, _ := x.launch(lockAllOf(exclusively(3, consecutive(0, 11)), inTable4(keyspace.Exclusive, 0, 11), inTable4(keyspace.Shared, 100, 10)))
+	x.timeOut(all, time.Second)
+	d.run(500 * time.Millisecond)
+	_, outcome := x.launch(lockAllOf(inTable4(keyspace.Shared, 900, 1)))
+	if d.run(2 * time.Second); *outcome != nil {
+		t.Error(*outcome)
+	}
+}
+
 // Rule 14.2. At the limit, the range absorbs while the call that upgrades its keys is still open.
 func TestKeysThatARangeHasAbsorbedStillWeighOnceAnEarlierUpgradeHasFailed(t *testing.T) {
 	t.Parallel()
