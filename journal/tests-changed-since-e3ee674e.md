@@ -43,10 +43,11 @@ A second model read the changes that have a verdict here.
 | Two floors on the speed of hot keys, the lock table's model for barred ranges, and one test of a `LockAll`'s room | **Looser.** |
 | The oracle wants a longer lease to outlast 850 ms, and only of a node whose lease is being renewed. | The first follows rule 17.5. The second is **looser**, and rests on the tested code's own output. |
 | pgfence's, the gateway's and the keepers' other tests | As strict. |
-| `TestADeadVictimsGraceRunsWhileItsShardIsAway` has a lease of 1 s. With 1.2 s it fails under the rule for silent clients. | **Looser,** and not read. Rule 12.3 excepts that lease. |
+| `TestADeadVictimsGraceRunsWhileItsShardIsAway` has a lease of 1 s. With 1.2 s it fails under the rule for silent clients. | **Looser.** Rule 12.3 excepts that lease. |
 | `TestBystandersDoNotFeelALongWait` watches a paused client for 1 s, since it then loses its locks. | Not read. |
-| Three scenes passed only under some random streams: the far client's next owner, the shadow that a break lost, and the backlog of old work. Their setups changed, and their bounds did not. | Not read. |
-| The scenes of lost waits expect the silent client's abort. The tests of carried waits went with them. | Not read. |
+| Three scenes passed only under some random streams: the far client's next owner, the shadow that a break lost, and the backlog of old work. Their setups changed, and their bounds did not. | The reader calls the last **looser**, since it leaves out the calls that begin after the outage. |
+| The scenes of lost waits expect the silent client's abort. The tests of carried waits went with them. | Mostly stricter. |
+| The oracle's `reachesOwner`, `mayHideCycle`, and its allowance for a barred call that coarsens | **Too wide.** The rule for silent clients also has no planted bug. |
 | [The eased tests](eased-tests-and-checkers.md) | Not read. |
 
 [A stricter oracle](figures/stricter-oracle.patch), on 2c2662ff, is not yet in use. It counts passes, and seeds 72 and 653 then fail with one pass too many, which has not been traced.

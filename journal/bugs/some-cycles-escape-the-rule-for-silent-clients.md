@@ -13,3 +13,13 @@ Behind the public API the node is the client, so a silent caller keeps its longe
 **Attempts.** To give 0.6 s in place of 0.75 s after a promotion mended one seed of three, and was not kept.
 
 **Test.** None yet.
+
+**On real processes,** a model-run check then timed these. Rules 12.5 and 27.2 now except two of them, and no argument shows that they must.
+
+| case | the cycle stood for |
+| --- | --- |
+| A failover begins the silence anew. | 2.1 to 3.0 s |
+| Two clients are each cut off from one owner. | 10 s |
+| A caller of the public API is silent. | its lease of 20 s |
+| A prepared transaction's client is cut off from a shard that is new to it. `stepListing` tells nobody. | 10 s |
+| A paused prepared member's wait ends with a planned move. Carried waits ended that cycle in 164 ms. | over 10 s |
