@@ -51,3 +51,5 @@ A second model read the changes that have a verdict here.
 | [The eased tests](eased-tests-and-checkers.md) | Not read. |
 
 [A stricter oracle](figures/stricter-oracle.patch), on 2c2662ff, is not yet in use. It counts passes, and seeds 72 and 653 then fail with one pass too many, which has not been traced.
+
+`TestLargeCrowdWaitsBehindARange` now connects before its crowd comes, which hides [a long step](bugs/a-client-resumes-all-of-a-shards-transactions-in-one-step.md). Nobody else has read that.

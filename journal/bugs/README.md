@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A client resumes all of a shard's transactions in one step](a-client-resumes-all-of-a-shards-transactions-in-one-step.md) |
 |  | [The rule for silent clients aborts too many](the-rule-for-silent-clients-aborts-too-many.md) |
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |

@@ -111,7 +111,15 @@ func (o *outline) sample() []keyspace.Range {
 // fillIn adds to a sample all that it has missed in its widest gaps. A lone key there makes two gaps of one, and both may be wide.
 func (o *outline) fillIn(sample []keyspace.Range) []keyspace.Range {
 	var r ruler
-	for widest := r.widest(sample, o.most-1); len(widest) > 0; widest = widest[:len(widest)/4] {
+	widest := r.widest(sample, o.most)
+	if len(widest) == o.most { // among even keys none stands out, and a second sort would gain nothing
+		closed := widest[o.most-1]
+		widest = slices.DeleteFunc(widest, func(g gap) bool {
+			g.after = closed.after
+			return g == closed
+		})
+	}
+	for ; len(widest) > 0; widest = widest[:len(widest)/4] {
 		var gaps []keyspace.Range
 		for _, g := range widest {
 			gaps = append(gaps, keyspace.Range{Lo: sample[g.after].Hi, Hi: sample[g.after+1].Lo})

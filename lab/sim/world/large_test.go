@@ -257,6 +257,7 @@ func TestLargeCrowdWaitsBehindARange(t *testing.T) {
 		settlement, _ := l.waiter()
 		c := new(holder.Call)
 		l.await(nil, l.start(settlement, c, c.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1<<40))))
+		l.await(nil, l.lock(l.begin(l.Clients[0]), 0, keyspace.Shared, keyspace.Int(-7))) // so the crowd's client knows the owner
 		var waiters []*outcome
 		for range 50_000 {
 			waiters = append(waiters, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, l.scattered(1)...))
