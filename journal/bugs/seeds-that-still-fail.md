@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-[The latest figures](#under-the-rule-for-silent-clients) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+[The latest figures](#at-300797dc) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -96,3 +96,16 @@ With [that rule](../silent-clients.md#the-simulator) the oracle lost its excuses
 
 The nine are cycles of 2.02 to 2.03 s, and aborts or refusals for which the oracle sees no reason. None of these failures is traced.
 At the draft's rate 2,000 ordinary seeds would have only two or three, so the first row does not show that its failures are gone.
+
+## At 300797dc
+
+Of the seeds 1 to 9,000, ten failed. Nine are traced here, and in each the product is wrong, not the oracle. The tenth is 3982.
+
+| seeds | rule | cause |
+| --- | --- | --- |
+| 3651, 4052, 7385 | 12.6 | A transaction that waits to upgrade a key is among that key's holders, so it counted as awaited by itself. Its client fell silent, and it lost locks that nobody else wanted. |
+| 5528 | 12.7 | The same edge failed a call for a shard that its client could not reach. |
+| 4896, 7234 | 12.1 | A window of one request met round trips of 0.7 s and 0.3 s, so the cycle's wait stood in its client's line for credit. In 4896 it was a shadow, and those never leave without credit. In 7234 a call over its limit needed a `TRY` and then a `PEEK`. They waited 0.6 s and 0.9 s, each less than the second after which a request leaves anyway. |
+| 4557 | 12.1 | A mirrored transaction's `TRY` was refused at a limit, which leaves no shadow. The answer waited for a silent standby that no node could replace. So the call neither failed nor went on to wait, and no owner had its edge. |
+| 5751 | 12.3 | A dead client's shard was promoted twice. The first heir was cut off after 0.42 s of the 0.75 s of silence that a promotion allows, and the second began them anew. |
+| 2509 | 12.1 | Over a round trip of 0.48 s, a client needed 1.1 s to be welcomed by a shard's new owner. It had dialled that node by two addresses, and the later session fenced the one that carried its `TRY`. It was heard where it was awaited, so it was not silent. |
