@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A break in a flood makes a cycle late](a-break-in-a-flood-makes-a-cycle-late.md) |
 |  | [A client resumes all of a shard's transactions in one step](a-client-resumes-all-of-a-shards-transactions-in-one-step.md) |
 |  | [The rule for silent clients aborts too many](the-rule-for-silent-clients-aborts-too-many.md) |
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
