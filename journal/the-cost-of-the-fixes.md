@@ -29,3 +29,13 @@ The worst rough night was slow before its fault too, with a p99 of 29 ms. It loo
 
 Alone, the holder's benchmark of a short transaction went from 3.7 to 4.8 µs, and from no allocation to two: see [recycled memory](recycled-memory.md).
 The fixes of `Prepare` add one or two round trips to it. Those and the fixes of pgfence have not been timed.
+
+## At 5380d63c
+
+Three turns of the same commands, alternating with e3ee674e on 32 cores. The host was short of CPU, most of all in the last turn, so no cost can be read from them.
+
+| figure | e3ee674e | 5380d63c |
+| --- | --- | --- |
+| `night`: the bystanders' p99, in ms | 4.0, 1.2, 11.7 | 1.3, 1.8, 11.8 |
+| `rough-night`: the p99 elsewhere, in ms | 3.8, 3.3, 126 | 2.7, 4.0, 14.1 |
+| `uniform`: transactions a second | 359,000, 396,000, 185,000 | 471,000, 277,000, 195,000 |
