@@ -33,7 +33,7 @@ That entry kept the third, and wrote exceptions into the other two. Now the thir
 
 `internal/core/owner/silence.go` has it in full.
 
-- A branch is *awaited* while it is in the way of a reported wait. Only then can it be on a cycle. Its owner first looks 0.2 s later, when most branches have gone.
+- A branch is *awaited* while it is in the way of another's reported wait. Only then can it be on a cycle. Its owner first looks 0.2 s later, when most branches have gone.
 - A client is silent 1.5 s after it was last in touch, or 1.85 s where the default lease is stretched. That lies between the second that a break may take and the 2 s that a cycle may stand. No trust reaches further.
 - A client that sends but hears nothing cannot go on with its calls. Its requests say for how long a reply has been due, and that counts as silence. So does part of the time for which a late request was under way.
 - The time runs while a shard is away, but the next owner gives the client at least 0.4 s, and five round trips if it is far. A promoted standby does not know how long the silence has lasted, so it allows only part of the 1.5 s.

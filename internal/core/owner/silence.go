@@ -10,7 +10,7 @@ import (
 // Nobody knows what a silent client waits for. Its call may never have left, and waits end with their session and their epoch.
 // So nobody guesses: whatever its lease, it loses each branch that could be on a cycle, just as if that lease had run out.
 //
-//  1. A branch could be on a cycle while it is awaited, which is when an edge of the wait-for graph leads to it.
+//  1. A branch could be on a cycle while it is awaited, which is when the wait-for graph leads to it from another's wait.
 //  2. A client is silent from wire.LongestSilence after it was last in touch. No trust reaches further.
 //  3. That time runs while the shard is away. But its next owner gives the client time to resume.
 //  4. It does not run out while the silence may be this node's own doing.
@@ -52,16 +52,16 @@ func (s *shard) watchSilence(b *branch) {
 	s.o.agenda.set(b.wanted.silence, s.now.Add(wire.Patience))
 }
 
-func (s *shard) couldBeOnCycle(b *branch) bool {
-	return s.branches[b.id] == b && !b.isEnding() && !b.isPrepared() && s.reporter.Awaited(b.locks)
+func (s *shard) needsWatching(b *branch) bool {
+	return s.branches[b.id] == b && !b.isEnding() && !b.isPrepared() && s.reporter.Claimed(b.locks)
 }
 
 func (s *shard) checkSilence(b *branch) {
-	if !s.couldBeOnCycle(b) {
+	if !s.needsWatching(b) {
 		return
 	}
 	next := s.now.Add(wire.Patience)
-	if s.state == serving {
+	if s.state == serving && s.reporter.Awaited(b.locks) {
 		next = s.o.closeIfSilent(b.session, s.now)
 	}
 	if next > s.now || s.locks.WithdrawSome(b.locks, s.now) {

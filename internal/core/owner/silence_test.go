@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -70,6 +71,29 @@ func TestABranchThatIsNoLongerAwaitedOutlastsASilence(t *testing.T) {
 	rival.ok(releaseOf(1))
 	s.pass(3 * wire.LongestSilence)
 	s.ok(p, releaseOf(1))
+}
+
+// newUpgrader returns a client with a lease of an hour, whose transaction waits to upgrade key 1, and another that shares that key.
+func newUpgrader(t *testing.T) (_ *site, owner *node, upgrader, sharer *peer) {
+	s, a, _ := newPair(t)
+	upgrader, sharer = a.connectAs("", 1), a.connect(3)
+	for _, p := range []*peer{upgrader, sharer} {
+		p.ok(with(lockOf(1, 1, 1), func(q *wire.Request) { q.Mode = uint32(keyspace.Shared) }))
+	}
+	upgrader.waits(lockOf(1, 2, 1))
+	return s, a, upgrader, sharer
+}
+
+func TestASilentUpgraderIsAwaitedOnlyOnceAnotherWantsItsKey(t *testing.T) {
+	s, a, p, sharer := newUpgrader(t)
+	if s.pass(3*wire.LongestSilence, sharer); p.closed {
+		t.Fatal("its own wait has cost it its session")
+	}
+	rival, _ := a.awaitFirstKey()
+	s.pass(firstLook, sharer, rival)
+	if lost := p.reconnect().ok(resumeOf(1)).Lost; !slices.Equal(lost, []uint64{1}) {
+		t.Errorf("with a rival it has lost %v", lost)
+	}
 }
 
 func TestAnAwaitedBranchStaysWhileItsClientIsHeard(t *testing.T) {

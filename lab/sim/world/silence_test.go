@@ -154,6 +154,19 @@ func TestACallForAnOwnerThatOnlyItsClientCannotReachEndsItsCycleInTime(t *testin
 	}
 }
 
+func TestATransactionsOwnUpgradeFailsNoCallForAnOwnerOutOfReach(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.silent.lock(s.held, keyspace.Shared, 2, ignore)
+	s.healthy.lock(s.held, keyspace.Shared, 2, ignore)
+	s.run(50 * time.Millisecond)
+	s.silent.lock(s.held, keyspace.Exclusive, 2, ignore)
+	s.Partition(s.silent.client.Host, s.ownerOf(s.awaited).Host, 3*time.Second)
+	outcome := s.silent.outcomeOf(s.awaited, 2)
+	if s.run(5 * time.Second); *outcome != nil {
+		t.Errorf("nobody else waits for its transaction, and the call got %v", *outcome)
+	}
+}
+
 func TestAnAwaitedSettlementAndItsCallOutlastASlowFailover(t *testing.T) {
 	for _, where := range []string{"it is awaited", "it asks"} {
 		t.Run(where, func(t *testing.T) {

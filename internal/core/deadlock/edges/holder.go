@@ -171,17 +171,28 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 	return true
 }
 
-// Awaited reports whether b is in the way of a reported wait. Only then can it be on a cycle.
+// Claimed reports whether an edge leads to b, if only from the claim of its own upgrade. Others can join that claim at any time.
+func (r *Reporter) Claimed(b *locktable.Branch) bool {
+	h := r.holders[b]
+	return h != nil && h.holds.Len() > 0
+}
+
+// Awaited reports whether b is in the way of another branch's reported wait. Only then can it be on a cycle.
 func (r *Reporter) Awaited(b *locktable.Branch) bool {
 	h := r.holders[b]
 	if h == nil {
 		return false
 	}
 	for edge := range h.holds.All {
-		if h.blocking(edge.claim) != nil {
-			return true
+		if h.blocking(edge.claim) == nil {
+			r.dropHold(edge)
+			continue
 		}
-		r.dropHold(edge)
+		for n := range edge.claim.needs.All {
+			if n.wait.Branch != b {
+				return true
+			}
+		}
 	}
 	return false
 }

@@ -37,7 +37,7 @@ type Config struct {
 	Recall  func(b *locktable.Branch, call uint64)
 	Pass    func(*locktable.Wait)
 	Refuse  func(*locktable.Wait)   // for want of memory; it must end the wait
-	Awaited func(*locktable.Branch) // Reporter.Awaited has become true of it; this must not call the Reporter
+	Awaited func(*locktable.Branch) // it may be: Reporter.Claimed has become true of it; this must not call the Reporter
 }
 
 // A Reporter is the locktable.Observer of one shard.
