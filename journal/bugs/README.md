@@ -109,6 +109,7 @@ These are fixed.
 |  | [pgfence's folds collided with other work](pgfences-folds-collided-with-other-work.md) |
 |  | [A registry's label stopped a node's start](a-registrys-label-stopped-a-nodes-start.md) |
 |  | [An upgrade made its own transaction count as awaited](an-upgrade-made-its-own-transaction-awaited.md) |
+|  | [A shadow waited for credit without a limit](a-shadow-waited-for-credit-without-end.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |
 |  | [A wait that was withdrawn at a failed owner makes a victim](a-withdrawn-wait-at-a-failed-owner-makes-a-victim.md) |
 |  | [A wait that its owner knew to be withdrawn makes a victim after a failover](a-standbys-stale-wait-makes-a-victim.md) |

@@ -105,7 +105,7 @@ Of the seeds 1 to 9,000, ten failed. Nine are traced here, and in each the produ
 | --- | --- | --- |
 | 3651, 4052, 7385 | 12.6 | [Fixed.](an-upgrade-made-its-own-transaction-awaited.md) A transaction that waits to upgrade a key is among that key's holders, so it counted as awaited by itself. Its client fell silent, and it lost locks that nobody else wanted. |
 | 5528 | 12.7 | Fixed with it. The same edge failed a call for a shard that its client could not reach. |
-| 4896, 7234 | 12.1 | A window of one request met round trips of 0.7 s and 0.3 s, so the cycle's wait stood in its client's line for credit. In 4896 it was a shadow, and those never leave without credit. In 7234 a call over its limit needed a `TRY` and then a `PEEK`. They waited 0.6 s and 0.9 s, each less than the second after which a request leaves anyway. |
+| 4896, 7234 | 12.1 | A window of one request met round trips of 0.7 s and 0.3 s, so the cycle's wait stood in its client's line for credit. In 4896 it was a shadow, and those never left without credit, which is [fixed](a-shadow-waited-for-credit-without-end.md). In 7234 a call over its limit needed a `TRY` and then a `PEEK`. They waited 0.6 s and 0.9 s, each less than the second after which a request leaves anyway. |
 | 4557 | 12.1 | A mirrored transaction's `TRY` was refused at a limit, which leaves no shadow. The answer waited for a silent standby that no node could replace. So the call neither failed nor went on to wait, and no owner had its edge. |
 | 5751 | 12.3 | A dead client's shard was promoted twice. The first heir was cut off after 0.42 s of the 0.75 s of silence that a promotion allows, and the second began them anew. |
 | 2509 | 12.1 | Over a round trip of 0.48 s, a client needed 1.1 s to be welcomed by a shard's new owner. It had dialled that node by two addresses, and the later session fenced the one that carried its `TRY`. It was heard where it was awaited, so it was not silent. |

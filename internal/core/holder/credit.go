@@ -36,7 +36,7 @@ const (
 	burstLasts = wire.CycleBound / 4
 	// Once calls have been refused, others are refused soon. No owner sees them in line, and a cycle that one closes may yet meet a break.
 	sheddingPatience, shedFor = wire.LongAfter / 2, 2 * wire.LongestBreak
-	// At any other node credit is short because the way is long, and after this a holder's call leaves without.
+	// At any other node credit is short because the way is long, and after this a holder's call or a shadow leaves without.
 	creditPatience = wire.CycleBound / 2
 )
 
@@ -166,7 +166,7 @@ func (h *Holder) shed(l *Link) {
 			h.refuseOverdue(l, &l.newcomers)
 		}
 	default:
-		for _, br := range h.overdue(l, &l.begun, creditPatience) {
+		for _, br := range append(h.overdue(l, &l.begun, creditPatience), h.overdue(l, &l.shadows, creditPatience)...) {
 			h.takeTurn(br)
 		}
 	}

@@ -377,3 +377,18 @@ func TestTheCallsOfATransactionThatEndsAreHandedBackInSlices(t *testing.T) {
 		before = len(r.finished)
 	}
 }
+
+func TestAShadowWaitsForCreditNoLongerThanAHoldersCall(t *testing.T) {
+	r := newRig(t)
+	r.lock(r.holding(3), 0, 1)
+	for _, try := range r.want("try 0", "try 1") {
+		r.answer(try, &wire.Reply{Status: conflict})
+	}
+	r.want("wait 0")
+	r.credit = r.link.spent
+	r.reply(&wire.Reply{Kind: wire.Kind_PONG})
+	r.pass(creditPatience, true)
+	r.want()
+	r.pass(wire.LongAfter+TickEvery, true)
+	r.want("shadow 1")
+}
