@@ -102,6 +102,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A waiting replacement was planned again for each holder that left its way](a-replacement-was-planned-for-each-holder-that-left.md) |
 |  | [A cancelled LockAvailable skipped free keys](a-cancelled-lockavailable-skipped-free-keys.md) |
 |  | [A call that could never fit made a victim](a-deferred-call-made-a-victim.md) |
 |  | [--max-queue refused the first call of a queue, and missed those that came from another key](max-queue-refused-the-first-and-missed-a-second-key.md) |

@@ -296,6 +296,7 @@ func (s *Shard) try(w *Wait, res *Result) {
 // planFor works out s.plan, and reports whether w may go on with it.
 func (s *Shard) planFor(w *Wait, res *Result) bool {
 	p := &s.plan
+	w.plannedAt = s.now
 	switch s.store.Plan(w.Holding, &w.ask, p); {
 	case p.Status != held.Fits && (p.Status != held.OverMemory || w.place == arriving): // a wait has paid: see decide
 		res.refuse(p.Status, p.Limit)

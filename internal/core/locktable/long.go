@@ -137,14 +137,18 @@ func (t *timers) Pop() any {
 }
 
 // nextLook returns when w, which has just been parked on o, is to be looked at though nothing has woken it, or 0.
-// A replacement that keeps gaps leaves open those that others hold, so any release in the table can change it.
-// One of millions of keys is planned less often, or the shard would do little else.
 func (s *Shard) nextLook(w *Wait, o *obstacle) clock.Time {
 	if o.turning == 0 && w.keepsGaps() {
-		const keysPerPause = 1 << 19
-		return s.now.Add(wire.LongAfter * time.Duration(1+w.Holding.Entries()/keysPerPause))
+		return w.nextPlan()
 	}
 	return o.turning
+}
+
+// nextPlan returns when a replacement that keeps gaps is planned again. It leaves open those that others hold, so any release in the table can change it.
+// One of millions of keys is planned less often, or the shard would do little else.
+func (w *Wait) nextPlan() clock.Time {
+	const keysPerPause = 1 << 19
+	return w.plannedAt.Add(wire.LongAfter * time.Duration(1+w.Holding.Entries()/keysPerPause))
 }
 
 // setTimer has w looked at again at the given time, or with 0 not at all. A companion leaves that to its leader.

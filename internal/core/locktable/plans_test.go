@@ -77,3 +77,31 @@ func TestAReplacementIsNotPlannedForEachCheckOfAnEdge(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacementIsNotPlannedForEachHolderThatLeavesItsWay(t *testing.T) {
+	const rows, holders = keyspace.DefaultBudget, 40
+	for _, keepGaps := range []bool{false, true} {
+		r := newRig(t, rows, 1<<30, withoutGates)
+		r.limits.KeepGaps = keepGaps
+		job, wanted := r.readAndUpdate(rows), accounts(2, 2*rows, 2*(rows+holders))
+		var inTheWay []*Branch
+		for _, key := range wanted {
+			inTheWay = append(inTheWay, r.open(Granted, key))
+		}
+		r.sleep(wire.LongAfter)
+		req := asHolder(r.request(exclusive, wanted...))
+		res := r.Lock(job, &req, r.clock)
+		r.want(Waiting, res)
+		plans := 0
+		for range inTheWay {
+			r.plan.Need = nil
+			r.finish(res.Wait.cause.branch)
+			if r.drain(); r.plan.Need != nil {
+				plans++
+			}
+		}
+		if plans != 1 || !job.coarsened {
+			t.Errorf("keeping gaps: %v: it was planned %d times, and granted: %v", keepGaps, plans, job.coarsened)
+		}
+	}
+}

@@ -16,8 +16,10 @@ func (s *Shard) look(w *Wait) {
 	ends := true
 	if w.Manner == wire.Manner_AWAIT {
 		ends = s.lookAtAwait(w)
+	} else if w.keepsItsPlan() {
+		ends = s.decide(w, &held.Plan{Need: w.need, Basis: w.basis}, &res)
 	} else if s.planFor(w, &res) {
-		ends = s.decide(w, &res)
+		ends = s.decide(w, &s.plan, &res)
 	}
 	if ends {
 		if w.place != arriving {
@@ -30,13 +32,26 @@ func (s *Shard) look(w *Wait) {
 	s.entered(g, w)
 }
 
-// decide is the look at a wait whose plan fits, and reports whether that ends it.
-func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
+// keepsItsPlan reports whether w waits for a replacement whose plan still stands, and a lock that the plan knew is still in its way.
+// A plan can take a look at every key that w holds, and each of the thousands who are in its way wakes it as they leave.
+func (w *Wait) keepsItsPlan() (stopped bool) {
+	s := w.Branch.shard
+	if w.basis == w.Holding.Basis() && hasForm(w.need, held.Coarsened) && (!w.keepsGaps() || s.now < w.nextPlan()) {
+		s.store.Conflicts(w.Holding, w.need, func(_ *held.Claim, l held.Lock) bool {
+			stopped = w.planKnew(&l)
+			return false
+		})
+	}
+	return stopped
+}
+
+// decide is the look at a wait whose plan fits, and reports whether that ends it. p is s.plan, unless a lock is in its way.
+func (s *Shard) decide(w *Wait, p *held.Plan, res *Result) (ends bool) {
 	var o obstacle
-	blocked := w.findObstacle(s.plan.Need, &o)
+	blocked := w.findObstacle(p.Need, &o)
 	goesOut := s.goesBackOut(w, &o)
 	if !blocked && !goesOut {
-		if s.plan.Status == held.Fits || s.makeRoom(w, res) {
+		if p.Status == held.Fits || s.makeRoom(w, res) {
 			s.grant(w, res)
 		}
 		return true
@@ -45,7 +60,7 @@ func (s *Shard) decide(w *Wait, res *Result) (ends bool) {
 		return true
 	}
 	behind, standing := w.behindSerial, w.standing
-	changed, room := s.want(w, &s.plan)
+	changed, room := s.want(w, p)
 	switch {
 	case !room:
 		res.refuse(held.OverMemory, 0)
@@ -75,7 +90,7 @@ func (s *Shard) makeRoom(w *Wait, res *Result) bool {
 
 // park makes w wait for its obstacle, and brings its reservation up to date. changed says that its need is new.
 func (s *Shard) park(w *Wait, o *obstacle, changed bool) {
-	w.looked, w.lookedAt = s.upsets, s.now
+	w.looked = s.upsets
 	lastRetreat := w.noteRetreat(o) && w.retreats > wire.RetreatsForRanges
 	if s.takeTurn(w, o) {
 		s.standInTail(w, o)

@@ -44,6 +44,7 @@ type Wait struct {
 	forTurn   bool  // with AWAIT,
 	awaits    cause // or else for this
 
+	plannedAt    clock.Time
 	deadline     clock.Time
 	queuedBefore time.Duration
 
@@ -73,8 +74,7 @@ type queued struct {
 	turn  int // its position in the tail of that, plus one
 
 	// These are as of its last look.
-	looked       uint64 // Shard.upsets then, or 0 since it was woken
-	lookedAt     clock.Time
+	looked       uint64     // Shard.upsets then, or 0 since it was woken
 	basis        held.Basis // of its need
 	behind       *Wait      // the wait that it is parked on
 	behindSerial uint64
@@ -145,9 +145,9 @@ func (w *Wait) Need() []held.Claim {
 		return w.ask.Claims
 	}
 	// A plan can take a look at every key that w holds, and thousands of cycles can go through w. So one that still stands is used again.
-	// A replacement that keeps gaps stands until w is woken. Planned afresh, it might go round the very holder that w is parked on.
+	// A replacement that keeps gaps stands until a look plans it again. Planned afresh, it might go round the very holder that w is parked on.
 	basis, p := w.Holding.Basis(), &s.need
-	if basis == w.basis && (w.looked != 0 || !w.keepsGaps()) {
+	if basis == w.basis && (w.place != outside || !w.keepsGaps()) {
 		return w.need
 	}
 	if s.needOf != w.serial || basis != p.Basis || w.holding.keepsGaps(p.Need) {
@@ -166,6 +166,8 @@ func (h *holding) keepsGaps(need []held.Claim) bool {
 	return hasForm(need, held.Coarsened) && h.branch.shard.config.Held.Limits(h.table.id).KeepGaps
 }
 
+func (w *Wait) planKnew(l *held.Lock) bool { return l.Form == held.Keys && l.Since < w.plannedAt }
+
 // StoppedBy yields the locks of h that are in the way of w, some perhaps twice. Only this may make anyone a victim.
 // A replacement that keeps gaps is not looked at when another takes a key in one, and might now go round that. So it is planned again
 // for a lock that its plan did not know, unless the call names that key. A lock that it did know is really waited for.
@@ -180,10 +182,11 @@ func (w *Wait) StoppedBy(h *held.Holding, yield func(in *held.Claim, l held.Lock
 			return
 		}
 		h.InTheWay(w.need, func(_ *held.Claim, l held.Lock) bool {
-			known = l.Form == held.Keys && l.Since < w.lookedAt
+			known = w.planKnew(&l)
 			return known
 		})
 		if !known {
+			w.basis = 0
 			w.Branch.shard.wake(w)
 		}
 	}
