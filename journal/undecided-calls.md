@@ -21,10 +21,12 @@ If the second is granted, the range reaches 1,000 and all three fit. If it is wi
 | grant it | rule 9.2 or 9.4, if the second is withdrawn: the `LockAll` passes the bound, or is refused and leaves its range |
 | wait | rule 4.5, and rule 10.1 if the rival holds a range |
 
+The same table holds for two calls, if the `LockAll` would fill the limit by itself: a refusal is false if it is withdrawn, and a grant leaves it no room if it is not.
+
 A true answer ranks higher, so it waits. It reserves nothing meanwhile, and so holds up nobody. No cycle is hidden: the calls that it waits for are its own transaction's, and it leaves its shadows.
 
 **The wait reaches somewhat further than this argument.** The first count is not exact. A call also waits if it fits in every order, but only by a range in the weaker writing mode, by the key of a call that began after the `LockAll`, or by a sharing range.
-And where an open call asks for a sharing range, one that will not fit may learn that only when the `LockAll` has ended. Otherwise a call that does not fit together with all the open ones is refused at once, as on a sharded table.
+And where an open call asks for a sharing range, one that will not fit may learn that only when the `LockAll` has ended. Otherwise a call that does not fit even without the others' sharing keys is refused at once.
 
 ## The other options
 
@@ -55,7 +57,7 @@ A model that had not written this read it, and ran scenes on real processes.
 | --- | --- |
 | Rules 4.5, 9.7 and 10.1 | **Accepted only for the three calls above, and for a shard that is away.** Beyond those the wait is [an open bug](bugs/a-call-waits-though-its-fit-is-decided.md). Even the three calls show no impossibility: coarsening in two phases would avoid the wait, and was dropped for its complexity. |
 | Rule 10.2 | It says that a coarsened range has no exception, which rule 10.1 now contradicts. |
-| The last sentence of rule 9.6 | **Rejected.** It turns [a false refusal](bugs/a-call-is-refused-for-keys-that-are-never-held.md) into a limit. Its only reason is a long wait, while the argument above ranks a true answer higher. An argument may exist, since a grant is not safe, but none is written. |
+| The last sentence of rule 9.6 | **Rejected.** It turns [a false refusal](bugs/a-call-is-refused-for-keys-that-are-never-held.md) into a limit. Its only reason is a long wait, while the argument above ranks a true answer higher. The sentence has since gone, and such a call waits. |
 | A deferred call's shadows | [They made a false victim](bugs/a-deferred-call-made-a-victim.md). That scene is fixed, but a call that is refused in the end can still make one. |
 | `TestARangeTakesNoRoomFromALockAllThatHasCoarsened` | It demands the same outcomes as before, but no longer an answer at once. |
 

@@ -1,6 +1,6 @@
 # A call is refused for the keys of a LockAll that is never granted
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside, with no fault.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** `askTogether` takes its no as sure, though the `LockAll` is undecided.
 
-**Attempts.** None in code. [To wait, and never refuse by a count](../undecided-calls.md), would end it. But it would make [more calls wait for another's range](a-call-waits-though-its-fit-is-decided.md).
+**Fix.** The second count leaves out the other calls' sharing keys. So a call is refused at once only if it fits in no case, and otherwise [waits until that is decided](../undecided-calls.md). The last sentence of rule 9.6 is gone.
 
-**Test.** `TestACallIsNotRefusedForTheKeysOfALockAllThatIsNeverGranted` in `lab/sim/world`, marked as expected to fail.
+**Cost.** A call that fits only if the `LockAll` fails, even a try, waits for as long as that does.
+
+**Test.** `TestACallIsNotRefusedForTheKeysOfALockAllThatIsNeverGranted` in `lab/sim/world`. One case of `TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange` demanded the early refusal. It now demands none until the `LockAll` is granted, and one within 50 ms of that.

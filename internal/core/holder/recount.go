@@ -54,7 +54,7 @@ type question uint8
 
 const (
 	inAnyOrder question = iota // do the calls fit, whichever of them are granted?
-	together                   // do they if all are?
+	atBest                     // does the one fit, if the others only widen its range?
 )
 
 // errCountAgain is for a refusal that named pending calls.
@@ -196,15 +196,14 @@ func (p *part) boundsIn(mode keyspace.Mode) *keyspace.Range {
 	return &keyspace.Range{Lo: slices.MinFunc(ends, keyspace.Key.Compare), Hi: slices.MaxFunc(ends, keyspace.Key.Compare)}
 }
 
-// askTogether goes on to the second question. Of the writing keys it sends only the bounds, so its no is sure, and its yes is not.
+// askAtBest goes on to the second question. It sends only the bounds of writing keys, and none of the other calls' sharing keys,
+// which may never be held. So its no is sure, and its yes is not.
 // But a call that is about to coarsen with no other beside it goes by that yes, and sends all.
-func (h *Holder) askTogether(r *recount) {
-	r.count = count{counter: r.counter, calls: 1, question: together, byEnds: r.countsALoneRange()}
+func (h *Holder) askAtBest(r *recount) {
+	r.count = count{counter: r.counter, calls: 1, question: atBest, byEnds: r.countsALoneRange()}
 	for c, a := range r.asks {
 		if a.isAdmitted() {
-			if r.admitted++; !r.byEnds {
-				r.include(c, a)
-			}
+			r.admitted++
 			r.includeBounds(c)
 		}
 	}
@@ -223,7 +222,7 @@ func (h *Holder) askTogether(r *recount) {
 }
 
 // countsALoneRange reports whether the counter asks for the only sharing range, and can absorb nothing of the other calls.
-// It is then counted as the keys at its ends, without their sharing keys. A no says that it fits in no order, unless it absorbs what is held.
+// It is then counted as the keys at its ends. A no says that it fits in no order, unless it absorbs what is held.
 // If it were deferred then, its shadow could make a victim for nothing.
 func (r *recount) countsALoneRange() bool {
 	var span *keyspace.Range
@@ -351,7 +350,7 @@ func (h *Holder) countAnswered(r *recount, br *branch, reply *wire.Reply) {
 func (h *Holder) endCount(r *recount) {
 	n, y := r.count, r.txn.tallies[r.table]
 	if y == nil && n.calls == 1 && n.question == inAnyOrder && n.refusal != nil && n.refusal != errCountAgain {
-		h.askTogether(r)
+		h.askAtBest(r)
 		return
 	}
 	calls, stillAdmitted := h.endTurn(r)

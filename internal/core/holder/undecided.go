@@ -8,8 +8,8 @@ import (
 
 // A count can fail for what may never be held. The call is then counted again once that is known:
 //
-//   - In a whole table, the open calls fit if all are granted, but perhaps not in every order: one's writing keys widen a range over
-//     another's sharing keys. The call is deferred until one of them has ended. It takes no room meanwhile, so no two wait for each other.
+//   - In a whole table, another call's sharing keys may never be granted, or its writing keys may widen a range over
+//     this one's. The call is deferred until one of the open calls has ended. It takes no room meanwhile, so no two wait for each other.
 //   - In a sharded table, it fits once some keys have been given back. It waits for their shards, as if it had a part there.
 
 // A callSet stands for the open calls of a transaction. It changes whenever one begins or ends.

@@ -30,7 +30,7 @@ func (t *txn) launch(set func(*holder.Call) error) (*holder.Call, *error) {
 	return call, &outcome
 }
 
-// Rules 9.4 and 9.6. A LockAll coarsens in table 3, and waits for a gap in table 4, where it needs room for 6,000 shared keys.
+// Rules 9.4 and 9.7. A LockAll coarsens in table 3, and waits for a gap in table 4, where it needs room for 6,000 shared keys.
 func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
 	t.Parallel()
 	shared := func(from, n int) holder.Request {
@@ -39,9 +39,10 @@ func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
 	for name, c := range map[string]struct {
 		other          holder.Request
 		otherWaits     bool // since before the LockAll
+		undecided      bool // the other, until the LockAll has been granted
 		ofAll, ofOther error
 	}{
-		"a later call does not fit":        {other: shared(200_000, 6000), ofOther: holder.ErrLimit},
+		"a later call does not fit":        {other: shared(200_000, 6000), undecided: true, ofOther: holder.ErrLimit},
 		"a later call just fits":           {other: shared(104_000, 6000)},
 		"an earlier call leaves no room":   {other: shared(200_000, 6000), otherWaits: true, ofAll: holder.ErrLimit},
 		"an earlier call leaves just room": {other: shared(104_000, 6000), otherWaits: true},
@@ -59,10 +60,18 @@ func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
 			_, ofOther = a.launch(lockAllOf(c.other))
 		}
 		inWay.release()
+		if c.undecided {
+			if d.run(50 * time.Millisecond); *ofOther != errStillOut {
+				t.Errorf("%s: the other call was answered while the LockAll could still fail: %v", name, *ofOther)
+			}
+			inGap.release()
+		}
 		if d.run(50 * time.Millisecond); !errors.Is(*ofOther, c.ofOther) {
 			t.Errorf("%s: the other call: %v", name, *ofOther)
 		}
-		inGap.release()
+		if !c.undecided {
+			inGap.release()
+		}
 		if d.run(time.Second); !errors.Is(*ofAll, c.ofAll) {
 			t.Errorf("%s: the LockAll: %v", name, *ofAll)
 		}

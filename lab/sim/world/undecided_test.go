@@ -331,7 +331,6 @@ func TestATryThatFitsInEveryOrderDoesNotWaitForALockAll(t *testing.T) {
 
 // Rule 9.4.
 func TestACallIsNotRefusedForTheKeysOfALockAllThatIsNeverGranted(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.setLimits(held.Limits{Budget: 10})
