@@ -88,10 +88,13 @@ func (r *run) checkOpening(shard int, was *view) {
 	for _, b := range was.branches {
 		b.txn.dropped = b.txn.dropped || !v.has(b.txn)
 	}
-	if record.From != was.stream || len(v.branches) == 0 && r.Memory < ampleMemory {
+	if record.From != was.stream {
 		return
 	}
 	for _, t := range was.mirrored {
+		if mayBeShed := r.Memory < ampleMemory && t.stage != prepared; mayBeShed && !v.has(t) { // rule 26.8
+			continue
+		}
 		if was.has(t) && (!v.has(t) || t.lost != nil && t.lost.at == r.Now && !t.dropped) {
 			r.fail(Survives, "%s is promoted, and opens shard %d without the locks of %s", n.Name, shard, t)
 		}

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"math"
 	"unsafe"
 
 	"rowlock/internal/core/keyspace"
@@ -62,11 +63,18 @@ func (c *Claim) cost() int64 {
 
 // ceiling returns how full memory may be for a transaction to grow to the given number of entries.
 func (s *Store) ceiling(entries int) int64 {
-	m := s.config.Memory
-	if s.rationed {
-		return min(m.ceiling(entries), m.scarceAbove())
+	if s.unbound {
+		return math.MaxInt64
 	}
-	return m.ceiling(entries)
+	m := s.config.Memory
+	ceiling := m.ceiling(entries)
+	if s.rationed {
+		ceiling = min(ceiling, m.scarceAbove())
+	}
+	if s.bound != 0 {
+		ceiling = min(ceiling, s.bound)
+	}
+	return ceiling
 }
 
 func (s *Store) admits(bytes int64, entries int) bool {
@@ -113,6 +121,18 @@ func (s *Store) Refund(bytes int64) {
 
 // Ration says whether growth is from now on refused all memory that is scarce.
 func (s *Store) Ration(on bool) { s.rationed = on }
+
+// Bound admits at most so many more bytes, until the function that it returns is called.
+func (s *Store) Bound(bytes int64) (done func()) {
+	s.bound = max(s.config.Memory.Used()+bytes, 1)
+	return func() { s.bound = 0 }
+}
+
+// Unbound admits any growth, even past the limit, until the function that it returns is called.
+func (s *Store) Unbound() (done func()) {
+	s.unbound = true
+	return func() { s.unbound = false }
+}
 
 // Bytes returns the lock memory that the store uses, with what has been charged.
 func (s *Store) Bytes() int64 { return s.bytes }

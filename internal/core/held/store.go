@@ -59,6 +59,8 @@ type Store struct {
 	serial   uint64
 	bytes    int64
 	rationed bool
+	bound    int64 // unless 0, no ceiling is higher
+	unbound  bool  // there is no ceiling
 	sizes    sizes
 
 	limitChanges uint64 // see Basis

@@ -1,8 +1,8 @@
 package owner
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +21,9 @@ import (
 // An intake is how far the latest copy has come. It outlasts the copy, so that no stream begins twice.
 type intake struct {
 	stream, position uint64
+	entries          uint64             // that it has replayed
+	sheds            uint64             // as in wire.Ack
+	shed             []*wire.Cutoff     // likewise
 	revision         int64              // a record before this one cannot know of the stream
 	whole            bool               // it is a move's
 	discarded        string             // why, if it has been
@@ -28,8 +31,6 @@ type intake struct {
 	silences         map[uint64]silence // by client
 	change           held.Change        // scratch space
 }
-
-var errNoRoom = errors.New("it has no lock memory for the copy")
 
 func (s *shard) isCopy() bool { return s.state == copying || s.state == copied }
 
@@ -39,7 +40,7 @@ func (s *shard) standsBy() bool { return s.state == copying && !s.intake.whole }
 // TakeBatch replays a batch, which it only borrows, in one short step. What it returns, unless nil, is for the sender's TakeAck, and may be lost.
 //
 // early, unless nil, may get that answer instead, before the replay and under the shard's mutex. So no promotion comes between the two.
-// A replay that fails discards the copy. So a move's receiver answers afterwards, as does a standby that may have no room, or Prepare would rely on it.
+// A replay can fail (copyroom.go). So a move's receiver answers afterwards, as does a standby that is crowded or has to do with prepared locks.
 func (o *Owner) TakeBatch(batch *wire.Changes, early func(*wire.Ack), now clock.Time) *wire.Ack {
 	s := o.shard(int(batch.Shard))
 	if s == nil {
@@ -62,12 +63,13 @@ func (s *shard) takeBatch(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack 
 	if batch.Stream != in.stream || !s.isCopy() && in.discarded == "" {
 		return nil
 	}
+	in.forgetShed(batch.Sheds)
 	if s.isCopy() && !batch.Probe && batch.Position == in.position {
 		s.state = copying // a batch follows the last of a move that has been called off
 		s.epoch, in.position, in.whole, in.revision = batch.Epoch, in.position+1, batch.Whole, batch.Revision
-		answered := early != nil && !batch.Whole && !s.o.config.Memory.Crowded()
+		answered := early != nil && !batch.Whole && !s.o.config.Memory.Crowded() && len(s.names) == 0 && !slices.ContainsFunc(batch.Entries, prepares)
 		if answered {
-			early(in.answer(batch))
+			early(s.answerBatch(batch))
 		}
 		if err := s.replay(batch); err != nil {
 			s.discard(err)
@@ -75,13 +77,17 @@ func (s *shard) takeBatch(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack 
 			return nil
 		}
 	}
-	return in.answer(batch)
+	return s.answerBatch(batch)
 }
 
-func (in *intake) answer(batch *wire.Changes) *wire.Ack {
+func prepares(e *wire.Entry) bool { return e.Head.GetPrepared() != nil }
+
+func (s *shard) answerBatch(batch *wire.Changes) *wire.Ack {
+	in := &s.intake
 	return &wire.Ack{
 		Shard: batch.Shard, Stream: in.stream, Position: in.position,
 		Missed: batch.Probe && in.position < batch.Position, Discarded: in.discarded,
+		Sheds: in.sheds, Shed: in.shed, Room: s.o.config.Memory.Left(),
 	}
 }
 
@@ -101,35 +107,6 @@ func (s *shard) discard(why error) {
 	s.intake.discarded = why.Error()
 }
 
-// makeRoom discards standbys' copies, the largest first, before the node would have to refuse any lock of its own.
-// It spares a hundredth of lock memory, or the smallest mirrored transaction would lose its standby for nothing.
-func (o *Owner) makeRoom(now clock.Time) {
-	for memory := o.config.Memory; memory.Crowded() && o.spare.Load() > memory.Limit()/100; {
-		largest, most := o.shards[0], int64(0)
-		for _, s := range o.shards {
-			s.look(now, func() {
-				if s.intake.spare > most {
-					largest, most = s, s.intake.spare
-				}
-			})
-		}
-		if largest.lock(now); largest.intake.spare > 0 {
-			largest.discard(errNoRoom)
-		}
-		largest.unlock()
-	}
-}
-
-// countSpare follows when a copy has changed its size, or has stopped being one.
-func (s *shard) countSpare() {
-	var bytes int64
-	if s.standsBy() && len(s.names) == 0 { // one with prepared locks is not spare, since their owner may be failing
-		bytes = s.locks.Store().Bytes()
-	}
-	s.o.spare.Add(bytes - s.intake.spare)
-	s.intake.spare = bytes
-}
-
 // tidyCopy frees a slice of the records that a copy no longer holds.
 func (s *shard) tidyCopy() {
 	if s.locks.Store().Busy() {
@@ -142,7 +119,8 @@ func (s *shard) tidyCopy() {
 
 func (s *shard) replay(batch *wire.Changes) error {
 	for _, e := range batch.Entries {
-		if err := s.replayEntry(e); err != nil {
+		s.intake.entries++
+		if err := s.fitEntry(e); err != nil {
 			return err
 		}
 	}
@@ -153,8 +131,7 @@ func (s *shard) replay(batch *wire.Changes) error {
 	return nil
 }
 
-func (s *shard) replayEntry(e *wire.Entry) error {
-	id := deadlock.TxnID{Client: e.Client, Seq: e.Txn}
+func (s *shard) replayEntry(id deadlock.TxnID, e *wire.Entry) error {
 	b := s.branches[id]
 	if h := e.Head; b == nil && h != nil {
 		if b = s.begin(head{id: id, label: h.Label, priority: h.Priority, born: h.Born, lease: time.Duration(h.LeaseNs)}); b == nil {
@@ -251,6 +228,7 @@ func (s *shard) continueStream(epoch uint64) *stream {
 		return nil
 	}
 	st := &stream{to: s.record.Standby, number: s.record.Stream, phase: caughtUp, heed: named, members: map[*branch]*member{}}
+	st.room = s.o.config.Memory.Left() // a guess, until its first answer
 	s.streams = append(s.streams, st)
 	return st
 }

@@ -41,6 +41,9 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	}
 	b.lastCall, req.LeavesShadow = s.now, ss.lease > wire.DefaultLease
 	req.Repeated = r.AgeNs > 0 && ss.repeatsSince(req.Began)
+	if room, isBounded := s.standbysRoomFor(b); isBounded {
+		defer s.locks.Store().Bound(room)()
+	}
 	result := s.locks.Lock(b.locks, req, s.now)
 	hasNoRoom := first && result.Outcome == locktable.Refused && result.Why == held.OverMemory
 	if r.Mirror && !hasNoRoom {
@@ -268,12 +271,12 @@ func (s *shard) answer(b *branch, id uint64, table keyspace.Table, manner wire.M
 	case locktable.WouldCoarsen:
 		reply.Status = wire.Status_WOULD_COARSEN
 	default:
-		s.explainRefusal(table, result, reply)
+		s.explainRefusal(b, table, result, reply)
 	}
 	return reply
 }
 
-func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, reply *wire.Reply) {
+func (s *shard) explainRefusal(b *branch, table keyspace.Table, result *locktable.Result, reply *wire.Reply) {
 	reply.Status = wire.Status_OVER_MEMORY
 	switch {
 	case result.Outcome == locktable.TooManyWaits:
@@ -281,6 +284,8 @@ func (s *shard) explainRefusal(table keyspace.Table, result *locktable.Result, r
 			"put more keys into each call", wire.MaxWaiting, s.number)
 	case result.Outcome == locktable.QueueFull:
 		reply.Text = fmt.Sprintf("%d calls already wait where this one would, which is the limit of table %s (--max-queue); try again later", result.Limit, table)
+	case result.Why == held.OverMemory && b.isPrepared():
+		reply.Text = fmt.Sprintf("the owner of shard %d, or its standby, has no lock memory for more prepared locks", s.number)
 	case result.Why == held.OverTables:
 		reply.Text = fmt.Sprintf("a transaction may use %d tables in one shard, and table %s would be one more in shard %d; "+
 			"split the work, or put several tables' keys into one", wire.MaxTables, table, s.number)

@@ -132,6 +132,7 @@ func (s *shard) streamEnd(b *branch) {
 			e.End, m.image, m.behind = true, nil, nil
 			st.push(s.charge(st, e))
 			delete(st.members, b)
+			s.noteEnded(st, m)
 		}
 	}
 }
@@ -249,9 +250,11 @@ func (o *Owner) Mirrored(number int, id deadlock.TxnID) (is bool) {
 
 func (s *shard) isAtStandby(b *branch) bool {
 	st := s.streamTo(s.record.Standby)
-	if !b.mirrored || st == nil || st.heed != named {
-		return false
-	}
+	return b.mirrored && st != nil && st.heed == named && st.keeps(b)
+}
+
+// keeps reports whether the copy has acknowledged that b is mirrored.
+func (st *stream) keeps(b *branch) bool {
 	m := st.members[b]
 	return m != nil && m.acked >= b.marked && m.acked != allChanges
 }

@@ -254,7 +254,7 @@ func (s *shard) answerPrepare(ss *Session, b *branch, id uint64) {
 	answer := func() (more bool) {
 		reply := s.newAnswer(id, wire.Status_OK)
 		reply.Prepared, reply.Weight = s.describePrepared(b), b.weight()
-		reply.Prepared.TrustedNs, reply.Prepared.Bare = trustedNs, !s.isAtStandby(b) && !s.isAlone()
+		reply.Prepared.TrustedNs, reply.Prepared.Bare = trustedNs, !s.staysAtStandby(b) && !s.isAlone()
 		for _, h := range b.holdings() {
 			if table := h.Table.ID; table.IsSharded() {
 				reply.Retained = append(reply.Retained, &wire.Retained{Table: uint64(table), Entries: uint64(h.Retained()), WholeModes: h.RangeModes()})
@@ -268,6 +268,11 @@ func (s *shard) answerPrepare(ss *Session, b *branch, id uint64) {
 	} else {
 		s.oweFor(ss, b, debtBytes, answer)
 	}
+}
+
+// staysAtStandby also asks a candidate that has had no room for b. The write that names it may be under way already.
+func (s *shard) staysAtStandby(b *branch) bool {
+	return s.isAtStandby(b) && !slices.ContainsFunc(s.streams, func(st *stream) bool { return st.heed == awaited && !st.keeps(b) })
 }
 
 // isAlone reports whether no standby is to be expected, because this node has the whole cluster's shards.

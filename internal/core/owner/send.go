@@ -97,7 +97,7 @@ func (s *shard) tend(now clock.Time) {
 func (s *shard) newChanges(st *stream) *wire.Changes {
 	return &wire.Changes{
 		Shard: uint32(s.number), Epoch: s.epoch, Stream: st.number, Position: st.position + uint64(len(st.batches)),
-		Revision: s.record.Revision, Whole: st.whole,
+		Revision: s.record.Revision, Whole: st.whole, Sheds: st.sheds,
 	}
 }
 
@@ -175,7 +175,7 @@ func (s *shard) takeAck(st *stream, ack *wire.Ack) {
 	if st.failure != "" || ack.Position < st.position || ack.Position > st.position+uint64(len(st.batches)) {
 		return
 	}
-	if ack.Position > st.position || len(st.batches) == 0 {
+	if s.noteShortage(st, ack); ack.Position > st.position || len(st.batches) == 0 {
 		s.advance(st, ack.Position)
 	}
 	if ack.Missed {

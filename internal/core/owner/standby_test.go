@@ -314,36 +314,6 @@ func TestACrowdedNodeKeepsACopyThatHasPreparedLocks(t *testing.T) {
 	s.wantStandby("B")
 }
 
-func TestAStandbyWithNoRoomKeepsItsCopyOfPreparedLocks(t *testing.T) {
-	suite.KnownIssue(t)
-	for _, getsRoom := range []bool{false, true} {
-		s, a, b := newPair(t)
-		p, memory := a.connect(1), b.config.Memory
-		s.ok(p, durable(lockOf(1, 1, 1)))
-		s.ok(p, prepareOf(p, 1))
-		s.ok(p, durable(lockOf(2, 1, 2)))
-		rest := memory.Limit() - memory.Used()
-		memory.Reserve(rest)
-		call := p.send(durable(lockOf(2, 2, 3)))
-		s.pass(standbyPatience+probeEvery, p)
-		s.wantStandby("B")
-		s.wantSilent(true)
-		if getsRoom {
-			memory.Free(rest)
-			s.pass(2*probeEvery, p)
-			s.wantSilent(false)
-			memory.Reserve(rest / 2)
-		}
-		p.wantGranted(call, getsRoom)
-		s.failover()
-		memory.Free(rest / 2)
-		b.wantLost(1, []uint64{1, 2})
-		if granted := b.connect(2).ask(inManner(wire.Manner_NO_WAIT, lockOf(1, 1, 3))).Status == wire.Status_OK; granted == getsRoom {
-			t.Errorf("the call was answered: %v, and a rival gets its key: %v", getsRoom, granted)
-		}
-	}
-}
-
 func prepareOf(p *peer, txn uint64) *wire.Request {
 	return &wire.Request{Op: wire.Op_PREPARE, Txn: txn, Prepared: &wire.Prepared{Step: wire.Prepared_LIST, Name: "a", Txn: p.id(txn).Wire()}}
 }

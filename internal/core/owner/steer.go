@@ -114,8 +114,8 @@ func (s *shard) steerOwn() Order {
 	if st := s.streamTo(w.Standby); st != nil && (st.failure != "" || st.heed == dismissed) {
 		w.Standby, w.Stream, w.Silent = "", 0, false
 		order.Why = "its standby has failed: " + cmp.Or(st.failure, "it does not answer, and a victim's keys can wait no longer")
-	} else if w.Silent = st != nil && s.isSilent(st); w.Silent && !s.record.Silent {
-		order.Why = "its standby is to be replaced: it does not answer"
+	} else if w.Silent = s.troubleWith(st) != ""; w.Silent && !s.record.Silent {
+		order.Why = "its standby is to be replaced: " + s.troubleWith(st)
 	}
 	if st := s.streamTo(w.Candidate); fails("candidate", w.Candidate) {
 		w.Candidate = ""
@@ -193,6 +193,8 @@ func (s *shard) troubleWith(st *stream) string {
 		return ""
 	case s.isSilent(st):
 		return "it does not answer"
+	case st.lacks > 0:
+		return errNoRoom.Error()
 	}
 	return st.failure
 }

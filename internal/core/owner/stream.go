@@ -42,6 +42,7 @@ type stream struct {
 	left  int                   // the branches that the present pass has yet to visit, from the back of the list
 	heard map[uint64]clock.Time // by client, as far as it has been sent; nil until the last pass
 	window
+	shortage
 }
 
 // A phase says how far a stream has come. It starts over when a move begins, and again at the freeze.
@@ -65,11 +66,13 @@ const (
 
 // A member is a branch in a stream.
 type member struct {
-	branch *branch
-	acked  uint64      // the copy has so many of branch.changes
-	image  *held.Image // until it has been read
-	behind []item      // that image
-	stale  bool        // its head has changed, and has yet to be queued
+	branch  *branch
+	entered uint64      // the number of its first entry
+	shed    bool        // the copy has had no room for it
+	acked   uint64      // the copy has so many of branch.changes
+	image   *held.Image // until it has been read
+	behind  []item      // that image
+	stale   bool        // its head has changed, and has yet to be queued
 }
 
 // An item is a queued entry. Once it is acknowledged, the copy has so many changes of a member.
@@ -191,14 +194,16 @@ func (s *shard) visit(st *stream, b *branch) (effort int) {
 
 // enter returns the effort.
 func (s *shard) enter(st *stream, b *branch) (effort int) {
-	m := &member{branch: b}
+	m := &member{branch: b, entered: st.queued + 1}
 	if st.members[b] = m; !b.mirrored {
 		m.acked = b.changes
 	}
 	if b.locks != nil {
 		b.locks.Held.Mirrored, m.image = true, b.locks.Held.Image(s.now)
 	}
-	if st.push(s.charge(st, s.headOf(b, m))); m.image != nil {
+	first := s.headOf(b, m)
+	first.First = true
+	if st.push(s.charge(st, first)); m.image != nil {
 		effort = s.readImage(st, m)
 	}
 	if st.failure != "" {

@@ -40,7 +40,9 @@ type Changes struct {
 	// That of the shard's record, as the owner knows it. The receiver's may be older.
 	Revision int64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The shard is to move to the receiver, so the stream has every branch.
-	Whole         bool `protobuf:"varint,9,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,9,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The highest Ack.sheds that the owner has seen.
+	Sheds         uint64 `protobuf:"varint,10,opt,name=sheds,proto3" json:"sheds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *Changes) GetWhole() bool {
 	return false
 }
 
+func (x *Changes) GetSheds() uint64 {
+	if x != nil {
+		return x.Sheds
+	}
+	return 0
+}
+
 // The answer to Changes.
 type Ack struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +157,12 @@ type Ack struct {
 	// A probe has shown that the next one was lost.
 	Missed bool `protobuf:"varint,4,opt,name=missed,proto3" json:"missed,omitempty"`
 	// Unless empty, why the copy has been discarded. No epoch will begin with it.
-	Discarded     string `protobuf:"bytes,5,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Discarded string `protobuf:"bytes,5,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// How many branches the copy has shed, and the latest of those: all that the owner may not have heard of.
+	Sheds uint64    `protobuf:"varint,6,opt,name=sheds,proto3" json:"sheds,omitempty"`
+	Shed  []*Cutoff `protobuf:"bytes,7,rep,name=shed,proto3" json:"shed,omitempty"`
+	// How many bytes of lock memory its node has left, apart from its reserve.
+	Room          int64 `protobuf:"zigzag64,8,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +232,89 @@ func (x *Ack) GetDiscarded() string {
 	return ""
 }
 
+func (x *Ack) GetSheds() uint64 {
+	if x != nil {
+		return x.Sheds
+	}
+	return 0
+}
+
+func (x *Ack) GetShed() []*Cutoff {
+	if x != nil {
+		return x.Shed
+	}
+	return nil
+}
+
+func (x *Ack) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+// Where in a stream a branch stops counting. Its transaction may begin another there later, which is not meant.
+type Cutoff struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Txn    uint64                 `protobuf:"varint,2,opt,name=txn,proto3" json:"txn,omitempty"`
+	// The number of an entry. The stream's first has 1.
+	Entry         uint64 `protobuf:"varint,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cutoff) Reset() {
+	*x = Cutoff{}
+	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cutoff) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cutoff) ProtoMessage() {}
+
+func (x *Cutoff) ProtoReflect() protoreflect.Message {
+	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
+func (*Cutoff) Descriptor() ([]byte, []int) {
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Cutoff) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *Cutoff) GetTxn() uint64 {
+	if x != nil {
+		return x.Txn
+	}
+	return 0
+}
+
+func (x *Cutoff) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
 // News of one branch.
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -229,14 +326,16 @@ type Entry struct {
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	End    bool   `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
 	// It holds for all of the client's branches, and comes only once the shard is frozen.
-	Silence       *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
+	Silence *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
+	// The branch enters the stream with this head.
+	First         bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +347,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[2]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +360,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{2}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetClient() uint64 {
@@ -306,6 +405,13 @@ func (x *Entry) GetSilence() *Silence {
 	return nil
 }
 
+func (x *Entry) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 // What a branch has apart from its locks.
 type Head struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -329,7 +435,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +447,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[3]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +460,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{3}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Head) GetLabel() string {
@@ -448,7 +554,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +566,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[4]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +579,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{4}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Verdict) GetGraceNs() int64 {
@@ -516,7 +622,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_rowlock_wire_stream_proto_msgTypes[5]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +634,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_rowlock_wire_stream_proto_msgTypes[5]
+	mi := &file_rowlock_wire_stream_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +647,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{5}
+	return file_rowlock_wire_stream_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Silence) GetNs() int64 {
@@ -562,7 +668,7 @@ var File_rowlock_wire_stream_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\xf4\x01\n" +
+	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\x8a\x02\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -572,20 +678,30 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05probe\x18\a \x01(\bR\x05probe\x12\x1a\n" +
 	"\brevision\x18\b \x01(\x03R\brevision\x12\x14\n" +
-	"\x05whole\x18\t \x01(\bR\x05whole\"\x85\x01\n" +
+	"\x05whole\x18\t \x01(\bR\x05whole\x12\x14\n" +
+	"\x05sheds\x18\n" +
+	" \x01(\x04R\x05sheds\"\xd9\x01\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06missed\x18\x04 \x01(\bR\x06missed\x12\x1c\n" +
-	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\"\xb4\x01\n" +
+	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\x12\x14\n" +
+	"\x05sheds\x18\x06 \x01(\x04R\x05sheds\x12(\n" +
+	"\x04shed\x18\a \x03(\v2\x14.rowlock.wire.CutoffR\x04shed\x12\x12\n" +
+	"\x04room\x18\b \x01(\x12R\x04room\"H\n" +
+	"\x06Cutoff\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
+	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12\x14\n" +
+	"\x05entry\x18\x03 \x01(\x04R\x05entry\"\xca\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12&\n" +
 	"\x04head\x18\x03 \x01(\v2\x12.rowlock.wire.HeadR\x04head\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12/\n" +
-	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\"\xcb\x02\n" +
+	"\asilence\x18\x06 \x01(\v2\x15.rowlock.wire.SilenceR\asilence\x12\x14\n" +
+	"\x05first\x18\a \x01(\bR\x05first\"\xcb\x02\n" +
 	"\x04Head\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x12R\bpriority\x12\x12\n" +
@@ -621,29 +737,31 @@ func file_rowlock_wire_stream_proto_rawDescGZIP() []byte {
 	return file_rowlock_wire_stream_proto_rawDescData
 }
 
-var file_rowlock_wire_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rowlock_wire_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rowlock_wire_stream_proto_goTypes = []any{
 	(*Changes)(nil),  // 0: rowlock.wire.Changes
 	(*Ack)(nil),      // 1: rowlock.wire.Ack
-	(*Entry)(nil),    // 2: rowlock.wire.Entry
-	(*Head)(nil),     // 3: rowlock.wire.Head
-	(*Verdict)(nil),  // 4: rowlock.wire.Verdict
-	(*Silence)(nil),  // 5: rowlock.wire.Silence
-	(*Prepared)(nil), // 6: rowlock.wire.Prepared
-	(*Cycle)(nil),    // 7: rowlock.wire.Cycle
+	(*Cutoff)(nil),   // 2: rowlock.wire.Cutoff
+	(*Entry)(nil),    // 3: rowlock.wire.Entry
+	(*Head)(nil),     // 4: rowlock.wire.Head
+	(*Verdict)(nil),  // 5: rowlock.wire.Verdict
+	(*Silence)(nil),  // 6: rowlock.wire.Silence
+	(*Prepared)(nil), // 7: rowlock.wire.Prepared
+	(*Cycle)(nil),    // 8: rowlock.wire.Cycle
 }
 var file_rowlock_wire_stream_proto_depIdxs = []int32{
-	2, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
-	3, // 1: rowlock.wire.Entry.head:type_name -> rowlock.wire.Head
-	5, // 2: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
-	4, // 3: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
-	6, // 4: rowlock.wire.Head.prepared:type_name -> rowlock.wire.Prepared
-	7, // 5: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: rowlock.wire.Changes.entries:type_name -> rowlock.wire.Entry
+	2, // 1: rowlock.wire.Ack.shed:type_name -> rowlock.wire.Cutoff
+	4, // 2: rowlock.wire.Entry.head:type_name -> rowlock.wire.Head
+	6, // 3: rowlock.wire.Entry.silence:type_name -> rowlock.wire.Silence
+	5, // 4: rowlock.wire.Head.verdict:type_name -> rowlock.wire.Verdict
+	7, // 5: rowlock.wire.Head.prepared:type_name -> rowlock.wire.Prepared
+	8, // 6: rowlock.wire.Verdict.cycle:type_name -> rowlock.wire.Cycle
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rowlock_wire_stream_proto_init() }
@@ -659,7 +777,7 @@ func file_rowlock_wire_stream_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowlock_wire_stream_proto_rawDesc), len(file_rowlock_wire_stream_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
