@@ -27,7 +27,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [TypeScript's background release of prepared locks has gaps](typescripts-background-release-has-gaps.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
-|  | [A standby with no room discards its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
+|  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
 |  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
 |  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
@@ -101,6 +101,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A standby with no room discarded its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
 |  | [A waiting replacement was planned again for each holder that left its way](a-replacement-was-planned-for-each-holder-that-left.md) |
 |  | [A cancelled LockAvailable skipped free keys](a-cancelled-lockavailable-skipped-free-keys.md) |

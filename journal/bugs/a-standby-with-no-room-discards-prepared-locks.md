@@ -1,14 +1,17 @@
-# A standby with no room discards its copy of prepared locks
+# A standby with no room discarded its copy of prepared locks
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run reading of the code.
 
 **How it showed.** In a test, a mirrored call was granted while the standby's lock memory was full. The shard then had no standby, so its owner's failure would have lost its prepared locks.
+A move to a standby that had no room for the other branches did the same. And `Prepare` was confirmed while a candidate that had no room for it was about to be named.
 
-**Cause.** A copy that cannot replay an entry is discarded whole, as rule 26.8 says. Nothing shows that rule 27.1 must give way for that.
+**Cause.** A copy that could not replay an entry was discarded whole. The simulator's oracle excused every empty promotion in a world with little memory.
 
-**Attempts.** The copy was made to wait for room, and so to look silent until it was replaced. But the releases that would make room are queued behind that entry. Where no other node had room, calls never ended: over a dozen of 8,000 seeds failed, against two before.
-What is left to try is that the copy sheds only its unprepared branches, and says so.
+**Fix.** [A copy with prepared locks sheds only other branches, and says so](../full-standbys.md). Its owner asks for another standby, and refuses a prepared transaction what the standby has no room for.
 
-**Test.** `TestAStandbyWithNoRoomKeepsItsCopyOfPreparedLocks` in `internal/core/owner`.
+**Cost.** A prepared transaction can get `ErrLimit` from an owner that has room. A copy with prepared locks answers after its replay, and not before, which was not timed.
+[The standby can pass its lock memory](a-standby-can-pass-its-lock-memory.md) in a race, where it used to discard the copy.
+
+**Test.** `TestAStandbyWithNoRoomKeepsItsCopyOfPreparedLocks`, and the others in `internal/core/owner/copyroom_test.go`. The oracle now excuses no prepared branch.

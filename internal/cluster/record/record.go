@@ -115,7 +115,7 @@ type Shard struct {
 
 	Standby Owner  `json:"standby,omitzero"`
 	Stream  uint64 `json:"stream,omitempty"` // the standby's copy has every change to a mirrored branch that has been answered
-	Silent  bool   `json:"silent,omitempty"` // the owner does not hear from the standby, and asks for a candidate to replace it
+	Silent  bool   `json:"silent,omitempty"` // the owner asks for a candidate, because the standby does not answer or has shed a branch
 
 	// At most one of these is set.
 	Candidate Owner `json:"candidate,omitzero"` // the owner should make this one its standby

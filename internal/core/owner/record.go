@@ -12,7 +12,7 @@ type Record struct {
 	// Standby has a copy of Stream, with every answered change to a mirrored branch. Only the owner names one, and anybody may clear both.
 	Standby string
 	Stream  uint64
-	Silent  bool // the owner does not hear from Standby, and asks for a candidate to replace it
+	Silent  bool // the owner asks for a candidate, because Standby does not answer or has shed a branch
 
 	// The controller sets these, and may clear them. The owner clears each once it has done it, or has failed to.
 	Candidate string // is to become the standby, in place of any other

@@ -187,7 +187,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
 	note(copying > 0, "%d shards are getting a standby", copying)
-	note(silent > 0, "%d shards' owners do not hear from their standbys, so mirrored transactions there wait", silent)
+	note(silent > 0, "%d shards' owners do not hear from their standbys, or those are full, so mirrored transactions there wait or have no copy", silent)
 	note(len(s.Unanswered) > 0, "no answer from %s", strings.Join(s.Unanswered, ", "))
 	note(len(notJoined) > 0, "not joined: %s", strings.Join(notJoined, ", "))
 	note(len(cutOff) > 0, "cannot reach etcd: %s", strings.Join(cutOff, ", "))
