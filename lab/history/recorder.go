@@ -18,7 +18,8 @@ import (
 const (
 	checkEvery  = 40 * time.Millisecond
 	mostChecked = 256
-	// A bystander is also checked when a call has taken this long, so that the history shows whether it waits in doubt.
+	// A bystander is also checked this often during a call, so that the history shows whether it waits in doubt.
+	// The checker lets a call be passed over for longer.
 	slowCall = time.Second
 )
 

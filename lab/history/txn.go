@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock"
@@ -63,12 +64,26 @@ func (t *Txn) Do(ctx context.Context, c Call) (Grant, error) {
 	call := t.noteAsk(c, false)
 	t.mu.Unlock()
 	if t.bystander && call > 1 {
-		defer time.AfterFunc(slowCall, func() { _ = t.Err() }).Stop()
+		defer t.watchForDoubt()()
 	}
 	g, err := t.backend.Do(ctx, c)
 	t.noteAnswer(call, c, g, err)
 	t.noteTrust()
 	return g, err
+}
+
+// watchForDoubt calls Err after each slowCall, until that fails or stop is called.
+func (t *Txn) watchForDoubt() (stop func()) {
+	var stopped atomic.Bool
+	timer := time.AfterFunc(slowCall, func() {
+		for !stopped.Load() && t.Err() == nil {
+			time.Sleep(slowCall)
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		timer.Stop()
+	}
 }
 
 // LockAll implements workload.AllLocker.
