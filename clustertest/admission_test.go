@@ -272,16 +272,37 @@ func TestAReleasedTransactionStaysReleasedAndHarmsNoOther(t *testing.T) {
 	}
 }
 
-// The runtime can send any one client's goroutine to the back of that queue, and a starved machine can cost them all a try.
 func TestAProcessWithSecondsOfWorkInItsRunQueueKeepsItsLeases(t *testing.T) {
 	suite.Long(t)
 	cluster := localtest.Start(t, local.Config{})
+	wantKeptThroughALongRunQueue(t, func() *rowlock.Txn {
+		holder := dial(t, cluster).Begin()
+		lock(t, holder, newTable(), x, 1)
+		return holder
+	})
+}
+
+// Rule 12.6 gives those locks no more time than the default lease does.
+func TestAProcessWithSecondsOfWorkInItsRunQueueKeepsAwaitedLocksUnderALongLease(t *testing.T) {
+	suite.Long(t)
+	cluster := localtest.Start(t, local.Config{})
+	wantKeptThroughALongRunQueue(t, func() *rowlock.Txn {
+		table, long := newTable(), rowlock.WithLease(time.Minute)
+		holder, waiter := dial(t, cluster, long).Begin(), dial(t, cluster, long).Begin()
+		lock(t, holder, table, x, 1)
+		lock(t, waiter, table, x, 2)
+		start(t, waiter, table, x, 1)
+		return holder
+	})
+}
+
+// The runtime can send any one client's goroutine to the back of that queue, and a starved machine can cost them all a try.
+func wantKeptThroughALongRunQueue(t *testing.T, hold func() *rowlock.Txn) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for range 5 {
 		var holders []*rowlock.Txn
-		for i := range 10 {
-			holders = append(holders, dial(t, cluster).Begin())
-			lock(t, holders[i], newTable(), x, 1)
+		for range 10 {
+			holders = append(holders, hold())
 		}
 		var work sync.WaitGroup
 		end := time.Now().Add(3 * time.Second)

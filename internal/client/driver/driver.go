@@ -47,6 +47,9 @@ type Config struct {
 	pool []byte // as in holder.Config
 }
 
+// longestSilence is how long the client may go unheard and lose nothing. A longer lease does not keep the locks that others wait for.
+func (c *Config) longestSilence() time.Duration { return min(c.Lease, wire.LongestSilence) }
+
 // A Driver runs one client. Its methods are safe for concurrent use.
 type Driver struct {
 	config  Config
@@ -142,7 +145,7 @@ func (d *Driver) Observe(t *holder.Txn) {
 
 // tick gives the holder the time for as long as it has any use for it.
 func (d *Driver) tick() {
-	pulse, nearlyIdle := newPulse(d.config.Lease), true
+	pulse, nearlyIdle := newPulse(d.config.longestSilence()), true
 	defer pulse.close()
 	tick := func(h *holder.Holder, now clock.Time) {
 		h.Tick(now)

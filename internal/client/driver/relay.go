@@ -14,8 +14,8 @@ const firstRelayPause, longestRelayPause = wire.LongestBreak / 2, 30 * time.Seco
 
 // follow moves the link of old to the relay that its owner has named. It must be called during a step.
 func (d *Driver) follow(old *conn, invitation *wire.Reply, now clock.Time) {
-	if d.config.Lease < wire.LongestBreak+patiencePerHandshake*old.roundTrip {
-		return // if the relay fell silent, the lease could end before the client had noticed and come back
+	if d.config.longestSilence() < wire.LongestBreak+patiencePerHandshake*old.roundTrip {
+		return // if the relay fell silent, locks could go before the client had noticed and come back
 	}
 	due := false
 	d.attempts.with(old.addr, func(t *target) {
