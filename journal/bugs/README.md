@@ -101,6 +101,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [The recorder of histories missed a doubt that began late in a call](the-recorder-missed-a-late-doubt.md) |
+|  | [A long lease put off a busy client's renewals](a-long-lease-put-off-a-busy-clients-renewals.md) |
 |  | [A standby with no room discarded its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
 |  | [A waiting replacement was planned again for each holder that left its way](a-replacement-was-planned-for-each-holder-that-left.md) |
