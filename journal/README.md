@@ -83,6 +83,7 @@ These entries were written for the present core.
 | [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
+| [renewals-at-standbys](renewals-at-standbys.md) | a client renews at its standbys too, so a promoted one knows who is alive |
 | [silent-clients](silent-clients.md) | a silent client loses the locks that could be on a cycle, whatever its lease |
 | [lost-waits](lost-waits.md) | *superseded:* the searchers keep the waits of a lost owner; which cycles no protocol can see |
 | **Failures** | |

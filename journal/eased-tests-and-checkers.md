@@ -3,7 +3,7 @@
 - **Problem.** Earlier reviews listed tests that were loosened after they had failed, and checkers that allowed more than the contract. Most were left so.
 - **Options.** For each: restore it, or show by a rule that the old one was wrong, and make the new one as strict.
 - **Choice.** The tables have each verdict. They are model-run, and no second model has checked the changes yet.
-- **Deciding number.** The stricter checks reject three histories and five planted bugs of membership that the old ones let pass. None found a fault in the product.
+- **Deciding number.** The stricter checks reject three histories and nine planted bugs that the old checkers and schedules let pass. None found a fault in the product.
 - **Status.** It stands. The last section lists what is still loose.
 
 *The code of what lost.* The looser tests are in 498ebfbc.
@@ -35,6 +35,24 @@ Each has a history in `lab/check/testdata` that the old checker accepted.
 | a yield to any queue with two others in it | Rule 22.4: the most that were at the key at once, times the age of the oldest, must reach 100 ms. A history shows no more than that upper bound of the owner's forecast. |
 | a yield for a call's own part beside any other call (f0a50ce8) | Rule 22.1: that other call must have waited or failed, or a shard must have been away. |
 
+## The oracle of the simulator
+
+| it allowed | now |
+| --- | --- |
+| the highest limits so far for what is kept, and the lowest for a coarsening or a refusal | Rules 7.1 and 9.2. A holding that grows must fit the limits that its owner has at that step, or beside a call of several parts, those since that began. A refusal is judged by the limits in its call's life, and a coarsening by those in its transaction's. |
+| a wait unknown to its owner for 1.3 s, under a small credit | Rule 2.7. Only a call of several parts has that, and the 2 s of its cycles run meanwhile. With 0.3 s for all, one seed in 32,000 failed, on a `LockTable` of 33 parts at overloaded owners. |
+| no checks of timing during any node's fault | Rule 18.3. Only a fault of the transaction's own client or owners counts. For a mirrored one any node's does, by rule 26.7. |
+| no comparison of copies when memory is short | Rule 26.8. Only a copy that is wholly gone is passed over. |
+| any number of passes | Rule 4.3 is counted for calls of one key, against the seed's own bound. Rules 4.9, 13.3 and 23.4 name those who may pass beyond it. |
+| a yield to any queue with two rivals | Rule 22.4. The most that were ahead, times the longest stay, plus the longest that one had queued, must reach 100 ms. |
+| a prepared cycle of any age, if each client had met some fault in the last 2 s | Rule 27.9. The 2 s grow only by the time for which even the best placed client was cut off. |
+| the 2 s to grow by an outage, less 0.75 to 1.1 s | Unchanged. Rule 12.3 lets them grow by all of it beyond one failover. |
+
+Four new planted bugs show the difference. The old oracle passed each of them on seeds 1 to 500. The new one catches `passes-not-counted`, `lower-limits-ignored`, `higher-limits-ignored` and `short-queue-is-long` within the first 70.
+
+**Its first failures were all its own.** It counted two calls of one transaction as two passes, though the second asks for a key that is held (rule 1.2). It counted passes of a call in a queue's tail, which reserves nothing, so that rule 4.3 does not apply. And it forgot that a retry depends on the owner of the shard that it awaits (rule 23.3).
+Two older false alarms went too. Batches that a standby has turned away unacknowledged are still under way, so its copy may differ. And after a failed `Prepare`, rule 27.4 allows `ErrInvalid` even if an `Attach` has succeeded meanwhile.
+
 ## The membership simulator
 
 It had missed [both gaps of the hand-over](bugs/a-hand-over-lost-what-its-witness-had-missed.md). Its nodes survey one another so often that a witness had always heard of what it had missed. And the read before a rejoin took no time.
@@ -56,3 +74,4 @@ The last is caught as a survivor that removes its voter, and not yet as two grou
 
 - Only spelled-out tests catch these planted bugs of membership, of which the search once found the first three: two of three keepers change the keepers, half of four seats start, a plan leaves out two while a seat is added, and a hand-over outlasts another plan. The last was tried with the new schedules, in vain.
 - The floods of `callers`, the jam, Java's runs, `large-step` and `TestAChainHasNoVictim` use real leases, and so still need CPU, as rule 12.5 does. CI gives each lane its own cores, and on under four it names the runs of the race detector that it leaves out. Only the chain has gained a simulated twin, `TestALongChainUnwindsWithNoVictim`.
+- The oracle takes any node for the standby of a mirrored transaction, and does not require mirroring while memory is short. It counts no passes of a call for several keys.

@@ -36,7 +36,7 @@ That entry kept the third, and wrote exceptions into the other two. Now the thir
 - A branch is *awaited* while it is in the way of another's reported wait. Only then can it be on a cycle. Its owner first looks 0.2 s later, when most branches have gone.
 - A client is silent 1.5 s after it was last in touch, or 1.85 s where the default lease is stretched. That lies between the second that a break may take and the 2 s that a cycle may stand. No trust reaches further.
 - A client that sends but hears nothing cannot go on with its calls. Its requests say for how long a reply has been due, and that counts as silence. So does part of the time for which a late request was under way.
-- The time runs while a shard is away, but the next owner gives the client at least 0.4 s, and five round trips if it is far. A promoted standby does not know how long the silence has lasted, so it allows only part of the 1.5 s.
+- The time runs while a shard is away, but the next owner gives the client at least 0.4 s, and five round trips if it is far. A promoted standby [goes by the client's renewals there](renewals-at-standbys.md).
 - The time does not run out while the silence may be the node's own doing: while it is behind with its reading, or has itself been out of touch.
 - A prepared branch stays. Those of its calls that no owner has wait for nothing.
 
@@ -46,7 +46,7 @@ So the owner where it is awaited asks the other through the searchers. The clien
 ## What it costs
 
 - A longer lease protects a transaction only while nobody waits for it. A paused settlement can be aborted for one waiting payment, with no cycle, and whatever its weight.
-- A pause of under a second can cost awaited locks if it meets a failover or a slow move.
+- A pause of under a second can cost awaited locks if it comes late in a slow move, or while one of the transaction's calls has long waited for an absent shard.
 - A move or a failover ends the waits of a prepared transaction whose client is silent. Those who wait for it then wait until it is back, attached or killed, where one of them could have been a victim before.
 - The protocol has changed.
 

@@ -20,7 +20,7 @@ All checks were model-run. [The oracle](the-oracle-of-the-third-core.md) says ho
 
 In two places it was stricter than the contract. It did not know that an owner which is told that it reads late is overloaded. And it took 1.1 s for "one failover" off every outage, even if nobody had been replaced. It now takes 0.75 s off those. That change was made after a seed had failed.
 
-These allowances remain, though no rule makes them:
+These allowances remained, though no rule made them. The last two [have since been narrowed](eased-tests-and-checkers.md#the-oracle-of-the-simulator):
 
 - A call that never reached an owner does not count while its client is cut off. That is [an open bug](bugs/a-cycle-through-a-part-that-was-given-back-is-not-seen.md).
 - Under a small credit, a wait may be unknown to its owner for 1.3 s.

@@ -11,9 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [A break in a flood makes a cycle late](a-break-in-a-flood-makes-a-cycle-late.md) |
 |  | [A client resumes all of a shard's transactions in one step](a-client-resumes-all-of-a-shards-transactions-in-one-step.md) |
-|  | [The rule for silent clients aborts too many](the-rule-for-silent-clients-aborts-too-many.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
@@ -112,6 +110,10 @@ These are fixed.
 |  | [pgfence's floors refused valid increments at every attempt](pgfences-floors-refused-increments-at-every-attempt.md) |
 |  | [pgfence's folds collided with other work](pgfences-folds-collided-with-other-work.md) |
 |  | [A registry's label stopped a node's start](a-registrys-label-stopped-a-nodes-start.md) |
+|  | [The rule for silent clients aborted too many](the-rule-for-silent-clients-aborts-too-many.md) |
+|  | [Cycles among clients that each miss one owner stood for 10 s](cycles-among-clients-that-miss-one-owner-stood.md) |
+|  | [A client that died late in a failover kept its cycle standing](a-client-that-died-late-in-a-failover-kept-its-cycle.md) |
+|  | [A break in a flood made a cycle late](a-break-in-a-flood-makes-a-cycle-late.md) |
 |  | [An upgrade made its own transaction count as awaited](an-upgrade-made-its-own-transaction-awaited.md) |
 |  | [A shadow waited for credit without a limit](a-shadow-waited-for-credit-without-end.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |

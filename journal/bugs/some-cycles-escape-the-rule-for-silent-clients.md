@@ -2,24 +2,35 @@
 
 Ids: none (found later). State: open.
 
-**Found by** the simulator, and a model-run reading of the code.
+**Found by** the simulator, a model-run reading of the code, and a model-run check from outside.
 
-**How it showed.** A silence and a failover that follow each other can together pass 2 s, as in seeds 2000000192 and 2000000585. Some of those probably ended in time while waits were carried.
-By reading, nobody sees a cycle whose members are each cut off from just the owner that they ask. The oracle excuses that, and still skips a transaction that holds only parts.
-Behind the public API the node is the client, so a silent caller keeps its longer lease.
+**How it shows.** [Two cases](cycles-among-clients-that-miss-one-owner-stood.md) and [a third](a-client-that-died-late-in-a-failover-kept-its-cycle.md) are fixed. These are left.
 
-**Cause.** [The rule](../silent-clients.md) gives a client time to find the next owner, and needs an owner at which somebody waits.
+| case | the cycle stands for |
+| --- | --- |
+| A client falls silent, and over 0.75 s later the owner where it is awaited fails or loses its lease. | 2.1 s on real processes, and by calculation up to 2.8 s |
+| No owner has any of the cycle's calls, and some member's client is also silent where it holds its locks. | until a lease ends, or a call gives up after 10 s |
+| A caller of the public API is silent, and its call has not reached its node. | its lease |
+| A paused prepared member's wait ends with a planned move. Carried waits ended that cycle in 164 ms. | until its client is back |
+
+**Cause.** [The rule](../silent-clients.md) needs an owner that serves, and at which somebody waits. It spares prepared locks, and behind the public API it sees only the node.
 
 **Attempts.** To give 0.6 s in place of 0.75 s after a promotion mended one seed of three, and was not kept.
+[Renewals at standbys](../renewals-at-standbys.md) then let the silence run on through a failover. That leaves the failover itself, and 0.4 s for the waiter to ask again.
 
-**Test.** None yet.
+**The first case cannot be wholly fixed beside rule 17.2.** Let a client fall silent as its call closes a cycle.
 
-**On real processes,** a model-run check then timed these. Rules 12.5 and 27.2 now except two of them, and no argument shows that they must.
+1. The survivors cannot tell that from a pause with no cycle, so rule 17.2 forbids any abort in the first second.
+2. Let the owner fail without a word just before that second is over. If its lease was long (rule 17.5), the shard serves again 1.1 s later.
+3. The waiter may be healthy and on no cycle, so rule 13.1 forbids making it a victim meanwhile. So the cycle stands for 2.1 s.
 
-| case | the cycle stood for |
-| --- | --- |
-| A failover begins the silence anew. | 2.1 to 3.0 s |
-| Two clients are each cut off from one owner. | 10 s |
-| A caller of the public API is silent. | its lease of 20 s |
-| A prepared transaction's client is cut off from a shard that is new to it. `stepListing` tells nobody. | 10 s |
-| A paused prepared member's wait ends with a planned move. Carried waits ended that cycle in 164 ms. | over 10 s |
+That argument does not reach from 2.1 to 2.8 s. The rest is the 0.5 s that a client gets to renew and reconnect around its break, and the 0.4 s above.
+To keep the 2 s, an awaited transaction would have to be aborted after 0.8 s of silence, with no failover in sight. That was not built, since one short pause would then cost what now takes two faults.
+
+**The others.** These were only weighed.
+
+- To fail every holder's call for a shard that only its client misses would end the second case, unless all clients are silent. It would also fail settlements that nobody waits for.
+- A node could report its silent callers to the owners. But a long lease is the documented way to use the API by hand, with no renewals, and that example's first transaction would be aborted.
+- A move could carry the waits of prepared branches. That brings back `owner/carry.go`, whose stale waits made false victims.
+
+**Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world` are marked as expected to fail. The second and third cases have none.

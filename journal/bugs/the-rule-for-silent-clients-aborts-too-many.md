@@ -1,14 +1,16 @@
-# The rule for silent clients aborts too many
+# The rule for silent clients aborted too many
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
-**Found by** a model-run check from outside.
+**Found by** a model-run check from outside. No release had it.
 
-**How it showed.** A failover aborted a healthy settlement whose client was near the owner, and 300 ms from the standby. So did a pause of 0.95 s at a failover. And a paused client was aborted though only its own upgrade waited for its lock. None of these happened before [that rule](../silent-clients.md).
+**How it showed.** A failover aborted a healthy settlement whose client was near the owner, and 300 ms from the standby. So did a pause of 0.95 s at a failover. And a paused client was aborted though [only its own upgrade waited for its lock](an-upgrade-made-its-own-transaction-awaited.md).
 
-**Cause.** The next owner gives 0.75 s, or more by the distance to the owner before. `Reporter.Awaited` counts an edge from the transaction's own wait.
-Rules 17.2 and 17.9 now allow the first two, and no argument shows that they must.
+**Cause.** A promoted standby knew nothing of the client, and gave it 0.75 s, or more by its distance to the owner before.
 
-**Attempts.** None yet.
+**Fix.** [The client renews at the standby too](../renewals-at-standbys.md). It is then known to be alive, and has no connection to make.
 
-**Test.** None yet.
+**Cost.** A connection to each standby. A far client is protected only once that has been made, which is three or four round trips after its branch was mirrored or the standby was named.
+A move's next owner is not dialled ahead, so a pause at the end of a slow move can still cost awaited locks (rule 17.9).
+
+**Test.** `TestAnAwaitedSettlementOutlivesItsOwner` in `lab/sim/world`. All six of its cases failed before.

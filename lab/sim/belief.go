@@ -126,7 +126,7 @@ func (r *run) checkStanding(t *txn) {
 		r.fail(Released, "%s has %v, or waits", t, t.has[:len(r.tables)])
 	}
 	for i := range r.tables {
-		if tb := &r.tables[i]; tb.id.IsSharded() && t.exact[i].len() > tb.highest().ExactLimit {
+		if tb := &r.tables[i]; tb.id.IsSharded() && t.exact[i].len() > tb.highestFrom(t.settings).ExactLimit {
 			r.fail(Bound, "%s has %v in table %s, under %+v", t, t.exact[i], tb.id, tb.limits)
 		}
 		if t.releasing && (t.stage != prepared || t.cause == nil || errors.Is(t.cause, holder.ErrInvalid)) { // an aborted one frees nothing that is prepared
@@ -180,7 +180,7 @@ func (r *run) checkWeight(t *txn) {
 			most = math.MaxInt32 // inside such a range a key counts each time that it is sent
 		}
 	}
-	if len(t.calls) == 0 && !t.hadRange && r.calm(t.client, t.began) && !t.leftInBackground {
+	if len(t.calls) == 0 && !t.hadRange && r.undisturbed(t, t.began) && !t.leftInBackground {
 		least, most = believed, believed
 	}
 	if weight := int(t.Locked() - t.Carried); t.cause == nil && t.lost == nil && (weight < least || weight > most) {

@@ -38,6 +38,7 @@ type call struct {
 	then         func()
 	began, ended time.Duration
 	state        callState
+	settings     int // as in txn
 
 	// Of a call for locks.
 	requests   []*request
@@ -50,6 +51,7 @@ type call struct {
 	withdrawn  uint64  // the shards where an UNDO is the last that it has sent
 	wasGranted bool    // an owner has had a record of it
 	coarsened  bool    // a part that was allowed to coarsen has been granted, and there is such a range
+	reordered  bool    // it may pass others, to end a cycle of queues
 	mustFail   bool    // an Unlock has gone ahead beside it
 	void       Promise // unless empty, any record or wait of it breaks this
 
@@ -251,7 +253,7 @@ func (r *run) start(c *call) {
 	}
 	c.Data, c.Traced, c.began, t.calls = c, t.Seq%8 == 0, r.Now, append(t.calls, c)
 	c.rollbacks, c.yielded, c.earlier, c.weight = t.rollbacks, t.yielded, len(t.made), t.Locked()
-	c.coarse, c.busySince, c.mirrored = t.coarse, t.calls[0].began, t.Mirrored()
+	c.coarse, c.busySince, c.mirrored, c.settings = t.coarse, t.calls[0].began, t.Mirrored(), r.OldestSettings()
 	switch {
 	case c.locks():
 		t.noteAsked(c)

@@ -21,9 +21,10 @@ const (
 	slowestFeed = 200 * ms
 )
 
-// shownWithin is when the owners must know all that a holder's call waits for. Its requests may wait a second for credit.
-func (r *run) shownWithin() time.Duration {
-	if r.MostCredit != 0 || r.Lateness != 0 {
+// shownWithin is when the owners must know all that a holder's call waits for. No rule sets that, and a cycle's 2 s run meanwhile.
+// The parts of a call take turns on a link that has little credit (rule 2.7).
+func (r *run) shownWithin(c *call) time.Duration {
+	if c.spans && (r.MostCredit != 0 || r.Lateness != 0) {
 		return 1300 * ms
 	}
 	return 300 * ms
@@ -64,10 +65,9 @@ func (r *run) auditCycles() {
 			since, shards = max(since, n.since), shards|1<<n.shard
 		}
 		_, lost := r.outageSince(since, shards, slices.ContainsFunc(needs, func(n timedNeed) bool { return n.holder.mayBeMirrored() }))
-		grown := r.growth(since, lost, shards)
+		grown := r.growth(since, lost, shards) + r.outOfReach(needs, since)
 		switch age := r.Now - since; {
-		case r.awaitsPreparedClient(needs):
-		case !slices.ContainsFunc(needs, r.reachesOwner): // rule 12.5
+		case r.isOutOfSight(needs):
 			for _, n := range needs {
 				r.needs[n.need] = r.Now
 			}
@@ -112,11 +112,6 @@ func (r *run) growth(since, lost time.Duration, shards uint64) time.Duration {
 		}
 	}
 	return max(0, lost-failover)
-}
-
-// reachesOwner is false of a call that its owner does not have, and whose client is cut off.
-func (r *run) reachesOwner(n timedNeed) bool {
-	return r.shown(n.need) || !r.cutOff(n.call.txn.client, r.Now)
 }
 
 func (r *run) shown(n need) bool {
@@ -252,7 +247,7 @@ func (v *view) isBlocked(a *ask) bool {
 }
 
 // knownNeeds yields the calls for what another has been told that it holds, whatever the owners have been sent.
-// Only a prepared transaction's call waits for nothing while no owner has it, and its client is cut off (rule 27.2).
+// Only a prepared transaction's call waits for nothing while no owner has it, and its client is silent (rule 27.2).
 func (r *run) knownNeeds(yield func(need)) {
 	for _, t := range r.open {
 		for _, c := range t.calls {
@@ -278,13 +273,13 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 			continue
 		}
 		shown := r.shown(n)
-		if shown || q.txn.stage == unprepared || !r.cutOff(q.txn.client, r.Now) {
+		if shown || q.txn.stage == unprepared || r.reaches(q.txn, shard) || r.reachesItsLocks(q.txn, shard) {
 			yield(n)
 		}
-		if shown || holder.condemned || q.txn.condemned || !r.calm(q.txn.client, r.Now) {
+		if shown || holder.condemned || q.txn.condemned || !r.undisturbed(q.txn, r.Now) {
 			continue
 		}
-		if away, _ := r.outageSince(r.audited, 1<<shard, holder.mayBeMirrored() || q.txn.mayBeMirrored()); away == 0 && r.lasts(Visible, n, r.shownWithin()) {
+		if away, _ := r.outageSince(r.audited, 1<<shard, holder.mayBeMirrored() || q.txn.mayBeMirrored()); away == 0 && r.lasts(Visible, n, r.shownWithin(q.call)) {
 			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
 		}
 	}

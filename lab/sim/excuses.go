@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rowlock/internal/core/holder"
-	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/world"
 )
 
@@ -55,16 +54,11 @@ func (r *run) mayBeUnavailable(c *call) bool {
 	switch {
 	case strings.Contains(why, "overloaded"):
 		return r.mayBeShed(c)
-	case r.mustAwaitShards(c) && !strings.Contains(why, "older than their lease") && !r.mayHideCycle(t, c.began):
+	case r.mustAwaitShards(c) && !strings.Contains(why, "older than their lease") && t.toldCutOff < max(c.began-aftermath, 1):
 		return false
 	}
 	// Any node may be asked the way to a shard.
 	return r.outlasted(r.troubleSince(c), t.hosts|r.nodeHosts(), min(t.client.Lease, holder.DefaultLease)) || r.connectsSlowly(c)
-}
-
-// mayHideCycle is what rules 12.6 and 12.7 take: since then the client of t has had a fault of its own, and somebody has waited for t.
-func (r *run) mayHideCycle(t *txn, since time.Duration) bool {
-	return r.cutOff(t.client, since-wire.StretchedLease) && slices.ContainsFunc(t.blocked, func(e *edge) bool { return e.stoodSince(since) })
 }
 
 // mustAwaitShards is rule 18.7.
@@ -80,7 +74,7 @@ func (r *run) mustAwaitShards(c *call) bool {
 // mayBeShed is rule 11.5. The owners of a seed are overloaded only if they are told so, or have had requests pile up.
 func (r *run) mayBeShed(c *call) bool {
 	t := c.txn
-	if r.Lateness == 0 && r.calm(t.client, c.busySince-time.Second) {
+	if r.Lateness == 0 && r.undisturbed(t, c.busySince-time.Second) {
 		return false
 	}
 	held := r.shardsHeld(t)
@@ -119,7 +113,7 @@ func (r *run) troubleSince(c *call) time.Duration {
 // from one for most of its lease. Trouble with the coordinators counts only for as long as it has left a shard of t unserved.
 func (r *run) mayBeAborted(t *txn) bool {
 	lease := t.client.Lease
-	if t.lost != nil && r.mayHideCycle(t, t.lost.at) {
+	if t.endedForSilence {
 		lease = min(lease, longestSilence)
 	}
 	if r.mustSurvive(t) || !r.outlasted(t.began, t.hosts, lease) {
@@ -150,6 +144,26 @@ func (r *run) calm(c *world.Client, since time.Duration) bool {
 	return !c.Dead && !r.disturbed(since, c.Host|r.nodeHosts()|world.Etcd) && !r.stalled(c, since)
 }
 
+// undisturbed is calm for one transaction, to which only its own shards' owners matter (rule 18.3).
+// Any node may be the standby that holds up a mirrored one (rule 26.7).
+func (r *run) undisturbed(t *txn, since time.Duration) bool {
+	if t.mayBeMirrored() {
+		return r.calm(t.client, since)
+	}
+	return !t.client.Dead && !r.disturbed(since, t.hosts|r.awaitedOwners(t)) && !r.stalled(t.client, since)
+}
+
+// awaitedOwners returns those of the shards that a retry waits for before its first lock (rule 23.3).
+func (r *run) awaitedOwners(t *txn) (hosts world.Hosts) {
+	for _, y := range t.inherited {
+		if y.Shard == anyShard {
+			return r.nodeHosts()
+		}
+		hosts |= r.views[y.Shard].owners
+	}
+	return hosts
+}
+
 // stalled reports whether a connection of c has been held up lately. If it was idle, that can be long after its fault began.
 func (r *run) stalled(c *world.Client, since time.Duration) bool {
 	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return stalls(f, c, since) })
@@ -157,12 +171,16 @@ func (r *run) stalled(c *world.Client, since time.Duration) bool {
 
 // cutOff reports whether c, or its way to some node, has had a fault since then. A node's own fault is none.
 func (r *run) cutOff(c *world.Client, since time.Duration) bool {
-	return c.Dead || slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return r.cutsOff(f, c, since) })
+	return r.cutOffFrom(r.nodeHosts(), c, since)
 }
 
-func (r *run) cutsOff(f *world.Fault, c *world.Client, since time.Duration) bool {
-	between := f.A&c.Host != 0 && f.B&r.nodeHosts() != 0 || f.B != world.Everyone && f.B&c.Host != 0 && f.A&r.nodeHosts() != 0
-	return between && felt(f, since, world.Everyone) || stalls(f, c, since)
+func (r *run) cutOffFrom(nodes world.Hosts, c *world.Client, since time.Duration) bool {
+	return c.Dead || slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return cutsOff(f, nodes, c, since) })
+}
+
+func cutsOff(f *world.Fault, nodes world.Hosts, c *world.Client, since time.Duration) bool {
+	between := f.A&c.Host != 0 && f.B&nodes != 0 || f.B != world.Everyone && f.B&c.Host != 0 && f.A&nodes != 0
+	return between && felt(f, since, world.Everyone) || stalls(f, c, since) && f.B&nodes != 0
 }
 
 func stalls(f *world.Fault, c *world.Client, since time.Duration) bool {

@@ -38,13 +38,13 @@ func (t *txn) mayBeMirrored() bool { return t.Mirrored() || t.coarsened || t.sta
 func (r *run) auditMirrors() {
 	for shard := range r.views {
 		v := &r.views[shard]
-		if len(v.records) == 0 || !v.served() || v.stream == 0 || r.Memory < ampleMemory {
+		if len(v.records) == 0 || !v.served() || v.stream == 0 || r.Memory < ampleMemory { // rule 26.8
 			continue
 		}
 		for i := range v.records {
 			t := v.records[i].txn
-			due := t.Durable || t.stage == prepared || v.records[i].form == held.Coarsened || len(t.granted) > 0 && r.isIdle(t, slow(mirrorAfter)+surelyLong) && r.calm(t.client, t.idleSince)
-			if due && t.stage != finishing && t.cause == nil && !t.condemned && t.lost == nil && !slices.Contains(v.mirrored, t) && r.calm(t.client, r.Now) &&
+			due := t.Durable || t.stage == prepared || v.records[i].form == held.Coarsened || len(t.granted) > 0 && r.isIdle(t, slow(mirrorAfter)+surelyLong) && r.undisturbed(t, t.idleSince)
+			if due && t.stage != finishing && t.cause == nil && !t.condemned && t.lost == nil && !slices.Contains(v.mirrored, t) && r.undisturbed(t, r.Now) &&
 				r.lasts(Survives, need{holder: t, shard: shard}, promptly) {
 				r.fail(Survives, "%s is not mirrored in shard %d", t, shard)
 			}

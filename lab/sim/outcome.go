@@ -66,7 +66,7 @@ func (r *run) judgeGrant(q *request, told *holder.Grant) {
 	}
 	t.believe(grant{claimOf(keys, q.mode), q.table, q.Number(), q.isRange(), r.Now})
 	r.believeRanges(q, told)
-	if told.Entries > tb.highest().ExactLimit+2 {
+	if told.Entries > tb.highestFrom(t.settings).ExactLimit+2 {
 		r.fail(Bound, "%s is told of %d entries", q.call, told.Entries)
 	}
 	for _, k := range tb.keys {
@@ -141,7 +141,7 @@ func (r *run) judgePicks(q *request) (picked keySet) {
 	}
 	q.unlocked |= q.keys &^ picked
 	r.checkRightsOf(t)
-	if !tb.id.IsSharded() && t.entries[q.table]-max(q.keys.len()-q.limit, 0) > tb.limits.Budget {
+	if !tb.id.IsSharded() && t.entries[q.table]-max(q.keys.len()-q.limit, 0) > tb.lowestFrom(q.call.settings).Budget {
 		return picked // it may have left out keys that would have needed a replacement
 	}
 	passed := q.candidates
@@ -175,13 +175,14 @@ func (r *run) judgeFailure(c *call, was callState) {
 	if !r.mayFail(c, was) && !r.mayFailAsPrepared(c) {
 		r.fail(Justified, "%s: %v", c, c.Err)
 	}
-	if !c.locks() || !r.calm(t.client, c.began) || t.client.BacksOff() {
+	t.failed = t.failed || c.op == prepare
+	if !c.locks() || !r.undisturbed(t, c.began) || t.client.BacksOff() {
 		return
 	}
 	if c.Err == holder.ErrWithdrawn && c.wasGranted && !c.spans && !r.mayTakeRounds(c) && r.greeted[t.client] < c.began {
 		r.fail(WonRace, "%s: %v", c, c.Err)
 	}
-	if errors.Is(c.Err, holder.ErrLimit) && (c.coarsened || t.coarse != c.coarse && c.wasAlone()) && r.Memory == ampleMemory && r.calm(t.client, t.began) {
+	if errors.Is(c.Err, holder.ErrLimit) && (c.coarsened || t.coarse != c.coarse && c.wasAlone()) && r.Memory == ampleMemory && r.undisturbed(t, t.began) {
 		r.fail(Whole, "%s is over the limit, and leaves a range", c)
 	}
 	c.void = Whole
@@ -223,7 +224,7 @@ func (r *run) mayFail(c *call, was callState) bool {
 // mayNeed returns the keys of q, with the replacement that it could need.
 func (r *run) mayNeed(q *request) claim {
 	need := q.claim()
-	if tb := &r.tables[q.table]; !tb.id.IsSharded() && q.txn.entries[q.table] > tb.limits.Budget {
+	if !r.tables[q.table].id.IsSharded() && r.mayPassBudget(q.txn, q.table) {
 		need.add(q.txn.mayCover(q.table))
 	}
 	return need
@@ -232,14 +233,15 @@ func (r *run) mayNeed(q *request) claim {
 // mayBeOver reports whether q could have been refused for a reason.
 func (r *run) mayBeOver(q *request) bool {
 	t, tb := q.txn, &r.tables[q.table]
+	limits := tb.lowestFrom(q.call.settings)
 	if tb.id.IsSharded() {
-		return q.shardedEntries() > tb.limits.ExactLimit
+		return q.shardedEntries() > limits.ExactLimit
 	}
 	asks := func(mode keyspace.Mode) bool { return t.asked[q.table][mode.Index()] != 0 }
-	if tb.limits.Budget == 1 && asks(keyspace.NoKeyUpdate) && asks(keyspace.Exclusive) {
+	if limits.Budget == 1 && asks(keyspace.NoKeyUpdate) && asks(keyspace.Exclusive) {
 		return true // it may need a range in each writing mode, and the second counts against the budget
 	}
-	return t.entries[q.table] > tb.limits.ExactLimit && (asks(keyspace.KeyShare) || asks(keyspace.Shared) || asks(keyspace.Increment))
+	return t.entries[q.table] > limits.ExactLimit && (asks(keyspace.KeyShare) || asks(keyspace.Shared) || asks(keyspace.Increment))
 }
 
 // shardedEntries counts a key once, however many calls name it, and not at all those of other calls that were refused.
@@ -267,7 +269,7 @@ func (r *run) auditFailedCalls() {
 	for _, t := range r.open {
 		for _, q := range t.made {
 			failed := q.state == returned && q.Err != nil && q.void == "" && r.Now-q.ended > patience
-			if failed && t.cause == nil && r.calm(t.client, r.Now-patience) {
+			if failed && t.cause == nil && r.undisturbed(t, r.Now-patience) {
 				q.void = Whole
 				r.checkRightsOf(t)
 			}

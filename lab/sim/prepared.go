@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
@@ -13,6 +14,7 @@ import (
 // A preparation is what the oracle knows of a transaction's part in rule 27.
 type preparation struct {
 	stage  stage
+	failed bool          // its Prepare has, whatever an Attach made of it
 	taken  bool          // some client has tried to attach it
 	heir   *world.Client // that is finishing it, or nil
 	handle uint64        // by which the latest Attach names it
@@ -117,6 +119,9 @@ func (r *run) mayFailAsPrepared(c *call) bool {
 	if cycle, is := errors.AsType[*deadlock.Error](c.Err); is {
 		return !slices.ContainsFunc(cycle.Cycle, func(w deadlock.Wait) bool { return r.txn(w.Waiter.Seq).stage == unprepared })
 	}
+	if t.failed && c.op != release && errors.Is(c.Err, holder.ErrInvalid) { // rule 27.4
+		return true
+	}
 	awaitsStandby := c.op == prepare || t.stage >= prepared && slices.ContainsFunc(c.requests, r.needsNewStandby)
 	return awaitsStandby && errors.Is(c.Err, holder.ErrUnavailable) && r.Now-c.began > fast(longestDoubt) ||
 		t.stage != unprepared && errors.Is(c.Err, holder.ErrLimit) && r.Memory < ampleMemory
@@ -134,10 +139,18 @@ func (r *run) needsNewStandby(q *request) bool {
 	return false
 }
 
-// awaitsPreparedClient reports whether all on a cycle are prepared, and none's client has been in touch for the last 2 s.
-// Rule 27.9 frees nothing, and a call fails only when its client hears.
-func (r *run) awaitsPreparedClient(cycle []timedNeed) bool {
-	return !slices.ContainsFunc(cycle, func(n timedNeed) bool {
-		return n.holder.stage < prepared || !r.cutOff(n.holder.client, r.Now-cycleBound)
-	})
+// outOfReach returns for how long every client on a cycle has been cut off, if all its members are prepared.
+// Rule 27.9 frees nothing, so it ends such a cycle only once some client hears.
+func (r *run) outOfReach(cycle []timedNeed, since time.Duration) time.Duration {
+	least := r.Now - since
+	for _, n := range cycle {
+		c, lost := n.holder.client, time.Duration(0)
+		for at := since; at < r.Now && n.holder.stage >= prepared; at += auditEvery {
+			if slices.ContainsFunc(r.Faults, func(f *world.Fault) bool { return f.From <= at && cutsOff(f, r.nodeHosts(), c, at) }) {
+				lost += auditEvery
+			}
+		}
+		least = min(least, lost)
+	}
+	return least
 }

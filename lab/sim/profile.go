@@ -21,11 +21,11 @@ type profile struct {
 }
 
 type table struct {
-	id                  keyspace.Table
-	keys                []keyspace.Key
-	limits              held.Limits // the lowest that it ever has
-	raise, highestRaise int         // above those: see settings.go
-	in                  []keySet    // by shard: the keys that lie there
+	id     keyspace.Table
+	keys   []keyspace.Key
+	limits held.Limits // the lowest that it ever has
+	raises []int       // above those, by each change of the settings
+	in     []keySet    // by shard: the keys that lie there
 }
 
 type work struct {

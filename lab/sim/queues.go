@@ -107,7 +107,7 @@ func (v *view) waitOf(a *ask) wait {
 func (r *run) auditParts() {
 	for e := range r.edges {
 		t := e.txn
-		if !e.spans || !r.isIdle(e.holder, surelyLong) || !r.queues(e) || t.cause != nil || !r.calm(t.client, r.Now) ||
+		if !e.spans || !r.isIdle(e.holder, surelyLong) || !r.queues(e) || t.cause != nil || !r.undisturbed(t, r.Now) ||
 			r.views[e.shard].waitOf(e.ask).retreats > wire.RetreatsForLongHolders {
 			continue
 		}
@@ -128,9 +128,9 @@ func (r *run) auditGates() {
 				continue
 			}
 			r.counts.KeptOut++
-			holds := len(w.txn.granted) > 0 && r.calm(w.txn.client, r.Now) && r.mayHoldUp(w)
+			holds := len(w.txn.granted) > 0 && r.undisturbed(w.txn, r.Now) && r.mayHoldUp(w)
 			busy := func(h hold) bool {
-				return r.shareGate(h.table, w.table) && (len(h.txn.calls) > 0 || !r.calm(h.txn.client, r.Now))
+				return r.shareGate(h.table, w.table) && (len(h.txn.calls) > 0 || !r.undisturbed(h.txn, r.Now))
 			}
 			older := func(o wait) bool { return o.outside && r.shareGate(o.table, w.table) && o.began < w.began }
 			if (holds || !slices.ContainsFunc(v.holds, busy) && !slices.ContainsFunc(v.waits, older)) && r.lasts(Admitted, w.ask, gateBound) {

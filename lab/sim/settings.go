@@ -8,7 +8,6 @@ import (
 )
 
 // planSettings has an operator raise and lower the tables' limits beside the work, in one seed of eight.
-// A call may then coarsen or be refused by the lowest limits, and a transaction may keep what the highest have let it take.
 func (r *run) planSettings() {
 	if r.seed%8 != 7 {
 		return
@@ -21,8 +20,7 @@ func (r *run) planSettings() {
 func (r *run) changeSettings() {
 	for i := range r.tables {
 		t := &r.tables[i]
-		t.raise = oneOf(r.Rand, 0, 0, 2, 40)
-		t.highestRaise = max(t.highestRaise, t.raise)
+		t.raises = append(t.raises, oneOf(r.Rand, 0, 0, 2, 40))
 		r.Logf("table %s now has %+v", t.id, t.present())
 	}
 	r.SetLimits(r.presentLimits())
@@ -34,9 +32,50 @@ func (p *profile) presentLimits() func(keyspace.Table) held.Limits {
 	return func(t keyspace.Table) held.Limits { return tables[placeOf(t)].present() }
 }
 
-func (t *table) present() held.Limits { return t.raisedBy(t.raise) }
+func (t *table) present() held.Limits { return t.after(len(t.raises)) }
 
-func (t *table) highest() held.Limits { return t.raisedBy(t.highestRaise) }
+// after returns the limits that so many changes of the settings have left.
+func (t *table) after(changes int) held.Limits { return t.raisedBy(t.raisesFrom(changes)[0]) }
+
+func (t *table) lowestFrom(changes int) held.Limits {
+	return t.raisedBy(slices.Min(t.raisesFrom(changes)))
+}
+
+func (t *table) highestFrom(changes int) held.Limits {
+	return t.raisedBy(slices.Max(t.raisesFrom(changes)))
+}
+
+func (t *table) raisesFrom(changes int) []int { return append([]int{0}, t.raises...)[changes:] }
+
+// mayPassBudget reports whether t has asked for more than some budget that a table has had in its life (rule 7.1).
+func (r *run) mayPassBudget(t *txn, table int) bool {
+	return t.entries[table] > r.tables[table].lowestFrom(t.settings).Budget
+}
+
+// limitsOnGrowth returns those that the owner has now. Only a call of several parts keeps the room that it had as it began to wait.
+func (r *run) limitsOnGrowth(v *view, h *hold) held.Limits {
+	tb := &r.tables[h.table]
+	for _, q := range h.txn.made {
+		if q.table == h.table && q.spans && !q.succeeded() {
+			return tb.highestFrom(q.call.settings)
+		}
+	}
+	return tb.after(v.node.Settings)
+}
+
+// checkGrowth follows a step of an owner. A lower limit takes no lock away, but holds once a transaction next grows (rules 7.1 and 9.2).
+func (r *run) checkGrowth(v *view, before []record) {
+	if v.node.Settings == 0 || v.openedAt == r.Now {
+		return
+	}
+	for i := range v.holds {
+		h := &v.holds[i]
+		had, _ := entriesOf(slices.DeleteFunc(slices.Clone(before), func(l record) bool { return l.txn != h.txn || l.table != h.table }))
+		if has, _ := entriesOf(h.records); has > had {
+			r.checkBound(h, r.limitsOnGrowth(v, h))
+		}
+	}
+}
 
 func (t *table) raisedBy(entries int) held.Limits {
 	l := t.limits

@@ -7,7 +7,7 @@
 //
 //	what a seed does    profile.go, workload.go, reuse.go, lasting.go, faults.go
 //	what the oracle sees    view.go, graph.go
-//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
+//	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, passes.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
 //	what a fault may cost    excuses.go
 //
 // A run ends at the first [Promise] that is broken, and its seed repeats it exactly:
@@ -41,6 +41,7 @@ const (
 	Whole       Promise = "a call that fails leaves nothing"                            // 2
 	Parts       Promise = "a part makes no victim while its client can give it back"    // 2
 	OtherKeys   Promise = "a call in a long wait holds up nobody who wants other keys"  // 4, 10
+	FewPasses   Promise = "the oldest call at a key is passed only so often"            // 4
 	Admitted    Promise = "only newcomers wait outside, and only while holders wait"    // 4
 	WonRace     Promise = "a cancelled call succeeds if its grant won the race"         // 5
 	Bound       Promise = "a transaction retains no more than its budget"               // 6, 9
@@ -113,6 +114,7 @@ type run struct {
 	scratch sight
 	version int // counts changes to the views
 
+	passed   map[*ask]*passing
 	victims  map[string]*txn // by the calls of their cycles
 	verdicts []verdict       // whose locks are still there
 	killing  *txn            // in the present step
@@ -131,7 +133,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r := &run{
 		seed: seed, profile: newProfile(random),
 		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
-		toldLeft: map[*world.Client]uint64{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
+		toldLeft: map[*world.Client]uint64{}, passed: map[*ask]*passing{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	if seed >= firstRichSeed {
 		r.enrich(random)

@@ -123,7 +123,7 @@ func (r *run) runsThroughPart(cycle []*edge, shown []deadlock.Wait) bool {
 	for i, in := range cycle {
 		out := cycle[(i+1)%len(cycle)]
 		unheeded := func(c recall) bool {
-			return c.shard == in.shard && r.Now-c.at >= fast(recallPatience) && !r.calm(out.txn.client, c.at)
+			return c.shard == in.shard && r.Now-c.at >= fast(recallPatience) && !r.undisturbed(out.txn, c.at)
 		}
 		if in.part == out.call && !r.wasReplanned(in, shown[i]) && !out.firm && !slices.ContainsFunc(out.recalls, unheeded) {
 			return true
@@ -171,7 +171,7 @@ func (r *run) judgeVictim(t *txn) {
 
 // checkGrace follows the loss of a lock.
 func (r *run) checkGrace(t *txn) {
-	if errors.Is(t.cause, deadlock.Err) && !t.killed && r.Now-t.endedAt < leastGrace && r.calm(t.client, t.began) && !r.closing[t.client] {
+	if errors.Is(t.cause, deadlock.Err) && !t.killed && r.Now-t.endedAt < leastGrace && r.undisturbed(t, t.began) && !r.closing[t.client] {
 		r.fail(Undo, "%s has lost %+v after %v", t, *t.lost, r.Now-t.endedAt)
 	}
 }
@@ -187,7 +187,7 @@ func (r *run) auditVictims() {
 		}
 	}
 	for _, t := range r.open {
-		if t.present && t.condemned && !t.taken && t.cause != nil && r.Now-t.endedAt > time.Second && r.calm(t.client, t.began) {
+		if t.present && t.condemned && !t.taken && t.cause != nil && r.Now-t.endedAt > time.Second && r.undisturbed(t, t.began) {
 			r.fail(Undo, "%s still has its locks after %v", t, r.Now-t.endedAt)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
@@ -56,7 +57,9 @@ type wait struct {
 	retreats int
 	outside  bool
 	coarsens bool
-	ahead    *ask // only to time the cycles that a queue's order makes
+	inTail   bool
+	rank     clock.Time // when its owner takes it to have begun
+	ahead    *ask       // only to time the cycles that a queue's order makes
 }
 
 // An ask is a LOCK: one part of a call, as one owner gets it.
@@ -92,6 +95,7 @@ type standing struct {
 	blocked             []*edge // and to it
 	hasWaited           bool
 	condemned           bool // an owner has made it a victim
+	silencing
 }
 
 // Requested is for world.Observer.
@@ -101,6 +105,8 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	r.ambushAnswer(c, m)
 	if m.Op == wire.Op_HELLO {
 		r.greeted[c] = r.Now
+	} else if m.Progress == wire.Progress_UNREACHED {
+		r.txn(m.Txn).noteUnreached(int(m.Shards[0]), r.Now)
 	}
 	if t := r.txn(m.Txn); m.Op == wire.Op_UNDO {
 		r.checkUndoneKeys(t, m)
@@ -148,6 +154,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 		r.greeted[c] = r.Now + r.Latency + r.Jitter
 	case wire.Kind_MIRRORED:
 		t.noteCopied(int(m.Shard), r.Now)
+	case wire.Kind_CUT_OFF:
+		r.noteCutOff(t, n, int(m.Shard))
 	case wire.Kind_LEFT:
 		r.toldLeft[c] |= 1 << m.Shard
 	case wire.Kind_QUEUED:
@@ -200,6 +208,9 @@ func (r *run) look(shard int) {
 	r.sumHolds(v)
 	r.findEdges(v)
 	r.checkView(v)
+	r.noteSilenced(shard, s.branches)
+	r.checkGrowth(v, s.records)
+	r.countPasses(v, s)
 	for _, t := range v.doomed {
 		if !slices.Contains(s.doomed, t) {
 			r.judgeVerdict(t, shard)
@@ -240,7 +251,8 @@ func (s *sight) add(l record) {
 
 func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 	a := t.asks[w.ID]
-	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside}, &r.tables[a.table]
+	a.reordered = a.reordered || w.Passes()
+	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside, inTail: w.InTail(), rank: w.Began}, &r.tables[a.table]
 	if ahead := w.Ahead(); ahead != nil {
 		found.ahead = r.txn(ahead.Branch.ID.Seq).asks[ahead.ID]
 	}
@@ -250,7 +262,7 @@ func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 	if found.need = a.claimIn(a.table); !a.isRange() {
 		found.need = found.need.without(^tb.in[a.shard])
 	}
-	if !tb.id.IsSharded() && t.entries[a.table] > tb.limits.Budget {
+	if !tb.id.IsSharded() && r.mayPassBudget(t, a.table) {
 		for _, c := range w.Need() {
 			if c.Form == held.Coarsened {
 				found.need.add(claimOf(spanOf(c.Range), c.Mode))
@@ -282,7 +294,7 @@ func (r *run) checkView(v *view) {
 			r.fail(Exclusion, "in table %d, %s is granted %v, and others %v", h.table, h.txn, h.claim, all[h.table])
 		}
 		all[h.table].add(h.claim)
-		r.checkBound(h)
+		r.checkBound(h, r.tables[h.table].highestFrom(h.txn.settings))
 	}
 	r.checkRights(v)
 }
@@ -293,7 +305,7 @@ func (r *run) checkRights(v *view) {
 		l := &v.records[i]
 		t, tb, allowed := l.txn, &r.tables[l.table], claim{}
 		switch c := t.callOf(l.number); {
-		case l.form == held.Coarsened && !tb.id.IsSharded() && t.entries[l.table] > tb.limits.Budget:
+		case l.form == held.Coarsened && !tb.id.IsSharded() && r.mayPassBudget(t, l.table):
 			allowed = t.mayCover(l.table)
 		case c == nil:
 		case c.void != "":
@@ -325,20 +337,23 @@ func (r *run) checkRightsOf(t *txn) {
 	}
 }
 
-func (r *run) checkBound(h *hold) {
+// entriesOf counts by rules 6.1 and 6.3.
+func entriesOf(records []record) (all, written int) {
 	var exact claim
 	var ranges, writingRanges int
-	for i := range h.records {
-		if l := &h.records[i]; l.form == held.Keys {
+	for i := range records {
+		if l := &records[i]; l.form == held.Keys {
 			exact.add(l.claim)
 		} else if ranges++; l.written != 0 {
 			writingRanges++
 		}
 	}
-	tb := &r.tables[h.table]
-	all, written := exact.all.len()+2*ranges, exact.written.len()+2*writingRanges
-	if all > tb.highest().ExactLimit+2 || !tb.id.IsSharded() && written > tb.highest().Budget+2 {
-		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", h.txn, all, h.table, written, tb.limits)
+	return exact.all.len() + 2*ranges, exact.written.len() + 2*writingRanges
+}
+
+func (r *run) checkBound(h *hold, limits held.Limits) {
+	if all, written := entriesOf(h.records); all > limits.ExactLimit+2 || !r.tables[h.table].id.IsSharded() && written > limits.Budget+2 {
+		r.fail(Bound, "%s has %d entries in table %d, %d of them in the writing modes, under %+v", h.txn, all, h.table, written, limits)
 	}
 }
 

@@ -27,6 +27,8 @@ type txn struct {
 	hosts  world.Hosts // those that it depends on: its client, etcd, and the owners of the shards that it has asked
 	shards uint64
 
+	settings int // how many changes of those every node knew when it began
+
 	stepsLeft  int
 	last       *request
 	lastKeys   []keyspace.Key
@@ -88,7 +90,7 @@ func (r *run) begin(c *world.Client, last *txn) {
 var longestLabel = strings.Repeat("x", wire.MaxLabel)
 
 func (r *run) newTxn(c *world.Client) *txn {
-	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd}
+	t := &txn{client: c, began: r.Now, hosts: c.Host | world.Etcd, settings: r.OldestSettings()}
 	r.txns, r.open = append(r.txns, t), append(r.open, t)
 	t.Seq, t.Data, t.Born = uint64(len(r.txns)), t, int64(r.Now)
 	return t

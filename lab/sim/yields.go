@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ type conduct struct {
 	mayHaveYielded    int      // the same, but each call counts
 	yieldedTo, awaits []*yield // its own, and those of an earlier attempt. A retry waits for the obstacle of one
 	inherited         []*yield // awaits, as it was at first
+	keepsPlace        bool     // an earlier attempt has yielded to a queue: rule 23.4
 
 	heldFrom, heldUntil time.Duration // when the views first showed a lock of it, and last
 	wasStuck            bool
@@ -49,6 +51,7 @@ func (t *txn) inherit(last *txn) {
 		t.awaits = last.awaits
 	}
 	t.inherited = t.awaits
+	t.keepsPlace = last.keepsPlace || slices.ContainsFunc(last.yieldedTo, func(y *yield) bool { return y.Queue })
 }
 
 // mayBeLong reports whether t has coarsened, has been stuck, or has held a lock for long.
@@ -56,7 +59,7 @@ func (r *run) mayBeLong(t *txn) bool {
 	if t.present {
 		t.heldUntil = r.Now
 	}
-	return t.heldFrom != 0 && t.heldUntil-t.heldFrom >= fast(longAfter) || t.hadRange || t.wasStuck || !r.calm(t.client, t.began)
+	return t.heldFrom != 0 && t.heldUntil-t.heldFrom >= fast(longAfter) || t.hadRange || t.wasStuck || !r.undisturbed(t, t.began)
 }
 
 // judgeYield follows a call that has failed with ErrYield.
@@ -85,7 +88,7 @@ func (r *run) heldUp(c *call, waiter *txn, table int) bool {
 	// No view shows what lasts only for a part of a step: a wait that is refused memory for its edges, a replacement that is
 	// planned again, or a lock that comes into the way of a wait just before that is reaped.
 	fleeting := func(q *request) bool {
-		mayBe := r.Memory < ampleMemory || waiter.entries[table] > r.tables[table].limits.Budget || r.cutOff(waiter.client, waiter.began)
+		mayBe := r.Memory < ampleMemory || r.mayPassBudget(waiter, table) || r.cutOff(waiter.client, waiter.began)
 		return mayBe && q.table == table && q.canWait() && (q.state != returned || q.Err != nil || q.ended >= c.busySince) && r.mayNeed(q).conflicts(c.txn.mayHave(table))
 	}
 	return slices.ContainsFunc(waiter.made, fleeting) ||
@@ -104,7 +107,7 @@ func (r *run) checkObstacle(c *call, y *yield) {
 		r.fail(RightYield, "%s is told of another call: %v", c, y)
 	case o == nil:
 		// A shard is silent for as long as its client has not heard from it since a fault.
-		if v.served() && v.openedAt < c.began && r.calm(t.client, min(c.began-aftermath, t.client.Heard[v.node.Host])) {
+		if v.served() && v.openedAt < c.began && r.undisturbed(t, min(c.began-aftermath, t.client.Heard[v.node.Host])) {
 			r.fail(RightYield, "%s yields to a shard that is well: %v", c, y)
 		}
 	case !c.canWait():
@@ -121,21 +124,57 @@ func (r *run) checkQueue(c *call, y *yield, named *txn) {
 	table, key := y.keys()
 	wanted := func(q *request) bool { return q.table == table && (q.keys|r.mayNeed(q).all)&key.all != 0 }
 	awaited := func(o *yield) bool { return o.Queue && o.Stuck.Table == y.Stuck.Table && o.Stuck.Keys == y.Stuck.Keys }
-	rivals := 0
+	rivals, isAwaited := 0, false
+	var stays []stay
 	for _, o := range r.txns {
-		meanwhile := len(o.calls) > 0 || o.idleSince >= c.began || !r.calm(o.client, o.began)
+		meanwhile := len(o.calls) > 0 || o.idleSince >= c.began || !r.undisturbed(o, o.began)
 		if meanwhile && slices.ContainsFunc(o.inherited, awaited) {
-			rivals++
+			rivals, isAwaited = rivals+1, true
 		}
+		var queued time.Duration
 		for _, q := range o.made {
-			if q.call != c && wanted(q) && (q.state != returned || q.ended >= c.began || q.Err != nil && !r.calm(o.client, q.began)) {
+			s := r.stayOf(q)
+			if queued += s.to - s.from; !wanted(q) {
+				continue
+			}
+			if s.queued = queued; q.call != c && s.to >= c.began {
 				rivals++
 			}
+			stays = append(stays, s)
 		}
 	}
 	if r.counts.QueueYields++; rivals < 2 || key.all&c.claimIn(table).all == 0 || !slices.ContainsFunc(named.made, wanted) {
 		r.fail(RightYield, "%s was in no long queue where it says: %v", c, y)
 	}
+	if longest := longestForecast(stays); longest < fast(longAfter) && !isAwaited {
+		r.fail(RightYield, "%s yields to a queue that takes at most %v: %v", c, longest, y)
+	}
+}
+
+// A stay is when a request may have been at its owner, and how long its transaction may have queued in all by then.
+type stay struct{ from, to, queued time.Duration }
+
+func (r *run) stayOf(q *request) stay {
+	if q.state != returned || q.Err != nil && !r.undisturbed(q.txn, q.began) {
+		return stay{from: q.began, to: r.Now}
+	}
+	return stay{from: q.began, to: q.ended}
+}
+
+// longestForecast is the most that anyone can have expected to queue (rule 22.4), since the last time that nobody asked for the key.
+func longestForecast(stays []stay) time.Duration {
+	slices.SortFunc(stays, func(a, b stay) int { return cmp.Compare(a.from, b.from) })
+	var present []stay
+	var ahead int
+	var turn, queued time.Duration
+	for _, s := range stays {
+		if present = slices.DeleteFunc(present, func(o stay) bool { return o.to < s.from }); len(present) == 0 {
+			ahead, turn, queued = 0, 0, 0
+		}
+		ahead, turn, queued = max(ahead, len(present)), max(turn, s.to-s.from), max(queued, s.queued)
+		present = append(present, s)
+	}
+	return time.Duration(ahead)*turn + queued
 }
 
 // checkReturn follows each LOCK. A retry must not ask for anything while the lock that it has yielded to is still there.
@@ -168,7 +207,7 @@ func (r *run) auditYields() {
 		if t.Awaits() && t.heldFrom != 0 {
 			r.fail(RetryWaits, "%s holds something while it awaits its obstacle", t)
 		}
-		if t.cause != nil || len(t.calls) == 0 || !t.MayYield || !r.calm(t.client, r.Now) {
+		if t.cause != nil || len(t.calls) == 0 || !t.MayYield || !r.undisturbed(t, r.Now) {
 			continue
 		}
 		if c := r.dueYield(t); c != nil && r.lasts(DueYield, c, yieldBound) {
@@ -238,7 +277,7 @@ func (r *run) auditIdlers() {
 		if r.IdleLimit == 0 || t.stage != unprepared || !r.isIdle(t, auditEvery) || t.cause != nil || !r.aloneStops(e) {
 			continue
 		}
-		if r.calm(t.client, r.Now) && r.lasts(IdleLimit, [2]any{e, t.idleSince}, r.IdleLimit+time.Second) {
+		if r.undisturbed(t, r.Now) && r.lasts(IdleLimit, [2]any{e, t.idleSince}, r.IdleLimit+time.Second) {
 			r.fail(IdleLimit, "%s lives on, and %v", t, e)
 		}
 	}

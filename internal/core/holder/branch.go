@@ -18,6 +18,7 @@ type branch struct {
 	weight    int64
 	retained  []retained
 	copied    bool // to a standby
+	condemned bool // its transaction is a victim there, and no grant is still to come
 	listed    int  // the edition of the tickets that it has, if it is prepared
 	enlisting bool // a PREPARE is out
 	// As it was last told.
@@ -91,6 +92,14 @@ func (t *Txn) branchIn(r *route) *branch {
 	return nil
 }
 
+// branchNamedIn returns the one that a notice is about, or nil.
+func (h *Holder) branchNamedIn(notice *wire.Reply) *branch {
+	if int(notice.Shard) >= len(h.routes) {
+		return nil
+	}
+	return h.txns.get(notice.Txn).branchIn(&h.routes[notice.Shard])
+}
+
 // branch returns that of t in a shard, and makes it if need be.
 func (h *Holder) branch(t *Txn, shard int) *branch {
 	r := &h.routes[shard]
@@ -147,6 +156,9 @@ func (h *Holder) removeBranch(br *branch) {
 		t.branches, t.byShard = nil, nil
 		clear(t.firstBranches[:]) // they would lead to the transactions that use those branches next
 		h.txns.remove(t.Seq)
+	}
+	if br.copied {
+		br.route.copies--
 	}
 	br.inRoute.leave()
 	br.inLine.leave()

@@ -127,7 +127,7 @@ func (h *Holder) greet(l *Link, conn Conn, slowness time.Duration, ticket uint64
 // isSuperseded reports whether l has broken, and nothing is wanted of it any more. Its node may have been reached by another address
 // meanwhile. A new connection would then fence that one, which would be dialled again in its turn, for ever.
 func (h *Holder) isSuperseded(l *Link) bool {
-	return l.conn == nil && l.broke != 0 && len(h.routesOf(l)) == 0 && slices.ContainsFunc(h.linkList, h.knowsRoutes)
+	return l.conn == nil && l.broke != 0 && len(h.routesOf(l)) == 0 && !h.standbyLinks()[l] && slices.ContainsFunc(h.linkList, h.knowsRoutes)
 }
 
 // DialFailed reports an attempt that came to nothing.

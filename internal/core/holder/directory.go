@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"maps"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -92,6 +93,7 @@ func (h *Holder) HangUpUnused(shards []bool, now clock.Time) (closed int) {
 		}
 	}
 	needed := h.linksTo(marked(shards))
+	maps.Copy(needed, h.standbyLinks())
 	for _, l := range h.linkList {
 		if l.conn != nil && !needed[l] && !h.isSeed(l) {
 			h.hangup(l)
@@ -112,6 +114,7 @@ func (h *Holder) pruneLinks() {
 		return
 	}
 	needed := h.linksTo(func(int) bool { return true })
+	maps.Copy(needed, h.standbyLinks())
 	h.linkList = slices.DeleteFunc(h.linkList, func(l *Link) bool { return l.conn == nil && !needed[l] && !h.isSeed(l) })
 	clear(h.links)
 	for _, l := range h.linkList {

@@ -42,6 +42,7 @@ type session struct {
 	generation uint64
 	welcomed   bool
 	relayed    bool
+	advertised string            // the node's own address, if it has said. That of a seed can differ.
 	slowness   time.Duration     // how long connecting took
 	quickest   time.Duration     // of its round trips
 	owedSince  clock.Time        // 0 unless an answer is due and nothing has come

@@ -129,7 +129,7 @@ func (h *Holder) stepLock(c *Call) {
 	}
 	h.castShadows(c)
 	h.mindUnreached(c, absent)
-	if absent != nil || c.progress != wire.Progress_RUNNING || t.progress.state != wire.Progress_RUNNING {
+	if absent != nil || c.progress != wire.Progress_RUNNING || t.progress != (progress{}) {
 		h.report(t)
 	}
 }

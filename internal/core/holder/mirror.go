@@ -110,9 +110,8 @@ func (h *Holder) sendMirror(br *branch) {
 
 // mirroredIn handles MIRRORED.
 func (h *Holder) mirroredIn(reply *wire.Reply) {
-	if int(reply.Shard) < len(h.routes) {
-		if br := h.txns.get(reply.Txn).branchIn(&h.routes[reply.Shard]); br != nil {
-			br.copied = true
-		}
+	if br := h.branchNamedIn(reply); br != nil && !br.copied {
+		br.copied = true
+		br.route.copies++
 	}
 }

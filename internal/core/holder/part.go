@@ -121,11 +121,19 @@ func (h *Holder) giveBack(c *Call, p *part) {
 	if p.ask.tally != nil && (p.state == trying || p.state == waiting) {
 		u.reserved = p.keys
 	}
+	ended := c.isEndedByVerdict(p)
 	if p.request != nil {
 		h.forget(p.request)
 	}
-	c.set(p, idle)
-	h.sendUndo(c, p.branch, u)
+	if c.set(p, idle); !ended {
+		h.sendUndo(c, p.branch, u)
+	}
+}
+
+// isEndedByVerdict is true of a part that stood in a queue of the owner that has sent VICTIM.
+// To wait for an UNDO would cost the cycle one more turn of an overloaded owner's queue.
+func (c *Call) isEndedByVerdict(p *part) bool {
+	return p.branch.condemned && p.state == waiting && c.progress != wire.Progress_RUNNING
 }
 
 // giveBackHeld reports whether there were any such parts.

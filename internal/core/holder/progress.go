@@ -1,6 +1,9 @@
 package holder
 
 import (
+	"cmp"
+
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -13,6 +16,8 @@ type progress struct {
 	state wire.Progress
 	call  uint64 // if it is YIELDING
 	at    *route // otherwise where it waits. That owner can see for itself.
+
+	hiddenSince clock.Time // unless 0, since when some call has waited for a shard that is away, where no owner sees it
 }
 
 // A jam makes every wait long. If its members called themselves stuck, no gate would see it.
@@ -48,19 +53,29 @@ func (h *Holder) waitOf(c *Call) (wire.Progress, *route) {
 func isStuck(p wire.Progress) bool { return p == wire.Progress_STUCK || p == wire.Progress_STUCK_DEEP }
 
 func (h *Holder) progress(t *Txn) (worst progress) {
-	if t.state != active || t.isLarge() {
-		return progress{} // so a large one soon counts as long, and stays so: thousands may be parked on it
+	if t.state != active || t.locking.len == 0 {
+		return progress{}
+	}
+	if t.isLarge() { // so it soon counts as long, and stays so: thousands may be parked on it
+		return progress{hiddenSince: h.hiddenSince(t.locking.oldest())}
 	}
 	for c := range t.locking.all {
 		state, at := h.waitOf(c)
 		if isStuck(state) && (t.mayYield() || c.mayYieldToQueue()) {
-			return progress{state: wire.Progress_YIELDING, call: c.number}
+			return progress{state: wire.Progress_YIELDING, call: c.number, hiddenSince: cmp.Or(worst.hiddenSince, h.hiddenSince(c))}
 		}
-		if state > worst.state {
-			worst = progress{state: state, at: at}
+		if worst.hiddenSince = cmp.Or(worst.hiddenSince, h.hiddenSince(c)); state > worst.state {
+			worst.state, worst.at = state, at
 		}
 	}
 	return worst
+}
+
+func (h *Holder) hiddenSince(c *Call) clock.Time {
+	if q := h.absentAt(c); q != nil && c.state == asking && q.branch.route.downSince != 0 {
+		return max(c.since, q.branch.route.downSince)
+	}
+	return 0
 }
 
 // report follows whatever can have changed the progress of t.
@@ -92,6 +107,9 @@ func (h *Holder) sendProgress(br *branch, p progress, yieldedTo *wire.Blocker) {
 	br.told, m.Progress, m.Call = p, p.state, p.call
 	if calls := &br.txn.locking; p.call == 0 && calls.len == 1 {
 		m.Call = calls.oldest().number
+	}
+	if p.hiddenSince != 0 {
+		m.AgeNs = int64(max(h.now.Sub(p.hiddenSince), 1))
 	}
 	if yieldedTo != nil {
 		m.Progress, m.Blocker = wire.Progress_YIELDED, yieldedTo

@@ -16,6 +16,7 @@ type route struct {
 	state   routeState
 	epoch   uint64
 	link    *Link    // the owner of that epoch, or nil
+	standby string   // its address, as that owner last said
 	resumes []uint64 // the ids of the RESUMEs that are out
 
 	trusted, leased   clock.Time // as they were when it was last open
@@ -26,6 +27,7 @@ type route struct {
 	branches list[*branch]
 	dormant  list[*branch] // more of them: see backlog.go
 	holders  int           // how many of them are holding
+	copies   int           // and how many have been copied to a standby
 	stalled  list[*branch] // those that have something to send, or to say again, once it is open
 	backlogs backlogs
 	presence
@@ -82,6 +84,7 @@ func (h *Holder) announced(l *Link, reply *wire.Reply) {
 		}
 		if r := &h.routes[a.Shard]; a.ServedHere {
 			h.follow(r, l, a.Epoch)
+			l.noteAddresses(r, a)
 		} else if a.KeptHere {
 			r.kept = h.now
 		} else {

@@ -217,6 +217,9 @@ func (h *Holder) condemned(reply *wire.Reply) {
 	if p := t.prepared; p != nil && t.state == active && (p.isUnnamed() || p.stage == listing) {
 		p.frees = true // it can never be whole, so there is nothing to leave for another client
 	}
+	if br := h.branchNamedIn(reply); br != nil {
+		br.condemned = !reply.Overtakes
+	}
 	var cause error = deadlock.ErrorOf(reply.Cycle)
 	if reply.Text != "" {
 		cause = errors.New(reply.Text)

@@ -11,6 +11,13 @@ import (
 // mindUnreached follows each step of a call for locks. absent may be nil.
 func (h *Holder) mindUnreached(c *Call, absent *request) {
 	t := c.txn
+	if h.awaitsListing(c) {
+		for _, br := range t.branches {
+			if br.enlisting {
+				h.tellUnreached(br)
+			}
+		}
+	}
 	if t.weight == 0 || absent == nil && c.count[shadowed] == 0 || absent != nil && t.mayYield() {
 		return
 	}
@@ -59,7 +66,9 @@ func (h *Holder) cutOff(reply *wire.Reply) {
 		if c.txn != t || c.state != asking {
 			continue
 		}
-		if q := h.absentAt(c); q != nil && q.branch.route == r || c.firstIn(isThere) != nil {
+		br := t.branchIn(r)
+		awaitsListing := br != nil && br.enlisting && h.awaitsListing(c)
+		if q := h.absentAt(c); q != nil && q.branch.route == r || c.firstIn(isThere) != nil || awaitsListing {
 			h.refuse(c, r, r.unavailable())
 		}
 	}

@@ -52,6 +52,9 @@ const (
 	slowestCallBack = wire.Tick
 )
 
+// InTail reports whether w stands in the tail of a queue, and so reserves nothing.
+func (w *Wait) InTail() bool { return w.place == inTail }
+
 // queueFor returns the queue that w belongs to while o stops it, or nil.
 func (w *Wait) queueFor(o *obstacle) *keyQueue {
 	byKeys := o.scope.extent == everywhere && o.lock.Form == held.Keys && (o.entry == nil || o.entry.claim.Form == held.Keys)

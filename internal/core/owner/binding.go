@@ -59,7 +59,10 @@ func (ss *Session) inherit(b *branch) {
 // tripsToResume is what a client may need to hear of a new owner, connect, secure that, be welcomed and send RESUME.
 const tripsToResume = 5
 
-func (ss *Session) timeToResume() time.Duration { return 2*wire.RenewEvery + tripsToResume*ss.distance }
+// leastToResume is for a client that is near.
+const leastToResume = 2 * wire.RenewEvery
+
+func (ss *Session) timeToResume() time.Duration { return leastToResume + tripsToResume*ss.distance }
 
 // leaseElsewhere returns the lease that a shard's next owner is to give the branches of ss.
 func (ss *Session) leaseElsewhere() time.Duration {

@@ -265,6 +265,7 @@ func (s *shard) forgetRequests(b *branch) {
 	}
 	s.locks.Withdraw(b.locks, nil, 0, math.MaxUint64, s.now, nil)
 	s.reporter.Resumed(b.locks)
+	b.wanted.hiddenSince = 0
 	if b.locks.Progress() != wire.Progress_RUNNING {
 		s.locks.SetProgress(b.locks, wire.Progress_RUNNING, 0, s.now)
 	}

@@ -143,7 +143,9 @@ func (s *shard) thaw(epoch uint64) {
 		forgiven = mostForgiven
 	}
 	for _, ss := range sessions {
-		ss.excuse(s.frozenAt, away)
+		if ss.excuse(s.frozenAt, away); s.state == promoted {
+			o.judgeByRenewals(ss, s.now)
+		}
 		ss.forgiven = forgiven
 		o.agenda.set(&ss.expiry, ss.end())
 	}

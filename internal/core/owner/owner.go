@@ -75,7 +75,8 @@ type Owner struct {
 	contact     contact
 	clients     map[uint64]*client
 	sessions    []*Session // the open ones
-	announced   []uint64   // by shard: the epoch that is served, or 0
+	departed    departures
+	announced   []uint64 // by shard: the epoch that is served, or 0
 	routes      []*wire.Route
 	unreachable map[string]uint64 // by the address of an owner
 }

@@ -10,15 +10,20 @@ import (
 // The Owner's mutex guards what clients are told of shards. Each change is queued for every session under it, and so is each
 // WELCOME. So a session hears of a change either in its WELCOME or after it, and of one shard's changes in their order.
 
-// SetRoutes notes where shards are, and tells the clients what is new. It keeps the routes.
+// SetRoutes notes where shards and their standbys are, and tells the clients what is new. It keeps the routes.
 func (o *Owner) SetRoutes(routes []*wire.Route) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	var news []*wire.Route
 	for _, r := range routes {
-		if int(r.Shard) < len(o.routes) && r.Epoch > o.routes[r.Shard].GetEpoch() && r.Addr != "" {
+		if int(r.Shard) >= len(o.routes) || r.Epoch < o.routes[r.Shard].GetEpoch() || r.Addr == "" {
+			continue
+		}
+		if known := o.routes[r.Shard]; r.Epoch > known.GetEpoch() || r.Standby != known.GetStandby() {
 			o.routes[r.Shard] = r
-			news = append(news, o.route(int(r.Shard)))
+			if told := o.route(int(r.Shard)); r.Epoch > known.GetEpoch() || told.ServedHere {
+				news = append(news, told)
+			}
 		}
 	}
 	o.tellRoutes(news)
@@ -64,7 +69,7 @@ func (o *Owner) route(number int) *wire.Route {
 	}
 	here := &wire.Route{Shard: uint32(number), Epoch: epoch, ServedHere: true}
 	if epoch == known.GetEpoch() {
-		here.Addr = known.Addr
+		here.Addr, here.Standby = known.Addr, known.Standby
 	}
 	return here
 }

@@ -218,6 +218,7 @@ func (o *Owner) closeLocked(ss *Session, why string) {
 	o.sessions[ss.place], o.sessions[last].place = o.sessions[last], ss.place
 	o.sessions[last], o.sessions = nil, o.sessions[:last]
 	ss.client.latest = nil
+	o.departed.note(ss.client.id, ss.silentAt)
 	if ss.isEmpty() {
 		o.forgetSession(ss)
 	}

@@ -44,6 +44,8 @@ type shard struct {
 	fence    int64
 	openedAt clock.Time
 	frozenAt clock.Time
+	// Until then some client is known to have a call that cannot reach the shard (unreached.go).
+	soughtUntil clock.Time
 	// After a move, the trust that the owner before has given can last until then. Otherwise it is 0.
 	trustedBefore clock.Time
 

@@ -12,7 +12,9 @@ import (
 //
 //  1. A branch could be on a cycle while it is awaited, which is when the wait-for graph leads to it from another's wait.
 //  2. A client is silent from wire.LongestSilence after it was last in touch. No trust reaches further.
+//     If an absent shard has hidden one of the transaction's calls since before that, the time counts from then, down to a break.
 //  3. That time runs while the shard is away. But its next owner gives the client time to resume.
+//     A client renews at the standbys of its mirrored branches too, so one that is promoted goes by what it has heard itself.
 //  4. It does not run out while the silence may be this node's own doing.
 //  5. A client that is out of touch with only another shard's owner is not silent here. It gives up its calls there (unreached.go).
 //  6. A prepared branch stays. Those of its calls that no owner has wait for nothing.
@@ -20,7 +22,7 @@ import (
 // A silence is a client's at the time when a shard was frozen.
 type silence struct{ lasted, allowed time.Duration }
 
-// unknownSilence is for a promotion. To notice that the owner has failed can have taken the rest of wire.LongestSilence.
+// unknownSilence is for a promoted standby that has never heard from the client. To notice that the owner has failed can have taken the rest of wire.LongestSilence.
 var unknownSilence = silence{allowed: wire.LongestSilence / 2}
 
 // staleness is for how long a client may have been out of touch, though a request that was so long under way has just been read.
@@ -39,6 +41,38 @@ func (ss *Session) excuse(frozenAt clock.Time, away time.Duration) {
 	ss.heard = ss.heard.Add(away)
 	ss.silentAt = max(ss.silentAt, ss.heard.Add(ss.timeToResume()+quiet))
 }
+
+// judgeByRenewals is the rest of rule 3, for an heir at a promoted standby. A client that was in touch until now may yet use its break.
+// Any longer, and a cycle that the failover has hidden would end too late.
+func (o *Owner) judgeByRenewals(heir *Session, now clock.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	at := o.departed.silentAt(heir.client.id)
+	if ss := heir.client.latest; ss != nil {
+		ss.mu.Lock()
+		at = ss.silentAt
+		ss.mu.Unlock()
+	}
+	if at != 0 {
+		heir.silentAt = max(min(at, now.Add(wire.LongestBreak)), now.Add(leastToResume+heir.distance))
+	}
+}
+
+// departures say when the clients whose sessions have lately closed are silent. The second map is dropped when the first is full.
+type departures [2]map[uint64]clock.Time
+
+// mostDepartures is several times the clients of a large cluster, whose connections may all break at once.
+const mostDepartures = 4096
+
+func (d *departures) note(client uint64, silentAt clock.Time) {
+	if d[0] == nil || len(d[0]) == mostDepartures {
+		*d = departures{{}, d[0]}
+	}
+	d[0][client] = silentAt
+}
+
+// silentAt returns 0 if the client is not among them.
+func (d *departures) silentAt(client uint64) clock.Time { return max(d[0][client], d[1][client]) }
 
 // watchSilence is edges.Config.Awaited. Most branches are gone long before the first look.
 func (s *shard) watchSilence(b *branch) {
@@ -62,7 +96,7 @@ func (s *shard) checkSilence(b *branch) {
 	}
 	next := s.now.Add(wire.Patience)
 	if s.state == serving && s.reporter.Awaited(b.locks) {
-		next = s.o.closeIfSilent(b.session, s.now)
+		next = s.o.closeIfSilent(b.session, b.wanted.hiddenSince, s.now)
 	}
 	if next > s.now || s.locks.WithdrawSome(b.locks, s.now) {
 		s.o.agenda.set(b.wanted.silence, next)
@@ -72,15 +106,26 @@ func (s *shard) checkSilence(b *branch) {
 	s.abandon(b)
 }
 
+// longestHidden leaves a renewal's time for an idle client to notice that a shard is away.
+const longestHidden = wire.CycleBound - wire.RenewEvery - wire.LongAfter
+
+// silentFrom is rule 2, under the mutex of ss.
+func (ss *Session) silentFrom(hiddenSince clock.Time) clock.Time {
+	if hiddenSince == 0 {
+		return ss.silentAt
+	}
+	return min(ss.silentAt, max(hiddenSince.Add(longestHidden), ss.heard.Add(wire.LongestBreak)))
+}
+
 // closeIfSilent returns when to ask again, or now if ss is silent. It is then closed in the same step, as in nextExpired.
-func (o *Owner) closeIfSilent(ss *Session, now clock.Time) clock.Time {
+func (o *Owner) closeIfSilent(ss *Session, hiddenSince, now clock.Time) clock.Time {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	c := o.contact
 	returnsBy := min(c.back, ss.heard.Add(c.lost+wire.LongestBreak))
-	if at := max(ss.silentAt.Add(reapGrace), returnsBy); now < at {
+	if at := max(ss.silentFrom(hiddenSince).Add(reapGrace), returnsBy); now < at {
 		return at
 	}
 	if now.Sub(c.renewed) > longestGap || o.behind(now) {

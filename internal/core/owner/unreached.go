@@ -20,19 +20,24 @@ import (
 type elsewhere struct{ servedUntil, nextQuestion atomic.Int64 }
 
 func (s *shard) answerUnreached(b *branch, r *wire.Request) {
-	if len(r.Shards) != 1 || !s.reporter.Awaited(b.locks) {
+	if len(r.Shards) != 1 || s.o.shard(int(r.Shards[0])) == nil {
 		return
 	}
-	switch other := s.o.shard(int(r.Shards[0])); {
-	case other == nil:
-	case s.now < clock.Time(other.elsewhere.servedUntil.Load()):
+	other := s.o.shards[r.Shards[0]]
+	if s.now < clock.Time(other.elsewhere.servedUntil.Load()) && s.mayBeAwaited(b) {
 		s.o.send(b.session, &wire.Reply{Kind: wire.Kind_CUT_OFF, Txn: r.Txn, Shard: r.Shards[0]})
-	case s.now >= clock.Time(other.elsewhere.nextQuestion.Load()):
+	}
+	if s.now >= clock.Time(other.elsewhere.nextQuestion.Load()) {
 		raise(&other.elsewhere.nextQuestion, s.now.Add(wire.LongAfter/2))
 		for _, f := range s.o.openFeeds() {
 			f.answer(&wire.Report{Shard: r.Shards[0], Unreached: true})
 		}
 	}
+}
+
+// mayBeAwaited allows for another client's call that cannot reach this shard. Each member of a cycle may be cut off from the next.
+func (s *shard) mayBeAwaited(b *branch) bool {
+	return s.now < s.soughtUntil || s.reporter.Awaited(b.locks)
 }
 
 func (o *Owner) openFeeds() []*Feed {
@@ -51,6 +56,7 @@ func (s *shard) vouch(f *Feed) {
 	inContact := o.contact.isSound(s.now)
 	o.mu.Unlock()
 	if s.state == serving && s.now.Sub(s.openedAt) >= foundAfter && o.leased(s.now) && inContact && !o.behind(s.now) {
+		s.soughtUntil = s.now.Add(wire.Patience)
 		f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Vouches: true})
 	}
 }

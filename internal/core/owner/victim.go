@@ -99,6 +99,7 @@ func (s *shard) sentence(b *branch, cycle *wire.Cycle, reason string, deadline c
 func (s *shard) tellVictim(b *branch) {
 	ss, v, reply := b.session, b.verdict, s.newNotice(wire.Kind_VICTIM, b)
 	reply.Cycle, reply.Text, reply.Deadline = v.cycle, v.reason, ss.onItsClock(v.deadline.Sub(ss.heard))
+	reply.Overtakes = len(b.debts) > 0
 	s.o.sendLocked(ss, reply)
 }
 

@@ -11,10 +11,11 @@ import (
 
 // wanting is what a branch keeps for that.
 type wanting struct {
-	stuckCall uint64         // the one that its client has said waits elsewhere
-	silence   *timer         // nil until it has been awaited: see silence.go
-	heldUp    *deadlock.Wait // what the latest WANTED for that has said
-	blocking  []blocking     // for the idle limits
+	stuckCall   uint64         // the one that its client has said waits elsewhere
+	silence     *timer         // nil until it has been awaited: see silence.go
+	hiddenSince clock.Time     // unless 0, since when one of its calls has waited for a shard that is away
+	heldUp      *deadlock.Wait // what the latest WANTED for that has said
+	blocking    []blocking     // for the idle limits
 }
 
 func (s *shard) noteProgress(b *branch, r *wire.Request) {
@@ -30,7 +31,9 @@ func (s *shard) noteProgress(b *branch, r *wire.Request) {
 		s.noteYield(b, r.Blocker)
 		progress = wire.Progress_RUNNING
 	}
-	b.wanted.stuckCall = r.Call
+	if b.wanted.stuckCall, b.wanted.hiddenSince = r.Call, 0; r.AgeNs > 0 {
+		b.wanted.hiddenSince = max(s.now.Add(-claimed(r.AgeNs)), 1)
+	}
 	s.locks.SetProgress(b.locks, progress, r.Call, s.now)
 }
 

@@ -621,6 +621,7 @@ type Request struct {
 	Frame uint32 `protobuf:"varint,20,opt,name=frame,proto3" json:"frame,omitempty"`
 	More  bool   `protobuf:"varint,21,opt,name=more,proto3" json:"more,omitempty"`
 	// How long ago the call began. Queues are ordered by that.
+	// PROGRESS, unless 0: for how long a call has waited for another shard, which is away.
 	AgeNs int64 `protobuf:"varint,22,opt,name=age_ns,json=ageNs,proto3" json:"age_ns,omitempty"`
 	// The first call after the latest savepoint that came before this call, or 0.
 	Savepoint uint64 `protobuf:"varint,23,opt,name=savepoint,proto3" json:"savepoint,omitempty"`
@@ -1254,6 +1255,8 @@ type Reply struct {
 	// VICTIM: on the client's clock, and no earlier than any trust that it has been given.
 	Deadline int64  `protobuf:"fixed64,32,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Cycle    *Cycle `protobuf:"bytes,33,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// VICTIM: answers about the transaction wait for a standby, and will follow. Otherwise no call that was queued here has been granted.
+	Overtakes bool `protobuf:"varint,36,opt,name=overtakes,proto3" json:"overtakes,omitempty"`
 	// PREPARE, with weight and retained.
 	Prepared *Prepared `protobuf:"bytes,52,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// RELAY.
@@ -1607,6 +1610,13 @@ func (x *Reply) GetCycle() *Cycle {
 	return nil
 }
 
+func (x *Reply) GetOvertakes() bool {
+	if x != nil {
+		return x.Overtakes
+	}
+	return false
+}
+
 func (x *Reply) GetPrepared() *Prepared {
 	if x != nil {
 		return x.Prepared
@@ -1909,7 +1919,9 @@ type Route struct {
 	// The node that says so serves this epoch now.
 	ServedHere bool `protobuf:"varint,4,opt,name=served_here,json=servedHere,proto3" json:"served_here,omitempty"`
 	// It has the shard's locks, and keeps them until the next epoch can begin. Only an answer to LOOKUP says so.
-	KeptHere      bool `protobuf:"varint,5,opt,name=kept_here,json=keptHere,proto3" json:"kept_here,omitempty"`
+	KeptHere bool `protobuf:"varint,5,opt,name=kept_here,json=keptHere,proto3" json:"kept_here,omitempty"`
+	// The address of its standby, if it has one. Clients go only by what its owner says.
+	Standby       string `protobuf:"bytes,6,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1989,13 @@ func (x *Route) GetKeptHere() bool {
 		return x.KeptHere
 	}
 	return false
+}
+
+func (x *Route) GetStandby() string {
+	if x != nil {
+		return x.Standby
+	}
+	return ""
 }
 
 var File_rowlock_wire_link_proto protoreflect.FileDescriptor
@@ -2057,7 +2076,7 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"pool_token\x18\n" +
 	" \x01(\fR\tpoolToken\x12\x16\n" +
-	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xd5\n" +
+	"\x06ticket\x18\v \x01(\x06R\x06ticket\"\xf3\n" +
 	"\n" +
 	"\x05Reply\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.rowlock.wire.KindR\x04kind\x12\x12\n" +
@@ -2112,7 +2131,8 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\vblocking_ns\x18\x1f \x01(\x03R\n" +
 	"blockingNs\x12\x1a\n" +
 	"\bdeadline\x18  \x01(\x10R\bdeadline\x12)\n" +
-	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x122\n" +
+	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x1c\n" +
+	"\tovertakes\x18$ \x01(\bR\tovertakes\x122\n" +
 	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\x12\x16\n" +
 	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xd9\x03\n" +
 	"\bPrepared\x12\x12\n" +
@@ -2148,14 +2168,15 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\tR\x06former\"\x85\x01\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\"\x9f\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x1f\n" +
 	"\vserved_here\x18\x04 \x01(\bR\n" +
 	"servedHere\x12\x1b\n" +
-	"\tkept_here\x18\x05 \x01(\bR\bkeptHere*\x8d\x01\n" +
+	"\tkept_here\x18\x05 \x01(\bR\bkeptHere\x12\x18\n" +
+	"\astandby\x18\x06 \x01(\tR\astandby*\x8d\x01\n" +
 	"\x02Op\x12\x12\n" +
 	"\x0eOP_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05HELLO\x10\x01\x12\b\n" +

@@ -216,7 +216,7 @@ func TestAskingForLongListsStaysWithinLockMemory(t *testing.T) {
 	r := newRigOf(t, Config{LockMemory: memory, Shards: keyspace.MaxShards})
 	var routes []Route
 	for shard := range keyspace.MaxShards {
-		routes = append(routes, Route{shard, 1, r.addr})
+		routes = append(routes, Route{Shard: shard, Epoch: 1, Addr: r.addr})
 	}
 	r.server.SetRoutes(routes)
 	before, lookups := heap(), bytes.Repeat([]byte{0, 0, 0, 2, 8, byte(wire.Op_LOOKUP)}, 1000)

@@ -53,9 +53,10 @@ type (
 
 // A Route says which node owns a shard.
 type Route struct {
-	Shard int
-	Epoch uint64
-	Addr  string
+	Shard   int
+	Epoch   uint64
+	Addr    string
+	Standby string // an address too, or ""
 }
 
 // A Server serves one node's shards. Its methods are safe for concurrent use.
@@ -144,7 +145,7 @@ func (s *Server) SetLimits(limits func(keyspace.Table) held.Limits) { s.owner.Se
 func (s *Server) SetRoutes(routes []Route) {
 	list := make([]*wire.Route, len(routes))
 	for i, r := range routes {
-		list[i] = &wire.Route{Shard: uint32(r.Shard), Epoch: r.Epoch, Addr: r.Addr}
+		list[i] = &wire.Route{Shard: uint32(r.Shard), Epoch: r.Epoch, Addr: r.Addr, Standby: r.Standby}
 	}
 	s.Each(func(o *owner.Owner, _ clock.Time) { o.SetRoutes(list) })
 }

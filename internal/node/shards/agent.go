@@ -110,8 +110,8 @@ func (a *Agent) latest() (*placement.Map, <-chan struct{}) {
 	a.sender.Reach(a.receivers(m))
 	var routes []server.Route
 	for i, s := range m.Shards {
-		if s.Epoch != old.Shards[i].Epoch {
-			routes = append(routes, server.Route{Shard: i, Epoch: s.Epoch, Addr: s.Owner.Addr})
+		if s.Epoch != old.Shards[i].Epoch || s.Standby.Addr != old.Shards[i].Standby.Addr {
+			routes = append(routes, server.Route{Shard: i, Epoch: s.Epoch, Addr: s.Owner.Addr, Standby: s.Standby.Addr})
 		}
 	}
 	if len(routes) > 0 {

@@ -160,6 +160,7 @@ func (f *feed) takeOrder(b []byte) {
 		w.Logf("%s <- %s  %s", n.Name, f.coordinator.Name, w.showOrder(o))
 	}
 	n.touch(int(o.Shard))
+	n.Reordering = o.Step == wire.Order_PASS
 	f.near.Receive(o, n.Clock())
 }
 

@@ -189,7 +189,7 @@ func TestABreakInAFloodLeavesEveryCycleItsBound(t *testing.T) {
 }
 
 func TestABreakInAFloodLeavesEveryCycleItsBoundUnderLongLeases(t *testing.T) {
-	suite.KnownIssue(t)
+	suite.Long(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		if stood := ringsInAFlood(1+seed, 30*time.Second); stood[0] > wire.CycleBound {

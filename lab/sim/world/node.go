@@ -19,9 +19,11 @@ type Node struct {
 	Process
 	renewed time.Duration // when its lease was last extended
 
-	Zone    int
-	Owner   *owner.Owner
-	Request wire.Request // the one being handled, if any
+	Zone       int
+	Owner      *owner.Owner
+	Request    wire.Request // the one being handled, if any
+	Settings   int          // how many changes of the settings it has learned of
+	Reordering bool         // the present step is a searcher's order that lets a call pass others
 
 	incarnation *incarnation // nil until it has joined
 	joining     bool
@@ -54,7 +56,7 @@ func (w *World) startNode(machine int) {
 		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
 		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
 	})
-	n.Owner.SetLimits(w.Limits)
+	n.readSettings()
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.check)
 }
@@ -62,7 +64,7 @@ func (w *World) startNode(machine int) {
 // step follows each event.
 func (n *Node) step() {
 	n.world.observer.NodeStepped(n)
-	n.touched = 0
+	n.touched, n.Reordering = 0, false
 	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
 		n.askAt = due
 		n.After(n.until(due), func() {
@@ -198,7 +200,11 @@ func (n *Node) follow(p placement) {
 	var routes []*wire.Route
 	for shard, s := range p.shards {
 		if s.owner != nil {
-			routes = append(routes, &wire.Route{Shard: uint32(shard), Epoch: s.Epoch, Addr: s.owner.node.Name})
+			route := &wire.Route{Shard: uint32(shard), Epoch: s.Epoch, Addr: s.owner.node.Name}
+			if s.Standby != "" {
+				route.Standby = n.world.etcd.incarnations[s.Standby].node.Name
+			}
+			routes = append(routes, route)
 		}
 	}
 	n.Owner.SetRoutes(routes)

@@ -7,11 +7,27 @@ import (
 
 // SetLimits changes the settings of tables. Each node learns of that in a step of its own.
 func (w *World) SetLimits(limits func(keyspace.Table) held.Limits) {
-	w.Limits = limits
+	w.Limits, w.settings = limits, w.settings+1
 	for _, n := range w.Nodes {
 		n.After(w.Between(0, w.Latency), func() {
 			n.Touch()
-			n.Owner.SetLimits(w.Limits)
+			n.readSettings()
 		})
 	}
+}
+
+func (n *Node) readSettings() {
+	n.Settings = n.world.settings
+	n.Owner.SetLimits(n.world.Limits)
+}
+
+// OldestSettings returns how many changes of the settings every running node has learned of.
+func (w *World) OldestSettings() int {
+	oldest := w.settings
+	for _, n := range w.Nodes {
+		if !n.Dead {
+			oldest = min(oldest, n.Settings)
+		}
+	}
+	return oldest
 }

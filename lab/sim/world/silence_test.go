@@ -11,7 +11,9 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // isAborted is false of a deadlock's victim.
@@ -180,4 +182,111 @@ func TestAnAwaitedSettlementAndItsCallOutlastASlowFailover(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Rules 26.2 and 17.2. Its client has never had a use for the standby.
+func TestAnAwaitedSettlementOutlivesItsOwner(t *testing.T) {
+	for name, trouble := range map[string]struct{ roundTrip, pause, outage time.Duration }{
+		"far from all other nodes":  {roundTrip: 350 * time.Millisecond},
+		"paused at the promotion":   {pause: 950 * time.Millisecond},
+		"cut off at that promotion": {outage: 850 * time.Millisecond},
+	} {
+		for _, power := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", loss of power is ", power), func(t *testing.T) {
+				d := newBed(1, time.Millisecond)
+				d.nameStandbys()
+				c, tables := d.AddClient(holder.DefaultLease), d.apart(2)
+				owner := d.etcd.shards[tables[0]].owner.node
+				standby := d.etcd.incarnations[d.etcd.shards[tables[0]].Standby].node
+				d.Reroute(c.Host, ^(c.Host | owner.Host), trouble.roundTrip)
+				d.run(3 * time.Second)
+				settlement, payment := d.begin(c), d.begin(d.Clients[0])
+				settlement.Durable, payment.Durable = true, true
+				settlement.lock(tables[0], keyspace.Exclusive, 1, ignore)
+				d.take(payment, tables[1], 1)
+				d.run(time.Second)
+				d.sever(c)
+				d.run(3 * time.Second)
+				outcome := payment.outcomeOf(tables[0], 1)
+				d.Crash(&owner.Process, power)
+				for served := false; !served; _, served = standby.Owner.Txns(tables[0], func(*locktable.Branch) {}) {
+					d.Step()
+				}
+				d.Pause(&c.Process, trouble.pause)
+				d.Partition(c.Host, ^c.Host, trouble.outage)
+				if d.run(5 * time.Second); settlement.Cause() != nil || !errors.Is(*outcome, errStillOut) {
+					t.Errorf("it has ended with %v, and the payment's call: %v", settlement.Cause(), *outcome)
+				}
+			})
+		}
+	}
+}
+
+func TestACycleEndsInTimeThoughEachMemberIsCutOffFromTheOwnerThatItAsks(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.nameStandbys()
+	tables := d.apart(2)
+	members := []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}
+	for i, m := range members {
+		m.Durable = true
+		d.take(m, tables[i], 1)
+	}
+	var outcomes []*error
+	for i, m := range members {
+		d.Partition(m.client.Host, d.etcd.shards[tables[1-i]].owner.node.Host, time.Minute)
+		outcomes = append(outcomes, m.outcomeOf(tables[1-i], 1))
+	}
+	if d.run(wire.CycleBound); !errors.Is(errors.Join(*outcomes[0], *outcomes[1]), holder.ErrUnavailable) {
+		t.Errorf("their calls: %v, and %v", *outcomes[0], *outcomes[1])
+	}
+}
+
+func TestAPreparedCallForANewShardThatIsOutOfReachEndsItsCycleInTime(t *testing.T) {
+	s := newStandoff(holder.DefaultLease)
+	s.silent.release()
+	s.silent = s.prepared(s.silent.client, "a", s.held)
+	s.Partition(s.silent.client.Host, s.ownerOf(s.awaited).Host, time.Minute)
+	outcome := s.silent.outcomeOf(s.awaited, 1)
+	s.healthy.lock(s.held, keyspace.Exclusive, 1, ignore)
+	if s.run(wire.CycleBound); !errors.Is(*outcome, holder.ErrUnavailable) || s.silent.Cause() != nil {
+		t.Errorf("its call: %v; it has ended with %v", *outcome, s.silent.Cause())
+	}
+}
+
+func TestACycleEndsInTimeThoughAClientDiesLateInAFailover(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.Crash(&s.ownerOf(s.awaited).Process, true)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.After(650*time.Millisecond, func() { s.Crash(&s.silent.client.Process, true) })
+	s.wantKeyHandedOver(t)
+}
+
+// Rule 12.3.
+func TestAFailoverLateInASilenceDoesNotProlongItsCycle(t *testing.T) {
+	suite.KnownIssue(t)
+	failOverInASilence(t, 1300*time.Millisecond)
+}
+
+func TestASilenceRunsOnThroughAFailover(t *testing.T) { failOverInASilence(t, 650*time.Millisecond) }
+
+func failOverInASilence(t *testing.T, after time.Duration) {
+	s := newStandoff(holder.DefaultLease)
+	s.run(wire.RenewEvery)
+	s.Partition(s.silent.client.Host, ^s.silent.client.Host, time.Minute)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.After(after, func() { s.Crash(&s.ownerOf(s.held).Process, true) })
+	s.wantKeyHandedOver(t)
+}
+
+func TestAMoveHidesNoCycleThroughAPausedPreparedMember(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newStandoff(time.Minute)
+	s.silent.release()
+	s.silent = s.prepared(s.silent.client, "a", s.held)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.run(wire.RenewEvery)
+	s.Pause(&s.silent.client.Process, time.Minute)
+	s.Move(s.awaited, s.ownerOf(s.held), func(_, _ *Node) {})
+	s.run(time.Second)
+	s.wantCycleEnded(t, s.healthy, s.held, 1)
 }

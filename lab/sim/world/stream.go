@@ -15,6 +15,7 @@ type stream struct {
 	to            *incarnation
 	batches, acks pipe
 	owedSince     time.Duration // when the first batch left that has had no answer, or 0
+	hasGap        bool          // the receiver has turned away the last batch, for lack of an earlier one that is yet to be sent again
 }
 
 func (n *Node) streamTo(to *incarnation, shard int) *stream {
@@ -57,6 +58,9 @@ func (st *stream) takeBatch(b []byte) {
 	if last := n.Owner.TakeBatch(batch, answer, n.Clock()); last != nil {
 		answer(last)
 	}
+	if ack != nil && !batch.Probe {
+		st.hasGap = ack.Position < batch.Position
+	}
 	if w := n.world; w.Trace != nil {
 		w.Logf("%s <- %s  %s", n.Name, st.from.Name, showBatch(batch, ack))
 	}
@@ -84,7 +88,7 @@ func (n *Node) Standby(shard int) (_ *Node, idle bool) {
 		return nil, false
 	}
 	st := n.streamTo(in, shard)
-	return in.node, len(st.batches.packets)+len(st.acks.packets) == 0 && st.owedSince == 0
+	return in.node, len(st.batches.packets)+len(st.acks.packets) == 0 && st.owedSince == 0 && !st.hasGap
 }
 
 // StallStreams holds up a shard's batches, or their answers, for d.

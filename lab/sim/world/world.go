@@ -78,6 +78,8 @@ type World struct {
 	feeds    []*feed
 	dialled  int
 	started  []*Node
+
+	settings int // how often the limits have been changed
 }
 
 // New starts a cluster with no clients.

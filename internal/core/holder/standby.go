@@ -1,0 +1,49 @@
+package holder
+
+import (
+	"cmp"
+
+	"rowlock/internal/net/wire"
+)
+
+// A promoted standby cannot wait long for a client whose locks others want, since a dead one's cycles must end in time.
+// To find it and connect can take longer than that. So a client keeps a session with the standby of each of its mirrored branches.
+// That node then knows that the client is alive, and tells it of the promotion at once.
+
+// noteAddresses takes in what the node of l says of a shard that it serves.
+func (l *Link) noteAddresses(r *route, a *wire.Route) {
+	if l.advertised = cmp.Or(a.Addr, l.advertised); r.epoch == a.Epoch {
+		r.standby = a.Standby
+	}
+}
+
+func (r *route) reliesOnStandby() bool { return r.copies > 0 && r.standby != "" }
+
+func (h *Holder) renewAtStandby(r *route) {
+	if r.reliesOnStandby() {
+		h.reach(h.link(h.dialledAs(r.standby)))
+	}
+}
+
+// dialledAs returns the address by which the client has a session with a node, or else the node's own. A second session would fence the first.
+func (h *Holder) dialledAs(advertised string) string {
+	if l := h.links[advertised]; l != nil && l.conn != nil {
+		return advertised
+	}
+	for _, seed := range h.config.Seeds {
+		if l := h.links[seed]; l != nil && l.advertised == advertised {
+			return seed
+		}
+	}
+	return advertised
+}
+
+func (h *Holder) standbyLinks() map[*Link]bool {
+	links := map[*Link]bool{}
+	for _, r := range h.wanted {
+		if r.reliesOnStandby() {
+			links[h.links[h.dialledAs(r.standby)]] = true
+		}
+	}
+	return links
+}
