@@ -19,4 +19,6 @@ The caller is told `ABORTED`, and its trust has ended before anyone else has its
 **Cost.** A dead caller's locks stay up to 10 s longer, if others keep its connection that full.
 
 **Test.** `TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor` in `internal/node/gateway/callers_test.go`.
+It first sent the 140 MB above. Under the race detector those take 36 s of CPU, so on a busy host the node could not read them within its 10 s, and the test timed the machine.
+It now sends 28 MB of requests that each sleep in their turn. That still overflows the room, takes the same time on any machine, and failed in five runs of five without the fix.
 What is left has `TestACallerKeepsItsLeaseThoughTheNodeIsSlowToCatchUpWithItsBurst`, which is marked as expected to fail.

@@ -53,6 +53,9 @@ func listenWithHogs(t *testing.T) (addr string, hog func(time.Duration) context.
 	return listenWithHogsAndMemory(t, 1<<30)
 }
 
+// slowProcedure counts as a request about locks. A gateway with hogs serves at most 500 a second, and needs next to no CPU for them.
+const slowProcedure = "/" + pb.LocksName + "/Slow"
+
 func listenWithHogsAndMemory(t *testing.T, lockMemory int64) (addr string, hog func(time.Duration) context.Context) {
 	mux, taken := http.NewServeMux(), make(chan struct{})
 	hogging, stop := context.WithCancel(t.Context())
@@ -64,10 +67,15 @@ func listenWithHogsAndMemory(t *testing.T, lockMemory int64) (addr string, hog f
 		}
 		<-hogging.Done()
 	})
+	turns := max(1, runtime.GOMAXPROCS(0)-1)
+	mux.HandleFunc(slowProcedure, func(_ http.ResponseWriter, r *http.Request) {
+		callers.ChargeOf(r.Context()).TakeTurn()
+		time.Sleep(time.Duration(turns) * 2 * time.Millisecond)
+	})
 	t.Cleanup(stop)
 	_, addr = listenWithMemory(t, mux, nil, lockMemory)
 	return addr, func(howLong time.Duration) context.Context {
-		for range max(1, runtime.GOMAXPROCS(0)-1) {
+		for range turns {
 			go h2c(t).Get("http://" + addr + "/hog")
 			<-taken
 		}
@@ -127,21 +135,26 @@ func TestAKeepAliveIsWaitedForOnAnyConnectionThatItsTransactionHasUsed(t *testin
 
 // The burst is more than the sockets hold, so the KeepAlives would wait inside net/http, which answers the node's ping before it writes them.
 func TestACallerKeepsItsLeaseThoughItsLibraryQueuesItsKeepAlivesBehindABurst(t *testing.T) {
-	keepAliveBehindABurst(t, 1<<30, 3500, time.Second)
+	keepAliveBehindABurst(t, 1<<30, paddedBurst{pb.LocksBeginProcedure, 3500, 7 << 10}, time.Second)
 }
 
-// The smallest node has room for 8 of its 140 MB.
+// The smallest node has room for 8 of its 28 MB. The rest takes it over a second on the fastest machine, and not much longer on a slow one.
 func TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor(t *testing.T) {
 	suite.Long(t)
-	keepAliveBehindABurst(t, 0, 20_000, time.Second)
+	keepAliveBehindABurst(t, 0, paddedBurst{slowProcedure, 1000, 28 << 10}, time.Second)
 }
 
 func TestACallerKeepsItsLeaseThoughTheNodeIsSlowToCatchUpWithItsBurst(t *testing.T) {
 	suite.KnownIssueByTiming(t)
-	keepAliveBehindABurst(t, 0, 20_000, 12*time.Second)
+	keepAliveBehindABurst(t, 0, paddedBurst{pb.LocksBeginProcedure, 20_000, 7 << 10}, 12*time.Second)
 }
 
-func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int, stallsPastLease time.Duration) {
+type paddedBurst struct {
+	procedure           string
+	requests, bytesEach int
+}
+
+func keepAliveBehindABurst(t *testing.T, lockMemory int64, burst paddedBurst, stallsPastLease time.Duration) {
 	const lease = 3 * time.Second
 	addr, hog := listenWithHogsAndMemory(t, lockMemory)
 	web := h2c(t)
@@ -150,10 +163,10 @@ func keepAliveBehindABurst(t *testing.T, lockMemory int64, requests int, stallsP
 	must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t)
 	stall := hog(lease + stallsPastLease)
 	var asking sync.WaitGroup
-	padding := strings.Repeat("~", 7<<10)
-	for range requests {
+	padding := strings.Repeat("~", burst.bytesEach)
+	for range burst.requests {
 		asking.Go(func() {
-			r, _ := http.NewRequestWithContext(t.Context(), "POST", "http://"+addr+pb.LocksBeginProcedure, strings.NewReader("{}"))
+			r, _ := http.NewRequestWithContext(t.Context(), "POST", "http://"+addr+burst.procedure, strings.NewReader("{}"))
 			r.Header = http.Header{"Content-Type": {"application/json"}, "Padding": {padding}}
 			if answer, err := web.Do(r); err == nil {
 				answer.Body.Close()
