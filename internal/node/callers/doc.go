@@ -35,6 +35,7 @@
 // So a link that floods waits for itself.
 //
 // Requests to the public API take turns too, which go to the caller and the connection that have had the least.
+// One that has made a smaller caller wait long gets only half of them for a while.
 // Besides, a caller may take 200 steps a second that lock nothing:
 // a request that is not about locks, a needless frame, and on a connection that finishes few of its requests, one that it gives up,
 // or piles on unfinished ones after the caller has been cut off for that. A connection that takes more steps is not refused,

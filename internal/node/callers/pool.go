@@ -23,7 +23,7 @@ type kind int
 
 const (
 	revocable kind = iota
-	queued         // revocable too, but for a request that waits for a turn
+	queued         // revocable too, but for a request that waits for the node: for a turn, or as a call that found no room
 	transactions
 	calls
 	leases
@@ -31,6 +31,8 @@ const (
 	handshakes
 	kinds
 )
+
+func (k kind) isReserved() bool { return k > queued }
 
 // ceilings are how many eighths of its pool each kind may reserve. The first three share that of HTTP, and leave an eighth.
 // They are kept apart, or transactions could leave no room for the calls that would finish them, and calls none for a lease.
@@ -125,7 +127,7 @@ type Charge struct {
 	since   clock.Time // since when it has been revocable
 
 	turnBegan clock.Time // 0 unless the request has a turn
-	excused   bool       // it waits for a turn, and that is not held against its connection: see beginQueueing
+	excused   bool       // it waits for the node, and that is not held against its connection: see beginQueueing
 
 	unheard      atomic.Bool  // the request may yet renew a lease: see backlog
 	readingSince atomic.Int64 // the clock.Time since which its handler has waited for its body, or 0
@@ -228,7 +230,7 @@ func (c *Charge) grow(bytes, leaves int64) error {
 	a := c.account
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
-	if c.kind != revocable {
+	if c.kind.isReserved() {
 		if err := a.mayReserve(bytes, c.kind, leaves); err != nil {
 			return err
 		}
@@ -236,10 +238,10 @@ func (c *Charge) grow(bytes, leaves int64) error {
 		return net.ErrClosed
 	}
 	c.set(c.bytes+bytes, c.kind)
-	if c.kind != revocable {
+	if c.kind.isReserved() {
 		a.pool.makeRoom(nil)
 	} else if !a.pool.makeRoom(a) {
-		c.set(c.bytes-bytes, revocable)
+		c.set(c.bytes-bytes, c.kind)
 		a.pool.offenders.note(a, refused)
 		return fmt.Errorf("%w for the requests of %s: send fewer or smaller ones at once", ErrFull, a.caller.name)
 	}
@@ -269,6 +271,7 @@ func (c *Charge) reserve(k kind) error {
 		bytes += a.own.bytes
 	}
 	if k == calls && !a.fits(bytes, k, newLeaves) && a.caller.sums[k]+bytes < a.pool.sums[k]/2 {
+		c.queue()
 		return nil
 	}
 	if err := a.mayReserve(bytes, k, newLeaves); err != nil {
@@ -296,11 +299,11 @@ func (c *Charge) Unreserve() {
 
 func (c *Charge) unreserve() {
 	a := c.account
-	c.since = clock.Now()
-	if c.kind == revocable || a.hangUp == nil {
+	was := c.kind
+	c.since, c.excused = clock.Now(), false
+	if c.set(c.bytes, revocable); !was.isReserved() || a.hangUp == nil {
 		return
 	}
-	c.set(c.bytes, revocable)
 	a.waiting--
 	if a.waiting == 0 {
 		a.own.set(a.own.bytes, revocable)
@@ -316,6 +319,10 @@ func (c *Charge) Renewed() { c.account.renewals.Add(1) }
 func (c *Charge) beginQueueing() {
 	c.account.pool.mu.Lock()
 	defer c.account.pool.mu.Unlock()
+	c.queue()
+}
+
+func (c *Charge) queue() {
 	if c.kind == revocable {
 		c.set(c.bytes, queued)
 		c.excused = c.account.renewals.Load() > 0
@@ -465,6 +472,7 @@ func (p *pool) makeRoom(spared *account) bool {
 
 // blame returns how many revocable bytes count against a caller. Requests that wait for turns may borrow the room for calls that
 // nobody has reserved, in equal shares of which one is left over. They cannot all be spared, since a flood's wait for turns too.
+// They count twice up to what their caller's calls have reserved. Otherwise a flood could have all of that room, and half of the rest.
 func (p *pool) blame() func(*caller) int64 {
 	shares := int64(1)
 	for _, c := range p.callers {
@@ -473,7 +481,9 @@ func (p *pool) blame() func(*caller) int64 {
 		}
 	}
 	share := max(0, p.roomFor(calls)-p.sums[calls]) / shares
-	return func(c *caller) int64 { return c.sums[revocable] + max(0, c.sums[queued]-share) }
+	return func(c *caller) int64 {
+		return c.sums[revocable] + max(0, c.sums[queued]+min(c.sums[queued], c.sums[calls])-share)
+	}
 }
 
 // worstFirst lists the connections that keep the node waiting, by how many bytes they have kept waiting for how long.
@@ -482,9 +492,9 @@ func (c *caller) worstFirst(now clock.Time) []*account {
 	owed, renewals := map[*account]float64{}, map[*account]int64{}
 	for a := range c.accounts {
 		renewals[a] = a.renewals.Load()
-		leasesWait := renewals[a] > 0 && a.pool.turns.hasWaiting(&a.queue)
+		leasesWait := renewals[a] > 0 && a.sums[queued] > 0
 		for charge := range a.charges {
-			if charge.kind != revocable && charge.kind != queued {
+			if charge.kind.isReserved() {
 				continue
 			}
 			// The cap is for answers that are streamed, such as those of a watch on the node's health.

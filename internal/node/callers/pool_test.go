@@ -408,3 +408,42 @@ func TestACallerThatTheNodeIsTooSlowForKeepsTheConnectionThatRenewsItsLeases(t *
 		}
 	})
 }
+
+// A flood has reserved the room for calls, and its further ones wait for turns.
+func TestAFloodThatHasMostOfThePoolPaysThoughMuchOfThatIsReserved(t *testing.T) {
+	b := newBench(1000, 1000)
+	if err := b.connect("flood", "reserved").request(400).Reserve(); err != nil {
+		t.Fatal(err)
+	}
+	for range 4 {
+		b.connect("flood", "flood").request(55).beginQueueing()
+	}
+	for range 34 {
+		b.connect("honest", "honest")
+	}
+	if len(b.closed) == 0 || slices.Contains(b.closed, "honest") {
+		t.Errorf("these were closed: %v", b.closed)
+	}
+}
+
+func TestCallsThatAFloodLeavesNoRoomAreNotHeldAgainstAConnectionThatRenewsLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(1000, 1000)
+		for flood := b.connect("flood", "flood"); flood.request(10).Reserve() == nil; {
+		}
+		leases := b.connect("honest", "leases")
+		leases.own.Renewed()
+		for range 20 {
+			if call := leases.request(9); errors.Join(call.Reserve(), call.Grow(1)) != nil {
+				t.Fatal("a call was refused")
+			}
+		}
+		for len(b.closed) == 0 {
+			time.Sleep(10 * time.Millisecond)
+			b.connect("honest", "other")
+		}
+		if slices.Contains(b.closed, "leases") {
+			t.Errorf("these were closed: %v", b.closed)
+		}
+	})
+}
