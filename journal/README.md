@@ -235,6 +235,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [protocol-versions](protocol-versions.md) | each side names a range, and a node that fits nowhere stays out |
 | [trust-model](trust-model.md) | who may do what |
 | [callers](callers.md) | charge everything to its caller, and take back what waits for it |
+| [turns-for-bystanders](turns-for-bystanders.md) | keep turns free for a caller that a flood has held up |
 | [attacking-the-callers](attacking-the-callers.md) | a second model-run attack: full memory, small nodes, forged messages |
 | [words-and-constants](words-and-constants.md) | the field's words, times derived from the contract, and what has grown |
 | **Checking** | |

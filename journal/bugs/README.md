@@ -104,6 +104,7 @@ These are fixed.
 |  | [A standby with no room discarded its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
 |  | [A waiting replacement was planned again for each holder that left its way](a-replacement-was-planned-for-each-holder-that-left.md) |
+|  | [Where CPU was short, a flood of the public API got a bystander's connections closed](a-flood-took-every-turn-from-a-bystander.md) |
 |  | [A cancelled LockAvailable skipped free keys](a-cancelled-lockavailable-skipped-free-keys.md) |
 |  | [A call that could never fit made a victim](a-deferred-call-made-a-victim.md) |
 |  | [--max-queue refused the first call of a queue, and missed those that came from another key](max-queue-refused-the-first-and-missed-a-second-key.md) |
