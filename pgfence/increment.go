@@ -106,6 +106,6 @@ func (s Stamp[ID]) recount() string {
 // followMoves is noteChanges for an increment that may move rows to other partitions. Parameter number first and the next are the table's name and the cluster's id.
 func (s Stamp[ID]) followMoves(sql string, first int) string {
 	return s.noteChanges(sql, ", tableoid as rowlock_relation", fmt.Sprintf(
-		", %[1]srowlock_stamp($%[2]d::text::regclass, $%[3]d, 'MOVED', array_agg(rowlock_relation), %[1]srowlock_texts(array_agg(rowlock_key)), null, null)",
+		", %[1]srowlock_stamp($%[2]d::text::regclass, $%[3]d, 'MOVED', array_agg(rowlock_relation), %[1]srowlock_texts(array_agg(rowlock_key)), null, null, null)",
 		s.layout.home, first, first+1))
 }

@@ -2,6 +2,7 @@ package pgfence_test
 
 import (
 	"context"
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
@@ -98,5 +99,16 @@ func TestADatabaseAcceptsTheGrantsOfOneCluster(t *testing.T) {
 		b.must(old.Rollback(b.Context()))
 		b.must(second.update("balance = balance + 3", 1))
 		b.wantBalances(8)
+	}})
+}
+
+func TestTheGrantOfNoKeysNeitherSetsThePinNorIsRefusedByIt(t *testing.T) {
+	play(t, map[string]func(bank){"before and after the first read": func(b bank) {
+		for range 2 {
+			_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, b.grant(), nil, "balance", pgx.RowTo[int64])
+			b.must(err)
+			b.must(errors.Join(b.write(7, stamp), b.delete(stamp), b.send(b.increments(b.grant()))))
+			b.read(1)
+		}
 	}})
 }

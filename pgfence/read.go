@@ -18,7 +18,7 @@ import (
 var ErrNoRow = errors.New("pgfence: no such row")
 
 // Read stamps the rows with grant's fences and returns their columns, in the order of ids. The ids must be distinct,
-// and grant must be that of a call that locked them all. If a later holder has stamped one, the error is [Stale].
+// and grant must be that of a call that locked them all. If a later holder has stamped one, or has lately replaced it, the error is [Stale].
 // The stamps are kept apart from the rows, so it fires none of the table's triggers.
 //
 // Pass a pool or a connection, so that the stamps commit at once. A transaction is as safe, but then a process that
@@ -99,7 +99,7 @@ func distinctNames(columns string) bool {
 func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, statement func() string) lateQuery {
 	return func(conn *pgx.Conn) (sql string, args []any, err error) {
 		err = s.complete(ctx, conn, layoutAt)
-		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg()}, err
+		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), s.locks.param()}, err
 	}
 }
 

@@ -322,3 +322,34 @@ func TestThePinMovesWhileALongTransactionsIncrementWaitsForIt(t *testing.T) {
 		b.wantWrongCluster(<-credited)
 	}})
 }
+
+func TestAReplacedRowRefusesAnEarlierRead(t *testing.T) {
+	scenes := map[string]func(bank){}
+	for name, replace := range map[string]func(bank, pgfence.Stamp[int64]){
+		"deleted and inserted": func(b bank, s pgfence.Stamp[int64]) { b.must(b.send(replacing(s, 1))) },
+		"another row gets its key": func(b bank, s pgfence.Stamp[int64]) {
+			var batch pgx.Batch
+			b.exec("insert into accounts values (5000, 0)")
+			s.Delete(&batch)
+			b.read(5000).Update(&batch, "id = 1")
+			b.must(b.send(&batch))
+		},
+	} {
+		scenes[name] = func(b bank) {
+			readAt := func(level pgx.TxIsoLevel, grant rowlock.Grant, ids ...int64) error {
+				tx := b.snapshot(level)
+				defer tx.Rollback(b.Context())
+				_, _, err := pgfence.Read(b.Context(), tx, accounts, grant, ids, "balance", pgx.RowTo[int64])
+				return err
+			}
+			paused, later := b.grant(1, 2), b.grant(1)
+			replace(b, b.readUnder(later, 1))
+			for _, level := range isolationLevels {
+				b.wantStale(readAt(level, paused, 1))
+				b.wantStale(readAt(level, paused, 2, 1))
+				b.must(errors.Join(readAt(level, paused, 2), readAt(level, later, 1)))
+			}
+		}
+	}
+	play(t, scenes)
+}

@@ -68,7 +68,7 @@ func (s Stamp[ID]) lock(more, from string) string {
 }
 
 // stampOne is a call for each row that lock gives, and stampAll is one for them all.
-// Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences. A write has its locks in 6.
+// Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences. A read has its locks in 5, and a write in 6.
 func (s Stamp[ID]) stampOne(operation string) string {
 	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', rowlock_relation, %s, rowlock_written, $4%s)",
 		s.layout.home, operation, s.layout.text("rowlock_key"), locksParam(operation))
@@ -81,8 +81,11 @@ func (s Stamp[ID]) stampAll(operation string) string {
 }
 
 func locksParam(operation string) string {
-	if operation == "READ" || operation == "NEW KEY" {
-		return ""
+	switch operation {
+	case "NEW KEY":
+		return ", null" // or it could as well mean the function of an earlier release
+	case "READ":
+		return ", $5"
 	}
 	return ", $6"
 }
@@ -126,7 +129,7 @@ func (s Stamp[ID]) openOne(operation, id string) string {
 // closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp, and 7 is the locks.
 func (s Stamp[ID]) closeOne() string {
 	return fmt.Sprintf(`select case when current_setting('rowlock.new_key', true) <> '' then %[1]srowlock_stamp_one($1::text::regclass, $2, 'UPDATE',
-			split_part(current_setting('rowlock.row'), '(', 1)::oid, current_setting('rowlock.key'), current_setting('rowlock.written')::bigint, $4) end,
+			split_part(current_setting('rowlock.row'), '(', 1)::oid, current_setting('rowlock.key'), current_setting('rowlock.written')::bigint, $4, null) end,
 		case when current_setting('rowlock.new_key', true) is distinct from 'same' then %[1]srowlock_close_one($5, $6, $1, $2, $3, $4, $7) end,
 		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true)`, s.layout.home)
 }

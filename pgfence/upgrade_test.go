@@ -86,10 +86,13 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 	}
 	for _, release := range []string{"e3ee674e", "c4073806"} {
 		scenes[release+"'s stamps and pin are kept, and its rows with new keys become usable"] = func(b bank) {
+			first, second := b.grant(1), b.grant(1)
+			paused, later := b.readUnder(first, 1), b.readUnder(second, 1)
 			b.exec("drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null)")
 			b.exec("insert into accounts values (1, 10)")
 			b.exec(b.installOf(release))
-			lower, paused, later, early, credit := b.grant(4), b.read(1), b.read(1), b.grant(2), b.credit(2)
+			b.must(errors.Join(b.stampAsBefore(first, "READ", 1, 0, first.Fence), b.stampAsBefore(second, "READ", 1, 0, second.Fence)))
+			lower, early, credit := b.grant(4), b.grant(2), b.credit(2)
 			// Row 2 has been incremented, row 3 has got the key 4, and row 5 has been replaced.
 			stale, last := b.grant(5), b.grant(2, 3, 4, 5)
 			b.exec(fmt.Sprintf("insert into accounts values (2, 21, %[1]d), (4, 30, %[1]d), (5, 0, 0)", last.Fence))
@@ -145,6 +148,33 @@ func (b bank) stampAsBefore(grant rowlock.Grant, operation string, id, written, 
 	_, err := b.db.Exec(b.Context(), fmt.Sprintf("select rowlock_stamp('accounts', '%s', '%s', array['accounts'::regclass::oid], '{%d}'::text[], '{%d}', '{%d}')",
 		grant.Cluster, operation, id, written, fence))
 	return err
+}
+
+func (b bank) readUnder(grant rowlock.Grant, ids ...int64) pgfence.Stamp[int64] {
+	_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, grant, ids, "balance", pgx.RowTo[int64])
+	b.must(err)
+	return stamp
+}
+
+func TestProgramsCarryOnThoughAnOldOneCallsInstall(t *testing.T) {
+	scenes := map[string]func(bank){}
+	for _, release := range []string{"e3ee674e", "c4073806"} {
+		scenes[release] = func(b bank) {
+			b.exec(b.installOf(release))
+			paused, pausedCredit := b.read(1), b.credit(2)
+			b.must(errors.Join(b.write(5, b.read(1)), b.send(replacing(b.read(2), 2)), b.credit(2)()))
+			b.wantStale(b.write(7, paused))
+			b.wantStale(pausedCredit())
+			var batch pgx.Batch
+			b.read(3).Update(&batch, "id = 3000")
+			b.must(b.send(&batch))
+			b.must(b.write(6, b.read(1, 3000)))
+			b.wantBalances(6, 1)
+			_, err := b.db.Exec(b.Context(), "update accounts set balance = 0")
+			b.wantRefused("a write with no stamp", err)
+		}
+	}
+	play(t, scenes)
 }
 
 func (b bank) installOf(release string) string {

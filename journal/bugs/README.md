@@ -15,7 +15,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
-|  | [An earlier release's `Install` undoes pgfence's upgrade](an-earlier-install-undoes-pgfences-upgrade.md) |
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A starved owner fails over again and again](a-starved-owner-fails-over-again-and-again.md) |
@@ -99,6 +98,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An earlier release's `Install` undoes pgfence's upgrade](an-earlier-install-undoes-pgfences-upgrade.md) |
+|  | [A stale read could stamp a row that a later holder had replaced](a-stale-read-could-stamp-a-replaced-row.md) |
+|  | [A read of no rows pinned the database to no cluster](an-empty-read-pinned-the-database-to-nothing.md) |
 |  | [The recorder of histories missed a doubt that began late in a call](the-recorder-missed-a-late-doubt.md) |
 |  | [A long lease put off a busy client's renewals](a-long-lease-put-off-a-busy-clients-renewals.md) |
 |  | [A standby with no room discarded its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |

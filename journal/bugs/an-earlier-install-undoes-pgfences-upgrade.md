@@ -1,6 +1,6 @@
 # An earlier release's `Install` undoes pgfence's upgrade
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,8 @@ Ids: none (found later). State: open.
 
 **Cause.** It replaces the functions with its own.
 
-**Attempts.** None yet.
+**Fix.** The old functions came back beside the new ones, and a call that left out the last argument fitted both. Every call now gives it. To refuse the old `Install` was weighed, but that is also how one goes back to an earlier release.
 
-**Test.** None yet.
+**Cost.** Until the next `Install` of this release, the few functions that kept their arguments are the old ones. The worst of that is a false `Stale` for a row whose key has changed.
+
+**Test.** `TestProgramsCarryOnThoughAnOldOneCallsInstall` in `pgfence`.

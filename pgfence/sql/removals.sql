@@ -10,6 +10,7 @@
 --  4. A fold is part of a user's transaction, which may stay open or prepared for long. So others must not need what it locks:
 --     removals write only to the newest generation, and increments only select from floors and old generations.
 --  5. A batch that is running can name nothing more. So a fold, like VACUUM, leaves what is newer than the oldest running transaction.
+--  6. The first read of a row is refused by an entry too, but by no floor. It sees all that was written, and cannot name a generation.
 --
 -- The parameter locks is a lockList of locks.go.
 do $$
@@ -136,8 +137,7 @@ exception when sqlstate 'RLUND' then
 end $$;
 
 -- A SELECT is right at any isolation level: a snapshot that has the new row also has the removal of the old one, or its floor.
--- But under SERIALIZABLE, one of the entries would make transactions fail that have no row in common. Floors seldom change.
--- They come last, since under READ COMMITTED an entry may be folded between the two statements.
+-- But under SERIALIZABLE, one of the entries would make transactions fail that have no row in common.
 create or replace function rowlock_check_removals(top oid, locks jsonb) returns void language plpgsql as $$
 begin
     if (case current_setting('transaction_isolation') when 'serializable' then not @home@.rowlock_probe_removals(top, locks) else true end) then
@@ -145,6 +145,11 @@ begin
             where (relation, space, key) = (sought.relation::regclass, sought.space, sought.key))
         from @home@.rowlock_sought(top, locks) as sought;
     end if;
+end $$;
+
+-- Floors seldom change, so a SELECT will do. It must come after that of the entries, since under READ COMMITTED one may be folded in between.
+create or replace function rowlock_check_floors(top oid, locks jsonb) returns void language plpgsql as $$
+begin
     perform (select @home@.rowlock_fence(floor.fence, held.fence, false) from @home@.rowlock_floors as floor
         where (relation, space) = (above::regclass, held.space) and generation >= coalesce((locks -> 'seen')::bigint, 0))
     from @home@.rowlock_above(top) as above, (select distinct * from jsonb_to_recordset(locks -> 'rows') as listed(space text, fence bigint)) as held;

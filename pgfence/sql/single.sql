@@ -4,7 +4,7 @@ create or replace function rowlock_usual(top regclass, relation oid, mine text) 
     where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster from @home@.rowlock_pin)
 $$;
 
--- rowlock_stamp_one is a shortcut for one row when all is as usual: it has no stamp before a read, and its own before an UPDATE.
+-- rowlock_stamp_one is a shortcut for one row when all is as usual: it has been written and has no stamp before a read, and its own before an UPDATE.
 -- Any other case, and every refusal, is left to rowlock_stamp.
 create or replace function rowlock_stamp_one(top regclass, cluster text, operation text, its_table oid, key text, last_write bigint, mine bigint, locks text = null)
     returns text language plpgsql security definer
@@ -12,7 +12,7 @@ create or replace function rowlock_stamp_one(top regclass, cluster text, operati
 begin
     if operation = 'READ' then
         insert into @home@.rowlock_stamps (relation, id, written, fence, previous)
-        select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write <= mine
+        select its_table, @home@.rowlock_digest(key), last_write, mine, last_write from @home@.rowlock_usual(top, its_table, cluster) where last_write between 1 and mine
         on conflict do nothing;
     elsif operation = 'UPDATE' and current_setting('transaction_isolation') <> 'serializable'
         and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then

@@ -109,6 +109,7 @@ declare
     writing boolean := operation in ('UPDATE', 'DELETE');
     tables oid[];
     places tid[];
+    any_new boolean;
 begin
     if relations is null or not has_any_column_privilege(caller, top, 'update') or exists (
         select from (select distinct unnest(relations)) as touched(relation)
@@ -131,7 +132,7 @@ begin
         end if;
         top := tables[1];
     end if;
-    perform @home@.rowlock_need_pin(cluster);
+    perform @home@.rowlock_need_pin(cluster) where cluster is distinct from '' or relations is not null; -- the grant of no keys names no cluster
     if locks is null and operation in ('DELETE', 'OLD KEY', 'INCREMENT') then
         raise invalid_parameter_value using message = 'the grant is not one that a transaction of this release has returned';
     elsif operation in ('DELETE', 'OLD KEY') then
@@ -141,6 +142,7 @@ begin
         return;
     elsif operation = 'INCREMENT' then
         perform @home@.rowlock_check_removals(top, locks::jsonb);
+        perform @home@.rowlock_check_floors(top, locks::jsonb);
         perform @home@.rowlock_stamp_increments(top, relations, keys, writtens, fences, locks::jsonb), set_config('rowlock.checked', top::oid::text, true),
             set_config('rowlock.origins', coalesce(jsonb_object(keys, relations::text[]), '{}')::text, true);
         return;
@@ -154,10 +156,12 @@ begin
         from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
         on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence,
             previous = case stamp.written when excluded.written then stamp.fence else excluded.written end
-        returning ctid as place, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
+        returning ctid as place, previous, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
     )
-    select array_agg(place) into places from stamped;
-    if writing then
+    select array_agg(place), bool_or(previous = 0) into places, any_new from stamped;
+    if operation = 'READ' and any_new and locks is not null then
+        perform @home@.rowlock_check_removals(top, locks::jsonb);
+    elsif writing then
         delete from @home@.rowlock_stamps where ctid = any(places);
         perform set_config('rowlock.checked', top::oid::text, true);
     end if;
