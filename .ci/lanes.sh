@@ -1,6 +1,7 @@
 # Runs commands side by side, each on cores that no other has. .ci/run sources this.
 
 waiting=()                  # "CORES COMMAND...", in the order of the calls to lane
+failed=()                   # a report for each lane that has
 declare -A running=()       # by process id: "SECOND_OF_START CORE,CORE... COMMAND..."
 idle=()                     # the cores of this process's affinity mask that no lane has
 for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
@@ -10,11 +11,10 @@ done
 # lane CORES COMMAND... adds a lane. A machine with fewer cores gives it all that it has. No word of the command may contain a space.
 lane() { waiting+=("$(($1 < ${#idle[@]} ? $1 : ${#idle[@]})) ${*:2}"); }
 
-# run_lanes runs every lane, prints the output of each as it ends, and fails if any has failed.
+# run_lanes runs the lanes that have been added, and prints the output of each as it ends.
 run_lanes() {
 	local pid
 	logs=$(mktemp -d)
-	failed=()
 	trap stop_lanes EXIT
 	while ((${#waiting[@]} + ${#running[@]})); do
 		start_lanes_that_fit # in a condition, this would switch off "set -e" in every lane
@@ -23,8 +23,12 @@ run_lanes() {
 			kill -0 "$pid" 2>/dev/null || report_lane "$pid"
 		done
 	done
-	((${#failed[@]} == 0)) || { printf '\n'; printf 'FAILED: %s\n' "${failed[@]}"; exit 1; }
+	trap - EXIT
+	rm -r "$logs"
 }
+
+# check_lanes fails if any lane has, and repeats the first lines of its failures.
+check_lanes() { ((${#failed[@]} == 0)) || { printf '\nFAILED: %s\n' "${failed[@]}"; exit 1; }; }
 
 start_lanes_that_fit() {
 	local i count command cores
@@ -56,7 +60,7 @@ report_lane() {
 	unset 'running[$pid]'
 	printf '\n== %s: %s in %d s on cores %s (at %d s)\n' "$command" $outcome $((SECONDS - began)) "$cores" "$SECONDS"
 	cat "$logs/$pid"
-	[ $outcome = passed ] || failed+=("$command")
+	[ $outcome = passed ] || failed+=("$command"$'\n'"$(grep -aEv '^ *time=' "$logs/$pid" | grep -a -m4 -A3 -e '--- FAIL' | cut -c-300 || true)")
 	idle+=(${cores//,/ })
 }
 
