@@ -98,6 +98,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A cycle of prepared transactions ignored their priorities](a-cycle-of-prepared-transactions-ignored-priority.md) |
+|  | [A prepared transaction's request with no keys hung](a-prepared-request-with-no-keys-hung.md) |
+|  | [A range that a grant had shown was lost in silence](a-range-that-a-grant-had-shown-was-lost-in-silence.md) |
+|  | [An Unlock that was refused had freed its key](a-refused-unlock-had-freed-its-key.md) |
 |  | [An earlier release's `Install` undoes pgfence's upgrade](an-earlier-install-undoes-pgfences-upgrade.md) |
 |  | [A stale read could stamp a row that a later holder had replaced](a-stale-read-could-stamp-a-replaced-row.md) |
 |  | [A read of no rows pinned the database to no cluster](an-empty-read-pinned-the-database-to-nothing.md) |

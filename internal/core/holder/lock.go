@@ -334,7 +334,7 @@ func (h *Holder) interrupted(c *Call) {
 	}
 }
 
-// granters yields the branches in which c has been granted something, once it has all.
+// granters yields the branches in which c has been granted something or shows a range, once it has all.
 func (c *Call) granters(yield func(*branch) bool) {
 	for _, br := range c.taken {
 		if !yield(br) {
@@ -343,6 +343,11 @@ func (c *Call) granters(yield func(*branch) bool) {
 	}
 	for i := range c.parts {
 		if !yield(c.parts[i].branch) {
+			return
+		}
+	}
+	for i := range c.asks {
+		if br := c.asks[i].shownBy; br != nil && !yield(br) {
 			return
 		}
 	}

@@ -47,6 +47,8 @@ type ask struct {
 	mode  keyspace.Mode // of one of its requests
 	shape wire.Shape
 	fit
+
+	shownBy *branch // that of a whole table's Ranges, if there are any
 }
 
 // A frame is as many of a part's keys in one mode as fit a request.

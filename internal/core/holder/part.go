@@ -153,7 +153,8 @@ func (h *Holder) giveBackIn(c *Call, br *branch) bool {
 	if inRounds {
 		h.giveBackRounds(c)
 	}
-	return h.giveBackHeld(c, func(p *part) bool { return p.branch == br }) || inRounds
+	inReports := h.renewReports(c, br)
+	return h.giveBackHeld(c, func(p *part) bool { return p.branch == br }) || inRounds || inReports
 }
 
 func (h *Holder) partAnswered(c *Call, p *part, reply *wire.Reply) {

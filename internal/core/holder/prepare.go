@@ -252,10 +252,14 @@ func (h *Holder) enlisted(t *Txn) (all bool) {
 
 // awaitsListing reports whether c must not ask yet, because it would take the first lock in a branch that others may not list.
 func (h *Holder) awaitsListing(c *Call) bool {
-	if c.txn.prepared == nil || c.firstIn(func(p *part) bool { return p.branch.weight == 0 }) == nil {
+	if c.txn.prepared == nil || !c.takesAFirstLock() {
 		return false
 	}
 	return c.firstIn(func(p *part) bool { return p.branch.state < holding }) != nil || !h.enlisted(c.txn)
+}
+
+func (c *Call) takesAFirstLock() bool {
+	return c.firstIn(func(p *part) bool { return p.branch.weight == 0 }) != nil
 }
 
 // stepListing is all that such a call does. It has no request by which to notice that a shard is away.
@@ -394,11 +398,11 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 	case status == wire.Status_SUPERSEDED:
 		h.abort(t, errTaken)
 	case status == wire.Status_CONFLICT:
-		h.refuseCalls(t, fmt.Errorf("%w: another transaction is prepared as %q", ErrInvalid, p.name))
+		h.refuseCalls(br, fmt.Errorf("%w: another transaction is prepared as %q", ErrInvalid, p.name))
 	case status == wire.Status_OVER_MEMORY:
-		h.refuseCalls(t, fmt.Errorf("%w: the owner of shard %d has no room for a prepared transaction", ErrLimit, br.route.shard))
+		h.refuseCalls(br, fmt.Errorf("%w: the owner of shard %d has no room for a prepared transaction", ErrLimit, br.route.shard))
 	case status == wire.Status_DENIED && p.stage == attaching:
-		h.refuseCalls(t, fmt.Errorf("%w: %q was prepared with another certificate, and only that one or an admin's can attach it", ErrInvalid, p.name))
+		h.refuseCalls(br, fmt.Errorf("%w: %q was prepared with another certificate, and only that one or an admin's can attach it", ErrInvalid, p.name))
 	case p.stage == attaching:
 		p.stage = finding
 		for shard := range h.routes {
@@ -414,14 +418,26 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 	}
 }
 
-// refuseCalls fails them all. If it is the home that has refused, nothing has changed.
-func (h *Holder) refuseCalls(t *Txn, err error) {
+// refuseCalls fails those that wait for the PREPARE of br. If it is the home that has refused, nothing has changed.
+func (h *Holder) refuseCalls(br *branch, err error) {
+	t := br.txn
 	if t.prepared.isUnnamed() {
 		t.prepared = nil
 	}
 	for _, c := range t.calls() {
-		h.fail(c, err)
+		if c.op == prepareOp || c.op == attachOp || c.txn == t && c.op.locks() && c.needsListed(br) {
+			h.fail(c, err)
+		}
 	}
+}
+
+// needsListed reports whether a call for locks cannot go on until br has been made, or has heard of one that is new.
+func (c *Call) needsListed(br *branch) bool {
+	if br.state == holding {
+		return !c.busy() && c.takesAFirstLock()
+	}
+	countsThere := slices.ContainsFunc(c.requests.snapshot(), func(q *request) bool { return q.branch == br })
+	return countsThere || c.firstIn(func(p *part) bool { return p.branch == br }) != nil
 }
 
 // noteLoss lets an Attach take the remaining branches first, so that it can free them.

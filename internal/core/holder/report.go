@@ -22,7 +22,8 @@ func (h *Holder) askForReports(c *Call) {
 		if len(parts) < before || a.table.IsSharded() {
 			continue
 		}
-		if br := c.txn.branchIn(&h.routes[a.table.Shard(len(h.routes))]); br != nil && br.state != fresh {
+		br := c.txn.branchIn(&h.routes[a.table.Shard(len(h.routes))])
+		if br != nil && (br.state == holding || br.state == asked && c.txn.prepared == nil) {
 			h.askForReport(c, a, br)
 		}
 	}
@@ -61,7 +62,7 @@ func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) 
 // takeReport reads a whole table's off an answer. It leaves out the range of another call that is open, which can yet fail,
 // or be sent again and have to wait for what it had.
 func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
-	if a.Entries, a.Ranges, a.RangeModes = int(reply.Entries), nil, nil; len(reply.RangeModes) == 0 {
+	if a.Entries, a.Ranges, a.RangeModes, a.shownBy = int(reply.Entries), nil, nil, nil; len(reply.RangeModes) == 0 {
 		return
 	}
 	if br.failedRanges > 0 {
@@ -75,7 +76,20 @@ func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 		}
 		a.Ranges = append(a.Ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]})
 		a.RangeModes = append(a.RangeModes, keyspace.Mode(reply.RangeModes[i]))
+		a.shownBy = br
 	}
+}
+
+// renewReports is for a shard on whose ranges c cannot rely. It reports whether c was to show any.
+func (h *Holder) renewReports(c *Call, br *branch) (some bool) {
+	for i := range c.asks {
+		if a := &c.asks[i]; a.shownBy == br {
+			if a.Ranges, a.RangeModes, a.shownBy, some = nil, nil, nil, true; c.partIn(a.table) == nil {
+				h.askForReport(c, a, br)
+			}
+		}
+	}
+	return some
 }
 
 func (t *Txn) isOpen(call uint64) bool { return t.openCall(call) != nil }

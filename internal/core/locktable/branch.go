@@ -22,11 +22,12 @@ type Branch struct {
 	Label    string
 	Priority int64
 	Born     int64
+	Prepared bool
 
-	shard  *Shard
-	serial uint64
 	doomed bool
 	waits  int32 // in any manner, and staged
+	shard  *Shard
+	serial uint64
 
 	partsBegan clock.Time // when the latest call that spans tables did, until it is told of an older one
 	earlyCall  uint64     // the latest that has asked early: see early.go

@@ -75,7 +75,7 @@ func (s *shard) attach(locks *locktable.Branch, h head) *branch {
 	}
 	h.label = s.keepLabel(h.label, b.label)
 	b.branchState = branchState{head: h, locks: locks, place: len(s.list), began: s.now, lastCall: s.now}
-	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, rank(h.priority), h.born
+	locks.ID, locks.Label, locks.Priority, locks.Born = h.id, h.label, h.priority, h.born
 	s.branches[h.id], s.list = b, append(s.list, b)
 	return b
 }
@@ -84,9 +84,6 @@ func (s *shard) attach(locks *locktable.Branch, h head) *branch {
 func (b *branch) isEnding() bool { return b.verdict != nil || b.locks.Doomed() }
 
 func (h *head) bytes() int64 { return branchBytes + int64(len(h.label)) + h.prepared.bytes() }
-
-// rank leaves the highest priority to prepared transactions.
-func rank(priority int64) int64 { return min(priority, math.MaxInt64-1) }
 
 // keepLabel copies a label whose bytes are borrowed. A program has few, so mostly there is a copy at hand.
 func (s *shard) keepLabel(label, spare string) string {

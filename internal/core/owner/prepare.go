@@ -2,7 +2,6 @@ package owner
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -121,7 +120,7 @@ func (s *shard) setPrepared(b *branch, p *preparation) bool {
 	if s.names == nil {
 		s.names, s.handles = map[string][]*branch{}, map[deadlock.TxnID]*branch{}
 	}
-	b.prepared, b.locks.Priority = p, math.MaxInt64
+	b.prepared, b.locks.Prepared = p, true
 	s.names[p.name], s.handles[p.handle] = append(s.names[p.name], b), b
 	return true
 }

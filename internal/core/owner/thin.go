@@ -52,7 +52,7 @@ func (run *Run) lockThin(r *wire.Request) bool {
 		return false
 	}
 	if s.countCall(r); first == nil {
-		t.Data, t.Label, t.Priority, t.Born = run.ss, s.keepLabel(r.Label, t.Label), rank(r.Priority), r.Born
+		t.Data, t.Label, t.Priority, t.Born = run.ss, s.keepLabel(r.Label, t.Label), r.Priority, r.Born
 		run.begun++
 	}
 	answer := run.answer(r)

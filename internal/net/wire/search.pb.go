@@ -227,6 +227,7 @@ type Edge struct {
 	Priority      int64  `protobuf:"zigzag64,9,opt,name=priority,proto3" json:"priority,omitempty"`
 	Weight        int64  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`
 	Born          int64  `protobuf:"fixed64,11,opt,name=born,proto3" json:"born,omitempty"`
+	Prepared      bool   `protobuf:"varint,12,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +337,13 @@ func (x *Edge) GetBorn() int64 {
 		return x.Born
 	}
 	return 0
+}
+
+func (x *Edge) GetPrepared() bool {
+	if x != nil {
+		return x.Prepared
+	}
+	return false
 }
 
 type Report struct {
@@ -699,7 +707,7 @@ var File_rowlock_wire_search_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/search.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xbd\x02\n" +
+	"\x19rowlock/wire/search.proto\x12\frowlock.wire\x1a\x17rowlock/wire/wait.proto\"\xd9\x02\n" +
 	"\x04Edge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.rowlock.wire.Edge.KindR\x04kind\x12\x12\n" +
@@ -712,7 +720,8 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\bpriority\x18\t \x01(\x12R\bpriority\x12\x16\n" +
 	"\x06weight\x18\n" +
 	" \x01(\x03R\x06weight\x12\x12\n" +
-	"\x04born\x18\v \x01(\x10R\x04born\"2\n" +
+	"\x04born\x18\v \x01(\x10R\x04born\x12\x1a\n" +
+	"\bprepared\x18\f \x01(\bR\bprepared\"2\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WAITS\x10\x00\x12\t\n" +
 	"\x05NEEDS\x10\x01\x12\n" +

@@ -52,3 +52,57 @@ func TestAnAttachedTransactionShowsItsLockOfAShardedTable(t *testing.T) {
 		}
 	}
 }
+
+// Rules 14.1 and 27.9.
+func TestOfTwoPreparedTransactionsTheLowerPriorityLosesItsCall(t *testing.T) {
+	d := newBedWithStandbys()
+	tables := d.apart(2)
+	light, heavy := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	light.Priority = 1
+	d.take(light, tables[0], 1)
+	d.take(heavy, tables[1], 1, 2, 3)
+	must(0, d.outcomeOf(light.prepare, "a"))
+	must(0, d.outcomeOf(heavy.prepare, "b"))
+	_, ofLight := light.launch(lockAllOf(exclusively(keyspace.Table(tables[1]), consecutive(1, 1))))
+	_, ofHeavy := heavy.launch(lockAllOf(exclusively(keyspace.Table(tables[0]), consecutive(1, 1))))
+	d.run(wire.CycleBound)
+	if _, is := errors.AsType[*deadlock.Error](*ofHeavy); !is || *ofLight != errStillOut {
+		t.Errorf("the higher priority got %v, and the lower %v", *ofLight, *ofHeavy)
+	}
+}
+
+// ErrLimit says that a call has changed nothing, so an Unlock that got it would leave its caller relying on the key.
+func TestANewShardWithNoRoomRefusesOnlyTheCallsThatNeedIt(t *testing.T) {
+	d := newBedWithStandbys()
+	home := wire.Home("a", 64)
+	table, full := keyspace.Table(home), (home+1)%64
+	x, rival := d.prepared(d.Clients[0], "a", home), d.begin(d.Clients[1])
+	d.take(d.begin(x.client), full, 9) // so that its link is up
+	savepoint := x.Savepoint()
+	d.take(x, home, 2)
+	d.take(rival, home, 3)
+	memory := d.etcd.shards[full].owner.node.memory
+	memory.Reserve(memory.Left())
+	d.take(rival, home+128, 3)
+	_, ofWait := x.launch(lockAllOf(exclusively(table+128, consecutive(3, 1))))
+	_, ofNew := x.launch(lockAllOf(exclusively(keyspace.Table(full), consecutive(1, 1))))
+	d.run(500 * time.Microsecond)
+	_, ofUnlock := x.launch(func(c *holder.Call) error { return c.SetUnlock(64, table, savepoint, consecutive(2, 1)) })
+	if d.run(time.Second); !errors.Is(*ofNew, holder.ErrLimit) || *ofUnlock != nil || *ofWait != errStillOut {
+		t.Errorf("the call for the full shard got %v, the Unlock %v, and the call that waits %v", *ofNew, *ofUnlock, *ofWait)
+	}
+}
+
+func TestAPreparedTransactionMayNameNoKeysInAShardThatHasRefusedIt(t *testing.T) {
+	d := newBedWithStandbys()
+	home := wire.Home("a", 64)
+	x, full := d.prepared(d.Clients[0], "a", home), keyspace.Table(home+1)
+	memory := d.etcd.shards[full%64].owner.node.memory
+	memory.Reserve(memory.Left())
+	_, refused := x.launch(lockAllOf(exclusively(full, consecutive(1, 1))))
+	d.run(100 * time.Millisecond)
+	_, outcome := x.launch(lockAllOf(exclusively(full, nil), exclusively(keyspace.Table(home), consecutive(1, 1))))
+	if d.run(time.Second); !errors.Is(*refused, holder.ErrLimit) || *outcome != nil {
+		t.Errorf("the first call got %v, and the second %v", *refused, *outcome)
+	}
+}

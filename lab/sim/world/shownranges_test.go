@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 )
@@ -44,5 +45,62 @@ func TestAGrantTellsOfAnotherCallsRangeOnlyIfThatHasSucceeded(t *testing.T) {
 				t.Errorf("the grant is %+v", g)
 			}
 		})
+	}
+}
+
+// leaveARange has a LockAll coarsen in the first table, and time out in the second. Its transaction then has nothing but that range.
+func (d *bed) leaveARange(first, second keyspace.Table) *txn {
+	d.setLimits(held.Limits{Budget: 10})
+	x, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(inGap, int(second), 50)
+	call, _ := x.launch(lockAllOf(exclusively(first, consecutive(0, 11)), exclusively(second, append(consecutive(0, 10), keyspace.Int(99)))))
+	x.timeOut(call, 200*time.Millisecond)
+	d.run(500 * time.Millisecond)
+	return x
+}
+
+func TestARangeThatAGrantHasShownIsNotLostInSilence(t *testing.T) {
+	t.Parallel()
+	const ranged, other = 3, 4
+	for name, show := range map[string]func(*holder.Call) error{
+		"a request with no keys": lockAllOf(exclusively(ranged, nil), exclusively(other, consecutive(1, 1))),
+		"a pick that takes none": func(c *holder.Call) error {
+			return c.SetAvailable(64, ranged, keyspace.Exclusive, 1, consecutive(500, 1))
+		},
+	} {
+		for harm, do := range map[string]func(*bed, *txn){
+			"Prepare": func(d *bed, x *txn) { must(0, d.outcomeOf(x.prepare, "night")) },
+			"a cut":   func(d *bed, x *txn) { d.Partition(x.client.Host, d.etcd.shards[ranged].owner.node.Host, 3*time.Second) },
+		} {
+			d := newBedWithStandbys()
+			x := d.leaveARange(ranged, other)
+			d.take(d.begin(d.Clients[1]), ranged, 500)
+			shown := d.do(x, show).Grant(0).Ranges
+			failing, _ := x.launch(lockAllOf(exclusively(ranged, consecutive(500, 1))))
+			x.timeOut(failing, 10*time.Millisecond)
+			d.run(50 * time.Millisecond)
+			do(d, x)
+			d.run(5 * time.Second)
+			_, outcome := x.launch(lockAllOf(exclusively(other, consecutive(2, 1))))
+			if d.run(time.Second); len(shown) != 1 || *outcome == nil && d.canTake(ranged, keyspace.Int(5)) {
+				t.Errorf("%s showed %v, which is gone after %s", name, shown, harm)
+			}
+		}
+	}
+}
+
+func TestAGrantShowsNoRangeThatWasLostWhileItsCallWaited(t *testing.T) {
+	t.Parallel()
+	const ranged, other = 3, 4
+	d := newBed(1, time.Millisecond)
+	x, inWay := d.leaveARange(ranged, other), d.begin(d.Clients[1])
+	d.take(inWay, other, 1)
+	call, outcome := x.launch(lockAllOf(exclusively(ranged, nil), exclusively(other, consecutive(1, 1))))
+	d.run(50 * time.Millisecond)
+	d.Partition(x.client.Host, d.etcd.shards[ranged].owner.node.Host, 3*time.Second)
+	d.run(5 * time.Second)
+	inWay.release()
+	if d.run(time.Second); *outcome != nil || !d.canTake(ranged, keyspace.Int(5)) || len(call.Grant(0).Ranges)+call.Grant(0).Entries > 0 {
+		t.Errorf("it got %v and %+v", *outcome, call.Grant(0))
 	}
 }

@@ -37,7 +37,7 @@ type reported struct {
 func (w *wait) describe(m *wire.Edge) {
 	b := w.Branch
 	m.Kind, m.Wait, m.Client, m.Seq = wire.Edge_WAITS, w.number, b.ID.Client, b.ID.Seq
-	m.Call, m.Priority, m.Weight, m.Born = w.call, b.Priority, w.Weight, b.Born
+	m.Call, m.Prepared, m.Priority, m.Weight, m.Born = w.call, b.Prepared, b.Priority, w.Weight, b.Born
 }
 
 // behind is the edge from a wait to the one that it is parked behind.

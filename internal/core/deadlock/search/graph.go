@@ -2,7 +2,6 @@ package search
 
 import (
 	"cmp"
-	"math"
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/deadlock/list"
@@ -52,17 +51,22 @@ type edge struct {
 
 // A rank is what a wait says of its transaction.
 type rank struct {
+	prepared               bool
 	priority, weight, born int64
 	id                     deadlock.TxnID
 	call                   uint64
 	cuts                   int // of a prepared one, whose wait ends only if its client hears. Until then the others take their turns
 }
 
-func (a rank) isPrepared() bool { return a.priority == math.MaxInt64 }
-
 // compare puts the better victim first.
 func (a rank) compare(b rank) int {
-	return cmp.Or(cmp.Compare(a.priority, b.priority), a.cuts-b.cuts, cmp.Compare(a.weight, b.weight), cmp.Compare(b.born, a.born), b.id.Compare(a.id))
+	switch {
+	case a.prepared && !b.prepared:
+		return +1
+	case b.prepared && !a.prepared:
+		return -1
+	}
+	return cmp.Or(a.cuts-b.cuts, cmp.Compare(a.priority, b.priority), cmp.Compare(a.weight, b.weight), cmp.Compare(b.born, a.born), b.id.Compare(a.id))
 }
 
 func (e *edge) link() {
@@ -98,7 +102,7 @@ func (s *Searcher) add(src *source, m *wire.Edge) {
 	switch m.Kind {
 	case wire.Edge_WAITS:
 		from, to = s.txn(id), src.vertex(name{m.Wait, false})
-		e.rank, to.txn = &rank{m.Priority, m.Weight, m.Born, id, m.Call, 0}, from
+		e.rank, to.txn = &rank{m.Prepared, m.Priority, m.Weight, m.Born, id, m.Call, 0}, from
 	case wire.Edge_NEEDS:
 		from, to = src.vertex(name{m.Wait, false}), src.vertex(name{m.Claim, true})
 	case wire.Edge_BEHIND:

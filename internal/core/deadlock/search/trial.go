@@ -211,7 +211,7 @@ func (s *Searcher) hear(f *wire.Finding, now clock.Time) {
 		t.makeRoom(now)
 		s.recall(t, now)
 	case t.phase == cutting:
-		if s.counts.Victims++; t.rank.isPrepared() {
+		if s.counts.Victims++; t.rank.prepared {
 			t.hops[0].waits.rank.cuts++
 		}
 		t.makeRoom(now)
