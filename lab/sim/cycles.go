@@ -170,7 +170,7 @@ func (r *run) noteOutage() {
 		if !v.node.Searched(slowestFeed) {
 			o.unsearched |= 1 << shard
 		}
-		if v.node.CannotReplaceStandby(shard, slices.ContainsFunc(v.branches, func(b branch) bool { return b.txn.stage != unprepared })) {
+		if v.node.CannotReplaceStandby(shard) {
 			o.stalled |= 1 << shard
 		}
 	}

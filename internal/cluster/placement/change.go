@@ -42,7 +42,7 @@ func Assign(shard int, old record.Shard, lost record.Member, to record.Owner, fl
 
 // Promote is Assign to the shard's standby, which begins with the mirrored branches of its copy.
 func Promote(shard int, old record.Shard, lost record.Member, floor uint64) Change {
-	return failOver(shard, old, lost, record.Shard{Owner: old.Standby, From: old.Stream}, floor)
+	return failOver(shard, old, lost, record.Shard{Owner: old.Standby, From: old.Stream, Ended: old.Ended}, floor)
 }
 
 func failOver(shard int, old record.Shard, lost record.Member, s record.Shard, floor uint64) Change {
@@ -96,7 +96,7 @@ func Rewrite(shard int, old, s record.Shard) Change {
 // HandOver is the Rewrite that begins the next epoch with the same locks and the same standby.
 // If the owner names itself, the shard need not be frozen yet.
 func HandOver(shard int, old record.Shard, to record.Owner) Change {
-	return Rewrite(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true, Standby: old.Standby, Stream: old.Stream})
+	return Rewrite(shard, old, record.Shard{Owner: to, Epoch: old.Epoch + 1, Inherit: true, Standby: old.Standby, Stream: old.Stream, Ended: old.Ended})
 }
 
 // Apply makes each change whose conditions hold, provided that this incarnation is alive.

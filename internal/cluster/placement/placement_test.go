@@ -559,6 +559,19 @@ func TestANodeDoesNotResignWithAShardThatItHasNotHeardOf(t *testing.T) {
 	}
 }
 
+func TestAPromotedStandbyIsToldWhichBranchesHaveEnded(t *testing.T) {
+	etcd := newCluster(t)
+	a, b := join(t, etcd), join(t, etcd)
+	s := a.shard(Assign(0, record.Shard{}, record.Member{}, a.owner(), 0))
+	s = a.shard(Rewrite(0, s, record.Shard{Owner: s.Owner, Epoch: s.Epoch, Standby: b.owner(), Stream: 7, Ended: "1.2.3"}))
+	s = a.shard(HandOver(0, s, a.owner()))
+	members := b.memberList().Members
+	lost := members[slices.IndexFunc(members, func(m record.Member) bool { return m.ID == a.ID })]
+	if got := b.shard(End(lost), Promote(0, s, lost, 0)); got.From != 7 || got.Ended != "1.2.3" {
+		t.Errorf("the shard is %+v", got)
+	}
+}
+
 // Either order is safe. To do both would promote a copy that has missed changes.
 func TestAStandbyIsEitherDismissedOrPromoted(t *testing.T) {
 	for _, first := range []string{"dismissed", "promoted"} {

@@ -116,6 +116,7 @@ type Shard struct {
 	Standby Owner  `json:"standby,omitzero"`
 	Stream  uint64 `json:"stream,omitempty"` // the standby's copy has every change to a mirrored branch that has been answered
 	Silent  bool   `json:"silent,omitempty"` // the owner asks for a candidate, because the standby does not answer or has shed a branch
+	Ended   string `json:"ended,omitempty"`  // branches that the standby must drop if it is promoted. Whoever keeps or promotes the standby keeps this
 
 	// At most one of these is set.
 	Candidate Owner `json:"candidate,omitzero"` // the owner should make this one its standby

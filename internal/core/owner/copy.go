@@ -219,6 +219,7 @@ func (s *shard) becomeStandby() {
 func (s *shard) promote() {
 	s.state, s.frozenAt, s.intake.silences = promoted, s.now, map[uint64]silence{}
 	s.countSpare()
+	s.dropEnded()
 	s.keepMirrored()
 }
 

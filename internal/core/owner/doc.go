@@ -12,7 +12,7 @@
 //
 //	uncontended calls    run.go, thin.go
 //	shards and epochs    lease.go, contact.go, epoch.go, routes.go
-//	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, copy.go, copyroom.go
+//	standbys and moves   mirror.go, record.go, steer.go, stream.go, send.go, ends.go, copy.go, copyroom.go
 //	load and memory      credit.go, ration.go, agenda.go
 //	long waits           yield.go, idle.go
 //	victims              victim.go

@@ -12,7 +12,8 @@ type Record struct {
 	// Standby has a copy of Stream, with every answered change to a mirrored branch. Only the owner names one, and anybody may clear both.
 	Standby string
 	Stream  uint64
-	Silent  bool // the owner asks for a candidate, because Standby does not answer or has shed a branch
+	Silent  bool   // the owner asks for a candidate, because Standby does not answer or has shed a branch
+	Ended   string // branches that have ended, though the copy of Stream, or else of From, may not have heard: see ends.go
 
 	// The controller sets these, and may clear them. The owner clears each once it has done it, or has failed to.
 	Candidate string // is to become the standby, in place of any other
@@ -25,7 +26,7 @@ func (r Record) Failover(other string) Record {
 	if r.Standby == "" {
 		return Record{Revision: r.Revision, Owner: other, Epoch: r.Epoch + 1}
 	}
-	return Record{Revision: r.Revision, Owner: r.Standby, Epoch: r.Epoch + 1, From: r.Stream}
+	return Record{Revision: r.Revision, Owner: r.Standby, Epoch: r.Epoch + 1, From: r.Stream, Ended: r.Ended}
 }
 
 // An Order is what a node must do for a shard: first about its lease, and then in etcd.

@@ -18,10 +18,9 @@ type window struct {
 	fullAt    uint64 // the position of the first batch since the stream was last full
 	owesBatch bool   // one is to go even if it is empty, since its answer will show that the copy has caught up
 
-	lookAt      clock.Time // for an answer, or 0
-	looks       int        // so far. They count in place of time, so that the node does not blame its own pause on the copy
-	owedFrom    int        // the look at which the copy began to owe the answer that it does
-	verdictFrom int        // and to owe one for a verdict
+	lookAt   clock.Time // for an answer, or 0
+	looks    int        // so far. They count in place of time, so that the node does not blame its own pause on the copy
+	owedFrom int        // the look at which the copy began to owe the answer that it does
 }
 
 type batch struct {
@@ -129,16 +128,15 @@ func (s *shard) probe(st *stream) {
 	} else if !wasSilent && s.isSilent(st) {
 		s.stir()
 	}
+	if st.heed == named && s.isSilent(st) {
+		s.listEnds(st)
+	}
 	probe := s.newChanges(st)
 	probe.Probe = true
 	s.o.config.Send(st.to, probe)
 }
 
 func (w *window) timeSince(look int) time.Duration { return time.Duration(w.looks-look) * probeEvery }
-
-func (s *shard) holdsUpVictim(st *stream) bool {
-	return st.heed == named && st.acked < st.verdict && st.timeSince(max(st.owedFrom, st.verdictFrom)) >= victimPatience
-}
 
 func (s *shard) isSilent(st *stream) bool {
 	silence := st.timeSince(st.owedFrom)
@@ -202,6 +200,7 @@ func (s *shard) advance(st *stream, position uint64) {
 		st.batches, st.bytes, st.acked = fifo.Delete(st.batches, 0), st.bytes-bytes, st.acked+uint64(len(items))
 	}
 	s.expectAnswer(st)
+	s.forgetEnds(st)
 	if st.phase == full && st.acked >= st.goal && st.position > st.fullAt && (st.heard == nil || len(st.batches) == 0 && !st.owesBatch) {
 		st.phase = caughtUp
 		s.stir()

@@ -9,7 +9,6 @@ import (
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 func (s *site) wantSilent(want bool) {
@@ -169,39 +168,6 @@ func TestASilentStandbyStaysHoweverMuchIsQueuedForIt(t *testing.T) {
 	b.wantLost(1, []uint64{1})
 }
 
-// killBehindASilentStandby reports whether a mirrored victim's key is free at the end of its grace.
-func killBehindASilentStandby(t *testing.T, anotherIsPrepared bool) (_ *site, freed bool) {
-	s, a, _ := newPair(t)
-	p, other := a.connect(1), a.connect(2)
-	s.ok(p, durable(lockOf(1, 1, 1)))
-	if s.ok(p, durable(lockOf(2, 1, 2))); anotherIsPrepared {
-		s.ok(p, prepareOf(p, 2))
-	}
-	call := other.waits(lockOf(1, 1, 1))
-	a.deaf = true
-	p.Kill(p.id(1), "why", p.now)
-	s.pass(victimPatience-10*ms, p, other)
-	s.wantStandby("B")
-	s.pass(wire.VictimGrace-victimPatience+10*ms, p, other)
-	return s, other.answer(call) != nil
-}
-
-func TestASilentStandbyIsDroppedForAVictimOnlyIfNothingIsPrepared(t *testing.T) {
-	s, freed := killBehindASilentStandby(t, false)
-	if s.wantStandby(""); !freed {
-		t.Error("the victim still has its key")
-	}
-	s, _ = killBehindASilentStandby(t, true)
-	s.wantStandby("B")
-}
-
-func TestAVictimsKeysGoInTimeBesidePreparedLocksAndASilentStandby(t *testing.T) {
-	suite.KnownIssue(t)
-	if _, freed := killBehindASilentStandby(t, true); !freed {
-		t.Error("the victim still has its key")
-	}
-}
-
 func TestACallIsRefusedIfItsCopyWouldNotFitInLockMemory(t *testing.T) {
 	memory := held.NewMemory(128 << 10)
 	s := newSite(t, Config{Memory: memory}, Config{})
@@ -287,19 +253,6 @@ func TestAnOwnerWhoseLockMemoryIsFullReplacesASilentStandby(t *testing.T) {
 	s.name(c)
 	s.failover()
 	c.wantLost(1, []uint64{1})
-}
-
-func TestAStandbyThatHasLongBeenSilentStaysForMostOfAVictimsGrace(t *testing.T) {
-	s, a, _ := newPair(t)
-	p := a.connect(1)
-	s.ok(p, durable(lockOf(1, 1, 1)))
-	a.deaf = true
-	s.pass(probeIdleEvery+victimPatience, p)
-	p.Kill(p.id(1), "why", p.now)
-	s.pass(victimPatience-2*probeEvery, p)
-	s.wantStandby("B")
-	s.pass(2*probeEvery, p)
-	s.wantStandby("")
 }
 
 func TestACrowdedNodeKeepsACopyThatHasPreparedLocks(t *testing.T) {

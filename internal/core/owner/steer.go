@@ -22,7 +22,7 @@ const longestMove = time.Minute
 //     One write then gives the next epoch to the receiver, and makes this node its standby. If the receiver fails, it goes to this node.
 //  4. A node serves no epoch whose record names a standby with branches that the node lacks.
 //  5. A silent standby stays named until a candidate has caught up, or the coordinators have ended its incarnation.
-//     The fault may be this node's own, and that copy is then about to be the only one. Only a victim cuts that short (send.go).
+//     The fault may be this node's own, and that copy is then about to be the only one. Meanwhile the record can end branches (ends.go).
 func (o *Owner) Steer(number int, self string, r Record, now clock.Time) (order Order) {
 	s := o.shards[number]
 	s.lock(now)
@@ -122,6 +122,9 @@ func (s *shard) steerOwn() Order {
 	} else if st != nil && st.phase == caughtUp && st.heed != ignored {
 		w.Standby, w.Stream, w.Silent, w.Candidate = st.to, st.number, false, ""
 	}
+	if st := s.streamTo(w.Standby); st != nil {
+		w.Ended = st.ended()
+	}
 	if st := s.streamTo(w.Next); fails("next owner", w.Next) {
 		w.Next = ""
 	} else if s.isOverdue(st) {
@@ -161,6 +164,7 @@ func (s *shard) followRecord() {
 	for _, st := range s.streams {
 		if st.number == r.Stream {
 			st.heed = max(st.heed, named)
+			s.freeEnded(st)
 		}
 		switch calledOff := st.whole && st.to != r.Next || st.heard != nil && s.state == serving; {
 		case calledOff && st.heard != nil && st.heed != named:

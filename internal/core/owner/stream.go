@@ -35,7 +35,6 @@ type stream struct {
 	queue   []item
 	queued  uint64 // all items so far
 	goal    uint64 // how many of those it had when it was full
-	verdict uint64 // and with the latest verdict on a mirrored branch
 	charged int64
 	unpaid  int64 // of that, what lock memory had no room for
 
@@ -43,6 +42,7 @@ type stream struct {
 	heard map[uint64]clock.Time // by client, as far as it has been sent; nil until the last pass
 	window
 	shortage
+	ends
 }
 
 // A phase says how far a stream has come. It starts over when a move begins, and again at the freeze.
@@ -127,7 +127,7 @@ func (s *shard) fail(st *stream, why string) {
 				m.image, m.behind, m.acked = nil, nil, allChanges
 			}
 		}
-		st.failure, st.left, st.imaging, st.queue, st.window = why, 0, nil, nil, window{}
+		st.failure, st.left, st.imaging, st.queue, st.window, st.ends = why, 0, nil, nil, window{}, ends{}
 		s.stir()
 	}
 }
@@ -262,11 +262,8 @@ func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
 	it.of, it.changes = m, m.branch.changes
 	if st.push(it); e.Head.GetMirrored() {
 		s.tellMirrored(st, m.branch)
-	} else if e.Head.GetVerdict() != nil && m.acked < it.changes {
-		if st.acked >= st.verdict {
-			st.verdictFrom = st.looks
-		}
-		st.verdict = st.queued
+	} else if e.Head != nil && m.acked < it.changes {
+		st.noteEnd(m)
 	}
 }
 

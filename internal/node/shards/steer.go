@@ -86,7 +86,7 @@ func (a *Agent) step(shard int, s record.Shard) (done bool, _ error) {
 
 func toCore(s record.Shard) owner.Record {
 	return owner.Record{Revision: s.Revision, Owner: s.Owner.ID, Epoch: s.Epoch, Inherit: s.Inherit, From: s.From,
-		Standby: s.Standby.ID, Stream: s.Stream, Silent: s.Silent, Candidate: s.Candidate.ID, Next: s.Next.ID}
+		Standby: s.Standby.ID, Stream: s.Stream, Silent: s.Silent, Ended: s.Ended, Candidate: s.Candidate.ID, Next: s.Next.ID}
 }
 
 // fromCore relies on the core naming no node that the record before did not.
@@ -96,7 +96,7 @@ func fromCore(r owner.Record, before record.Shard) record.Shard {
 		node[o.ID] = o
 	}
 	return record.Shard{Owner: node[r.Owner], Epoch: r.Epoch, Inherit: r.Inherit, From: r.From,
-		Standby: node[r.Standby], Stream: r.Stream, Silent: r.Silent, Candidate: node[r.Candidate], Next: node[r.Next]}
+		Standby: node[r.Standby], Stream: r.Stream, Silent: r.Silent, Ended: r.Ended, Candidate: node[r.Candidate], Next: node[r.Next]}
 }
 
 // leftOut returns the node that a write gives up on.

@@ -129,25 +129,13 @@ func (w *World) streamsOf(shard int) (streams []*stream) {
 }
 
 // CannotReplaceStandby is rule 26.7. Either the standby or the candidate of a shard has failed n, and faults keep n from etcd, or have just done so.
-// Or the shard has a prepared branch, a fault keeps the standby silent, and there is no other node, or faults or full memory keep the copy from each.
-func (n *Node) CannotReplaceStandby(shard int, prepared bool) bool {
+func (n *Node) CannotReplaceStandby(shard int) bool {
 	const overdue, timeToReplace = 50 * time.Millisecond, 400 * time.Millisecond
 	w, r := n.world, n.Record(shard)
 	silent := func(id string) bool {
 		return slices.ContainsFunc(n.streams[shard], func(st *stream) bool {
 			return st.to.id == id && st.owedSince != 0 && w.Now-st.owedSince > overdue
 		})
-	}
-	faulty := func(in *incarnation) bool {
-		return slices.ContainsFunc(w.Faults, func(f *Fault) bool {
-			return f.Kind != Moving && f.To+2*f.Extra+overdue > w.Now && f.Among(n.Host|in.node.Host)
-		})
-	}
-	reached := func(in *incarnation) bool {
-		return in != n.incarnation && in.id != r.Standby && !faulty(in) && !in.node.memory.Crowded() && !n.memory.Crowded()
-	}
-	if prepared && silent(r.Standby) && faulty(w.etcd.incarnations[r.Standby]) && !slices.ContainsFunc(w.etcd.members, reached) {
-		return true
 	}
 	between := func(f *Fault) bool {
 		return slices.Contains([]Kind{Partition, OneWay, Delay, Stale}, f.Kind) && f.To+2*f.Extra+timeToReplace > w.Now && f.Among(n.Host|Etcd)

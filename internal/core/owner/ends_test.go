@@ -1,0 +1,104 @@
+package owner
+
+import (
+	"testing"
+
+	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
+)
+
+func TestAVictimsKeysGoInTimeBesidePreparedLocksAndASilentStandby(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	other := s.nodes[0].connect(2)
+	call := other.waits(lockOf(1, 1, 2))
+	b.deaf = true
+	p.Kill(p.id(2), "why", p.now)
+	s.pass(wire.VictimGrace, p, other)
+	other.wantGranted(call, true)
+	s.failover()
+	b.wantLost(1, []uint64{1, 2, 3}, 2)
+}
+
+func TestAVictimCostsMirroredLocksNoStandby(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	s.ok(p, releaseOf(1))
+	b.deaf = true
+	p.Kill(p.id(2), "why", p.now)
+	s.pass(copyPatience, p)
+	s.failover()
+	b.wantLost(1, []uint64{2, 3}, 2)
+}
+
+// A victim's branches in other shards than that of its verdict end in this way.
+func TestAReleaseThatOthersWaitForPassesASilentStandbyOnlyThroughTheRecord(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	other := s.nodes[0].connect(2)
+	b.deaf, s.noEtcd = true, true
+	release := p.send(releaseOf(2))
+	s.pass(copyPatience, p, other)
+	call := other.waits(lockOf(1, 1, 2))
+	s.pass(standbyPatience, p, other)
+	other.wantGranted(call, false)
+	s.restoreEtcd()
+	other.wantGranted(call, true)
+	p.wantGranted(release, true)
+	s.failover()
+	b.wantLost(1, []uint64{1, 2, 3}, 2)
+}
+
+func TestAnEndThatIsStillListedSparesALaterBranchOfItsTransaction(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	other := s.nodes[0].connect(2)
+	call := other.waits(lockOf(1, 1, 2))
+	b.deaf = true
+	p.send(releaseOf(2))
+	s.pass(standbyPatience, p, other)
+	other.wantGranted(call, true)
+	b.deaf, s.noEtcd = false, true
+	s.pass(probeEvery, p, other)
+	s.ok(p, durable(lockOf(2, 2, 20)))
+	s.failover()
+	b.wantLost(1, []uint64{1, 2, 3})
+}
+
+// overflowTheList reports whether the key of a victim that it has no room for is free at the end of its grace.
+func overflowTheList(t *testing.T, anotherIsPrepared bool) (_ *site, freed bool) {
+	s, a, b := newPair(t)
+	p, other := a.connect(1), a.connect(2)
+	const last = mostListed + 1
+	for txn := uint64(1); txn <= last+1; txn++ {
+		s.ok(p, durable(lockOf(txn, 1, int64(txn))))
+	}
+	if anotherIsPrepared {
+		s.ok(p, prepareOf(p, last+1))
+	}
+	call := other.waits(lockOf(1, 1, last))
+	b.deaf = true
+	s.pass(probeIdleEvery+victimPatience, p, other)
+	for txn := uint64(1); txn <= last; txn++ {
+		p.Kill(p.id(txn), "why", p.now)
+	}
+	s.pass(victimPatience-2*probeEvery, p, other)
+	s.wantStandby("B")
+	s.pass(wire.VictimGrace-victimPatience+2*probeEvery, p, other)
+	return s, other.answer(call) != nil
+}
+
+func TestASilentStandbyIsDroppedForVeryManyVictimsOnlyIfNothingIsPrepared(t *testing.T) {
+	s, freed := overflowTheList(t, false)
+	if s.wantStandby(""); !freed {
+		t.Error("the victim still has its key")
+	}
+	s, _ = overflowTheList(t, true)
+	s.wantStandby("B")
+}
+
+func TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, anotherIsPrepared := range []bool{true, false} {
+		s, freed := overflowTheList(t, anotherIsPrepared)
+		if s.wantStandby("B"); !freed {
+			t.Error("the victim still has its key")
+		}
+	}
+}
