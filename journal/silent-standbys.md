@@ -52,7 +52,7 @@ It also named two options that have not been tried: to void only the copy's unpr
 Either might [end a cycle beside prepared locks](bugs/a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) too.
 
 A third model then checked that version, 04cc9475. It found that [the longer queue could evict a copy](bugs/a-crowded-standby-discarded-prepared-locks.md), and that a standby which had long been silent was dropped at once at a verdict.
-The 0.7 s now count from the verdict. It also judged that the argument for rule 26.9 is no proof while those two options are untried, so [that loss counts as an open bug](bugs/a-victim-can-cost-mirrored-locks-their-standby.md).
+The 0.7 s now count from the verdict. It also judged that the argument for rule 26.9 is no proof while those two options are untried, so [that loss counted as a bug](bugs/a-victim-can-cost-mirrored-locks-their-standby.md). Victims now [end through the record](ending-through-the-record.md).
 
 ## A wrong guess
 

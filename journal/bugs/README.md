@@ -25,8 +25,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
-|  | [A victim can cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
-|  | [A silent standby beside prepared locks keeps a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
+|  | [Many victims behind a silent standby overflow the record](many-victims-overflow-the-record.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
 |  | [A few callers can shut others out](callers-can-shut-others-out.md) |
@@ -98,6 +97,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A victim could cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
+|  | [A silent standby beside prepared locks kept a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [A cycle of prepared transactions ignored their priorities](a-cycle-of-prepared-transactions-ignored-priority.md) |
 |  | [A prepared transaction's request with no keys hung](a-prepared-request-with-no-keys-hung.md) |
 |  | [A range that a grant had shown was lost in silence](a-range-that-a-grant-had-shown-was-lost-in-silence.md) |

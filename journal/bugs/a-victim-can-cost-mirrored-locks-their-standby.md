@@ -1,13 +1,15 @@
-# A victim can cost mirrored locks their standby
+# A victim could cost mirrored locks their standby
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check of [the rule for silent standbys](../silent-standbys.md).
 
-**How it showed.** An owner with a bad link drops its standby for a victim, also for `rowlock kill` with nobody waiting. If it then fails, the shard's mirrored transactions are aborted.
+**How it showed.** An owner with a bad link dropped its standby for a victim, also for `rowlock kill` with nobody waiting. When it then failed, the shard's mirrored transactions were aborted.
 
-**Cause.** Rule 26.9 does not ask whether a cycle is standing.
+**Cause.** The only way to keep a victim from coming back was to void the whole copy.
 
-**Attempts.** That file has two options that are left.
+**Fix.** [The shard's record lists the victim, and a promotion drops it](../ending-through-the-record.md). [Over 64 victims in one silence](many-victims-overflow-the-record.md) can still cost the standby.
 
-**Test.** `TestASilentStandbyIsDroppedForAVictimOnlyIfNothingIsPrepared` in `internal/core/owner` shows the drop.
+**Cost.** A mirrored survivor gets the victim's keys, but its answer now waits for a standby, as that of any mirrored call does (rule 26.7). The drop used to end that wait too.
+
+**Test.** `TestAVictimCostsMirroredLocksNoStandby` in `internal/core/owner`.
