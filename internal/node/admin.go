@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -66,6 +67,16 @@ func (n *node) getBackup(r *http.Request) (record.Backup, error) {
 	return record.Backup{Shards: len(m.Shards), Epoch: max(m.HighestEpoch(), in.Cluster().Floor), Tables: tables}, err
 }
 
+const (
+	// changesAtOnce bounds the settings that one node changes together. Each sets every node to work, and moves and failovers
+	// share etcd with them. More would finish little sooner, and lengthen those queues.
+	changesAtOnce = 2
+	// turnWithin keeps a change from being made long after its caller may have given up.
+	turnWithin = 2 * placement.CallLimit
+)
+
+var errTooManyChanges = errors.New("too many changes of settings are waiting at this node, and this one was not made: repeat it")
+
 func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, error) {
 	if c.Table != record.Default {
 		table, err := keyspace.ParseTable(c.Table)
@@ -80,6 +91,14 @@ func (n *node) setTable(ctx context.Context, c api.TableChange) (record.Tables, 
 	in := n.incarnation()
 	if in == nil {
 		return nil, api.ErrNotJoined
+	}
+	select {
+	case n.changing <- struct{}{}:
+		defer func() { <-n.changing }()
+	case <-time.After(turnWithin):
+		return nil, errTooManyChanges
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, placement.CallLimit)
 	defer cancel()

@@ -65,6 +65,7 @@ type node struct {
 	diskClosed bool          // a write has been given up, or the node has ended; likewise
 	writing    atomic.Bool   // a write has yet to return, though it may have been given up
 	promised   notify.Signal // for saveCheckpoints
+	changing   chan struct{} // a token for each setting that is being changed
 
 	savedEarlier []record.Checkpoint // savedDisk.Earlier; only for save, and within Supervisor.WithDisk
 	// unsaved is what the process's next node starts from, since the folder could not take it: see followUnsaved.
@@ -146,7 +147,7 @@ func runOnce(ctx context.Context, cfg Config, earlier []record.Checkpoint, drain
 		return nil, err
 	}
 	n := &node{cfg: cfg, self: cfg.self(), log: cfg.Log.With("node", cfg.Name), lease: renewal.New(), savedEarlier: saved.Earlier, drained: drained,
-		unsaved: unsaved, promised: notify.New()}
+		unsaved: unsaved, promised: notify.New(), changing: make(chan struct{}, changesAtOnce)}
 	if n.network, err = openNetwork(cfg); err != nil {
 		return nil, err
 	}

@@ -91,6 +91,25 @@ func TestARecoveryWithTheKeepersQuorumKeepsTheID(t *testing.T) {
 	}
 }
 
+func TestARecoveryWaitsForANodeThatIsASecondLate(t *testing.T) {
+	for name, late := range map[string]int{"a new coordinator": 3, "another keeper": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Config{Nodes: 6, Coordinators: 3, Shards: 1})
+			c.awaitKeepers(0, "n0 n1 n2 n3 n4 n5")
+			c.lose(1, 2)
+			c.eventually("n0 would ask at once", func() bool { return c.hello(c.addr(0)).ListensMs+c.hello(c.addr(4)).ListensMs == 0 })
+			c.must(c.Signal(late, syscall.SIGSTOP))
+			woken := make(chan error, 1)
+			time.AfterFunc(1200*time.Millisecond, func() { woken <- c.Signal(late, syscall.SIGCONT) })
+			founded, err := c.admin.Recover(t.Context(), c.addr(0), api.Recover{Coordinators: []string{c.addr(0), c.addr(3), c.addr(4)}, Stopped: []string{"n1", "n2"}})
+			if c.must(<-woken); err != nil || founded.Forced {
+				t.Errorf("it founded %+v, with the error %v", founded, err)
+			}
+		})
+	}
+}
+
 // All three coordinators are lost. Whatever has become of a command at n3, one at n4 may not go on without it.
 func TestAForcedRecoveryNamesEverySilentKeeper(t *testing.T) {
 	t.Parallel()

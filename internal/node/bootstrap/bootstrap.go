@@ -106,7 +106,7 @@ func (c Commands) candidates(ctx context.Context, addrs []string) (hellos []api.
 
 // askNamed is rule 1. It returns the answers in the order of the nodes' names.
 func (c Commands) askNamed(ctx context.Context, addrs []string) (hellos []api.Hello, err error) {
-	for a := range c.Ask(ctx, addrs) {
+	for a := range c.AskNeeded(ctx, addrs) {
 		if a.Err != nil {
 			return nil, a.Err
 		} else if a.Name != c.Cluster {

@@ -35,14 +35,14 @@ func (s survey) moment() api.Moment {
 
 // Moment is the first half of rule 4.
 func (c Commands) Moment(ctx context.Context, r api.Recover) (api.Moment, error) {
-	s, err := c.survey(ctx, r.Coordinators)
+	s, err := c.survey(ctx, r)
 	return s.moment(), err
 }
 
 // Recover starts a cluster that cannot start by itself, with other coordinators, from the latest checkpoint in reach.
 func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, error) {
 	return c.carry(ctx, func(ctx context.Context) (*membership.Plan, error) {
-		s, err := c.survey(ctx, r.Coordinators)
+		s, err := c.survey(ctx, r)
 		if err != nil {
 			return nil, err
 		} else if r.As == (api.Moment{}) {
@@ -65,8 +65,8 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 }
 
 // survey asks the named nodes, those that may know better, and all whose word a plan needs.
-func (c Commands) survey(ctx context.Context, addrs []string) (s survey, _ error) {
-	named, err := c.candidates(ctx, addrs)
+func (c Commands) survey(ctx context.Context, r api.Recover) (s survey, _ error) {
+	named, err := c.candidates(ctx, r.Coordinators)
 	if err != nil {
 		return s, err
 	}
@@ -74,7 +74,8 @@ func (c Commands) survey(ctx context.Context, addrs []string) (s survey, _ error
 	discovery.AwaitCallers(ctx, append(named, self))
 	s.named = nodesOf(named)
 	asked := slices.Concat(c.Known(), c.Witnesses(), record.Addrs(s.named), []string{c.Self.Addr})
-	s.hellos = c.Consult(ctx, c.Gather(ctx, asked), asked)
+	s.hellos = c.Consult(ctx, c.Gather(c.Ask(ctx, asked)), asked)
+	s.hellos = append(s.hellos, c.askAgain(ctx, s, r.Stopped)...)
 	latest := c.Supervisor.Known()
 	if latest.Cluster.Shards == 0 {
 		return s, api.Invalid(errors.New(`no node in reach has the cluster in its data folder: use "rowlock restore" and "rowlock init"`))
@@ -91,6 +92,16 @@ func (c Commands) survey(ctx context.Context, addrs []string) (s survey, _ error
 		return s, fmt.Errorf("%s %s, which is to be a coordinator: start that node, or name another", api.NoAnswer, s.named[unheard].Addr)
 	}
 	return s, nil
+}
+
+// askAgain returns the answers of those whose word a plan needs, that have been silent so far, and that the operator takes to be running.
+// A keeper that is merely late could make the recovery look forced.
+func (c Commands) askAgain(ctx context.Context, s survey, stopped []string) []api.Hello {
+	needed := record.Union(s.named, membership.Consulted(c.Supervisor.Known().Checkpoint, discovery.States(s.hellos)))
+	late := slices.DeleteFunc(needed, func(n record.Node) bool {
+		return record.Among(nodesOf(s.hellos), n.Addr) || slices.Contains(stopped, n.Name) || slices.Contains(stopped, n.Addr)
+	})
+	return slices.DeleteFunc(c.Gather(c.AskNeeded(ctx, record.Addrs(late))), func(h api.Hello) bool { return !record.Among(late, h.Node.Addr) })
 }
 
 // checkMoment is the second half of rule 4. A node that has started since the operator looked has no member, unless there is another group.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"rowlock/internal/core/lease"
 	"rowlock/internal/node/api"
 )
 
@@ -16,6 +17,8 @@ const (
 	greetWithin = 500 * time.Millisecond
 	// silentAgainAfter takes its place for one that was silent the last time too, while the cluster serves. A move takes several rounds.
 	silentAgainAfter = 50 * time.Millisecond
+	// neededWithin is for a node without which a command would be refused. One that is late by less may still be a member.
+	neededWithin = lease.Max
 	// abandonAfter is how long a greeting goes on, though nobody may wait for it. To give it up closes its connection,
 	// and so would cost a node that is slow a handshake for each.
 	abandonAfter = 5 * time.Second
@@ -31,6 +34,11 @@ type Answer struct {
 // Ask greets several nodes at once. It yields the answers as they come, and believes none of them.
 func (g *Greeter) Ask(ctx context.Context, addrs []string) iter.Seq[Answer] {
 	return g.ask(ctx, addrs, api.Greeting{})
+}
+
+// AskNeeded is Ask for the nodes that an operator's command cannot do without, and waits longer.
+func (g *Greeter) AskNeeded(ctx context.Context, addrs []string) iter.Seq[Answer] {
+	return g.askWithin(ctx, neededWithin, addrs, api.Greeting{})
 }
 
 func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting) iter.Seq[Answer] {

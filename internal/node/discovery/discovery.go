@@ -29,6 +29,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/coordinator"
 	"rowlock/internal/cluster/placement"
@@ -65,6 +67,7 @@ type Greeter struct {
 	informants informants
 	callers    callers
 	crowd      crowd
+	polls      singleflight.Group // see pollTogether
 }
 
 // Hello answers a greeting.

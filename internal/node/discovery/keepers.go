@@ -3,6 +3,7 @@ package discovery
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -29,8 +30,8 @@ func (g *Greeter) Survey(ctx context.Context) (reports []membership.Report) {
 }
 
 // Gather is Greet for a recovery. It returns the answers of all the nodes that are for a cluster of this name, whatever is in their folders.
-func (g *Greeter) Gather(ctx context.Context, addrs []string) (hellos []api.Hello) {
-	for a := range g.Ask(ctx, addrs) {
+func (g *Greeter) Gather(answers iter.Seq[Answer]) (hellos []api.Hello) {
+	for a := range answers {
 		if a.Err != nil || a.Name != g.Cluster || slices.ContainsFunc(hellos, func(h api.Hello) bool { return h.Node.Addr == a.Node.Addr }) {
 			continue
 		}
@@ -91,7 +92,7 @@ func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
 	// The first pause is a fast disk's sync, and the longest a slow one's.
 	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
 		if cluster, m := g.Map(); m != nil && cluster.Group == c.Cluster.Group {
-			if c.Keepers = m.Keepers; saved(g.Poll(ctx, c.Keepers.All(), saved)) {
+			if c.Keepers = m.Keepers; saved(g.pollTogether(ctx, c.Keepers, saved)) {
 				return nil
 			}
 		}
@@ -99,5 +100,21 @@ func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
 			return errors.New(`a majority of the keepers have not saved the change to their disks: it may be in force, but may not outlive a full stop. ` +
 				`"rowlock status" lists them: start or mend those, and repeat it`)
 		}
+	}
+}
+
+// pollTogether joins the poll that is under way, if any, so that the keepers' work does not grow with the callers who wait for them.
+// That poll may be too early, or end too soon, for this caller. But whatever any states show to be saved stays so.
+func (g *Greeter) pollTogether(ctx context.Context, k record.Keepers, enough func([]membership.State) bool) []membership.State {
+	poll := g.polls.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		time.AfterFunc(2*greetWithin, cancel) // to cancel as the poll ends would close the connection to each keeper that was not needed
+		return g.Poll(ctx, k.All(), enough), nil
+	})
+	select {
+	case result := <-poll:
+		return result.Val.([]membership.State)
+	case <-ctx.Done():
+		return nil
 	}
 }
