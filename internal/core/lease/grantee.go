@@ -27,6 +27,8 @@ const (
 	// For starvedFor it asks for Long. If it is held up again meanwhile and owns nothing, it asks for so many times that delay.
 	starvedFactor = 10
 	starvedFor    = 10 * time.Second // several of the longest leases, so that a second delay falls within it
+	// mostUnsteady is the longest that a node asks for no shards after a stall, and how long after that it remembers having lost them.
+	mostUnsteady = 32 * starvedFor
 )
 
 // A Grantee is one node's lease. It lasts as long as the node's lock server does, since what clients were told outlives an incarnation.
@@ -44,10 +46,13 @@ type Grantee struct {
 	unanswered []clock.Time // when the first few requests left that no majority has answered
 	heard      clock.Time   // when a majority last answered one of those
 
-	starved       time.Duration // the length that it asks for on that account, if it owns nothing
-	starvedSince  clock.Time    // when the first delay ended
-	starvedUntil  clock.Time
-	unsteadyUntil clock.Time // a further delay was long enough to cost an owner its shards
+	starved      time.Duration // the length that it asks for on that account, if it owns nothing
+	starvedSince clock.Time    // when the first delay ended
+	starvedUntil clock.Time
+
+	overdue       clock.Time    // when it loses its shards unless it has asked again, or 0 if it has none
+	unsteadyUntil clock.Time    // until then it wants no shards for balance
+	unsteadyFor   time.Duration // after a long delay; it doubles with each stall that costs it shards, and is 0 once those are forgotten
 
 	grace   time.Duration // that a Watch gives the latest lease
 	lapsed  bool
@@ -183,6 +188,7 @@ func (g *Grantee) intervalAmong(owners int) time.Duration {
 // Ask returns the next request, for all coordinators. With long, it is for Long at least.
 func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	g.noteLapse(now)
+	g.noteOverdue(now)
 	if g.due != 0 {
 		g.noteDelay(g.due, now)
 	}
@@ -209,9 +215,9 @@ func (g *Grantee) Ask(long bool, now clock.Time) *wire.LeaseRequest {
 	for _, c := range g.claims {
 		r.Claims = append(r.Claims, &wire.Claim{Shard: uint32(c.shard), Epoch: c.epoch, First: c.first})
 	}
-	g.due = now.Add(Slowest)
+	g.due, g.overdue = now.Add(Slowest), 0
 	if len(g.claims) > 0 {
-		g.due = now.Add(g.Interval())
+		g.due, g.overdue = now.Add(g.Interval()), now.Add(g.patience(length))
 	}
 	return r
 }
@@ -247,18 +253,35 @@ func (g *Grantee) patience(length time.Duration) time.Duration {
 }
 
 func (g *Grantee) noteDelay(began, now clock.Time) {
-	switch delay := now.Sub(began); {
+	delay, isRepeated := now.Sub(began), now < g.unsteadyUntil
+	switch {
 	case delay <= g.Interval():
 		return
 	case now >= g.starvedUntil:
 		g.starved, g.starvedSince = Long, now
 	case began >= g.starvedSince:
-		g.starved = min(max(g.starved, starvedFactor*delay), Max)
-		if delay+Slowest > Long {
-			g.unsteadyUntil = now.Add(starvedFor)
-		}
+		g.starved, isRepeated = min(max(g.starved, starvedFactor*delay), Max), true
+	}
+	if isRepeated && delay+Slowest > Long {
+		g.unsteadyUntil = now.Add(max(g.unsteadyFor, starvedFor))
 	}
 	g.starvedUntil = now.Add(starvedFor)
+}
+
+// noteOverdue backs off from shards that the node has lost by standing still. The first time costs nothing.
+// Once the pause is longer than the time between its stalls, each of those renews it.
+func (g *Grantee) noteOverdue(now clock.Time) {
+	if now.Sub(g.unsteadyUntil) > mostUnsteady {
+		g.unsteadyFor = 0
+	}
+	switch {
+	case g.overdue == 0 || now <= g.overdue:
+	case g.unsteadyFor == 0:
+		g.unsteadyFor, g.unsteadyUntil = starvedFor, max(g.unsteadyUntil, now)
+	default:
+		g.unsteadyFor = min(2*g.unsteadyFor, mostUnsteady)
+		g.unsteadyUntil = now.Add(g.unsteadyFor)
+	}
 }
 
 // Receive takes the reply of the coordinator at addr to a request of this Grantee's.

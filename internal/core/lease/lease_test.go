@@ -40,13 +40,17 @@ func (b *bench) run(d time.Duration, answering ...string) (length time.Duration)
 		if b.now < b.Due() {
 			continue
 		}
-		r := b.Ask(false, b.now)
-		for _, addr := range answering {
-			b.Receive(addr, b.grantors[addr].Answer(r, b.now), b.now)
-		}
-		length = time.Duration(r.LengthNs)
+		length = time.Duration(b.askOnce(answering...).LengthNs)
 	}
 	return length
+}
+
+func (b *bench) askOnce(answering ...string) *wire.LeaseRequest {
+	r := b.Ask(false, b.now)
+	for _, addr := range answering {
+		b.Receive(addr, b.grantors[addr].Answer(r, b.now), b.now)
+	}
+	return r
 }
 
 func TestEveryLapseHasItsCause(t *testing.T) {
@@ -196,5 +200,40 @@ func TestAClaimThatNoLongerInheritsWaitsForAFirstLease(t *testing.T) {
 	}
 	if b.run(Default, "a", "b", "c"); !b.Covers(0) {
 		t.Error("it is never served")
+	}
+}
+
+// The test plays the controller: it takes the shard away at each stall, and gives it back whenever the node would have it.
+func TestAnOwnerThatKeepsStandingStillStopsAskingForShards(t *testing.T) {
+	for every, most := range map[int]int{7: 2, 15: 2, 60: 4, 300: 6} {
+		b, failovers := newBench(), 0
+		pass := func(seconds int) {
+			for range seconds {
+				if b.run(time.Second, "a", "b"); !b.askOnce("a", "b").Unsteady {
+					b.Claim(0, 1, false)
+				}
+			}
+		}
+		stall := func() {
+			if b.now = b.now.Add(1200 * ms); b.Covers(0) {
+				failovers++
+			}
+			b.Forget(0)
+		}
+		for range 12 {
+			stall()
+			pass(every)
+		}
+		if failovers > most {
+			t.Errorf("with 12 stalls %d s apart, it failed over %d times", every, failovers)
+		}
+		if pass(3 * every); !b.Covers(0) {
+			t.Errorf("%d s after the last of them, it has no shard", 4*every)
+		}
+		pass(int(2 * mostUnsteady.Seconds()))
+		stall()
+		if pass(3); !b.Covers(0) {
+			t.Error("a single stall long afterwards keeps shards away")
+		}
 	}
 }
