@@ -100,6 +100,8 @@ To be certain that fences rise then, pass the largest fence in your storage as -
 		}
 		if f.Forced && len(r.Stopped) > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), "do not start %s again except with an empty data folder, or the old cluster may start too\n", strings.Join(r.Stopped, " or "))
+		} else if len(r.Stopped) > 0 && !t.json {
+			fmt.Fprintln(cmd.ErrOrStderr(), `the stopped keepers may return, so a full start still waits for them: run "rowlock give-up" for each whose folder is gone for good`)
 		}
 		return reportFounded(ctx, cmd, t, args[0], f)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 )
 
@@ -72,6 +73,9 @@ func printCoordinators(out io.Writer, s api.Status) {
 func printAwaitedKeepers(out io.Writer, s api.Status) {
 	for _, k := range s.Keepers.WithAbsent() {
 		answers := slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Addr == k.Addr && n.Stats != nil })
+		if _, ambiguous := record.Named(s.Keepers.WithAbsent(), k.Name); ambiguous != nil {
+			k.Name = k.Addr
+		}
 		switch {
 		case !s.Quorum || answers:
 		case s.Coordinators.Has(k.Addr):

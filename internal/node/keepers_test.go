@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/suite"
@@ -90,6 +92,44 @@ func TestCopiesFromAPlannedStopWaitForTheKeepersThatStoppedFirst(t *testing.T) {
 	c.wantCopiesToWait(goBack, "waiting for n3")
 }
 
+func TestACopyFromAClusterOfTwoWaitsForTheSecondNode(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 2, Coordinators: 1, Shards: 3})
+	goBack, third := c.copyDisk(0), c.newProcess()
+	flags := []string{"--cluster", c.ClusterName(), "--name", "n2", "--capacity", "0", "--join", c.addr(0)}
+	third.run(flags...)
+	c.awaitKeepers(0, "n0 n1 n2")
+	c.setBudget("7", 70)
+	third.kill()
+	c.kill(0, 1)
+	goBack()
+	c.start(0)
+	c.waitsFor(0, "waiting for n1", 0)
+	c.start(1)
+	c.waitsFor(0, "waiting for n2", 0)
+	third.run(flags...).awaitReady(3)
+	if tables, err := c.admin.Tables(t.Context(), c.addr(0)); err != nil || tables["7"].Budget != 70 {
+		t.Errorf("the settings are %v (%v)", tables, err)
+	}
+}
+
+func TestAFullStartDoesNotWaitAtAKeepersFormerAddress(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
+	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
+	c.term(4)
+	flags := []string{"--cluster", c.ClusterName(), "--name", "n4", "--dir", c.Nodes()[4].Dir}
+	moved := c.newProcess().run(flags...)
+	c.eventually("n0's folder has only the new address", func() bool {
+		k := c.hello(c.addr(0)).Disk.Keepers
+		return k.Has(moved.addr) && !record.Among(k.WithAbsent(), c.addr(4))
+	})
+	moved.kill()
+	c.kill(everyNode(4)...)
+	c.start(everyNode(4)...)
+	moved.run(flags...).awaitReady(5)
+}
+
 func TestAnOnlyCoordinatorThatReturnsEmptyStartsBesideKeepersThatHaveKeptRunning(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
@@ -149,6 +189,35 @@ func TestNoSettingIsConfirmedWithoutAMajorityOfTheKeepers(t *testing.T) {
 	c.start(1)
 	c.status()
 	c.setBudget("7", 70)
+}
+
+// No change can be saved, so each keeps its turn for as long as a call may take.
+func TestANodeMakesOnlyAFewChangesOfSettingsAtOnce(t *testing.T) {
+	t.Parallel()
+	const changes = 32
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	c.kill(1, 2)
+	errs := make([]error, changes)
+	var script sync.WaitGroup
+	for table := range changes {
+		script.Go(func() {
+			_, errs[table] = c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: itoa(table), Budget: new(70)})
+		})
+	}
+	script.Wait()
+	tables, err := c.admin.Tables(t.Context(), c.addr(0))
+	c.must(err)
+	refused := 0
+	for table, err := range errs {
+		if err != nil && strings.Contains(err.Error(), "was not made") {
+			if refused++; tables[itoa(table)].Budget != 0 {
+				t.Errorf("table %d was changed, though its call said: %v", table, err)
+			}
+		}
+	}
+	if refused < changes/2 {
+		t.Errorf("only %d of %d changes were refused", refused, changes)
+	}
 }
 
 func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {

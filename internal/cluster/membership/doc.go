@@ -26,7 +26,8 @@
 //     A setting is acknowledged only once it is saved, and an owner opens no epoch more than record.EpochMargin above a saved one.
 //  4. A Steward adds keepers while there is room, and drops one that is stopping, or has been silent for a minute, unless that is a coordinator.
 //     Until a change is saved, the record has both lists. Of a list of three, all must have saved it, or be given up by an operator.
-//     One that is dropped stays in the record as absent, until it is back or has been given up.
+//     One that is dropped stays in the record as absent, until it is back or has been given up. So does the second node of two, which is no keeper.
+//     One whose name turns up at another address is dropped at once, and forgotten once that address is in the record.
 //  5. A cluster's only coordinator is never moved. It may be the only keeper, and no disk of its own could tell it that it had been.
 //  6. A move replaces, adds or removes one seat. No member is added or removed for it, nor is it finished, until it is saved, and a majority
 //     of the old list have it. It is not finished while the old coordinator has a member, or the group has a single voter. If that coordinator
@@ -36,7 +37,7 @@
 //     and a Quorum of each list of keepers, with filled folders. Outside a move, any minority may be left out if as many parties are survivors:
 //     processes that have voted, and know that their address still has a voter. Every coordinator has one in the new group, if need be a dead one.
 //     Every keeper that has not been given up is a party, absent or not, unless half of the list vouch: they are parties, and have caught up
-//     in this process. If a majority vouch, the rest of the Quorum may have empty folders.
+//     in this process. If a majority vouch, the rest of the Quorum may have empty folders. Beside an only keeper that does not vouch, no absent one may.
 //     A party accepts if its attempt is the same, it has nothing that the plan
 //     lacks, and it has promised less. It then stops granting leases, and saves its promise, as a majority of the keepers must.
 //     No member starts before the group's first record is saved. Its epochs begin at least record.EpochMargin above that record's.

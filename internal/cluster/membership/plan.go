@@ -109,7 +109,9 @@ func (p *Plan) found(first record.Checkpoint, parties []State) {
 			keepers = append(keepers, s.Node)
 		}
 	}
-	first.Keepers = record.FirstKeepers(neverTwo(record.Union(keepers)))
+	keepers, second := neverTwo(record.Union(keepers))
+	first.Keepers = record.FirstKeepers(keepers)
+	first.Keepers.Absent = record.FirstKeepers(second).Nodes
 	earlier := without(p.Earlier, p.stopped)
 	p.First, p.Founding = first, &Founding{first.Cluster.ID, p.Generation, first.Epoch, record.Union(first.Coordinators.Nodes, earlier)}
 }

@@ -77,7 +77,13 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 			s, answers := stateOf(n, states)
 			return s.Disk.isFilledFor(c) || !answers && !slices.Contains(c.Keepers.GivenUp, n.Addr)
 		})
-		if len(list)-len(lost) < foldersNeeded(c, list, states) {
+		tooFew := len(list)-len(lost) < foldersNeeded(c, list, states)
+		if isAlone := len(list) == 1 && vouchers(c, list, states) == 0; isAlone && !tooFew {
+			// Its folder may be an old copy, and an absent keeper's the only other that had what was saved since.
+			lost = without(except(c.Keepers.Absent, states, func(s State) bool { return s.Disk.isFilledFor(c) }), silent(c.Keepers.Absent, states))
+			tooFew = len(lost) > 0
+		}
+		if tooFew {
 			return fmt.Errorf("too few keepers have their data folders to be sure of the last epoch, for those of %s are empty: "+
 				"start them with their own folders, or %s", describe(lost...), adviseRecovery(c, states))
 		}

@@ -182,16 +182,20 @@ func (w *world) run() {
 }
 
 // heals fails unless the cluster does, or has lost its group while one of three keepers has an empty folder, and another has restarted too. Then it reports false.
+// So it does if the only keeper has restarted, and an absent one's folder is empty. In both cases one old folder would be enough for a loss.
 func (w *world) heals(isWhole func() bool) bool {
 	isEmpty := func(n record.Node) bool { return !w.at(n.Addr).Disk.Filled }
-	lacksOneOfThree := func(c record.Checkpoint) bool {
+	lacksAFolder := func(c record.Checkpoint) bool {
 		return slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool {
 			restarted := slices.DeleteFunc(slices.Clone(list), func(n record.Node) bool { return w.at(n.Addr).HasRead })
+			if len(list) == 1 {
+				return len(restarted) == 1 && slices.ContainsFunc(c.Keepers.Absent, isEmpty)
+			}
 			return len(list) == 3 && slices.ContainsFunc(list, isEmpty) && len(restarted) > 1
 		})
 	}
 	w.runUntil("it has not healed", func() bool {
-		return isWhole() || len(w.able()) == 0 && slices.ContainsFunc(w.latest(), lacksOneOfThree)
+		return isWhole() || len(w.able()) == 0 && slices.ContainsFunc(w.latest(), lacksAFolder)
 	})
 	return w.broken == "" && isWhole()
 }

@@ -58,14 +58,41 @@ func (st *Steward) Next(c record.Checkpoint, members []record.Member, states []S
 	case k.Changing():
 		return k
 	}
-	next := k.Begin(spreadOut(c, byAddr(members), st.choose(c, members, fit, now)))
-	same := len(next.Nodes) == len(k.Nodes) && len(without(next.Nodes, k.Nodes)) == 0
-	if ordinary := replaced(k, members, fit); same && len(ordinary) > 0 {
-		return k.Forget(ordinary)
-	} else if same || len(next.Nodes) < len(c.Coordinators.Nodes) || !mayFinish(next, states, func(s State) bool { return record.Among(fit, s.Node.Addr) }) {
+	chosen, second := neverTwo(st.choose(c, members, fit, now))
+	next := k.Begin(spreadOut(c, byAddr(members), chosen))
+	same := len(next.Nodes) == len(k.Nodes) && listsAll(k.Nodes, next.Nodes)
+	switch gone := append(replaced(k, members, fit), readdressed(k, fit)...); {
+	case same && !listsAll(k.Absent, second):
+		return k.Await(second[0])
+	case same && len(gone) > 0:
+		return k.Forget(gone)
+	case same || len(next.Nodes) < len(c.Coordinators.Nodes) || !mayFinish(next, states, func(s State) bool { return record.Among(fit, s.Node.Addr) }):
 		return k
 	}
 	return next
+}
+
+// listsAll reports whether the list has each of the nodes, under its present name.
+func listsAll(list, nodes []record.Node) bool {
+	return !slices.ContainsFunc(nodes, func(n record.Node) bool {
+		return !slices.ContainsFunc(list, func(listed record.Node) bool { return listed.Addr == n.Addr && listed.Name == n.Name })
+	})
+}
+
+// hasMoved reports whether the node of that name is now fit at another address. No two members have one name.
+func hasMoved(n record.Node, fit []record.Node) bool {
+	return !record.Among(fit, n.Addr) && slices.ContainsFunc(fit, func(other record.Node) bool { return other.Name == n.Name })
+}
+
+// readdressed returns the former addresses of the absent keepers that a start waits for at their present ones.
+func readdressed(k record.Keepers, fit []record.Node) (addrs []string) {
+	awaited := without(fit, without(fit, k.WithAbsent()))
+	for _, n := range k.Absent {
+		if hasMoved(n, awaited) {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
 }
 
 // replaced returns the addresses of the absent keepers that are back, and have no place on the list. They are then nodes like any other.
@@ -122,15 +149,22 @@ func (st *Steward) choose(c record.Checkpoint, members []record.Member, fit []re
 		return slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == n.Addr && has(m) })
 	}
 	pressed := slices.ContainsFunc(members, func(m record.Member) bool { return m.Leaving && folderIsNeeded(c, members, m.Addr) })
-	return neverTwo(slices.DeleteFunc(record.Union(c.Coordinators.Nodes, k.Nodes, Candidates(c, members)), func(n record.Node) bool {
+	chosen := slices.DeleteFunc(record.Union(c.Coordinators.Nodes, k.Nodes, Candidates(c, members)), func(n record.Node) bool {
 		switch {
 		case c.Coordinators.Has(n.Addr) && k.Has(n.Addr):
 			return false
 		case !k.Has(n.Addr) || pressed:
 			return !record.Among(fit, n.Addr) || !is(n, mayKeep)
 		}
-		return slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || is(n, func(m record.Member) bool { return m.Scratch })
-	}))
+		isGone := slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || hasMoved(n, fit)
+		return isGone || is(n, func(m record.Member) bool { return m.Scratch })
+	})
+	for _, n := range fit {
+		if i := slices.Index(record.Addrs(chosen), n.Addr); i >= 0 {
+			chosen[i].Name = n.Name
+		}
+	}
+	return chosen
 }
 
 // spreadOut returns as many of the first of the chosen as may be keepers, but for one that a later node replaces if that spreads them better.
@@ -152,12 +186,13 @@ func spreadOut(c record.Checkpoint, members memberIndex, chosen []record.Node) [
 	return best
 }
 
-// neverTwo leaves the first of two keepers, since the failure of either would stop both saves and starts.
-func neverTwo(keepers []record.Node) []record.Node {
-	if len(keepers) == 2 {
-		return keepers[:1]
+// neverTwo leaves the first of two keepers, since the failure of either would stop all saves.
+// The second must be listed as absent: it becomes a keeper when a third node joins, and no copy of the first one's folder would know that.
+func neverTwo(chosen []record.Node) (keepers, second []record.Node) {
+	if len(chosen) == 2 {
+		return chosen[:1], chosen[1:]
 	}
-	return keepers
+	return chosen, nil
 }
 
 func mayKeep(m record.Member) bool { return !m.Scratch && !m.Leaving }

@@ -78,6 +78,55 @@ func TestAClusterOfTwoNodesIsFoundedWithOneKeeper(t *testing.T) {
 	}
 }
 
+func TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder(t *testing.T) {
+	states := coordinators("g g")
+	c := states[0].Disk.Checkpoint
+	c.Keepers.Nodes = c.Keepers.Nodes[:1]
+	founded, _ := PlanInit(c, states)
+	joined := new(Steward).Next(c, []record.Member{{Node: states[0].Node}, {Node: states[1].Node}}, states, 0)
+	for how, k := range map[string]record.Keepers{"founded with it": founded.First.Keepers, "joined by it": joined} {
+		for disks, want := range map[string]string{"g -": "waiting for b:", "g e": "those of b are empty", "g g": ""} {
+			states := coordinators(disks)
+			for i := range states {
+				states[i].Disk.Keepers = k
+			}
+			if d := decide(states, time.Hour); !strings.Contains(d.Why, want) || (d.Action == Propose) != (want == "") {
+				t.Errorf("%s, %s: got %v, since %q", how, disks, d.Action, d.Why)
+			}
+			if p, err := PlanRecovery(Recovery{Coordinators: c.Coordinators.Nodes, Stopped: []string{"b"}}, states[0].Disk.Checkpoint, states, "test"); err != nil || p.Founding != nil {
+				t.Errorf("%s, %s: a recovery is forced, or fails with %v", how, disks, err)
+			}
+		}
+	}
+}
+
+// The keeper e has stopped, and the node at f has taken its name.
+func TestAKeeperAtANewAddressIsAwaitedOnlyThere(t *testing.T) {
+	for nodes, want := range map[string]string{"kkkk-/n": "a b c d f", "kkkk-/s": "a b c d e", "kkkk-/f": "a b c d e"} {
+		var st Steward
+		c, members, states := stewardsView(nodes)
+		members[4].Name, states[4].Node.Name = "e", "e"
+		for range 5 {
+			c.Keepers = st.Next(c, members, states, 0)
+			for i := range states {
+				states[i].Disk.Keepers = c.Keepers
+			}
+		}
+		if got := strings.Join(record.Addrs(c.Keepers.WithAbsent()), " "); got != want {
+			t.Errorf("%s: a start waits for %s, want %s", nodes, got, want)
+		}
+	}
+}
+
+// Under its old name it would be forgotten, as soon as it was away and another node had that.
+func TestAKeeperIsListedUnderItsPresentName(t *testing.T) {
+	c, members, states := stewardsView("kkkk/")
+	members[3].Name, states[3].Node.Name = "z", "z"
+	if k := new(Steward).Next(c, members, states, 0); k.Nodes[3].Name != "z" {
+		t.Errorf("the keepers become %+v", k)
+	}
+}
+
 func TestAChangeOfKeepersTakesMajoritiesOfBothListsAndAllOfThree(t *testing.T) {
 	for _, test := range []struct {
 		old, next, saved, givenUp string

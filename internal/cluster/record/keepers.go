@@ -18,7 +18,7 @@ type Keepers struct {
 	// GivenUp are the addresses of those that, by an operator's word, will never start from their folders again.
 	GivenUp []string `json:"given_up,omitempty"`
 	// Absent are those that were taken off the list, and have not been given up. No save counts them, but a full start waits for them:
-	// this record may be an old copy, and they may have returned since.
+	// this record may be an old copy, and they may have returned since. The second node of two, which is never on the list, is absent too.
 	Absent []Node `json:"absent,omitempty"`
 }
 
@@ -76,6 +76,13 @@ func (k Keepers) only(nodes, awaited []Node) Keepers {
 func (k Keepers) GiveUp(addrs []string) Keepers {
 	k.GivenUp = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(addr string) bool { return !k.Has(addr) })
 	return k.Forget(addrs)
+}
+
+// Await returns the keepers with the node absent.
+func (k Keepers) Await(n Node) Keepers {
+	k = k.Forget([]string{n.Addr})
+	k.Absent = append(k.Absent, Node{Name: n.Name, Addr: n.Addr})
+	return k
 }
 
 // Forget returns the keepers with none absent at these addresses.
