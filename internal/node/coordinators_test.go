@@ -98,7 +98,12 @@ func TestAnOldDiskOfTheOnlyCoordinatorStartsNoSecondCluster(t *testing.T) {
 			t.Parallel()
 			c, network := startBehindProxies(t, local.Config{Nodes: 2, Shards: 2})
 			c.setBudget("7", 70)
-			goBack, wantKept := c.copyDisk(0), c.makeHistory(2)
+			c.term(1)
+			c.command("give-up", "--addr", c.addr(0), "n1")
+			goBack := c.copyDisk(0)
+			c.start(1)
+			c.awaitEven()
+			wantKept := c.makeHistory(2)
 			if err := try(c); err == nil {
 				c.status()
 			} else if !strings.Contains(err.Error(), "only coordinator") {

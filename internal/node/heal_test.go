@@ -194,10 +194,10 @@ func TestAnOldFolderCatchesUpFromARunningNode(t *testing.T) {
 	}
 }
 
-// startWithoutTheNodeThatKnowsBetter has n0 start from an old folder, and serve, before n1 is back.
+// startWithoutTheNodeThatKnowsBetter has n0 start from an old folder, and serve, before n1 is back. No start waits for a scratch node.
 // It returns a client from before, and the last fence that this had.
 func startWithoutTheNodeThatKnowsBetter(t *testing.T, restarts bool) (c cluster, old *rowlock.Client, fence int64) {
-	c = start(t, local.Config{Nodes: 2, Shards: 1})
+	c = start(t, local.Config{Nodes: 2, Args: scratch(1), Shards: 1})
 	goBack := c.copyDisk(0)
 	c.setBudget("7", 70)
 	c.outrunMargin()
@@ -251,11 +251,11 @@ func TestANodeThatTurnsUpLateForgetsNothingIfItEndsBeforeItHasJoined(t *testing.
 	suite.Long(t)
 	t.Parallel()
 	var mistaken atomic.Bool
-	c := start(t, local.Config{Nodes: 2, Shards: 1, Args: func(int) []string {
+	c := start(t, local.Config{Nodes: 2, Shards: 1, Args: func(i int) []string {
 		if mistaken.Load() {
-			return []string{"--name", "n0"}
+			return append(scratch(1)(i), "--name", "n0")
 		}
-		return nil
+		return scratch(1)(i)
 	}})
 	goBack := c.copyDisk(0)
 	c.setBudget("7", 70)
@@ -343,7 +343,7 @@ func (c cluster) awaitBudget(table string, budget int) {
 func TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 2, Shards: 1})
+	c := start(t, local.Config{Nodes: 2, Shards: 1, Args: scratch(1)})
 	for table := range 5 {
 		c.setBudget(itoa(1+table), 10)
 	}
@@ -484,11 +484,19 @@ func TestFourOfFiveStartWithoutTheFifthByTheCommandThatTheStatusGives(t *testing
 	}
 }
 
-func TestTheOnlyCoordinatorStartsWithoutTheOtherNode(t *testing.T) {
+func TestTheOnlyCoordinatorStartsWithoutTheOtherNodeOnAnOperatorsWord(t *testing.T) {
+	suite.Long(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 2})
 	fences := c.fences(2)
 	c.kill(0, 1)
+	c.start(0)
+	c.followAdvice(0, "waiting for n1", 0)
+	c.fencesRose(fences)
+
+	c.command("give-up", "--addr", c.addr(0), "n1")
+	fences = c.fences(2)
+	c.kill(0)
 	c.start(0)
 	c.fencesRose(fences)
 }
