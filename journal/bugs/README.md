@@ -16,9 +16,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
-|  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
-|  | [A starved owner fails over again and again](a-starved-owner-fails-over-again-and-again.md) |
-|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [TypeScript's background release of prepared locks has gaps](typescripts-background-release-has-gaps.md) |
@@ -54,6 +51,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |
@@ -97,6 +95,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Many changes of settings at once made a hand-over take ten seconds](changes-of-settings-crowded-out-moves.md) |
+|  | [A node that was half a second late made `rowlock recover` fail](a-late-node-failed-a-recovery.md) |
+|  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
+|  | [A starved owner fails over again and again](a-starved-owner-fails-over-again-and-again.md) |
 |  | [A victim could cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
 |  | [A silent standby beside prepared locks kept a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |
 |  | [A cycle of prepared transactions ignored their priorities](a-cycle-of-prepared-transactions-ignored-priority.md) |

@@ -14,6 +14,11 @@ With standbys a settlement no longer lengthens its owner's lease. But a mirrored
 
 **Why it is open.** An operator can still set up to 3 s. To refuse that would end the bug, but would override stored settings, and take away the only remedy for machines that all stand still for seconds.
 
+**Attempt.** With every setting cut down to 1 s, the test passes. It was not kept, for those two reasons.
+
+**What cannot hold together.** Under a lease of 3 s, an owner that pauses for 2.5 s may still grant afterwards, so nobody else may grant its keys meanwhile. A member of a cycle in its shard therefore cannot get its key within 2 s, whatever is done to the others.
+That holds for any setting of 2 s or more. It says nothing of the settings between 1 s and 2 s, or of how soon a member's call could fail.
+
 **What a fix needs** under such a setting. Such a call could fail before the 2 s are over, though it may be on no cycle. That would start settlements over, against rule 26.4. Or a standby could take waits and report their edges before it may grant. Neither has been tried. It is no physical limit, since live clients know all that they hold and ask.
 
 **Test.** `TestACycleEndsInTimeThoughItsOwnerPausesUnderTheLongestLease` in `lab/sim/world`.

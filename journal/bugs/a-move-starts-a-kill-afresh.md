@@ -14,8 +14,14 @@ Ids: none (found later). State: open in part.
 
 **Test.** `TestAKillTakesNoLongerThoughItsShardMoves` in `internal/core/owner/kill_test.go`. `TestAKillEndsInTimeAndAfterAllTrustWheneverItsShardMoves` stands beside it, and `TestAMoveWaitsForAKillThatIsNearlyDone` is in `internal/node/move_test.go`.
 
-**Still open.** The time for which the shard is frozen is added, so a freeze of over about 0.8 s takes a kill past its 5 s. With one of 1.5 s the lock lasted 5.65 s. The snapshot gives a kill's age at the freeze, and the new owner counts on from its arrival, since the two clocks cannot be compared. The sender could say how long ago it froze the shard, which has not been tried. That would mend short freezes only: a frozen shard frees nothing, and the new owner must still outwait any lease that it has given. `TestAKillTakesNoLongerThoughItsShardIsLongFrozen` in `internal/core/owner/kill_test.go` shows it.
+**What that left.** The time for which the shard is frozen is added, so a freeze of over about 0.8 s takes a kill past its 5 s. With one of 1.5 s the lock lasted 5.65 s. The snapshot gives a kill's age at the freeze, and the new owner counts on from its arrival, since the two clocks cannot be compared. The sender could say how long ago it froze the shard, which has not been tried. That would mend short freezes only: a frozen shard frees nothing, and the new owner must still outwait any lease that it has given.
 
 **In the third core.** A kill is a verdict with a deadline of 0.8 s, which moves with its branch. A shard serves while it is copied, and a deadline that passes while it is frozen is kept when it opens. `TestAKillTakesNoLongerThoughItsShardMoves` in `lab/sim/world` and `TestADeadlineThatPassesInAFrozenShardIsKeptWhenItOpens` in `internal/core/owner` show it. A frozen shard still frees nothing.
 
-**Still open.** A frozen shard frees nothing, so a slow move keeps a victim's locks past the 0.8 s of rule 15.2. No further fix has been tried yet.
+**Still open.** A frozen shard frees nothing, so a slow move keeps a victim's locks past the 0.8 s of rule 15.2. If etcd stands still for 1.5 s from the freeze, a kill that began 0.3 s earlier takes 1.8 s, and so does one that begins at the freeze. `TestAKillTakesNoLongerThoughItsShardIsLongFrozen` in `lab/sim/world` shows both.
+
+**Attempt.** The shard was not frozen while any victim had locks in it. That mended the first case, and not the second. It was not kept: where victims keep coming, a stopping node's shard would never move, and all its short transactions would be aborted.
+
+**Why the second case has no fix while moves go through etcd.** The owner has sent the write that hands the shard over, and has no answer. If that write has taken effect, the next owner may be granting the victim's key, so this one must not.
+If it has not, the shard may yet come back here or fail over, so the next owner must not either. Neither can tell which before etcd answers. So the 0.8 s give way, or a key could be held twice.
+For as long, a call for a free key of that shard waits too.

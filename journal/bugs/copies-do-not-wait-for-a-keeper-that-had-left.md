@@ -17,7 +17,7 @@ An earlier fix kept a stopping keeper on the list unless too few would run, whic
 
 **What no start can do.** It cannot wait for a node that the copies do not name as a keeper: one that became a keeper after they were made, or that they have as given up.
 Take two histories that are the same until the copies are made. In the first, the power fails at that instant. In the second, the node becomes a keeper, a setting is saved, the power fails, and all the keepers that the copies name return on them, out of that node's reach.
-They have the same folders and get the same messages in both. So either they start in the second, or no cluster starts by itself in the first. With one named keeper, as in a cluster that had one or two nodes at the time, that takes just one old folder.
+They have the same folders and get the same messages in both. So either they start in the second, or no cluster starts by itself in the first. With one named keeper, as in a cluster that had one node at the time ([two were wrongly included here](some-copies-name-too-few-keepers.md)), that takes just one old folder.
 To add no keepers would make the promise true, and protect nothing more. This is the case that [every folder is old](../old-folders.md#when-every-folder-is-old).
 
 **Test.** `TestCopiesFromAPlannedStopWaitForTheKeepersThatStoppedFirst` in `internal/node`. `TestAFullStartWaitsForKeepersThatLeftUntilTheyAreGivenUp` and the schedules of `TestCopiesWaitForKeepersThatWereAwayWhenTheyWereMade` in `internal/cluster/membership`, where the old rule is a planted bug.

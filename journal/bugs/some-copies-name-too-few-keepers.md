@@ -1,6 +1,6 @@
 # Some old folders name too few keepers, and start alone
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed for the folders that this release writes. For copies that earlier releases wrote, it is a limit.
 
 **Found by** a model-run check from outside.
 
@@ -8,6 +8,16 @@ Ids: none (found later). State: open.
 
 **Cause.** A cluster of two leaves its second node out of the record, though it could be listed as absent. Earlier releases dropped each stopping keeper without a trace.
 
-**Attempts.** None yet. [The proof for keepers that came later](copies-do-not-wait-for-a-keeper-that-had-left.md) does not reach the first case, as a second model found. It probably reaches the second.
+**Fix.** The second node of two is listed as absent, by `init` or when it joins. So a start waits for it, and learns of any later keepers from its folder.
+That folder must not be empty, or one old folder would still be enough for a loss while the third node is away.
 
-**Test.** None yet.
+**Cost.** If the coordinator of two nodes restarts while the other is away or has lost its folder, it waits for that node or for `rowlock recover`, which keeps the id. A second node with `--scratch` is not waited for.
+
+**Why earlier releases' copies cannot be mended.** Take two histories in which seven nodes of such a release are stopped in turn, so that the last three folders name only one another.
+In the first, four nodes have gone for good, and the three are upgraded. In the second, all seven are upgraded and save a setting, and the three return on copies from before the upgrade, out of reach of the rest.
+The three have the same folders, and get the same messages. So either they start in the second history, or no upgrade starts by itself.
+
+To make every upgrade wait for an operator would not help. The nodes could name nobody to wait for, so the operator would only be stating that the folders are not old copies, which [the guarantees](../../docs/guarantees.md#there-is-one-cluster) assume already.
+The same holds for a copy that such a release wrote in a cluster of two. Both are the case that [every folder which the copies name is old](copies-do-not-wait-for-a-keeper-that-had-left.md).
+
+**Test.** `TestACopyFromAClusterOfTwoWaitsForTheSecondNode` in `internal/node`, and `TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder` in `internal/cluster/membership`.

@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // A client with a long lease is paused through a kill, for longer than the owner's patience.
@@ -117,6 +118,45 @@ func TestAKillTakesNoLongerThoughItsShardMoves(t *testing.T) {
 			if d.run(copying + time.Second); d.etcd.shards[tables[0]].owner.node != to {
 				t.Fatal("the shard has not moved")
 			}
+		}
+	}
+}
+
+// The shard is frozen until etcd has taken the write that hands it over.
+func TestAKillTakesNoLongerThoughItsShardIsLongFrozen(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	for _, when := range []string{"before", "after"} {
+		d := newBed(1, time.Millisecond)
+		client := d.AddClient(time.Minute)
+		d.run(time.Second)
+		tables, killed := d.apart(2), d.begin(client)
+		d.take(killed, tables[0], 1)
+		d.Pause(&client.Process, 30*time.Second)
+		from, to := d.etcd.shards[tables[0]].owner.node, d.etcd.shards[tables[1]].owner.node
+		var began, granted time.Duration
+		var kill func()
+		kill = func() { // as the command does
+			for _, n := range []*Node{from, to} {
+				n.After(0, func() { n.Owner.Kill(deadlock.TxnID{Client: client.Holder.ID(), Seq: killed.Seq}, "stuck", n.Clock()) })
+			}
+			d.After(wire.LongAfter, kill)
+		}
+		d.begin(d.Clients[0]).lock(tables[0], keyspace.Exclusive, 1, func(err error) { granted = must(d.Now, err) })
+		if when == "before" {
+			began = d.Now
+			kill()
+			d.run(300 * time.Millisecond)
+		}
+		for d.Move(tables[0], to, func(_, _ *Node) {}); d.etcd.moves[tables[0]] == nil; {
+			d.Step()
+		}
+		if d.LoseQuorum(1500 * time.Millisecond); began == 0 {
+			began = d.Now
+			kill()
+		}
+		if d.run(5 * time.Second); granted == 0 || granted-began > wire.VictimGrace+wire.LongAfter {
+			t.Errorf("a kill %s the freeze took %v", when, granted-began)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // readOrdersSlowly has n take so long over each order, whichever searcher it comes from.
@@ -57,5 +59,33 @@ func TestASlowOwnerIsGivenNoMoreCyclesAtOnceThanItCanEnd(t *testing.T) {
 	}
 	if d.run(15 * time.Second); victims != cycles {
 		t.Errorf("%d cycles have had %d victims", cycles, victims)
+	}
+}
+
+func TestACycleEndsInTimeThoughItsOwnersAreFarFromTheCoordinators(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, ms := range []time.Duration{180, 250, 350, 450} {
+		for _, far := range [][]int{{0}, {1}, {0, 1}} {
+			d := newBed(1, time.Millisecond)
+			tables, members := d.apart(2), []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}
+			for _, i := range far {
+				d.Reroute(d.etcd.shards[tables[i]].owner.node.Host, Etcd, ms*time.Millisecond)
+			}
+			d.run(3 * time.Second)
+			for i, member := range members {
+				d.take(member, tables[i], 1)
+			}
+			granted := false
+			for i, member := range members {
+				member.lock(tables[1-i], keyspace.Exclusive, 1, func(err error) {
+					granted = granted || err == nil
+					member.release()
+				})
+			}
+			if d.run(wire.CycleBound); !granted {
+				d.run(10 * time.Second)
+				t.Errorf("with the owners %v at a round trip of %d ms, the cycle still stands; it ends in the next 10 s: %t", far, ms, granted)
+			}
+		}
 	}
 }
