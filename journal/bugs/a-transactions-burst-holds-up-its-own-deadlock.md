@@ -47,4 +47,18 @@ The burst itself takes up to 1% longer. These are simulated, at 0.2 ms for a mes
 What is left is a burst whose keys alone take 2 s to read, as argued above. So is one with 2 s of calls that all wait, though there the argument needs a larger burst than this design does.
 `TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst` in `lab/sim/world` and `TestTheCallsOfABurstThatWillWaitGoFirstButPassNoUnlock` in `internal/core/holder` are the tests.
 
-**Still open.** The 2 s are missed at fewer waiting calls than a transaction is allowed. No further fix has been tried yet.
+**Still open.** The 2 s are missed at fewer waiting calls than a transaction is allowed.
+That takes a slow owner. With a real one, on four cores of a busy host, a cycle amid 60,000 calls that all wait stood for 0.6 to 2.0 s in five model-run trials.
+
+Two narrower answers to a `PEEK` were built and simulated. The call on the cycle is in the middle of 40,000, at 0.2 ms for each. These are the seconds for which the cycle stood.
+
+| a `PEEK` reports | 8 holders of those keys | 100 | 2,000 |
+| --- | --- | --- | --- |
+| every key that is taken, as now | 10.04 | 10.05 | 10.28 |
+| only one key of each holder | 0.44 | 0.45 | 7.44 |
+| only one key of each holder that is itself waiting | 0.44 | 0.45 | 0.37 |
+
+Neither was kept, since each would hide cycles that are now found in time. A key can have several holders, and a `PEEK` sees the first. And an owner is not told when a large transaction waits elsewhere, or one whose client is paused.
+The last could be a second list in the answer, whose calls go ahead of the others. That was not built. It would still miss the 2 s where thousands of the holders wait.
+
+`TestACycleEndsInTimeThoughItsCallIsAmidABurstOfCallsThatAllWait` in `lab/sim/world` is marked as expected to fail.

@@ -37,6 +37,13 @@ func TestTheGrantOfAHugeCallIsAShortStep(t *testing.T) {
 	}
 }
 
+func TestABreakUnderManyTransactionsIsAShortStep(t *testing.T) {
+	suite.KnownIssue(t)
+	if out, err := runMetered(t, map[string]string{}, "^TestAClientOfManyHoldersLosesItsConnection$", "./world"); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
 // runMetered runs tests in a metered build, in which the given sources stand in for those on disk.
 func runMetered(t *testing.T, sources map[string]string, tests string, packages ...string) (string, error) {
 	for _, dir := range []string{"held", "locktable", "deadlock/list", "deadlock/edges", "deadlock/search", "owner", "holder"} {

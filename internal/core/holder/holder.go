@@ -68,7 +68,7 @@ type Holder struct {
 	lastID  uint64
 	failed  list[*Call] // those that Work has yet to hand back
 	endings []ending
-	opening []*route // open, with branches that have yet to repeat their requests
+	opening []*route // with branches that have yet to be named in a RESUME, or to repeat their requests
 
 	recounts list[*recount] // those that Work has to begin or to merge
 	overlong []uint64       // see abortOverlong
@@ -165,7 +165,7 @@ func (h *Holder) Work(now clock.Time) {
 	if h.now = now; len(h.endings) > 0 {
 		h.continueEnding()
 	}
-	if len(h.opening) > 0 && !h.repeatSome(h.opening[0]) {
+	if len(h.opening) > 0 && !h.openSome(h.opening[0]) {
 		h.opening = slices.Delete(h.opening, 0, 1)
 	}
 	h.abortOverlong()

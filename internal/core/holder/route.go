@@ -18,6 +18,7 @@ type route struct {
 	link    *Link    // the owner of that epoch, or nil
 	standby string   // its address, as that owner last said
 	resumes []uint64 // the ids of the RESUMEs that are out
+	unnamed int      // while it is resuming, at most so many of its first branches have yet to be looked at
 
 	trusted, leased   clock.Time // as they were when it was last open
 	swept             clock.Time // the end of patience for which checkLease last looked at its branches
@@ -163,21 +164,33 @@ func (h *Holder) shut(state routeState, routes ...*route) {
 
 // resume begins every new epoch and every new session.
 func (h *Holder) resume(r *route) {
+	r.state, r.unnamed = resuming, r.branches.len
+	if h.nameSome(r) {
+		h.opening = append(h.opening, r)
+	}
+}
+
+// nameSome sends one RESUME, and reports whether r has more branches to go. Each that it looks at moves to the back.
+// If others end between two slices, a few are thus named twice, which does no harm.
+func (h *Holder) nameSome(r *route) (more bool) {
 	var txns []uint64
-	for br := range r.branches.all {
-		if br.state != fresh {
+	r.unnamed = min(r.unnamed, r.branches.len)
+	for range min(r.unnamed, wire.MaxResumed) {
+		br := r.branches.oldest()
+		r.branches.push(&br.inRoute, br)
+		if r.unnamed--; br.state != fresh {
 			txns = append(txns, br.txn.Seq)
 		}
 	}
-	r.state = resuming
-	for some := range slices.Chunk(txns, wire.MaxResumed) {
+	if len(txns) > 0 {
 		m := h.message(wire.Op_RESUME)
-		m.Id, m.Shard, m.Epoch, m.Txns = h.newID(), r.shard, r.epoch, some
+		m.Id, m.Shard, m.Epoch, m.Txns = h.newID(), r.shard, r.epoch, txns
 		r.resumes = append(r.resumes, m.Id)
 		r.link.resuming[m.Id] = r
 		h.write(r.link, m)
 	}
 	h.openIfResumed(r)
+	return r.unnamed > 0
 }
 
 // resumed handles what may be an answer to RESUME.
@@ -220,7 +233,7 @@ func (h *Holder) causeOfLoss(r *route) error {
 }
 
 func (h *Holder) openIfResumed(r *route) {
-	if len(r.resumes) > 0 {
+	if len(r.resumes)+r.unnamed > 0 {
 		return
 	}
 	r.state, r.downSince, r.link.excused, r.left = open, 0, h.now, false
@@ -231,6 +244,14 @@ func (h *Holder) openIfResumed(r *route) {
 		h.setAway(r, false)
 		h.endDoubts()
 	}
+}
+
+// openSome does a slice of what is left to do for r, and reports whether there is more.
+func (h *Holder) openSome(r *route) (more bool) {
+	if r.state == resuming {
+		return h.nameSome(r)
+	}
+	return h.repeatSome(r)
 }
 
 // repeatSome reports whether r, which has opened, has more branches to go. It may have been shut again since.

@@ -257,7 +257,6 @@ func TestLargeCrowdWaitsBehindARange(t *testing.T) {
 		settlement, _ := l.waiter()
 		c := new(holder.Call)
 		l.await(nil, l.start(settlement, c, c.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1<<40))))
-		l.await(nil, l.lock(l.begin(l.Clients[0]), 0, keyspace.Shared, keyspace.Int(-7))) // so the crowd's client knows the owner
 		var waiters []*outcome
 		for range 50_000 {
 			waiters = append(waiters, l.lock(l.begin(l.Clients[0]), 0, keyspace.Exclusive, l.scattered(1)...))
@@ -265,6 +264,17 @@ func TestLargeCrowdWaitsBehindARange(t *testing.T) {
 		l.run(2 * time.Second)
 		l.await(nil, l.release(settlement))
 		l.await(nil, waiters...)
+	})
+}
+
+// TestABreakUnderManyTransactionsIsAShortStep, in package sim, runs this.
+func TestAClientOfManyHoldersLosesItsConnection(t *testing.T) {
+	runLarge(t, 2, 1, 10_000, func(l *large) {
+		holders := l.holders(50_000, keyspace.Exclusive, func() []keyspace.Key { return l.scattered(1) })
+		for range 10 { // each picks a connection at random
+			l.Cut(0)
+		}
+		l.await(nil, l.release(holders[0]))
 	})
 }
 

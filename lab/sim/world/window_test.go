@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"syscall"
+	"slices"
 	"testing"
 	"time"
 
@@ -444,6 +445,45 @@ func TestACycleEndsInTimeThoughItsCallComesAfterItsTransactionsBurst(t *testing.
 	s.wide.lock(1000, keyspace.Exclusive, -2, ends)
 	if s.run(wire.CycleBound); !broken {
 		t.Error("the cycle still stands")
+	}
+}
+
+// A PEEK finds that all the calls will wait, so it brings the one on the cycle no further.
+func TestACycleEndsInTimeThoughItsCallIsAmidABurstOfCallsThatAllWait(t *testing.T) {
+	suite.KnownIssue(t)
+	const calls = 40_000
+	for _, holders := range []int{1, 2000} {
+		s := newBurst()
+		for first := range holders {
+			var keys []keyspace.Key
+			for key := first; key < calls; key += holders {
+				keys = append(keys, keyspace.Int(int64(key)))
+			}
+			for some := range slices.Chunk(keys, 5000) {
+				c := new(holder.Call)
+				s.begin(s.Clients[1]).start(c, c.SetLock(64, 1000, keyspace.Exclusive, false, some), ignore)
+			}
+		}
+		s.run(time.Second)
+		y, broken := s.begin(s.Clients[1]), false
+		s.take(s.wide, 1001, -2)
+		s.take(y, 1000, -2)
+		ends := func(err error) { broken = broken || errors.Is(err, deadlock.Err) }
+		y.lock(1001, keyspace.Exclusive, -2, ends)
+		s.slowDown()
+		for key := range calls {
+			if s.wide.lock(1000, keyspace.Shared, key, ignore); key == calls/2 {
+				s.wide.lock(1000, keyspace.Shared, -2, ends)
+			}
+		}
+		closed := s.Now
+		for !broken && s.Now < closed+10*wire.CycleBound {
+			s.Step()
+		}
+		if stood := s.Now - closed; stood > wire.CycleBound {
+			t.Errorf("with %d holders taking turns at the keys, the cycle stood for %v", holders, stood)
+		}
+		s.Close()
 	}
 }
 
