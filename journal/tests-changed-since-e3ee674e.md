@@ -52,4 +52,4 @@ A second model read the changes that have a verdict here.
 
 [A stricter oracle](figures/stricter-oracle.patch), on 2c2662ff, is not yet in use. It counts passes, and seeds 72 and 653 then fail with one pass too many, which has not been traced.
 
-`TestLargeCrowdWaitsBehindARange` now connects before its crowd comes, which hides [a long step](bugs/a-client-resumes-all-of-a-shards-transactions-in-one-step.md). Nobody else has read that.
+`TestLargeCrowdWaitsBehindARange` for a while connected before its crowd came, which hid [a long step](bugs/a-client-resumes-all-of-a-shards-transactions-in-one-step.md). That step is fixed, and the test is as it was.

@@ -11,7 +11,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [A client resumes all of a shard's transactions in one step](a-client-resumes-all-of-a-shards-transactions-in-one-step.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
@@ -114,6 +113,7 @@ These are fixed.
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
 |  | [A waiting replacement was planned again for each holder that left its way](a-replacement-was-planned-for-each-holder-that-left.md) |
 |  | [Where CPU was short, a flood of the public API got a bystander's connections closed](a-flood-took-every-turn-from-a-bystander.md) |
+|  | [A client resumed all of a shard's transactions in one step](a-client-resumes-all-of-a-shards-transactions-in-one-step.md) |
 |  | [A cancelled LockAvailable skipped free keys](a-cancelled-lockavailable-skipped-free-keys.md) |
 |  | [A call that could never fit made a victim](a-deferred-call-made-a-victim.md) |
 |  | [--max-queue refused the first call of a queue, and missed those that came from another key](max-queue-refused-the-first-and-missed-a-second-key.md) |
