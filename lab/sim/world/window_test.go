@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"syscall"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
